@@ -1,0 +1,2 @@
+/** JSON types of the HTTPS APIs. */
+package org.offpay.api;

@@ -1,0 +1,2 @@
+/** Load generator and history checker. */
+package org.offpay.bench;

@@ -1,0 +1,2 @@
+/** The offpay command. */
+package org.offpay.cli;

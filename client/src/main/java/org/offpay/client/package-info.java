@@ -1,0 +1,2 @@
+/** Typed clients of the HTTPS APIs. */
+package org.offpay.client;

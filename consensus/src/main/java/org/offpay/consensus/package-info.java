@@ -1,0 +1,2 @@
+/** Raft groups with a durable log and replica recovery. */
+package org.offpay.consensus;

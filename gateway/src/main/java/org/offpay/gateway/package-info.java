@@ -1,0 +1,2 @@
+/** The gateway process. */
+package org.offpay.gateway;

@@ -1,0 +1,2 @@
+/** Commands, queries and results of a shard. */
+package org.offpay.ledger.api;

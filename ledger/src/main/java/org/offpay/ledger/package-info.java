@@ -1,0 +1,2 @@
+/** The deterministic state machine of one shard. */
+package org.offpay.ledger;

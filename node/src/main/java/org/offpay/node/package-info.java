@@ -1,0 +1,2 @@
+/** The settlement node process. */
+package org.offpay.node;

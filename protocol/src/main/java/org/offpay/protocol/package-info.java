@@ -1,0 +1,2 @@
+/** Wire formats, value types and portable cryptography. */
+package org.offpay.protocol;

@@ -1,0 +1,2 @@
+/** Phone library that stores, carries and uploads packets. */
+package org.offpay.relay;

@@ -1,0 +1,2 @@
+/** Crowd simulation on the phone libraries. */
+package org.offpay.simulator;

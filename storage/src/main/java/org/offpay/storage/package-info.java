@@ -1,0 +1,2 @@
+/** Ledger rows in RocksDB and the sequential archive. */
+package org.offpay.storage;

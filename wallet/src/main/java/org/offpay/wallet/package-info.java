@@ -1,0 +1,2 @@
+/** Phone library that pays and accepts payments offline. */
+package org.offpay.wallet;
