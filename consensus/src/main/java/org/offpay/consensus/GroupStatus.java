@@ -1,0 +1,42 @@
+package org.offpay.consensus;
+
+import java.util.List;
+import java.util.OptionalInt;
+
+/**
+ * One replica's view of its group.
+ *
+ * @param memberIds the members in the replica's latest configuration
+ * @param caughtUp whether recovery is finished and the replica has applied what a current leader
+ *     had recently committed
+ * @param awaitedNodeIds the members whose answer a recovering replica still needs
+ * @param detail for operators: why the replica waits or has failed; otherwise empty
+ */
+public record GroupStatus(
+    int groupId,
+    Role role,
+    long term,
+    OptionalInt leaderId,
+    List<Integer> memberIds,
+    long lastLogIndex,
+    long commitIndex,
+    long appliedIndex,
+    long snapshotIndex,
+    boolean caughtUp,
+    List<Integer> awaitedNodeIds,
+    String detail) {
+
+  /** What the replica is doing. */
+  public enum Role {
+    /** It cannot show that its disk is current, and is asking the other members. */
+    RECOVERING,
+    FOLLOWER,
+    CANDIDATE,
+    LEADER,
+    /** It has left the group and deleted its directory. */
+    REMOVED,
+    /** It stopped after a disk or state machine error. */
+    FAILED,
+    CLOSED
+  }
+}

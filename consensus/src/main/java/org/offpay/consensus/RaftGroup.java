@@ -1,0 +1,71 @@
+package org.offpay.consensus;
+
+import java.nio.ByteBuffer;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The local replica of one Raft group. Thread-safe; only {@link #close} blocks.
+ *
+ * @param <P> the leader-side attachment of an entry
+ */
+public interface RaftGroup<P extends Proposal> extends AutoCloseable {
+  /** The largest entry that {@link #proposeEntry} accepts. */
+  int MAX_ENTRY_BYTES = 8 << 20;
+
+  /**
+   * Appends the remaining bytes of the array-backed {@code data} to the log. The group keeps the
+   * buffer without copying it, so the caller must not modify it afterwards.
+   */
+  void proposeEntry(ByteBuffer data, P proposal);
+
+  /**
+   * Completes with a read index once a majority has confirmed that this replica leads and it has
+   * applied every entry committed before this call. Concurrent calls share one round trip. Fails
+   * with {@link ReplicaUnavailableException} on other replicas. May complete on any thread,
+   * including a network thread.
+   */
+  CompletableFuture<Long> awaitReadIndex();
+
+  /** True between {@code onLeaderStart} and {@code onLeaderStop}. A hint, not a lease. */
+  boolean isLeader();
+
+  /** Returns the node that this replica believes to be the leader. */
+  OptionalInt getLeaderId();
+
+  /**
+   * Returns the highest Unix time that a majority of the members' clocks is known to have reached,
+   * or 0 if it is unknown. It is current only on the leader, and a later call or another leader may
+   * return less: the state machine keeps the maximum.
+   */
+  long getMajorityTimeMillis();
+
+  GroupStatus getStatus();
+
+  /**
+   * Sets the desired membership. Call it on every replica: whichever leads converges to it, one
+   * member at a time.
+   */
+  void setDesiredMembership(Membership membership);
+
+  /**
+   * Hands leadership to the most up-to-date follower, as before a planned stop. Completes when this
+   * replica no longer leads; fails if no follower took over.
+   */
+  CompletableFuture<Void> transferLeadership();
+
+  /** Saves a snapshot and compacts the log now. */
+  CompletableFuture<Void> takeSnapshot();
+
+  /**
+   * Operator override: ends a recovery's wait for unreachable members. Committed entries that only
+   * those members hold may be lost.
+   *
+   * @return whether the replica was waiting
+   */
+  boolean overrideRecovery();
+
+  /** Stops the replica and keeps its data. */
+  @Override
+  void close();
+}

@@ -1,0 +1,55 @@
+package org.offpay.consensus;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The application state of one replica. It starts empty; the group loads the latest snapshot, if
+ * any, and applies the entries after it.
+ *
+ * <p>Calls never overlap and each happens before the next, except for {@link #onFailure}. An
+ * exception from {@link #applyEntry} or {@link #finishBatch} stops the replica.
+ *
+ * @param <P> the leader-side attachment of an entry
+ */
+public interface ReplicatedStateMachine<P extends Proposal> {
+  /**
+   * Applies a committed entry.
+   *
+   * @param index the log index; it increases, with gaps
+   * @param data an array-backed buffer whose bytes must not be modified
+   * @param proposal the attachment if this replica proposed the entry and still leads, else null
+   */
+  void applyEntry(long index, ByteBuffer data, @Nullable P proposal);
+
+  /** Called after each run of consecutive {@link #applyEntry} calls. */
+  default void finishBatch() {}
+
+  /**
+   * Captures the state as of the last applied entry before returning, and writes it to the empty
+   * {@code directory} in the background. Subdirectories are allowed.
+   *
+   * <p>Once the future completes the files must never change, so immutable files may be hard links.
+   * The group checksums and fsyncs each file that the previous snapshot does not hold under the
+   * same name, and sends a follower only the files whose content it lacks.
+   */
+  CompletableFuture<Void> saveSnapshot(Path directory);
+
+  /**
+   * Replaces the whole state with the verified snapshot in {@code directory}. The directory is
+   * deleted after a later snapshot: hard-link its files, and never modify them.
+   */
+  void loadSnapshot(Path directory) throws IOException;
+
+  /** This replica leads {@code term} and has applied every entry of earlier terms. */
+  void onLeaderStart(long term);
+
+  /** This replica no longer leads. */
+  void onLeaderStop();
+
+  /** The replica has stopped after a disk or state machine error. Called once, on any thread. */
+  default void onFailure(Throwable cause) {}
+}
