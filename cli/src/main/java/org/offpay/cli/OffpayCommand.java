@@ -1,0 +1,55 @@
+package org.offpay.cli;
+
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.HelpCommand;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The root command. It exits with 0 on success, 1 on failure and 2 on a usage error. */
+@Command(
+    name = "offpay",
+    description = "Escrowed offline payments, settled exactly once.",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    sortOptions = false,
+    sortSynopsis = false,
+    usageHelpWidth = 100,
+    versionProvider = OffpayCommand.ManifestVersion.class,
+    subcommands = {
+      HelpCommand.class,
+    })
+public final class OffpayCommand {
+  @Option(
+      names = "--stack-trace",
+      scope = ScopeType.INHERIT,
+      description = "Print the stack trace of a failure.")
+  private boolean stackTraceRequested;
+
+  private OffpayCommand() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  /** Returns the parser with every subcommand and the shared error handling. */
+  public static CommandLine createCommandLine() {
+    OffpayCommand root = new OffpayCommand();
+    ErrorReporter errorReporter = new ErrorReporter(() -> root.stackTraceRequested);
+    return new CommandLine(root)
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler(errorReporter)
+        .setExecutionExceptionHandler(errorReporter);
+  }
+
+  static final class ManifestVersion implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = OffpayCommand.class.getPackage().getImplementationVersion();
+      return new String[] {"offpay " + Objects.requireNonNullElse(version, "(unpackaged)")};
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Options and output formatting that several subcommands share. */
+package org.offpay.cli.common;
