@@ -1,0 +1,33 @@
+package org.offpay.protocol;
+
+/**
+ * The terms under which a wallet may pay offline from escrow. Amounts are minor units.
+ *
+ * @param ceiling the escrow, which bounds the sum of all payments
+ * @param expiresAtMillis the last time at which a payment may be created
+ * @param uploadDeadlineMillis the last time at which a payment settles; unspent escrow then returns
+ */
+public record Allowance(
+    WalletId wallet,
+    AllowanceId id,
+    WalletKey payerKey,
+    long ceiling,
+    long maxPaymentAmount,
+    long firstSerial,
+    int serialCount,
+    long expiresAtMillis,
+    long uploadDeadlineMillis) {
+  public static final int MAX_SERIAL_COUNT = 4096;
+
+  public Allowance {
+    Protocol.requirePositive("ceiling", ceiling);
+    Protocol.requirePositive("max_payment_amount", maxPaymentAmount);
+    Protocol.requireRange("serial_count", serialCount, 1, MAX_SERIAL_COUNT);
+    Protocol.requireRange("first_serial", firstSerial, 0, Long.MAX_VALUE - serialCount);
+    Protocol.requireRange("expires_at", expiresAtMillis, 0, uploadDeadlineMillis);
+  }
+
+  public boolean containsSerial(long serial) {
+    return serial >= firstSerial && serial < firstSerial + serialCount;
+  }
+}

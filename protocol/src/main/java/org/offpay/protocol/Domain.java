@@ -1,0 +1,43 @@
+package org.offpay.protocol;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import org.offpay.protocol.crypto.Hpke;
+import org.offpay.protocol.encoding.ByteWriter;
+
+/** Domain separators: a signature, MAC or seal is valid for one message type at one bank. */
+public enum Domain {
+  KEY_CERTIFICATE("key-certificate"),
+  KEY_REVOCATION("key-revocation"),
+  PAYEE_ADDRESS("payee-address"),
+  PAYEE_CERTIFICATE("payee-certificate"),
+  ALLOWANCE("allowance"),
+  PAYMENT("payment"),
+  PACKET("packet"),
+  VERDICT("verdict"),
+  WALLET_REQUEST("wallet-request"),
+  PAYMENT_REQUEST("payment-request"),
+  PAYMENT_REPLY("payment-reply"),
+  ACKNOWLEDGEMENT("acknowledgement");
+
+  @SuppressWarnings("ImmutableEnumChecker") // Never exposed or modified.
+  private final byte[] prefix;
+
+  Domain(String label) {
+    prefix = ("offpay/v1/" + label + "\0").getBytes(US_ASCII);
+  }
+
+  /** Returns the separator, the bank id and {@code body}: the bytes that are authenticated. */
+  public byte[] bindMessage(BankId bankId, byte[] body) {
+    return new ByteWriter(prefix.length + BankId.LENGTH + body.length)
+        .writeBytes(prefix)
+        .writeBytes(bankId)
+        .writeBytes(body)
+        .toBytes();
+  }
+
+  /** Returns HPKE whose {@code info} is the separator and the bank id. */
+  public Hpke createHpke(BankId bankId) {
+    return new Hpke(bindMessage(bankId, new byte[0]));
+  }
+}

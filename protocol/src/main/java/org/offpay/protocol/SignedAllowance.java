@@ -1,0 +1,54 @@
+package org.offpay.protocol;
+
+import org.offpay.protocol.encoding.ByteReader;
+
+/** An allowance with the bank's signature, which a payee verifies offline. */
+public record SignedAllowance(Allowance allowance, int signingKeyId, Signature signature)
+    implements BankSigned {
+  public static final int LENGTH = 198;
+
+  public static SignedAllowance decode(byte[] encoded) {
+    return ByteReader.parseMessage("allowance", encoded, SignedAllowance::readFrom);
+  }
+
+  public static SignedAllowance readFrom(ByteReader reader) {
+    reader.requireVersion(Protocol.VERSION);
+    Allowance allowance =
+        new Allowance(
+            new WalletId(reader.readInt64()),
+            AllowanceId.readFrom(reader),
+            WalletKey.readFrom(reader),
+            reader.readInt64(),
+            reader.readInt64(),
+            reader.readInt64(),
+            reader.readUint16(),
+            reader.readInt64(),
+            reader.readInt64());
+    return new SignedAllowance(allowance, reader.readUint16(), Signature.readFrom(reader));
+  }
+
+  @Override
+  public Domain getDomain() {
+    return Domain.ALLOWANCE;
+  }
+
+  @Override
+  public byte[] encodeBody() {
+    return encodeBody(allowance, signingKeyId);
+  }
+
+  static byte[] encodeBody(Allowance allowance, int signingKeyId) {
+    return Protocol.startMessage(LENGTH - Signature.LENGTH)
+        .writeInt64(allowance.wallet().value())
+        .writeBytes(allowance.id().toBytes())
+        .writeBytes(allowance.payerKey())
+        .writeInt64(allowance.ceiling())
+        .writeInt64(allowance.maxPaymentAmount())
+        .writeInt64(allowance.firstSerial())
+        .writeUint16(allowance.serialCount())
+        .writeInt64(allowance.expiresAtMillis())
+        .writeInt64(allowance.uploadDeadlineMillis())
+        .writeUint16(signingKeyId)
+        .toBytes();
+  }
+}

@@ -1,0 +1,145 @@
+package org.offpay.protocol.crypto;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.bouncycastle.util.Arrays.concatenate;
+
+import java.security.GeneralSecurityException;
+import java.util.Arrays;
+import javax.crypto.AEADBadTagException;
+import javax.crypto.Cipher;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Single-shot HPKE (RFC 9180) in base mode with DHKEM(X25519, HKDF-SHA256), HKDF-SHA256 and
+ * AES-128-GCM, for one {@code info} value. Thread-safe.
+ *
+ * <p>The key schedule is composed here because the native HPKE implementations cannot seal from a
+ * given seed, and they import the recipient's key again for every message.
+ */
+public final class Hpke {
+  /** The length of a public key, and of the encapsulated key that starts a sealed message. */
+  public static final int PUBLIC_KEY_LENGTH = 32;
+
+  private static final int TAG_LENGTH = 16;
+
+  /** The bytes that sealing adds to a plaintext. */
+  public static final int OVERHEAD_LENGTH = PUBLIC_KEY_LENGTH + TAG_LENGTH;
+
+  private static final int KEY_LENGTH = 16;
+  private static final int NONCE_LENGTH = 12;
+  private static final byte[] EMPTY = {};
+  private static final byte[] EMPTY_SALT = new byte[Sha256.LENGTH];
+  private static final byte[] MODE_BASE = {0};
+  private static final byte[] FIRST_BLOCK = {1};
+  private static final byte[] KEM_PREFIX =
+      concatenate("HPKE-v1KEM".getBytes(US_ASCII), new byte[] {0, 0x20});
+  private static final byte[] SUITE_PREFIX =
+      concatenate("HPKE-v1HPKE".getBytes(US_ASCII), new byte[] {0, 0x20, 0, 1, 0, 1});
+  private static final ThreadLocal<Cipher> DECRYPTORS = ThreadLocal.withInitial(Hpke::createCipher);
+
+  private final byte[] scheduleContext;
+
+  public Hpke(byte[] info) {
+    scheduleContext =
+        concatenate(
+            MODE_BASE,
+            extractKey(SUITE_PREFIX, EMPTY_SALT, "psk_id_hash", EMPTY),
+            extractKey(SUITE_PREFIX, EMPTY_SALT, "info_hash", info));
+  }
+
+  /**
+   * Returns {@code header}, the encapsulated key and the ciphertext, or null if {@code
+   * recipientKey} has low order. The header is the associated data. The ephemeral key is {@code
+   * DeriveKeyPair(seed)}, so a seed must never seal two different messages.
+   */
+  public byte @Nullable [] seal(
+      CryptoProvider crypto,
+      byte[] recipientKey,
+      SecretBytes seed,
+      byte[] header,
+      byte[] plaintext) {
+    byte[] derivationKey = extractKey(KEM_PREFIX, EMPTY_SALT, "dkp_prk", seed.exposeBytes());
+    AgreementKey ephemeralKey =
+        crypto.importX25519Key(
+            new SecretBytes(expandKey(KEM_PREFIX, derivationKey, "sk", EMPTY, SecretBytes.LENGTH)));
+    byte[] agreedSecret = ephemeralKey.computeSharedSecret(recipientKey);
+    if (agreedSecret == null) {
+      return null;
+    }
+    byte[] encapsulatedKey = ephemeralKey.getPublicKey();
+    try {
+      // A reused Cipher refuses to encrypt twice with one key and nonce, as recomputing a seal
+      // does.
+      Cipher cipher = createCipher();
+      initializeCipher(
+          cipher, Cipher.ENCRYPT_MODE, agreedSecret, concatenate(encapsulatedKey, recipientKey));
+      cipher.updateAAD(header);
+      return concatenate(header, encapsulatedKey, cipher.doFinal(plaintext));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("AES-GCM encryption failed", e);
+    }
+  }
+
+  /** Returns the plaintext of what {@link #seal} returned, or null if it is not authentic. */
+  public byte @Nullable [] open(AgreementKey recipientKey, byte[] sealed, int headerLength) {
+    if (sealed.length < headerLength + OVERHEAD_LENGTH) {
+      return null;
+    }
+    int ciphertextOffset = headerLength + PUBLIC_KEY_LENGTH;
+    byte[] encapsulatedKey = Arrays.copyOfRange(sealed, headerLength, ciphertextOffset);
+    byte[] agreedSecret = recipientKey.computeSharedSecret(encapsulatedKey);
+    if (agreedSecret == null) {
+      return null;
+    }
+    try {
+      Cipher cipher = DECRYPTORS.get();
+      initializeCipher(
+          cipher,
+          Cipher.DECRYPT_MODE,
+          agreedSecret,
+          concatenate(encapsulatedKey, recipientKey.getPublicKey()));
+      cipher.updateAAD(sealed, 0, headerLength);
+      return cipher.doFinal(sealed, ciphertextOffset, sealed.length - ciphertextOffset);
+    } catch (AEADBadTagException notAuthentic) {
+      return null;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("AES-GCM decryption failed", e);
+    }
+  }
+
+  private void initializeCipher(Cipher cipher, int mode, byte[] agreedSecret, byte[] kemContext)
+      throws GeneralSecurityException {
+    byte[] extractedSecret = extractKey(KEM_PREFIX, EMPTY_SALT, "eae_prk", agreedSecret);
+    byte[] sharedSecret =
+        expandKey(KEM_PREFIX, extractedSecret, "shared_secret", kemContext, Sha256.LENGTH);
+    byte[] secret = extractKey(SUITE_PREFIX, sharedSecret, "secret", EMPTY);
+    byte[] key = expandKey(SUITE_PREFIX, secret, "key", scheduleContext, KEY_LENGTH);
+    byte[] nonce = expandKey(SUITE_PREFIX, secret, "base_nonce", scheduleContext, NONCE_LENGTH);
+    cipher.init(
+        mode, new SecretKeySpec(key, "AES"), new GCMParameterSpec(TAG_LENGTH * Byte.SIZE, nonce));
+  }
+
+  /** LabeledExtract. */
+  private static byte[] extractKey(byte[] prefix, byte[] salt, String label, byte[] keyMaterial) {
+    return Sha256.computeMac(salt, prefix, label.getBytes(US_ASCII), keyMaterial);
+  }
+
+  /** LabeledExpand, for a {@code length} of at most one hash block. */
+  private static byte[] expandKey(
+      byte[] prefix, byte[] key, String label, byte[] info, int length) {
+    byte[] encodedLength = {0, (byte) length};
+    return Arrays.copyOf(
+        Sha256.computeMac(key, encodedLength, prefix, label.getBytes(US_ASCII), info, FIRST_BLOCK),
+        length);
+  }
+
+  private static Cipher createCipher() {
+    try {
+      return Cipher.getInstance("AES/GCM/NoPadding");
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("the platform does not provide AES-GCM", e);
+    }
+  }
+}

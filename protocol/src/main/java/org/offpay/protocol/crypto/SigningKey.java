@@ -1,0 +1,10 @@
+package org.offpay.protocol.crypto;
+
+/** A thread-safe private key for Ed25519 or ECDSA P-256, possibly held in secure hardware. */
+public interface SigningKey {
+  /** Returns 32 bytes for Ed25519, or an uncompressed SEC 1 point of 65 bytes for P-256. */
+  byte[] getPublicKey();
+
+  /** Returns a 64-byte signature. For P-256 it is r and s, over the SHA-256 of {@code message}. */
+  byte[] sign(byte[] message);
+}

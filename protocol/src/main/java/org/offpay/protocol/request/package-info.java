@@ -1,0 +1,2 @@
+/** Signatures on a wallet's HTTP requests. */
+package org.offpay.protocol.request;

@@ -1,0 +1,28 @@
+package org.offpay.protocol.upload;
+
+import org.offpay.protocol.Protocol;
+import org.offpay.protocol.Verdict;
+
+/** A gateway's answer to one packet. */
+public sealed interface UploadResult {
+  /** The bank's verdict, kept encoded because gateways cache it and relays forward it. */
+  record Decided(byte[] encodedVerdict) implements UploadResult {
+    public Decided {
+      Protocol.requireRange(
+          "verdict length", encodedVerdict.length, Verdict.LENGTH, Verdict.LENGTH);
+    }
+
+    /** Decodes the verdict without verifying its signature. */
+    public Verdict decodeVerdict() {
+      return Verdict.decode(encodedVerdict);
+    }
+  }
+
+  /** No verdict yet: the phone keeps the packet and uploads it again. */
+  enum Undecided implements UploadResult {
+    /** The gateway has stored the packet durably and retries it. */
+    PENDING,
+    /** The gateway is overloaded and has not taken the packet. */
+    RETRY
+  }
+}
