@@ -1,0 +1,4 @@
+package org.offpay.ledger.api;
+
+/** The result of a request that returns no data. */
+public record Done() {}

@@ -1,0 +1,25 @@
+package org.offpay.ledger.api;
+
+/** Why a shard refused a request. A refused request moved no money. */
+public enum RefusalCode {
+  INVALID_ARGUMENT,
+  UNKNOWN_WALLET,
+  NOT_FOUND,
+  INSUFFICIENT_FUNDS,
+  /** The deposit, refund or compensation would exceed its cap. */
+  LIMIT_EXCEEDED,
+  /** The external reference was already used with other arguments. */
+  REFERENCE_CONFLICT,
+  WALLET_FROZEN,
+  /** The wallet double-spent or overspent, and gets no new allowance. */
+  WALLET_BLOCKED,
+  STALE_KEY_VERSION,
+  STALE_REQUEST_SEQUENCE,
+  REQUEST_EXPIRED,
+  /** The cluster document is not at the expected version. */
+  VERSION_CONFLICT,
+  /** This replica holds no cut for the epoch; take the snapshot again under a new epoch. */
+  SNAPSHOT_MISSING,
+  /** The feed position is before the oldest retained record. */
+  FEED_TRUNCATED
+}

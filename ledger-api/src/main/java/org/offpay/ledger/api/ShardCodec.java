@@ -1,0 +1,145 @@
+package org.offpay.ledger.api;
+
+import com.fasterxml.jackson.databind.type.TypeFactory;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.offpay.ledger.api.command.AcknowledgeTransfer;
+import org.offpay.ledger.api.command.ApplyTransfer;
+import org.offpay.ledger.api.command.Compensate;
+import org.offpay.ledger.api.command.CreateWallet;
+import org.offpay.ledger.api.command.CutSnapshot;
+import org.offpay.ledger.api.command.Deposit;
+import org.offpay.ledger.api.command.IssueAllowance;
+import org.offpay.ledger.api.command.PutDocument;
+import org.offpay.ledger.api.command.Refund;
+import org.offpay.ledger.api.command.RegisterWallet;
+import org.offpay.ledger.api.command.RemoveFeedConsumer;
+import org.offpay.ledger.api.command.ReplaceKey;
+import org.offpay.ledger.api.command.SealOutbox;
+import org.offpay.ledger.api.command.SetFeedCursor;
+import org.offpay.ledger.api.command.SetShardCount;
+import org.offpay.ledger.api.command.SetWalletStatus;
+import org.offpay.ledger.api.command.Withdraw;
+import org.offpay.ledger.api.query.FindExternalTransaction;
+import org.offpay.ledger.api.query.FindRegistration;
+import org.offpay.ledger.api.query.GetDocument;
+import org.offpay.ledger.api.query.ListAllowances;
+import org.offpay.ledger.api.query.ListEvidence;
+import org.offpay.ledger.api.query.ListFeedConsumers;
+import org.offpay.ledger.api.query.ListPayments;
+import org.offpay.ledger.api.query.ReadFeed;
+import org.offpay.ledger.api.query.ReadPendingCredits;
+import org.offpay.ledger.api.query.ReadShard;
+import org.offpay.ledger.api.query.ReadSnapshotCredits;
+import org.offpay.ledger.api.query.ReadSnapshotDigest;
+import org.offpay.ledger.api.query.ReadSnapshotRows;
+import org.offpay.ledger.api.query.ReadSnapshotSummary;
+import org.offpay.ledger.api.query.ReadStatement;
+import org.offpay.ledger.api.query.ReadWallet;
+
+/**
+ * Encodes requests and replies as one tag byte followed by {@link Cbor}. Decoding malformed bytes
+ * throws {@link IllegalArgumentException}.
+ */
+public final class ShardCodec {
+  /** A request's tag is its index here. Logs store the tags, so only append. */
+  private static final List<Class<? extends ShardRequest<?>>> REQUEST_TYPES =
+      List.of(
+          RegisterWallet.class,
+          CreateWallet.class,
+          Deposit.class,
+          Withdraw.class,
+          IssueAllowance.class,
+          ReplaceKey.class,
+          SetWalletStatus.class,
+          Refund.class,
+          Compensate.class,
+          PutDocument.class,
+          SetShardCount.class,
+          SetFeedCursor.class,
+          RemoveFeedConsumer.class,
+          CutSnapshot.class,
+          SealOutbox.class,
+          ApplyTransfer.class,
+          AcknowledgeTransfer.class,
+          FlushOutbox.class,
+          ReadWallet.class,
+          ReadPendingCredits.class,
+          ListAllowances.class,
+          FindRegistration.class,
+          FindExternalTransaction.class,
+          GetDocument.class,
+          ReadShard.class,
+          ReadFeed.class,
+          ReadStatement.class,
+          ListPayments.class,
+          ListEvidence.class,
+          ListFeedConsumers.class,
+          ReadSnapshotSummary.class,
+          ReadSnapshotRows.class,
+          ReadSnapshotCredits.class,
+          ReadSnapshotDigest.class);
+
+  private static final ClassValue<Class<?>> RESULT_TYPES =
+      new ClassValue<>() {
+        @Override
+        protected Class<?> computeValue(Class<?> requestType) {
+          return TypeFactory.defaultInstance()
+              .constructType(requestType)
+              .findTypeParameters(ShardRequest.class)[0]
+              .getRawClass();
+        }
+      };
+
+  private static final int SUCCESS_TAG = 0;
+  private static final int REFUSAL_TAG = 1;
+
+  private ShardCodec() {}
+
+  /** Encodes {@code request} for the wire or the log. */
+  public static byte[] encodeRequest(ShardRequest<?> request) {
+    return encodeTagged(REQUEST_TYPES.indexOf(request.getClass()), request);
+  }
+
+  /** Decodes and validates a request. */
+  public static ShardRequest<?> decodeRequest(byte[] bytes) {
+    return Cbor.decode(bytes, 1, REQUEST_TYPES.get(readTag(bytes, REQUEST_TYPES.size())));
+  }
+
+  /** Encodes {@code reply}. */
+  public static byte[] encodeReply(Reply reply) {
+    return reply instanceof Reply.Success success
+        ? encodeTagged(SUCCESS_TAG, success.result())
+        : encodeTagged(REFUSAL_TAG, reply);
+  }
+
+  /**
+   * Decodes the reply to {@code request}.
+   *
+   * @throws RefusalException if the reply is a refusal
+   */
+  @SuppressWarnings("unchecked") // RESULT_TYPES resolves exactly R.
+  public static <R> R decodeReply(ShardRequest<R> request, byte[] bytes) {
+    if (readTag(bytes, REFUSAL_TAG + 1) == REFUSAL_TAG) {
+      Reply.Refusal refusal = Cbor.decode(bytes, 1, Reply.Refusal.class);
+      throw new RefusalException(refusal.code(), refusal.message());
+    }
+    return (R) Cbor.decode(bytes, 1, RESULT_TYPES.get(request.getClass()));
+  }
+
+  private static byte[] encodeTagged(int tag, Object value) {
+    byte[] body = Cbor.encode(value);
+    return ByteBuffer.allocate(1 + body.length).put((byte) tag).put(body).array();
+  }
+
+  private static int readTag(byte[] bytes, int tagCount) {
+    if (bytes.length == 0) {
+      throw new IllegalArgumentException("the message is empty");
+    }
+    int tag = Byte.toUnsignedInt(bytes[0]);
+    if (tag >= tagCount) {
+      throw new IllegalArgumentException("unknown message tag " + tag);
+    }
+    return tag;
+  }
+}

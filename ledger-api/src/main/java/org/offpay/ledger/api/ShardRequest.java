@@ -1,0 +1,8 @@
+package org.offpay.ledger.api;
+
+/**
+ * A request to one shard: a command, a query or {@link FlushOutbox}.
+ *
+ * @param <R> the type of its result
+ */
+public interface ShardRequest<R> {}

@@ -1,0 +1,22 @@
+package org.offpay.ledger.api.command;
+
+import org.offpay.ledger.api.ShardRequest;
+
+/**
+ * A request that goes through a shard's log.
+ *
+ * @param <R> the type of its result
+ */
+public sealed interface Command<R> extends ShardRequest<R>
+    permits RegisterWallet,
+        CreateWallet,
+        Deposit,
+        Debit,
+        ReplaceKey,
+        SetWalletStatus,
+        PutDocument,
+        SetShardCount,
+        SetFeedCursor,
+        RemoveFeedConsumer,
+        SealOutbox,
+        EpochCommand {}

@@ -1,0 +1,11 @@
+package org.offpay.ledger.api.command;
+
+import org.offpay.ledger.api.Done;
+import org.offpay.ledger.api.Limits;
+
+/** Stops retaining feed records for {@code consumer}. */
+public record RemoveFeedConsumer(String consumer) implements Command<Done> {
+  public RemoveFeedConsumer {
+    Limits.requireText("consumer", consumer);
+  }
+}

@@ -1,0 +1,81 @@
+package org.offpay.ledger.api.feed;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.offpay.ledger.api.Cbor;
+import org.offpay.ledger.api.Decision;
+import org.offpay.protocol.PaymentLayout;
+
+/**
+ * The fixed-size encoding of a {@link FeedEvent}: a tag byte, then for a payment the packed
+ * decision and the signed payment, and for any other event {@link Cbor} padded with zeros.
+ */
+public final class FeedCodec {
+  private static final int PAYMENT_TAG = 0;
+  private static final int DECISION_OFFSET = 1;
+
+  /** The offset of the signed payment in a payment's record. */
+  public static final int PAYMENT_OFFSET = DECISION_OFFSET + Long.BYTES;
+
+  public static final int RECORD_LENGTH = PAYMENT_OFFSET + PaymentLayout.SIGNED_LENGTH;
+
+  /** An event's tag is its index here. Archives store the tags, so only append. */
+  private static final List<Class<? extends FeedEvent>> EVENT_TYPES =
+      List.of(
+          FeedEvent.PaymentDecided.class,
+          FeedEvent.Deposited.class,
+          FeedEvent.Withdrawn.class,
+          FeedEvent.AllowanceIssued.class,
+          FeedEvent.EscrowReleased.class,
+          FeedEvent.Refunded.class,
+          FeedEvent.Compensated.class);
+
+  private FeedCodec() {}
+
+  /** Overwrites {@code record} with the signed payment at {@code offset} and its decision. */
+  public static void encodePayment(
+      long packedDecision, ByteBuffer payments, int offset, byte[] record) {
+    ByteBuffer.wrap(record).put((byte) PAYMENT_TAG).putLong(packedDecision);
+    payments.get(offset, record, PAYMENT_OFFSET, PaymentLayout.SIGNED_LENGTH);
+  }
+
+  /** Returns the packed decision in a payment's record. */
+  public static long getPackedDecision(byte[] record) {
+    return ByteBuffer.wrap(record).getLong(DECISION_OFFSET);
+  }
+
+  /** Returns the signed payment in a payment's record. */
+  public static byte[] getSignedPayment(byte[] record) {
+    return Arrays.copyOfRange(record, PAYMENT_OFFSET, RECORD_LENGTH);
+  }
+
+  /** Encodes {@code event} in {@link #RECORD_LENGTH} bytes. */
+  public static byte[] encode(FeedEvent event) {
+    byte[] record = new byte[RECORD_LENGTH];
+    if (event instanceof FeedEvent.PaymentDecided payment) {
+      Decision decision = payment.decision();
+      long packed =
+          Decision.pack(decision.outcome(), decision.signingKeyId(), decision.decidedAtMillis());
+      encodePayment(packed, ByteBuffer.wrap(payment.signedPayment()), 0, record);
+    } else {
+      ByteBuffer.wrap(record)
+          .put((byte) EVENT_TYPES.indexOf(event.getClass()))
+          .put(Cbor.encode(event));
+    }
+    return record;
+  }
+
+  /** Decodes a record. */
+  public static FeedEvent decode(byte[] record) {
+    int tag = Byte.toUnsignedInt(record[0]);
+    if (tag >= EVENT_TYPES.size()) {
+      throw new IllegalArgumentException("unknown feed record tag " + tag);
+    }
+    if (tag == PAYMENT_TAG) {
+      return new FeedEvent.PaymentDecided(
+          Decision.unpack(getPackedDecision(record)), getSignedPayment(record));
+    }
+    return Cbor.decode(Arrays.copyOfRange(record, 1, RECORD_LENGTH), EVENT_TYPES.get(tag));
+  }
+}

@@ -1,0 +1,88 @@
+package org.offpay.ledger.api.feed;
+
+import java.nio.ByteBuffer;
+import org.offpay.ledger.api.AllowanceTerms;
+import org.offpay.ledger.api.Decision;
+import org.offpay.protocol.PaymentLayout;
+import org.offpay.protocol.WalletId;
+
+/**
+ * A money movement, recorded on the home shard of {@link #wallet()}. Transfers between shards are
+ * not events: they only deliver the credits of events.
+ */
+public sealed interface FeedEvent {
+  long timeMillis();
+
+  /** Returns the wallet that the event starts from. */
+  WalletId wallet();
+
+  long amount();
+
+  /** The bank added {@code amount} to the balance. */
+  record Deposited(long timeMillis, WalletId wallet, long amount, String externalReference)
+      implements FeedEvent {}
+
+  /** The bank removed {@code amount} from the balance. */
+  record Withdrawn(long timeMillis, WalletId wallet, long amount, String externalReference)
+      implements FeedEvent {}
+
+  /** The allowance's ceiling moved from balance to escrow. */
+  record AllowanceIssued(long timeMillis, AllowanceTerms terms) implements FeedEvent {
+    @Override
+    public WalletId wallet() {
+      return terms.wallet();
+    }
+
+    @Override
+    public long amount() {
+      return terms.ceiling();
+    }
+  }
+
+  /** The unspent {@code amount}, possibly 0, moved from escrow back to the balance. */
+  record EscrowReleased(long timeMillis, WalletId wallet, long amount, byte[] allowanceId)
+      implements FeedEvent {}
+
+  /**
+   * A recorded decision. If {@code SETTLED}, the amount moved from the payer's escrow to the
+   * payee's balance; if {@code OVERSPEND}, no money moved.
+   */
+  record PaymentDecided(Decision decision, byte[] signedPayment) implements FeedEvent {
+    @Override
+    public long timeMillis() {
+      return decision.decidedAtMillis();
+    }
+
+    @Override
+    public WalletId wallet() {
+      return new WalletId(readField(PaymentLayout.PAYER_OFFSET));
+    }
+
+    @Override
+    public long amount() {
+      return readField(PaymentLayout.AMOUNT_OFFSET);
+    }
+
+    public WalletId payee() {
+      return new WalletId(readField(PaymentLayout.PAYEE_OFFSET));
+    }
+
+    public long serial() {
+      return readField(PaymentLayout.SERIAL_OFFSET);
+    }
+
+    private long readField(int offset) {
+      return ByteBuffer.wrap(signedPayment).getLong(offset);
+    }
+  }
+
+  /** The payee of a payment moved {@code amount} from its balance to the payer's. */
+  record Refunded(
+      long timeMillis, WalletId wallet, long amount, WalletId recipient, byte[] paymentId)
+      implements FeedEvent {}
+
+  /** The guarantee wallet moved {@code amount} from its balance to a defrauded payee's. */
+  record Compensated(
+      long timeMillis, WalletId wallet, long amount, WalletId recipient, byte[] paymentId)
+      implements FeedEvent {}
+}

@@ -1,0 +1,20 @@
+package org.offpay.ledger.api.query;
+
+import org.offpay.ledger.api.ShardRequest;
+
+/**
+ * A request that reads a shard. A node answers it after a read index, so it is linearizable.
+ *
+ * @param <R> the type of its result
+ */
+public sealed interface Query<R> extends ShardRequest<R>
+    permits ReadWallet,
+        ReadPendingCredits,
+        ListAllowances,
+        FindRegistration,
+        FindExternalTransaction,
+        GetDocument,
+        ReadShard,
+        ListEvidence,
+        ListFeedConsumers,
+        ScanQuery {}

@@ -1,0 +1,42 @@
+package org.offpay.ledger.store;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's append-only sequence of records of {@code FeedCodec.RECORD_LENGTH} bytes, with two
+ * indexes. Positions count from 0 without gaps.
+ *
+ * <p>The ledger writes under its lock. Any thread reads without that lock, concurrently with the
+ * writer, and must see every write that happened before the read. The indexes may return positions
+ * that are already truncated.
+ */
+public interface Archive {
+  /** The position that stands for no record. */
+  long NO_POSITION = -1;
+
+  /** Appends a copy of {@code record} and returns its position. */
+  long append(byte[] record);
+
+  /** Indexes the decision for a serial. Called at most once for each pair of payer and serial. */
+  void indexSerial(long payer, long serial, long position);
+
+  /** Adds a position to the posting list of {@code wallet}, which may belong to any shard. */
+  void indexWallet(long wallet, long position);
+
+  /** Allows the store to delete the records before {@code position} and their index entries. */
+  void truncateBefore(long position);
+
+  /** Returns the record at {@code position}, or null if it has been deleted. */
+  byte @Nullable [] read(long position);
+
+  /** Returns the position of the decision for a serial, or {@link #NO_POSITION}. */
+  long findSerial(long payer, long serial);
+
+  /** Returns the positions for {@code fromSerial <= serial < toSerial}, in order of serial. */
+  long[] listSerials(long payer, long fromSerial, long toSerial);
+
+  /**
+   * Returns up to {@code limit} ascending positions of a posting list, from {@code fromPosition}.
+   */
+  long[] listPostings(long wallet, long fromPosition, int limit);
+}
