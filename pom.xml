@@ -195,6 +195,30 @@
             </properties>
           </configuration>
         </plugin>
+        <plugin>
+          <!-- A module that phones embed lists this plugin. It allows Android API 26 and what D8 desugars. -->
+          <groupId>org.codehaus.mojo</groupId>
+          <artifactId>animal-sniffer-maven-plugin</artifactId>
+          <version>1.28</version>
+          <configuration>
+            <signature>
+              <groupId>com.toasttab.android</groupId>
+              <artifactId>gummy-bears-api-26</artifactId>
+              <version>0.12.0</version>
+            </signature>
+            <ignores>
+              <ignore>java.lang.Record</ignore>
+            </ignores>
+            <skip>${quick}</skip>
+          </configuration>
+          <executions>
+            <execution>
+              <goals>
+                <goal>check</goal>
+              </goals>
+            </execution>
+          </executions>
+        </plugin>
       </plugins>
     </pluginManagement>
     <plugins>

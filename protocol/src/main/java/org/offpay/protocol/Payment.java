@@ -38,7 +38,7 @@ public record Payment(
         PayeeAddress.readFrom(reader),
         reader.readInt64(),
         reader.readInt64(),
-        new RequestId(reader.readBytes(RequestId.LENGTH)),
+        RequestId.readFrom(reader),
         new Nonce(reader.readBytes(Nonce.LENGTH)));
   }
 

@@ -1,6 +1,7 @@
 package org.offpay.protocol;
 
 import java.util.Random;
+import org.offpay.protocol.encoding.ByteReader;
 import org.offpay.protocol.encoding.FixedBytes;
 
 /** The payee's random identifier of one payment request. */
@@ -9,6 +10,10 @@ public final class RequestId extends FixedBytes {
 
   public RequestId(byte[] bytes) {
     super("request id", LENGTH, bytes);
+  }
+
+  public static RequestId readFrom(ByteReader reader) {
+    return new RequestId(reader.readBytes(LENGTH));
   }
 
   public static RequestId generate(Random random) {

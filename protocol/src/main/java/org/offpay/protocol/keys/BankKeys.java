@@ -99,6 +99,16 @@ public final class BankKeys {
                     added.signature())));
   }
 
+  /** Returns the union with a peer's certificates, unless the root key did not sign them all. */
+  public Optional<BankKeys> tryAddCertificates(
+      CryptoProvider crypto, Collection<KeyCertificate> newCertificates) {
+    try {
+      return Optional.of(addKeys(crypto, newCertificates, List.of()));
+    } catch (MalformedMessageException invalidSignature) {
+      return Optional.empty();
+    }
+  }
+
   public BankId getBankId() {
     return bankId;
   }
