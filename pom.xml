@@ -11,6 +11,7 @@
   <modules>
     <module>protocol</module>
     <module>native-crypto</module>
+    <module>keyring</module>
     <module>ledger-api</module>
     <module>ledger</module>
     <module>storage</module>
@@ -119,6 +120,12 @@
         <groupId>org.jctools</groupId>
         <artifactId>jctools-core</artifactId>
         <version>4.0.7</version>
+      </dependency>
+      <dependency>
+        <groupId>software.amazon.cryptools</groupId>
+        <artifactId>AmazonCorrettoCryptoProvider</artifactId>
+        <version>2.5.0</version>
+        <classifier>linux-x86_64</classifier>
       </dependency>
       <dependency>
         <groupId>org.conscrypt</groupId>
