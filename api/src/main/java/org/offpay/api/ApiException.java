@@ -1,0 +1,33 @@
+package org.offpay.api;
+
+/** A refused or failed request: thrown by a gateway's handlers, and again by the client. */
+public final class ApiException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+  private static final int TOO_MANY_REQUESTS = 429;
+  private static final int FIRST_SERVER_ERROR = 500;
+
+  private final transient Problem problem;
+
+  public ApiException(Problem problem) {
+    super(problem.code() + ": " + problem.detail());
+    this.problem = problem;
+  }
+
+  public ApiException(ErrorCode code, String detail) {
+    this(Problem.of(code, detail));
+  }
+
+  public Problem getProblem() {
+    return problem;
+  }
+
+  /** Returns whether the problem has the code {@code expected}. */
+  public boolean hasCode(ErrorCode expected) {
+    return problem.hasCode(expected);
+  }
+
+  /** Returns whether the result is unknown, so that the same request should be sent again. */
+  public boolean isRetryable() {
+    return problem.status() == TOO_MANY_REQUESTS || problem.status() >= FIRST_SERVER_ERROR;
+  }
+}

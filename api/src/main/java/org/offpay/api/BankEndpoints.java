@@ -1,0 +1,266 @@
+package org.offpay.api;
+
+import java.util.List;
+import org.offpay.api.bank.DepositBatch;
+import org.offpay.api.bank.DepositResults;
+import org.offpay.api.bank.EnrolmentCode;
+import org.offpay.api.bank.EnrolmentCodeRequest;
+import org.offpay.api.bank.KeyReplacement;
+import org.offpay.api.bank.RegisteredWallet;
+import org.offpay.api.bank.Registration;
+import org.offpay.api.bank.RegistrationBatch;
+import org.offpay.api.bank.RegistrationResults;
+import org.offpay.api.bank.StatusChange;
+import org.offpay.api.bank.Transaction;
+import org.offpay.api.bank.TransactionRequest;
+import org.offpay.api.bank.WalletDetails;
+import org.offpay.api.fraud.Compensation;
+import org.offpay.api.fraud.CompensationRequest;
+import org.offpay.api.fraud.FraudProofPage;
+import org.offpay.api.history.CursorCommit;
+import org.offpay.api.history.EventPage;
+import org.offpay.api.history.FeedConsumers;
+import org.offpay.api.history.PaymentDetails;
+import org.offpay.api.history.StatementPage;
+import org.offpay.api.policy.VersionedPolicy;
+import org.offpay.api.snapshot.ReplicaDigests;
+import org.offpay.api.snapshot.Snapshot;
+import org.offpay.api.snapshot.SnapshotPage;
+import org.offpay.api.wallet.AllowancePage;
+
+/**
+ * The endpoints of the listener for the bank's own systems, which requires a client certificate.
+ */
+public final class BankEndpoints {
+  private static final EndpointTable TABLE = new EndpointTable();
+
+  public static final Endpoint<Registration, RegisteredWallet> REGISTER_WALLET =
+      TABLE.addWrite(
+          "registerWallet",
+          Access.OPERATOR,
+          "POST /v1/bank/wallets",
+          Registration.class,
+          RegisteredWallet.class,
+          "Register a wallet");
+  public static final Endpoint<RegistrationBatch, RegistrationResults> REGISTER_WALLETS =
+      TABLE.addWrite(
+          "registerWallets",
+          Access.OPERATOR,
+          "POST /v1/bank/wallet-batches",
+          RegistrationBatch.class,
+          RegistrationResults.class,
+          "Register up to 10000 wallets, each independently");
+  public static final Endpoint<Void, WalletDetails> FIND_WALLET =
+      TABLE.addRead(
+          "findWallet",
+          Access.AUDITOR,
+          "/v1/bank/wallets",
+          WalletDetails.class,
+          "Find a wallet by the reference of its registration",
+          Parameter.EXTERNAL_REFERENCE,
+          Parameter.CONSISTENCY);
+  public static final Endpoint<Void, WalletDetails> GET_WALLET =
+      TABLE.addRead(
+          "getWallet",
+          Access.AUDITOR,
+          "/v1/bank/wallets/{wallet}",
+          WalletDetails.class,
+          "Read a wallet and its balance",
+          Parameter.WALLET,
+          Parameter.CONSISTENCY);
+  public static final Endpoint<EnrolmentCodeRequest, EnrolmentCode> CREATE_ENROLMENT_CODE =
+      TABLE.addWrite(
+          "createEnrolmentCode",
+          Access.OPERATOR,
+          "POST /v1/bank/wallets/{wallet}/enrolment-codes",
+          EnrolmentCodeRequest.class,
+          EnrolmentCode.class,
+          "Create a one-time code with which a phone sets the wallet's key",
+          Parameter.WALLET);
+  public static final Endpoint<StatusChange, Transaction> CHANGE_STATUS =
+      TABLE.addWrite(
+          "changeStatus",
+          Access.OPERATOR,
+          "POST /v1/bank/wallets/{wallet}/status-changes",
+          StatusChange.class,
+          Transaction.class,
+          "Freeze, block or activate a wallet",
+          Parameter.WALLET);
+  public static final Endpoint<KeyReplacement, WalletDetails> REPLACE_KEY =
+      TABLE.addWrite(
+          "replaceKey",
+          Access.OPERATOR,
+          "POST /v1/bank/wallets/{wallet}/key-replacements",
+          KeyReplacement.class,
+          WalletDetails.class,
+          "Replace or remove a wallet's key",
+          Parameter.WALLET);
+  public static final Endpoint<TransactionRequest, Transaction> DEPOSIT =
+      TABLE.addWrite(
+          "deposit",
+          Access.OPERATOR,
+          "POST /v1/bank/deposits",
+          TransactionRequest.class,
+          Transaction.class,
+          "Add money to a wallet");
+  public static final Endpoint<DepositBatch, DepositResults> DEPOSIT_BATCH =
+      TABLE.addWrite(
+          "depositBatch",
+          Access.OPERATOR,
+          "POST /v1/bank/deposit-batches",
+          DepositBatch.class,
+          DepositResults.class,
+          "Make up to 10000 deposits, each independently");
+  public static final Endpoint<TransactionRequest, Transaction> WITHDRAW =
+      TABLE.addWrite(
+          "withdraw",
+          Access.OPERATOR,
+          "POST /v1/bank/withdrawals",
+          TransactionRequest.class,
+          Transaction.class,
+          "Remove money from a wallet's balance");
+  public static final Endpoint<Void, Transaction> FIND_TRANSACTION =
+      TABLE.addRead(
+          "findTransaction",
+          Access.AUDITOR,
+          "/v1/bank/wallets/{wallet}/transactions",
+          Transaction.class,
+          "Find a deposit, withdrawal or status change by its reference",
+          Parameter.WALLET,
+          Parameter.EXTERNAL_REFERENCE);
+  public static final Endpoint<Void, AllowancePage> LIST_ALLOWANCES =
+      TABLE.addRead(
+          "listAllowances",
+          Access.AUDITOR,
+          "/v1/bank/wallets/{wallet}/allowances",
+          AllowancePage.class,
+          "List a wallet's unretired allowances",
+          Parameter.WALLET,
+          Parameter.FROM_SERIAL);
+  public static final Endpoint<Void, PaymentDetails> GET_PAYMENT =
+      TABLE.addRead(
+          "getPayment",
+          Access.AUDITOR,
+          "/v1/bank/wallets/{wallet}/payments/{serial}",
+          PaymentDetails.class,
+          "Look up a payment by its payer and serial",
+          Parameter.WALLET,
+          Parameter.SERIAL);
+  public static final Endpoint<Void, StatementPage> GET_STATEMENT =
+      TABLE.addRead(
+          "getStatement",
+          Access.AUDITOR,
+          "/v1/bank/wallets/{wallet}/statement",
+          StatementPage.class,
+          "Read a page of a wallet's statement",
+          Parameter.WALLET,
+          Parameter.CURSOR,
+          Parameter.UNTIL,
+          Parameter.LIMIT);
+  public static final Endpoint<Void, String> GET_STATEMENT_CSV =
+      TABLE.addRead(
+          "getStatementCsv",
+          Access.AUDITOR,
+          "/v1/bank/wallets/{wallet}/statement.csv",
+          String.class,
+          "Read a page of a wallet's statement as CSV",
+          Parameter.WALLET,
+          Parameter.CURSOR,
+          Parameter.UNTIL,
+          Parameter.LIMIT);
+  public static final Endpoint<Void, VersionedPolicy> GET_POLICY =
+      TABLE.addRead(
+          "getPolicy", Access.AUDITOR, "/v1/bank/policy", VersionedPolicy.class, "Read the policy");
+  public static final Endpoint<VersionedPolicy, VersionedPolicy> UPDATE_POLICY =
+      TABLE.addWrite(
+          "updatePolicy",
+          Access.OPERATOR,
+          "PUT /v1/bank/policy",
+          VersionedPolicy.class,
+          VersionedPolicy.class,
+          "Replace the given version of the policy; issued allowances keep their terms");
+  public static final Endpoint<Void, Snapshot> TAKE_SNAPSHOT =
+      TABLE.addWrite(
+          "takeSnapshot",
+          Access.AUDITOR,
+          "POST /v1/bank/snapshots",
+          Void.class,
+          Snapshot.class,
+          "Take a consistent snapshot and sum its rows");
+  public static final Endpoint<Void, SnapshotPage> EXPORT_SNAPSHOT =
+      TABLE.addRead(
+          "exportSnapshot",
+          Access.AUDITOR,
+          "/v1/bank/snapshots/{epoch}/wallets",
+          SnapshotPage.class,
+          "Read a page of a snapshot's wallets",
+          Parameter.EPOCH,
+          Parameter.FROM_WALLET,
+          Parameter.LIMIT);
+  public static final Endpoint<Void, ReplicaDigests> GET_REPLICA_DIGESTS =
+      TABLE.addRead(
+          "getReplicaDigests",
+          Access.AUDITOR,
+          "/v1/bank/snapshots/{epoch}/digests",
+          ReplicaDigests.class,
+          "Hash each replica's copy of a snapshot",
+          Parameter.EPOCH);
+  public static final Endpoint<Void, EventPage> READ_FEED =
+      TABLE.addRead(
+          "readFeed",
+          Access.AUDITOR,
+          "/v1/bank/feed",
+          EventPage.class,
+          "Read a page of the gapless feed of all money movements",
+          Parameter.CURSOR,
+          Parameter.UNTIL,
+          Parameter.LIMIT);
+  public static final Endpoint<Void, FeedConsumers> LIST_CONSUMERS =
+      TABLE.addRead(
+          "listConsumers",
+          Access.AUDITOR,
+          "/v1/bank/feed/consumers",
+          FeedConsumers.class,
+          "List the feed's consumers");
+  public static final Endpoint<CursorCommit, FeedConsumers> COMMIT_CURSOR =
+      TABLE.addWrite(
+          "commitCursor",
+          Access.OPERATOR,
+          "PUT /v1/bank/feed/consumers/{consumer}",
+          CursorCommit.class,
+          FeedConsumers.class,
+          "Register a consumer or advance its cursor; retention waits for it",
+          Parameter.CONSUMER);
+  public static final Endpoint<Void, FeedConsumers> REMOVE_CONSUMER =
+      TABLE.addWrite(
+          "removeConsumer",
+          Access.OPERATOR,
+          "DELETE /v1/bank/feed/consumers/{consumer}",
+          Void.class,
+          FeedConsumers.class,
+          "Stop retaining records for a consumer",
+          Parameter.CONSUMER);
+  public static final Endpoint<Void, FraudProofPage> LIST_FRAUD_PROOFS =
+      TABLE.addRead(
+          "listFraudProofs",
+          Access.AUDITOR,
+          "/v1/bank/fraud-proofs",
+          FraudProofPage.class,
+          "List proofs of double spends and overspends, by wallet and serial",
+          Parameter.FROM_WALLET,
+          Parameter.FROM_SERIAL);
+  public static final Endpoint<CompensationRequest, Compensation> COMPENSATE =
+      TABLE.addWrite(
+          "compensate",
+          Access.OPERATOR,
+          "POST /v1/bank/compensations",
+          CompensationRequest.class,
+          Compensation.class,
+          "Pay a defrauded payee from the guarantee wallet, once per payment");
+
+  private BankEndpoints() {}
+
+  public static List<Endpoint<?, ?>> listEndpoints() {
+    return TABLE.listEndpoints();
+  }
+}

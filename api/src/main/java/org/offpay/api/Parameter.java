@@ -1,0 +1,95 @@
+package org.offpay.api;
+
+import java.util.function.Function;
+import org.offpay.api.history.Cursor;
+import org.offpay.api.wallet.Consistency;
+import org.offpay.protocol.Protocol;
+import org.offpay.protocol.WalletId;
+
+/**
+ * A path or query parameter. Its values print with {@code toString} in the form that {@code parser}
+ * reads.
+ */
+public record Parameter<T>(
+    String name, Class<T> type, Function<String, T> parser, String description) {
+  public static final Parameter<WalletId> WALLET =
+      new Parameter<>("wallet", WalletId.class, WalletId::parse, "A wallet id.");
+  public static final Parameter<WalletId> FROM_WALLET =
+      new Parameter<>(
+          "from_wallet", WalletId.class, WalletId::parse, "The previous page's next_wallet.");
+  public static final Parameter<Consistency> CONSISTENCY =
+      ofEnum(
+          "consistency",
+          Consistency.class,
+          "strong (default) fails if a shard is unreachable; available returns a lower bound.");
+  public static final Parameter<String> EXTERNAL_REFERENCE =
+      new Parameter<>(
+          "external_reference",
+          String.class,
+          Parameter::parseReference,
+          "The reference of the original request.");
+  public static final Parameter<String> CONSUMER =
+      new Parameter<>("consumer", String.class, Parameter::parseConsumer, "The consumer's name.");
+  public static final Parameter<Cursor> CURSOR =
+      new Parameter<>(
+          "cursor",
+          Cursor.class,
+          Cursor::parse,
+          "The previous page's next_cursor; by default the oldest retained record.");
+  public static final Parameter<Cursor> UNTIL =
+      new Parameter<>(
+          "until", Cursor.class, Cursor::parse, "Where to stop, such as a snapshot's feed_cursor.");
+  public static final Parameter<Long> SERIAL =
+      ofInteger("serial", 0, Validation.MAX_AMOUNT, "The payment's serial.");
+  public static final Parameter<Long> FROM_SERIAL =
+      ofInteger("from_serial", 0, Validation.MAX_AMOUNT, "The previous page's next_serial.");
+  public static final Parameter<Long> EPOCH =
+      ofInteger("epoch", 1, Long.MAX_VALUE, "The snapshot's epoch.");
+  public static final Parameter<Long> LIMIT =
+      ofInteger(
+          "limit",
+          1,
+          Validation.MAX_BATCH_SIZE,
+          "The most items to return: 100 by default, at most 10000.");
+
+  /**
+   * Returns the value that {@code text} represents.
+   *
+   * @throws ApiException {@code invalid_request}, naming this parameter
+   */
+  public T parseValue(String text) {
+    try {
+      return parser.apply(text);
+    } catch (IllegalArgumentException e) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST, "parameter " + name + ": " + e.getMessage());
+    }
+  }
+
+  private static Parameter<Long> ofInteger(String name, long min, long max, String description) {
+    Function<String, Long> parser =
+        text -> {
+          Validation.check(text.matches("-?[0-9]{1,18}"), "expected an integer", text);
+          long value = Long.parseLong(text);
+          Protocol.requireRange("the value", value, min, max);
+          return value;
+        };
+    return new Parameter<>(name, Long.class, parser, description);
+  }
+
+  private static <T extends Enum<T>> Parameter<T> ofEnum(
+      String name, Class<T> type, String description) {
+    return new Parameter<>(name, type, text -> ApiJson.parseEnum(type, text), description);
+  }
+
+  private static String parseReference(String text) {
+    Validation.checkReference("the value", text);
+    return text;
+  }
+
+  private static String parseConsumer(String text) {
+    Validation.check(
+        text.matches("[A-Za-z0-9_-]{1,64}"), "expected 1 to 64 letters, digits, '_' or '-'", text);
+    return text;
+  }
+}

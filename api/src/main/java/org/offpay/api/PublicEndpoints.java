@@ -1,0 +1,115 @@
+package org.offpay.api;
+
+import java.util.List;
+import org.offpay.api.history.StatementPage;
+import org.offpay.api.wallet.AllowancePage;
+import org.offpay.api.wallet.AllowanceRequest;
+import org.offpay.api.wallet.Balance;
+import org.offpay.api.wallet.BankInfo;
+import org.offpay.api.wallet.EnrolmentRequest;
+import org.offpay.api.wallet.IssuedAllowance;
+import org.offpay.api.wallet.PayeeIdentity;
+import org.offpay.api.wallet.RefundRequest;
+import org.offpay.api.wallet.RefundResult;
+
+/** The JSON endpoints of the listener for phones. */
+public final class PublicEndpoints {
+  /** Takes and returns the binary formats of {@code UploadCodec}. */
+  public static final String PACKETS_PATH = "/v1/packets";
+
+  /** Both listeners serve the OpenAPI document here. */
+  public static final String OPENAPI_PATH = "/v1/openapi.json";
+
+  /** How far after the bank's time a signed request's expiry may be. */
+  public static final long MAX_REQUEST_LIFETIME_MILLIS = 10 * 60_000;
+
+  private static final EndpointTable TABLE = new EndpointTable();
+
+  public static final Endpoint<Void, BankInfo> GET_KEYS =
+      TABLE.addRead(
+          "getKeys",
+          Access.PUBLIC,
+          "/v1/keys",
+          BankInfo.class,
+          "Read the certified keys, the currency and the allowance limits");
+  public static final Endpoint<EnrolmentRequest, PayeeIdentity> ENROL =
+      TABLE.addWrite(
+          "enrol",
+          Access.PUBLIC,
+          "POST /v1/enrolments",
+          EnrolmentRequest.class,
+          PayeeIdentity.class,
+          "Set a wallet's key with a one-time code");
+  public static final Endpoint<Void, Balance> GET_BALANCE =
+      TABLE.addRead(
+          "getBalance",
+          Access.WALLET,
+          "/v1/wallets/{wallet}/balance",
+          Balance.class,
+          "Read a balance that reflects every earlier receipt",
+          Parameter.WALLET,
+          Parameter.CONSISTENCY);
+  public static final Endpoint<AllowanceRequest, IssuedAllowance> ISSUE_ALLOWANCE =
+      TABLE.addWrite(
+          "issueAllowance",
+          Access.WALLET,
+          "POST /v1/wallets/{wallet}/allowances",
+          AllowanceRequest.class,
+          IssuedAllowance.class,
+          "Move money to escrow and get a signed allowance",
+          Parameter.WALLET);
+  public static final Endpoint<Void, AllowancePage> LIST_ALLOWANCES =
+      TABLE.addRead(
+          "listOwnAllowances",
+          Access.WALLET,
+          "/v1/wallets/{wallet}/allowances",
+          AllowancePage.class,
+          "List the unretired allowances",
+          Parameter.WALLET,
+          Parameter.FROM_SERIAL);
+  public static final Endpoint<Void, PayeeIdentity> GET_PAYEE_CERTIFICATE =
+      TABLE.addRead(
+          "getPayeeCertificate",
+          Access.WALLET,
+          "/v1/wallets/{wallet}/payee-certificate",
+          PayeeIdentity.class,
+          "Get a payee certificate under the current signing key",
+          Parameter.WALLET);
+  public static final Endpoint<Void, StatementPage> GET_STATEMENT =
+      TABLE.addRead(
+          "getOwnStatement",
+          Access.WALLET,
+          "/v1/wallets/{wallet}/statement",
+          StatementPage.class,
+          "Read a page of the statement",
+          Parameter.WALLET,
+          Parameter.CURSOR,
+          Parameter.UNTIL,
+          Parameter.LIMIT);
+  public static final Endpoint<Void, String> GET_STATEMENT_CSV =
+      TABLE.addRead(
+          "getOwnStatementCsv",
+          Access.WALLET,
+          "/v1/wallets/{wallet}/statement.csv",
+          String.class,
+          "Read a page of the statement as CSV",
+          Parameter.WALLET,
+          Parameter.CURSOR,
+          Parameter.UNTIL,
+          Parameter.LIMIT);
+  public static final Endpoint<RefundRequest, RefundResult> REFUND =
+      TABLE.addWrite(
+          "refund",
+          Access.WALLET,
+          "POST /v1/wallets/{wallet}/refunds",
+          RefundRequest.class,
+          RefundResult.class,
+          "Return all or part of a received payment",
+          Parameter.WALLET);
+
+  private PublicEndpoints() {}
+
+  public static List<Endpoint<?, ?>> listEndpoints() {
+    return TABLE.listEndpoints();
+  }
+}

@@ -1,0 +1,119 @@
+package org.offpay.api;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import java.io.IOException;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.offpay.api.bank.AccountStatus;
+import org.offpay.api.history.Cursor;
+import org.offpay.protocol.AllowanceId;
+import org.offpay.protocol.BankId;
+import org.offpay.protocol.PayeeAddress;
+import org.offpay.protocol.PayeeCertificate;
+import org.offpay.protocol.PaymentId;
+import org.offpay.protocol.SignedAllowance;
+import org.offpay.protocol.SignedPayment;
+import org.offpay.protocol.WalletId;
+import org.offpay.protocol.WalletKey;
+import org.offpay.protocol.encoding.ByteText;
+
+/** Codecs of JSON scalars that never coerce: {@code 1.5} and {@code "1"} are not integers. */
+final class ScalarCodecs {
+  private ScalarCodecs() {}
+
+  static SimpleModule createModule() {
+    Predicate<JsonToken> isInteger = token -> token == JsonToken.VALUE_NUMBER_INT;
+    SimpleModule module = new SimpleModule();
+    addScalar(module, long.class, "an integer", isInteger, JsonParser::getLongValue);
+    addScalar(module, Long.class, "an integer", isInteger, JsonParser::getLongValue);
+    addScalar(module, int.class, "an integer", isInteger, JsonParser::getIntValue);
+    addScalar(module, Integer.class, "an integer", isInteger, JsonParser::getIntValue);
+    addScalar(
+        module, boolean.class, "true or false", JsonToken::isBoolean, JsonParser::getBooleanValue);
+    addText(module, String.class, text -> text);
+    addText(module, AccountStatus.class, text -> ApiJson.parseEnum(AccountStatus.class, text));
+    addText(module, WalletId.class, WalletId::parse);
+    module.addSerializer(WalletId.class, ToStringSerializer.instance);
+    addText(module, Cursor.class, Cursor::parse);
+    module.addSerializer(Cursor.class, ToStringSerializer.instance);
+    addText(module, AllowanceId.class, AllowanceId::parse);
+    module.addSerializer(AllowanceId.class, ToStringSerializer.instance);
+    addHex(module, byte[].class, bytes -> bytes, bytes -> bytes);
+    addHex(module, BankId.class, BankId::new, BankId::toBytes);
+    addHex(module, WalletKey.class, WalletKey::new, WalletKey::toBytes);
+    addHex(module, PaymentId.class, PaymentId::new, PaymentId::toBytes);
+    addHex(module, PayeeAddress.class, PayeeAddress::decode, PayeeAddress::encode);
+    addHex(module, PayeeCertificate.class, PayeeCertificate::decode, PayeeCertificate::encode);
+    addHex(module, SignedAllowance.class, SignedAllowance::decode, SignedAllowance::encode);
+    addHex(module, SignedPayment.class, SignedPayment::decode, SignedPayment::encode);
+    return module;
+  }
+
+  private static <T> void addHex(
+      SimpleModule module, Class<T> type, Function<byte[], T> decode, Function<T, byte[]> encode) {
+    addText(module, type, text -> decode.apply(ByteText.decodeHex("the value", text)));
+    module.addSerializer(
+        type,
+        new JsonSerializer<T>() {
+          @Override
+          public void serialize(T value, JsonGenerator generator, SerializerProvider provider)
+              throws IOException {
+            generator.writeString(ByteText.encodeHex(encode.apply(value)));
+          }
+        });
+  }
+
+  private static <T> void addText(SimpleModule module, Class<T> type, Function<String, T> parse) {
+    addScalar(
+        module,
+        type,
+        "a string",
+        token -> token == JsonToken.VALUE_STRING,
+        parser -> parse.apply(parser.getText()));
+  }
+
+  private static <T> void addScalar(
+      SimpleModule module,
+      Class<T> type,
+      String expected,
+      Predicate<JsonToken> isExpected,
+      ScalarReader<T> reader) {
+    module.addDeserializer(
+        type,
+        new JsonDeserializer<T>() {
+          @Override
+          public T deserialize(JsonParser parser, DeserializationContext context)
+              throws IOException {
+            if (!isExpected.test(parser.currentToken())) {
+              String quote = parser.hasToken(JsonToken.VALUE_STRING) ? "\"" : "";
+              String found = quote + Validation.abbreviate(parser.getText()) + quote;
+              throw JsonMappingException.from(parser, "expected " + expected + ", found " + found);
+            }
+            return reader.read(parser);
+          }
+
+          @Override
+          public @Nullable T getNullValue(DeserializationContext context)
+              throws JsonMappingException {
+            if (type.isPrimitive()) {
+              throw JsonMappingException.from(context, "a value is required");
+            }
+            return null;
+          }
+        });
+  }
+
+  private interface ScalarReader<T> {
+    T read(JsonParser parser) throws IOException;
+  }
+}

@@ -1,0 +1,77 @@
+package org.offpay.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.offpay.protocol.Protocol;
+
+/** Limits of request fields, and checks that throw {@link IllegalArgumentException}. */
+public final class Validation {
+  /** The largest amount in minor units: the largest integer that every JSON parser keeps exact. */
+  public static final long MAX_AMOUNT = (1L << 53) - 1;
+
+  public static final int MAX_BATCH_SIZE = 10_000;
+  public static final int MAX_REFERENCE_BYTES = 128;
+
+  private static final int MAX_QUOTED_LENGTH = 80;
+  private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+
+  private Validation() {}
+
+  /** Returns {@code value}, which a decoded request leaves null if the field is absent. */
+  public static <T> T require(String field, @Nullable T value) {
+    if (value == null) {
+      throw new IllegalArgumentException(field + " is required");
+    }
+    return value;
+  }
+
+  /** Requires {@code condition}; the error states {@code rule} and the offending {@code value}. */
+  public static void check(boolean condition, String rule, String value) {
+    if (!condition) {
+      throw new IllegalArgumentException(rule + ", got '" + abbreviate(value) + "'");
+    }
+  }
+
+  public static void checkAmount(String field, long amount) {
+    Protocol.requireRange(field, amount, 1, MAX_AMOUNT);
+  }
+
+  /** Requires printable text of limited length. */
+  public static void checkReference(String field, String reference) {
+    int byteCount = require(field, reference).getBytes(UTF_8).length;
+    if (byteCount == 0 || byteCount > MAX_REFERENCE_BYTES) {
+      throw new IllegalArgumentException(
+          field + " must be 1 to " + MAX_REFERENCE_BYTES + " bytes of UTF-8, got " + byteCount);
+    }
+    checkPrintable(field, reference);
+  }
+
+  /** Refuses control characters, and the traces of text that was decoded in the wrong charset. */
+  public static void checkPrintable(String field, String text) {
+    for (int index = 0; index < text.length(); index = text.offsetByCodePoints(index, 1)) {
+      int codePoint = text.codePointAt(index);
+      if (Character.isISOControl(codePoint)) {
+        throw new IllegalArgumentException(field + " has a control character at index " + index);
+      }
+      if (codePoint == REPLACEMENT_CHARACTER
+          || Character.getType(codePoint) == Character.SURROGATE) {
+        throw new IllegalArgumentException(field + " is not valid UTF-8 at index " + index);
+      }
+    }
+  }
+
+  /** Requires 1 to {@link #MAX_BATCH_SIZE} items, none of them null. */
+  public static void checkBatch(String field, List<?> items) {
+    Protocol.requireRange(
+        "the length of " + field, require(field, items).size(), 1, MAX_BATCH_SIZE);
+    String itemName = "each item of " + field;
+    items.forEach(item -> require(itemName, item));
+  }
+
+  /** Shortens input that an error message quotes. */
+  public static String abbreviate(String text) {
+    return text.length() <= MAX_QUOTED_LENGTH ? text : text.substring(0, MAX_QUOTED_LENGTH) + "...";
+  }
+}

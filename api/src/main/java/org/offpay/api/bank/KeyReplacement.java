@@ -1,0 +1,15 @@
+package org.offpay.api.bank;
+
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import org.jspecify.annotations.Nullable;
+import org.offpay.protocol.Protocol;
+import org.offpay.protocol.WalletKey;
+
+/** Replaces a wallet's key and invalidates its enrolment codes. Issued allowances still settle. */
+public record KeyReplacement(
+    int expectedKeyVersion,
+    @JsonPropertyDescription("Absent to remove the key.") @Nullable WalletKey publicKey) {
+  public KeyReplacement {
+    Protocol.requireRange("expected_key_version", expectedKeyVersion, 0, Integer.MAX_VALUE - 1);
+  }
+}

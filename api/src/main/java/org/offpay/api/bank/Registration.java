@@ -1,0 +1,23 @@
+package org.offpay.api.bank;
+
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import org.jspecify.annotations.Nullable;
+import org.offpay.api.Validation;
+import org.offpay.protocol.PayeeCertificate;
+import org.offpay.protocol.WalletKey;
+
+/** A new wallet. One without {@code publicKey} gets its key when a phone enrols. */
+public record Registration(
+    @JsonPropertyDescription("The bank's unique name for the wallet, and the idempotency key.")
+        String externalReference,
+    @JsonPropertyDescription("The name that payers see; at most 64 bytes.")
+        @Nullable String displayName,
+    @Nullable WalletKey publicKey) {
+  public Registration {
+    Validation.checkReference("external_reference", externalReference);
+    if (displayName != null) {
+      Validation.checkPrintable("display_name", displayName);
+      PayeeCertificate.requireValidName(displayName);
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package org.offpay.api.bank;
+
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import org.jspecify.annotations.Nullable;
+import org.offpay.api.wallet.Balance;
+import org.offpay.protocol.PayeeAddress;
+import org.offpay.protocol.WalletId;
+import org.offpay.protocol.WalletKey;
+
+/** A wallet as the bank sees it. */
+public record WalletDetails(
+    WalletId wallet,
+    String externalReference,
+    String displayName,
+    PayeeAddress payeeAddress,
+    AccountStatus status,
+    @JsonPropertyDescription("Absent until a phone enrols.") @Nullable WalletKey publicKey,
+    int keyVersion,
+    Balance funds) {}

@@ -1,0 +1,35 @@
+package org.offpay.api.history;
+
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import org.jspecify.annotations.Nullable;
+import org.offpay.protocol.Allowance;
+import org.offpay.protocol.SignedPayment;
+import org.offpay.protocol.WalletId;
+
+/** One record of the ledger feed, identified by {@code shard} and {@code position}. */
+public record LedgerEvent(
+    int shard,
+    @JsonPropertyDescription("Counts from 0 on each shard, without gaps.") long position,
+    long timeMillis,
+    EventType type,
+    WalletId wallet,
+    long amount,
+    @JsonPropertyDescription("The wallet credited by a payment, refund or compensation.")
+        @Nullable WalletId recipient,
+    @JsonPropertyDescription(
+            "The external reference, allowance id or payment id, according to the type.")
+        String reference,
+    @JsonPropertyDescription("For a payment or an overspend.")
+        @Nullable SignedPayment signedPayment,
+    @JsonPropertyDescription("For an allowance.") @Nullable Allowance allowance) {
+  /** Returns what this event added to the balance of {@code subject}; negative for a debit. */
+  public long computeBalanceChange(WalletId subject) {
+    return (subject.equals(wallet) ? type.balanceSign * amount : 0)
+        + (subject.equals(recipient) ? amount : 0);
+  }
+
+  /** Returns what this event added to the escrow of {@code subject}; negative for a debit. */
+  public long computeEscrowChange(WalletId subject) {
+    return subject.equals(wallet) ? type.escrowSign * amount : 0;
+  }
+}

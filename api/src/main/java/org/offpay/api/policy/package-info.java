@@ -1,0 +1,2 @@
+/** The operator's limits on allowances, retention and compensation. */
+package org.offpay.api.policy;

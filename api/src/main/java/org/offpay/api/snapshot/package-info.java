@@ -1,0 +1,2 @@
+/** Consistent snapshots of the whole ledger. */
+package org.offpay.api.snapshot;

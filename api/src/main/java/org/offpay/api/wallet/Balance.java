@@ -1,0 +1,15 @@
+package org.offpay.api.wallet;
+
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import org.offpay.protocol.WalletId;
+
+/** A wallet's money. */
+public record Balance(
+    WalletId wallet,
+    @JsonPropertyDescription("Available for allowances and withdrawals.") long balance,
+    @JsonPropertyDescription("Unspent money in allowances.") long escrow,
+    @JsonPropertyDescription("Whether the balance may lack credits held by an unreachable shard.")
+        boolean lowerBound,
+    @JsonPropertyDescription("The sequence of the wallet's latest signed write; 0 for none.")
+        long requestSequence,
+    long bankTimeMillis) {}

@@ -1,0 +1,27 @@
+package org.offpay.api.wallet;
+
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import org.offpay.api.Currency;
+import org.offpay.api.Validation;
+import org.offpay.api.policy.AllowanceLimits;
+import org.offpay.protocol.BankId;
+import org.offpay.protocol.crypto.CryptoProvider;
+import org.offpay.protocol.keys.BankKeys;
+
+/** What a phone needs to know about its bank. Only {@code keySet} is signed. */
+public record BankInfo(
+    BankId bankId,
+    @JsonPropertyDescription("The root key with its key certificates and revocations.")
+        byte[] keySet,
+    Currency currency,
+    AllowanceLimits allowanceLimits) {
+  /** Decodes the key set and verifies that it belongs to the bank that the caller has pinned. */
+  public BankKeys verifyKeys(CryptoProvider crypto, BankId pinnedBankId) {
+    BankKeys keys = BankKeys.decode(crypto, keySet);
+    Validation.check(
+        keys.getBankId().equals(pinnedBankId),
+        "expected the keys of bank " + pinnedBankId,
+        keys.getBankId().toString());
+    return keys;
+  }
+}

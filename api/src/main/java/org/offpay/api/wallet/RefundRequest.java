@@ -1,0 +1,21 @@
+package org.offpay.api.wallet;
+
+import org.offpay.api.Validation;
+import org.offpay.protocol.Payment;
+import org.offpay.protocol.PaymentId;
+import org.offpay.protocol.Protocol;
+import org.offpay.protocol.WalletId;
+
+/** Returns {@code amount} of a settled payment from its payee to its payer. */
+public record RefundRequest(WalletId payer, long serial, PaymentId paymentId, long amount) {
+  public RefundRequest {
+    Validation.require("payer", payer);
+    Protocol.requireRange("serial", serial, 0, Validation.MAX_AMOUNT);
+    Validation.require("payment_id", paymentId);
+    Validation.checkAmount("amount", amount);
+  }
+
+  public static RefundRequest of(Payment payment, long amount) {
+    return new RefundRequest(payment.payer(), payment.serial(), payment.computeId(), amount);
+  }
+}

@@ -1,0 +1,2 @@
+/** What a phone sends and receives. */
+package org.offpay.api.wallet;

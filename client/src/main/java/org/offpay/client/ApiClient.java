@@ -1,0 +1,136 @@
+package org.offpay.client;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import okhttp3.ConnectionPool;
+import okhttp3.Headers;
+import okhttp3.OkHttpClient;
+import okhttp3.Request;
+import okhttp3.RequestBody;
+import okhttp3.Response;
+import org.offpay.api.ApiException;
+
+/**
+ * Sends calls to one listener of a cluster's gateways, and blocks. It stays with one gateway until
+ * that fails or is overloaded, then tries the others in turn. Safe for concurrent use.
+ */
+public final class ApiClient implements Closeable {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration DEFAULT_RESPONSE_TIMEOUT = Duration.ofSeconds(30);
+  private static final int MAX_IDLE_CONNECTIONS = 64;
+  private static final long IDLE_CONNECTION_SECONDS = 20;
+  private static final long FIRST_BACKOFF_MILLIS = 100;
+  private static final long MAX_BACKOFF_MILLIS = 2_000;
+
+  private final OkHttpClient http;
+  private final List<URI> gateways;
+  private final Duration retryTimeout;
+  private volatile int preferredIndex;
+
+  /** Creates a client that tries each of {@code gateways} once for each call. */
+  public ApiClient(List<URI> gateways, ClientTls tls) {
+    this(createHttpClient(tls), gateways, Duration.ZERO);
+  }
+
+  private ApiClient(OkHttpClient http, List<URI> gateways, Duration retryTimeout) {
+    if (gateways.isEmpty()) {
+      throw new IllegalArgumentException("gateways must not be empty");
+    }
+    this.http = http;
+    this.gateways = new ArrayList<>(gateways);
+    this.retryTimeout = retryTimeout;
+    this.preferredIndex = ThreadLocalRandom.current().nextInt(gateways.size());
+  }
+
+  /** Returns a client on the same connections that retries, with backoff, for {@code timeout}. */
+  public ApiClient withRetryTimeout(Duration timeout) {
+    return new ApiClient(http, gateways, timeout);
+  }
+
+  /** Returns a client on the same connections that waits {@code timeout} on a silent gateway. */
+  public ApiClient withResponseTimeout(Duration timeout) {
+    return new ApiClient(
+        http.newBuilder().readTimeout(timeout).writeTimeout(timeout).build(),
+        gateways,
+        retryTimeout);
+  }
+
+  /**
+   * Sends {@code call} and returns its result.
+   *
+   * @throws ApiException if the bank refused the call, or the last attempt found it unavailable
+   * @throws IOException if the last attempt got no answer; the call may have taken effect
+   */
+  public <R> R execute(ApiCall<R> call) throws IOException {
+    long startNanos = System.nanoTime();
+    long backoffMillis = FIRST_BACKOFF_MILLIS;
+    int firstIndex = preferredIndex;
+    for (int attempt = 1; ; attempt++) {
+      int index = (firstIndex + attempt - 1) % gateways.size();
+      boolean endsRound = attempt % gateways.size() == 0;
+      try {
+        R result = send(gateways.get(index), call);
+        preferredIndex = index;
+        return result;
+      } catch (IOException | ApiException e) {
+        boolean isFinal = e instanceof ApiException refusal && !refusal.isRetryable();
+        if (isFinal || (endsRound && System.nanoTime() - startNanos >= retryTimeout.toNanos())) {
+          throw e;
+        }
+      }
+      if (endsRound) {
+        sleepWithJitter(backoffMillis);
+        backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
+      }
+    }
+  }
+
+  /** Closes the idle connections. */
+  @Override
+  public void close() {
+    http.connectionPool().evictAll();
+  }
+
+  private <R> R send(URI gateway, ApiCall<R> call) throws IOException {
+    Request request =
+        new Request.Builder()
+            .url(gateway.resolve(call.target()).toString())
+            .headers(Headers.of(call.headers()))
+            .method(
+                call.method(), call.method().equals("GET") ? null : RequestBody.create(call.body()))
+            .build();
+    try (Response response = http.newCall(request).execute()) {
+      return call.parseResponse(response.code(), response.body().bytes());
+    } catch (IOException e) {
+      throw new IOException("gateway " + gateway + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static OkHttpClient createHttpClient(ClientTls tls) {
+    return new OkHttpClient.Builder()
+        .sslSocketFactory(tls.context().getSocketFactory(), tls.trustManager())
+        .connectionPool(
+            new ConnectionPool(MAX_IDLE_CONNECTIONS, IDLE_CONNECTION_SECONDS, TimeUnit.SECONDS))
+        .followRedirects(false)
+        .connectTimeout(CONNECT_TIMEOUT)
+        .readTimeout(DEFAULT_RESPONSE_TIMEOUT)
+        .writeTimeout(DEFAULT_RESPONSE_TIMEOUT)
+        .build();
+  }
+
+  private static void sleepWithJitter(long backoffMillis) throws InterruptedIOException {
+    try {
+      Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting to retry");
+    }
+  }
+}

@@ -1,0 +1,186 @@
+package org.offpay.client;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.offpay.api.BankEndpoints;
+import org.offpay.api.Endpoint;
+import org.offpay.api.Parameter;
+import org.offpay.api.bank.BatchItem;
+import org.offpay.api.bank.DepositBatch;
+import org.offpay.api.bank.DepositResults;
+import org.offpay.api.bank.EnrolmentCode;
+import org.offpay.api.bank.EnrolmentCodeRequest;
+import org.offpay.api.bank.KeyReplacement;
+import org.offpay.api.bank.RegisteredWallet;
+import org.offpay.api.bank.Registration;
+import org.offpay.api.bank.RegistrationBatch;
+import org.offpay.api.bank.RegistrationResults;
+import org.offpay.api.bank.StatusChange;
+import org.offpay.api.bank.Transaction;
+import org.offpay.api.bank.TransactionRequest;
+import org.offpay.api.bank.WalletDetails;
+import org.offpay.api.fraud.Compensation;
+import org.offpay.api.fraud.CompensationRequest;
+import org.offpay.api.fraud.FraudProofPage;
+import org.offpay.api.history.Cursor;
+import org.offpay.api.history.CursorCommit;
+import org.offpay.api.history.EventPage;
+import org.offpay.api.history.FeedConsumers;
+import org.offpay.api.history.PaymentDetails;
+import org.offpay.api.history.StatementPage;
+import org.offpay.api.policy.Policy;
+import org.offpay.api.policy.VersionedPolicy;
+import org.offpay.api.snapshot.ReplicaDigests;
+import org.offpay.api.snapshot.Snapshot;
+import org.offpay.api.snapshot.SnapshotPage;
+import org.offpay.api.wallet.AllowancePage;
+import org.offpay.api.wallet.Consistency;
+import org.offpay.protocol.SignedPayment;
+import org.offpay.protocol.WalletId;
+
+/**
+ * The calls of the bank listener. {@link BankEndpoints} describes each and the role that it needs.
+ */
+public final class BankCalls {
+  private BankCalls() {}
+
+  public static ApiCall<RegisteredWallet> registerWallet(Registration registration) {
+    return CallBuilder.of(BankEndpoints.REGISTER_WALLET).build(registration);
+  }
+
+  public static ApiCall<List<BatchItem<RegisteredWallet>>> registerWallets(
+      List<Registration> registrations) {
+    return CallBuilder.of(BankEndpoints.REGISTER_WALLETS)
+        .build(new RegistrationBatch(registrations))
+        .map(RegistrationResults::items);
+  }
+
+  public static ApiCall<WalletDetails> findWallet(
+      String externalReference, Consistency consistency) {
+    return CallBuilder.of(BankEndpoints.FIND_WALLET)
+        .with(Parameter.EXTERNAL_REFERENCE, externalReference)
+        .with(Parameter.CONSISTENCY, consistency)
+        .build();
+  }
+
+  public static ApiCall<WalletDetails> getWallet(WalletId wallet, Consistency consistency) {
+    return startCall(BankEndpoints.GET_WALLET, wallet)
+        .with(Parameter.CONSISTENCY, consistency)
+        .build();
+  }
+
+  /** Creates a code that is valid for {@code lifetimeMillis}, or for a day if that is null. */
+  public static ApiCall<EnrolmentCode> createEnrolmentCode(
+      WalletId wallet, @Nullable Long lifetimeMillis) {
+    return startCall(BankEndpoints.CREATE_ENROLMENT_CODE, wallet)
+        .build(new EnrolmentCodeRequest(lifetimeMillis));
+  }
+
+  public static ApiCall<Transaction> changeStatus(WalletId wallet, StatusChange change) {
+    return startCall(BankEndpoints.CHANGE_STATUS, wallet).build(change);
+  }
+
+  public static ApiCall<WalletDetails> replaceKey(WalletId wallet, KeyReplacement replacement) {
+    return startCall(BankEndpoints.REPLACE_KEY, wallet).build(replacement);
+  }
+
+  public static ApiCall<Transaction> depositFunds(TransactionRequest request) {
+    return CallBuilder.of(BankEndpoints.DEPOSIT).build(request);
+  }
+
+  public static ApiCall<List<BatchItem<Transaction>>> depositBatch(
+      List<TransactionRequest> deposits) {
+    return CallBuilder.of(BankEndpoints.DEPOSIT_BATCH)
+        .build(new DepositBatch(deposits))
+        .map(DepositResults::items);
+  }
+
+  public static ApiCall<Transaction> withdrawFunds(TransactionRequest request) {
+    return CallBuilder.of(BankEndpoints.WITHDRAW).build(request);
+  }
+
+  public static ApiCall<Transaction> findTransaction(WalletId wallet, String externalReference) {
+    return startCall(BankEndpoints.FIND_TRANSACTION, wallet)
+        .with(Parameter.EXTERNAL_REFERENCE, externalReference)
+        .build();
+  }
+
+  public static ApiCall<AllowancePage> listAllowances(WalletId wallet, long fromSerial) {
+    return startCall(BankEndpoints.LIST_ALLOWANCES, wallet)
+        .with(Parameter.FROM_SERIAL, fromSerial)
+        .build();
+  }
+
+  public static ApiCall<PaymentDetails> getPayment(WalletId payer, long serial) {
+    return startCall(BankEndpoints.GET_PAYMENT, payer).with(Parameter.SERIAL, serial).build();
+  }
+
+  public static ApiCall<StatementPage> getStatement(
+      WalletId wallet, @Nullable Cursor cursor, @Nullable Cursor until, int limit) {
+    return startCall(BankEndpoints.GET_STATEMENT, wallet).withPage(cursor, until, limit).build();
+  }
+
+  public static ApiCall<VersionedPolicy> getPolicy() {
+    return CallBuilder.of(BankEndpoints.GET_POLICY).build();
+  }
+
+  public static ApiCall<VersionedPolicy> updatePolicy(long expectedVersion, Policy policy) {
+    return CallBuilder.of(BankEndpoints.UPDATE_POLICY)
+        .build(new VersionedPolicy(expectedVersion, policy));
+  }
+
+  public static ApiCall<Snapshot> takeSnapshot() {
+    return CallBuilder.of(BankEndpoints.TAKE_SNAPSHOT).build();
+  }
+
+  public static ApiCall<SnapshotPage> exportSnapshot(
+      long epoch, @Nullable WalletId fromWallet, int limit) {
+    return CallBuilder.of(BankEndpoints.EXPORT_SNAPSHOT)
+        .with(Parameter.EPOCH, epoch)
+        .with(Parameter.FROM_WALLET, fromWallet)
+        .with(Parameter.LIMIT, (long) limit)
+        .build();
+  }
+
+  public static ApiCall<ReplicaDigests> getReplicaDigests(long epoch) {
+    return CallBuilder.of(BankEndpoints.GET_REPLICA_DIGESTS).with(Parameter.EPOCH, epoch).build();
+  }
+
+  public static ApiCall<EventPage> readFeed(
+      @Nullable Cursor cursor, @Nullable Cursor until, int limit) {
+    return CallBuilder.of(BankEndpoints.READ_FEED).withPage(cursor, until, limit).build();
+  }
+
+  public static ApiCall<FeedConsumers> listConsumers() {
+    return CallBuilder.of(BankEndpoints.LIST_CONSUMERS).build();
+  }
+
+  /** Advances a consumer's cursor; with a null {@code cursor}, only registers the consumer. */
+  public static ApiCall<FeedConsumers> commitCursor(String consumer, @Nullable Cursor cursor) {
+    return CallBuilder.of(BankEndpoints.COMMIT_CURSOR)
+        .with(Parameter.CONSUMER, Parameter.CONSUMER.parseValue(consumer))
+        .build(new CursorCommit(cursor));
+  }
+
+  public static ApiCall<FeedConsumers> removeConsumer(String consumer) {
+    return CallBuilder.of(BankEndpoints.REMOVE_CONSUMER)
+        .with(Parameter.CONSUMER, Parameter.CONSUMER.parseValue(consumer))
+        .build();
+  }
+
+  public static ApiCall<FraudProofPage> listFraudProofs(
+      @Nullable WalletId fromWallet, long fromSerial) {
+    return CallBuilder.of(BankEndpoints.LIST_FRAUD_PROOFS)
+        .with(Parameter.FROM_WALLET, fromWallet)
+        .with(Parameter.FROM_SERIAL, fromSerial)
+        .build();
+  }
+
+  public static ApiCall<Compensation> compensatePayee(SignedPayment rejectedPayment) {
+    return CallBuilder.of(BankEndpoints.COMPENSATE).build(new CompensationRequest(rejectedPayment));
+  }
+
+  private static <Q, R> CallBuilder<Q, R> startCall(Endpoint<Q, R> endpoint, WalletId wallet) {
+    return CallBuilder.of(endpoint).with(Parameter.WALLET, wallet);
+  }
+}

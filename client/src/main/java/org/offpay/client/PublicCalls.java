@@ -1,0 +1,43 @@
+package org.offpay.client;
+
+import java.util.List;
+import java.util.Map;
+import org.offpay.api.PublicEndpoints;
+import org.offpay.api.wallet.BankInfo;
+import org.offpay.api.wallet.EnrolmentRequest;
+import org.offpay.api.wallet.PayeeIdentity;
+import org.offpay.protocol.Protocol;
+import org.offpay.protocol.WalletKey;
+import org.offpay.protocol.upload.UploadCodec;
+import org.offpay.protocol.upload.UploadResult;
+
+/** The calls that need no credential. */
+public final class PublicCalls {
+  private static final Map<String, String> UPLOAD_HEADERS =
+      Map.of("Content-Type", UploadCodec.CONTENT_TYPE);
+
+  private PublicCalls() {}
+
+  public static ApiCall<BankInfo> getKeys() {
+    return CallBuilder.of(PublicEndpoints.GET_KEYS).build();
+  }
+
+  public static ApiCall<PayeeIdentity> enrolWallet(String code, WalletKey publicKey) {
+    return CallBuilder.of(PublicEndpoints.ENROL).build(new EnrolmentRequest(code, publicKey));
+  }
+
+  /** Uploads packets. The results are in their order; the caller verifies each verdict. */
+  public static ApiCall<List<UploadResult>> uploadPackets(List<byte[]> packets) {
+    int packetCount = packets.size();
+    return new ApiCall<>(
+        "POST",
+        PublicEndpoints.PACKETS_PATH,
+        UPLOAD_HEADERS,
+        UploadCodec.encodeRequest(packets),
+        response -> {
+          List<UploadResult> results = UploadCodec.decodeResponse(response);
+          Protocol.requireRange("result count", results.size(), packetCount, packetCount);
+          return results;
+        });
+  }
+}

@@ -1,0 +1,75 @@
+package org.offpay.client;
+
+import org.jspecify.annotations.Nullable;
+import org.offpay.api.Endpoint;
+import org.offpay.api.Parameter;
+import org.offpay.api.PublicEndpoints;
+import org.offpay.api.history.Cursor;
+import org.offpay.api.history.StatementPage;
+import org.offpay.api.wallet.AllowancePage;
+import org.offpay.api.wallet.AllowanceRequest;
+import org.offpay.api.wallet.Balance;
+import org.offpay.api.wallet.Consistency;
+import org.offpay.api.wallet.IssuedAllowance;
+import org.offpay.api.wallet.PayeeIdentity;
+import org.offpay.api.wallet.RefundRequest;
+import org.offpay.api.wallet.RefundResult;
+import org.offpay.protocol.BankId;
+import org.offpay.protocol.WalletId;
+import org.offpay.protocol.crypto.SigningKey;
+import org.offpay.protocol.request.HttpCall;
+import org.offpay.protocol.request.WalletAuthorization;
+
+/**
+ * Builds and signs one wallet's calls. {@link WalletClient} adds recovery from a wrong clock.
+ *
+ * <p>A write takes a {@code requestSequence} above the wallet's previous one, starting at 1 for
+ * each key. Repeating the latest sequence with the same arguments repeats its answer, so a wallet
+ * stores both before it sends.
+ *
+ * @param bankTimeMillis the current time, within 5 minutes of the bank's
+ */
+public record WalletCalls(BankId bankId, WalletId wallet, SigningKey key, long bankTimeMillis) {
+  public ApiCall<Balance> getBalance(Consistency consistency) {
+    return signCall(
+        startCall(PublicEndpoints.GET_BALANCE).with(Parameter.CONSISTENCY, consistency).build(), 0);
+  }
+
+  public ApiCall<IssuedAllowance> issueAllowance(AllowanceRequest request, long requestSequence) {
+    return signCall(startCall(PublicEndpoints.ISSUE_ALLOWANCE).build(request), requestSequence);
+  }
+
+  /** Lists the unretired allowances whose serial range ends at or after {@code fromSerial}. */
+  public ApiCall<AllowancePage> listAllowances(long fromSerial) {
+    return signCall(
+        startCall(PublicEndpoints.LIST_ALLOWANCES).with(Parameter.FROM_SERIAL, fromSerial).build(),
+        0);
+  }
+
+  public ApiCall<PayeeIdentity> getPayeeCertificate() {
+    return signCall(startCall(PublicEndpoints.GET_PAYEE_CERTIFICATE).build(), 0);
+  }
+
+  public ApiCall<StatementPage> getStatement(@Nullable Cursor cursor, int limit) {
+    return signCall(
+        startCall(PublicEndpoints.GET_STATEMENT).withPage(cursor, null, limit).build(), 0);
+  }
+
+  public ApiCall<RefundResult> refundPayment(RefundRequest request, long requestSequence) {
+    return signCall(startCall(PublicEndpoints.REFUND).build(request), requestSequence);
+  }
+
+  /** Returns {@code call} with this wallet's signature; {@code requestSequence} is 0 for a read. */
+  public <R> ApiCall<R> signCall(ApiCall<R> call, long requestSequence) {
+    long expiresAtMillis = bankTimeMillis + PublicEndpoints.MAX_REQUEST_LIFETIME_MILLIS / 2;
+    HttpCall signedParts = new HttpCall(call.method(), call.target(), call.body());
+    return call.withHeader(
+        "Authorization",
+        WalletAuthorization.sign(bankId, wallet, key, signedParts, expiresAtMillis, requestSequence)
+            .formatHeader());
+  }
+
+  private <Q, R> CallBuilder<Q, R> startCall(Endpoint<Q, R> endpoint) {
+    return CallBuilder.of(endpoint).with(Parameter.WALLET, wallet);
+  }
+}
