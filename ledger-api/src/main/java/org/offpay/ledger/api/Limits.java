@@ -3,6 +3,7 @@ package org.offpay.ledger.api;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import org.offpay.protocol.Allowance;
 
 /** The fixed bounds of the ledger, and checks that refuse arguments outside them. */
 public final class Limits {
@@ -14,7 +15,8 @@ public final class Limits {
    */
   public static final long MAX_AMOUNT = (1L << 53) - 1;
 
-  public static final int MAX_SERIAL_COUNT = 4096;
+  public static final int MAX_SERIAL_COUNT = Allowance.MAX_SERIAL_COUNT;
+  public static final int MAX_LIVE_ALLOWANCES_PER_WALLET = 1024;
   public static final int MAX_TEXT_BYTES = 128;
   public static final int MAX_PAGE_SIZE = 10_000;
   public static final int MAX_DOCUMENT_BYTES = 1 << 20;

@@ -8,6 +8,7 @@ import org.offpay.protocol.WalletId;
 public record FindExternalTransaction(WalletId wallet, String externalReference)
     implements Query<ExternalTransaction> {
   public FindExternalTransaction {
+    Limits.requirePresent("wallet", wallet);
     Limits.requireText("external_reference", externalReference);
   }
 }

@@ -8,6 +8,7 @@ import org.offpay.protocol.WalletId;
 public record ListAllowances(WalletId wallet, long fromSerial, int limit)
     implements Query<ListAllowances.Result> {
   public ListAllowances {
+    Limits.requirePresent("wallet", wallet);
     Limits.requireRange("from_serial", fromSerial, 0, Long.MAX_VALUE);
     Limits.requirePageSize(limit);
   }

@@ -15,6 +15,7 @@ public record ListEvidence(WalletId fromWallet, long fromSerial, int allowanceLi
   public static final int MAX_ALLOWANCE_LIMIT = 200;
 
   public ListEvidence {
+    Limits.requirePresent("from_wallet", fromWallet);
     Limits.requireRange("limit", allowanceLimit, 1, MAX_ALLOWANCE_LIMIT);
   }
 

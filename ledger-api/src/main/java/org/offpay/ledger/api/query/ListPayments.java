@@ -9,6 +9,7 @@ import org.offpay.protocol.WalletId;
 public record ListPayments(WalletId payer, long firstSerial, int serialCount)
     implements ScanQuery<ListPayments.Result> {
   public ListPayments {
+    Limits.requirePresent("payer", payer);
     Limits.requireRange("serial", firstSerial, 0, Long.MAX_VALUE - Limits.MAX_SERIAL_COUNT);
     Limits.requireRange("serial_count", serialCount, 1, Limits.MAX_SERIAL_COUNT);
   }

@@ -11,6 +11,7 @@ import org.offpay.protocol.WalletId;
 public record ReadSnapshotRows(long epoch, WalletId fromWallet, int limit)
     implements SnapshotQuery<ReadSnapshotRows.Result> {
   public ReadSnapshotRows {
+    Limits.requirePresent("from_wallet", fromWallet);
     Limits.requirePageSize(limit);
   }
 

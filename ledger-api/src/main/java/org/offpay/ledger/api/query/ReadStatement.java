@@ -11,6 +11,7 @@ import org.offpay.protocol.WalletId;
 public record ReadStatement(WalletId wallet, long fromPosition, int limit)
     implements ScanQuery<FeedPage> {
   public ReadStatement {
+    Limits.requirePresent("wallet", wallet);
     Limits.requirePageSize(limit);
   }
 }

@@ -1,0 +1,70 @@
+package org.offpay.ledger;
+
+import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.RefusalException;
+
+/**
+ * A wallet's money and serial counters. Its escrow is in its allowances.
+ *
+ * @param nextSerial the first serial of its next allowance
+ * @param retiredSerial every serial below this one is retired
+ */
+record Account(
+    long balance, long depositTotal, long withdrawalTotal, long nextSerial, long retiredSerial) {
+  static final Account EMPTY = new Account(0, 0, 0, 0, 0);
+
+  Account {
+    if (balance < 0 || retiredSerial > nextSerial) {
+      throw new IllegalStateException(
+          "broken account invariant: balance "
+              + balance
+              + ", retiredSerial "
+              + retiredSerial
+              + ", nextSerial "
+              + nextSerial);
+    }
+  }
+
+  Account credit(long amount) {
+    return new Account(
+        Math.addExact(balance, amount), depositTotal, withdrawalTotal, nextSerial, retiredSerial);
+  }
+
+  Account debit(long amount) {
+    if (amount > balance) {
+      throw new RefusalException(
+          RefusalCode.INSUFFICIENT_FUNDS,
+          "the amount " + amount + " exceeds the balance " + balance);
+    }
+    return credit(-amount);
+  }
+
+  Account deposit(long amount) {
+    return new Account(
+            balance,
+            Math.addExact(depositTotal, amount),
+            withdrawalTotal,
+            nextSerial,
+            retiredSerial)
+        .credit(amount);
+  }
+
+  Account withdraw(long amount) {
+    return new Account(
+        debit(amount).balance,
+        depositTotal,
+        Math.addExact(withdrawalTotal, amount),
+        nextSerial,
+        retiredSerial);
+  }
+
+  Account assignSerials(int serialCount) {
+    return new Account(
+        balance, depositTotal, withdrawalTotal, nextSerial + serialCount, retiredSerial);
+  }
+
+  Account retireSerials(int serialCount) {
+    return new Account(
+        balance, depositTotal, withdrawalTotal, nextSerial, retiredSerial + serialCount);
+  }
+}

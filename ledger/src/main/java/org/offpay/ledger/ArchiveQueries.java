@@ -1,0 +1,87 @@
+package org.offpay.ledger;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.offpay.ledger.api.Limits;
+import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.RefusalException;
+import org.offpay.ledger.api.feed.FeedPage;
+import org.offpay.ledger.api.feed.FeedRecord;
+import org.offpay.ledger.api.query.ListPayments;
+import org.offpay.ledger.api.query.ReadFeed;
+import org.offpay.ledger.api.query.ReadStatement;
+import org.offpay.ledger.store.Archive;
+
+/**
+ * Reads the archive between two positions that were taken under the ledger's lock. Records are
+ * immutable, so the reads themselves need no lock.
+ */
+record ArchiveQueries(Archive archive, long startPosition, long endPosition) {
+  /** Returns the record of the decision for the payment's serial, if there is one. */
+  static byte @Nullable [] findDecision(Archive archive, PaymentView payment) {
+    long position = archive.findSerial(payment.getPayer(), payment.getSerial());
+    return position == Archive.NO_POSITION ? null : archive.read(position);
+  }
+
+  FeedPage readFeed(ReadFeed query) {
+    long fromPosition = query.fromPosition();
+    Limits.requireRange("the feed position", fromPosition, 0, endPosition);
+    long toPosition = Math.min(endPosition, fromPosition + query.limit());
+    List<FeedRecord> records = readRecords(LongStream.range(fromPosition, toPosition));
+    if (records.size() < toPosition - fromPosition) {
+      throw new RefusalException(
+          RefusalCode.FEED_TRUNCATED,
+          "feed position "
+              + fromPosition
+              + " is past retention; the feed starts at "
+              + startPosition
+              + " or later");
+    }
+    return new FeedPage(records, toPosition, startPosition, endPosition);
+  }
+
+  FeedPage readStatement(ReadStatement query) {
+    long wallet = query.wallet().value();
+    long fromPosition = Math.max(query.fromPosition(), startPosition);
+    int limit = query.limit();
+    long[] positions =
+        LongStream.concat(
+                Arrays.stream(archive.listSerials(wallet, 0, Long.MAX_VALUE)),
+                Arrays.stream(archive.listPostings(wallet, fromPosition, limit + 1)))
+            .filter(position -> position >= fromPosition && position < endPosition)
+            .sorted()
+            .distinct()
+            .limit(limit + 1L)
+            .toArray();
+    long nextPosition = positions.length > limit ? positions[limit] : endPosition;
+    return new FeedPage(
+        readRecords(Arrays.stream(positions).limit(limit)),
+        nextPosition,
+        startPosition,
+        endPosition);
+  }
+
+  ListPayments.Result listPayments(ListPayments query) {
+    long[] positions =
+        archive.listSerials(
+            query.payer().value(), query.firstSerial(), query.firstSerial() + query.serialCount());
+    return new ListPayments.Result(readRecords(Arrays.stream(positions)));
+  }
+
+  private List<FeedRecord> readRecords(LongStream positions) {
+    List<FeedRecord> records = new ArrayList<>();
+    positions
+        .filter(position -> position >= startPosition && position < endPosition)
+        .forEach(
+            position -> {
+              byte[] record = archive.read(position);
+              if (record != null) {
+                records.add(new FeedRecord(position, record));
+              }
+            });
+    return records;
+  }
+}

@@ -1,0 +1,132 @@
+package org.offpay.ledger;
+
+import java.util.Locale;
+import org.offpay.ledger.api.Cbor;
+import org.offpay.ledger.api.ExternalTransaction;
+import org.offpay.ledger.api.Limits;
+import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.RefusalException;
+import org.offpay.ledger.api.command.Deposit;
+import org.offpay.ledger.api.command.SetWalletStatus;
+import org.offpay.ledger.api.command.Withdraw;
+import org.offpay.ledger.api.feed.FeedEvent;
+import org.offpay.ledger.api.query.FindExternalTransaction;
+import org.offpay.ledger.store.RowStore;
+import org.offpay.protocol.WalletId;
+
+/** The bank's operations on a wallet, each applied once per external reference. */
+final class ExternalTransactions {
+  private final RowStore rows;
+  private final ShardClock clock;
+  private final Wallets wallets;
+  private final Feed feed;
+
+  ExternalTransactions(RowStore rows, ShardClock clock, Wallets wallets, Feed feed) {
+    this.rows = rows;
+    this.clock = clock;
+    this.wallets = wallets;
+    this.feed = feed;
+  }
+
+  ExternalTransaction deposit(Deposit command) {
+    WalletId wallet = command.wallet();
+    long amount = command.amount();
+    return applyOnce(
+        wallet,
+        command.externalReference(),
+        ExternalTransaction.Kind.DEPOSIT,
+        amount,
+        () -> {
+          wallets.getProfile(wallet);
+          CappedTotal deposits =
+              CappedTotal.read(rows, Table.DEPOSIT_TOTAL.createKey(), Limits.MAX_AMOUNT);
+          deposits.requireRemaining(amount, "deposits to one shard");
+          deposits.add(amount);
+          wallets.updateAccount(wallet, account -> account.deposit(amount));
+          feed.append(
+              new FeedEvent.Deposited(
+                  clock.getTimeMillis(), wallet, amount, command.externalReference()));
+        });
+  }
+
+  ExternalTransaction withdraw(Withdraw command) {
+    WalletId wallet = command.wallet();
+    long amount = command.amount();
+    return applyOnce(
+        wallet,
+        command.externalReference(),
+        ExternalTransaction.Kind.WITHDRAWAL,
+        amount,
+        () -> {
+          wallets.getUnfrozenProfile(wallet);
+          wallets.updateAccount(wallet, account -> account.withdraw(amount));
+          feed.append(
+              new FeedEvent.Withdrawn(
+                  clock.getTimeMillis(), wallet, amount, command.externalReference()));
+        });
+  }
+
+  ExternalTransaction setStatus(SetWalletStatus command) {
+    ExternalTransaction.Kind kind =
+        switch (command.status()) {
+          case ACTIVE -> ExternalTransaction.Kind.ACTIVATION;
+          case BLOCKED -> ExternalTransaction.Kind.BLOCK;
+          case FROZEN -> ExternalTransaction.Kind.FREEZE;
+        };
+    return applyOnce(
+        command.wallet(),
+        command.externalReference(),
+        kind,
+        0,
+        () -> wallets.setStatus(command.wallet(), command.status()));
+  }
+
+  ExternalTransaction find(FindExternalTransaction query) {
+    ExternalTransaction stored =
+        Rows.read(
+            rows, createKey(query.wallet(), query.externalReference()), ExternalTransaction.class);
+    if (stored == null) {
+      throw new RefusalException(
+          RefusalCode.NOT_FOUND,
+          "wallet "
+              + query.wallet()
+              + " has no transaction with external_reference "
+              + query.externalReference());
+    }
+    return stored;
+  }
+
+  private ExternalTransaction applyOnce(
+      WalletId wallet,
+      String reference,
+      ExternalTransaction.Kind kind,
+      long amount,
+      Runnable operation) {
+    byte[] key = createKey(wallet, reference);
+    ExternalTransaction stored = Rows.read(rows, key, ExternalTransaction.class);
+    if (stored == null) {
+      operation.run();
+      ExternalTransaction applied =
+          new ExternalTransaction(kind, amount, clock.getTimeMillis(), false);
+      rows.put(key, Cbor.encode(applied));
+      return applied;
+    }
+    if (stored.kind() != kind || stored.amount() != amount) {
+      throw new RefusalException(
+          RefusalCode.REFERENCE_CONFLICT,
+          "external_reference "
+              + reference
+              + " of wallet "
+              + wallet
+              + " was already used with kind "
+              + stored.kind().name().toLowerCase(Locale.ROOT)
+              + " and amount "
+              + stored.amount());
+    }
+    return new ExternalTransaction(kind, amount, stored.timeMillis(), true);
+  }
+
+  private static byte[] createKey(WalletId wallet, String reference) {
+    return Table.EXTERNAL_TRANSACTION.createKey(reference, wallet.value());
+  }
+}

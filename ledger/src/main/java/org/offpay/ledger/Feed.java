@@ -1,0 +1,140 @@
+package org.offpay.ledger;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.offpay.ledger.api.Done;
+import org.offpay.ledger.api.Limits;
+import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.RefusalException;
+import org.offpay.ledger.api.command.RemoveFeedConsumer;
+import org.offpay.ledger.api.command.SetFeedCursor;
+import org.offpay.ledger.api.feed.FeedCodec;
+import org.offpay.ledger.api.feed.FeedCursor;
+import org.offpay.ledger.api.feed.FeedEvent;
+import org.offpay.ledger.store.Archive;
+import org.offpay.ledger.store.RowStore;
+import org.offpay.protocol.WalletId;
+
+/** Writes a shard's events to its archive, and decides how much of the archive to retain. */
+final class Feed {
+  private static final int MAX_CONSUMER_COUNT = 64;
+
+  private final Archive archive;
+  private final RowQueue pins;
+  private final NavigableMap<String, FeedCursor> cursors = new TreeMap<>();
+  private final byte[] paymentRecord = new byte[FeedCodec.RECORD_LENGTH];
+  private long startPosition;
+  private long endPosition;
+
+  /** The records before this position are past retention. */
+  private long expiredPosition;
+
+  Feed(RowStore rows, Archive archive, State state) {
+    this.archive = archive;
+    this.pins = new RowQueue(rows, Table.ARCHIVE_PIN);
+    this.startPosition = state.startPosition();
+    this.endPosition = state.endPosition();
+    this.expiredPosition = state.expiredPosition();
+    state.cursors().forEach(cursor -> cursors.put(cursor.consumer(), cursor));
+  }
+
+  record State(
+      long startPosition, long endPosition, long expiredPosition, List<FeedCursor> cursors) {}
+
+  State getState() {
+    return new State(startPosition, endPosition, expiredPosition, List.copyOf(cursors.values()));
+  }
+
+  /** Appends a decision. The payer's statement finds it through the serial index. */
+  void appendPayment(PaymentView payment, long packedDecision, boolean isSettled) {
+    payment.encodeRecord(packedDecision, paymentRecord);
+    long position = appendRecord(paymentRecord);
+    archive.indexSerial(payment.getPayer(), payment.getSerial(), position);
+    if (isSettled) {
+      archive.indexWallet(payment.getPayee(), position);
+    }
+  }
+
+  long append(FeedEvent event) {
+    long position = appendRecord(FeedCodec.encode(event));
+    archive.indexWallet(event.wallet().value(), position);
+    return position;
+  }
+
+  void append(FeedEvent event, WalletId recipient) {
+    long position = append(event);
+    if (!recipient.equals(event.wallet())) {
+      archive.indexWallet(recipient.value(), position);
+    }
+  }
+
+  /** Returns the record of a serial that an unretired allowance has marked as decided. */
+  byte[] readDecision(PaymentView payment) {
+    byte[] record = ArchiveQueries.findDecision(archive, payment);
+    if (record == null) {
+      throw new IllegalStateException(
+          "the archive lacks decided serial "
+              + payment.getSerial()
+              + " of wallet "
+              + new WalletId(payment.getPayer()));
+    }
+    return record;
+  }
+
+  /** Retains the records from an allowance's issue on, which include all of its decisions. */
+  void pin(long issuePosition) {
+    pins.add(Table.ARCHIVE_PIN.createKey(issuePosition), Table.NO_VALUE);
+  }
+
+  /** Notes that an allowance has retired, and so everything up to its release is past retention. */
+  void unpin(long issuePosition, long releasePosition) {
+    pins.remove(Table.ARCHIVE_PIN.createKey(issuePosition));
+    expiredPosition = Math.max(expiredPosition, releasePosition + 1);
+  }
+
+  /**
+   * Drops the records that are past retention, pinned by no allowance and read by every consumer.
+   */
+  void truncate() {
+    if (expiredPosition <= startPosition) {
+      return;
+    }
+    long position = Math.min(expiredPosition, pins.getFirstPriority());
+    for (FeedCursor cursor : cursors.values()) {
+      position = Math.min(position, cursor.position());
+    }
+    if (position > startPosition) {
+      startPosition = position;
+      archive.truncateBefore(position);
+    }
+  }
+
+  FeedCursor setCursor(SetFeedCursor command) {
+    Limits.requireRange("position", command.position(), 0, endPosition);
+    FeedCursor previous = cursors.get(command.consumer());
+    if (previous == null && cursors.size() == MAX_CONSUMER_COUNT) {
+      throw new RefusalException(
+          RefusalCode.LIMIT_EXCEEDED, "the feed already has " + MAX_CONSUMER_COUNT + " consumers");
+    }
+    long minPosition = previous == null ? startPosition : previous.position();
+    FeedCursor cursor =
+        new FeedCursor(command.consumer(), Math.max(minPosition, command.position()));
+    cursors.put(command.consumer(), cursor);
+    return cursor;
+  }
+
+  Done removeConsumer(RemoveFeedConsumer command) {
+    cursors.remove(command.consumer());
+    return new Done();
+  }
+
+  private long appendRecord(byte[] record) {
+    long position = archive.append(record);
+    if (position != endPosition) {
+      throw new IllegalStateException(
+          "the archive appended at position " + position + ", but the feed ends at " + endPosition);
+    }
+    return endPosition++;
+  }
+}

@@ -1,0 +1,175 @@
+package org.offpay.ledger;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.RefusalException;
+import org.offpay.ledger.api.Reply;
+import org.offpay.ledger.api.command.ApplyTransfer;
+import org.offpay.ledger.api.feed.FeedCodec;
+import org.offpay.ledger.api.query.ListPayments;
+import org.offpay.ledger.api.query.Query;
+import org.offpay.ledger.api.query.ReadFeed;
+import org.offpay.ledger.api.query.ReadSnapshotCredits;
+import org.offpay.ledger.api.query.ReadSnapshotDigest;
+import org.offpay.ledger.api.query.ReadSnapshotRows;
+import org.offpay.ledger.api.query.ReadSnapshotSummary;
+import org.offpay.ledger.api.query.ReadStatement;
+import org.offpay.ledger.api.query.ScanQuery;
+import org.offpay.ledger.api.query.ShardState;
+import org.offpay.ledger.api.query.SnapshotQuery;
+import org.offpay.ledger.store.Archive;
+import org.offpay.ledger.store.RowStore;
+
+/**
+ * One replica of a shard's state. One thread applies the log; any thread may read. Reads of memory
+ * and single rows share a lock with the log, and scans run outside it.
+ *
+ * <p>An exception from {@link #apply} means a storage failure or a broken invariant. The entry may
+ * then be half applied, so the ledger refuses every later call.
+ */
+public final class Ledger {
+  private final ReentrantLock lock = new ReentrantLock();
+  private final RequestHandlers scanHandlers = new RequestHandlers();
+  private final Shard shard;
+  private final RowStore rows;
+  private final Archive archive;
+  private @Nullable Throwable failure;
+
+  private Ledger(Shard shard, RowStore rows, Archive archive) {
+    this.shard = shard;
+    this.rows = rows;
+    this.archive = archive;
+    scanHandlers.add(ReadFeed.class, query -> openArchive().readFeed(query));
+    scanHandlers.add(ReadStatement.class, query -> openArchive().readStatement(query));
+    scanHandlers.add(ListPayments.class, query -> openArchive().listPayments(query));
+    scanHandlers.add(
+        ReadSnapshotSummary.class, query -> readCut(query, SnapshotQueries::readSummary));
+    scanHandlers.add(ReadSnapshotRows.class, query -> readCut(query, cut -> cut.readRows(query)));
+    scanHandlers.add(
+        ReadSnapshotCredits.class, query -> readCut(query, cut -> cut.readCredits(query)));
+    scanHandlers.add(
+        ReadSnapshotDigest.class, query -> readCut(query, SnapshotQueries::readDigest));
+  }
+
+  /**
+   * Opens the state that a {@link #flush} left in the store, or a new shard on an empty store.
+   *
+   * @param foundingShardCount the shard count at the cluster's creation, equal on all replicas
+   */
+  public static Ledger open(int shard, int foundingShardCount, RowStore rows, Archive archive) {
+    ShardRow stored = ShardRow.read(rows);
+    if (stored == null) {
+      stored = ShardRow.createEmpty(shard, Math.max(foundingShardCount, shard + 1));
+    } else if (stored.shard() != shard) {
+      throw new IllegalStateException("the store holds shard " + stored.shard() + ", not " + shard);
+    }
+    return new Ledger(new Shard(stored, rows, archive), rows, archive);
+  }
+
+  /** Applies the next committed {@link LogEntry}, the remaining bytes of {@code encodedEntry}. */
+  public EntryResult apply(ByteBuffer encodedEntry) {
+    LogEntry entry = LogEntry.decode(encodedEntry);
+    return callLocked(
+        () -> {
+          try {
+            return shard.apply(entry);
+          } catch (RuntimeException | Error e) {
+            failure = e;
+            throw e;
+          }
+        });
+  }
+
+  /** Answers from the entries applied so far. The caller waits for a read index first. */
+  public Reply query(Query<?> query) {
+    return query instanceof ScanQuery
+        ? scanHandlers.handle(query)
+        : callLocked(() -> shard.handlers.handle(query));
+  }
+
+  /**
+   * Returns the packed decision for each payment that is a copy of a recorded one, and {@link
+   * Decision#NONE} for those that must go through the log. Recorded decisions are immutable, so
+   * this needs no read index.
+   */
+  public long[] findStoredDecisions(ByteBuffer payments) {
+    PaymentView payment = new PaymentView(payments);
+    int[] candidates =
+        callLocked(
+            () ->
+                IntStream.range(0, payment.getCount())
+                    .filter(index -> shard.settlement.mayBeDecided(payment.moveTo(index)))
+                    .toArray());
+    long[] decisions = new long[payment.getCount()];
+    for (int index : candidates) {
+      byte[] record = ArchiveQueries.findDecision(archive, payment.moveTo(index));
+      if (record != null && payment.hasBodyOf(record)) {
+        decisions[index] = FeedCodec.getPackedDecision(record);
+      }
+    }
+    return decisions;
+  }
+
+  /** Writes all state to the store, then calls {@code capture} before anything can change it. */
+  public <T> T flush(Supplier<T> capture) {
+    return callLocked(
+        () -> {
+          shard.flush();
+          return capture.get();
+        });
+  }
+
+  /** Returns the shard's clocks and counters. */
+  public ShardState getState() {
+    return callLocked(shard::getState);
+  }
+
+  /** Returns the outbox status for every shard, in order of shard number. */
+  public List<OutboxStatus> listOutboxes() {
+    return callLocked(shard.transfers::listOutboxes);
+  }
+
+  /** Returns the oldest unacknowledged batch for a destination, ready to send, or null. */
+  public @Nullable ApplyTransfer getNextTransfer(int destinationShard) {
+    return callLocked(() -> Optional.ofNullable(shard.getNextTransfer(destinationShard)))
+        .orElse(null);
+  }
+
+  /** Returns whether allowances await release or retirement, which further entries perform. */
+  public boolean isMaintenanceDue() {
+    return callLocked(shard.allowances::isMaintenanceDue);
+  }
+
+  private ArchiveQueries openArchive() {
+    Feed.State feed = callLocked(shard.feed::getState);
+    return new ArchiveQueries(archive, feed.startPosition(), feed.endPosition());
+  }
+
+  private <R> R readCut(SnapshotQuery<R> query, Function<SnapshotQueries, R> reader) {
+    R result = rows.readCut(query.epoch(), cut -> reader.apply(new SnapshotQueries(cut)));
+    if (result == null) {
+      throw new RefusalException(
+          RefusalCode.SNAPSHOT_MISSING, "this replica holds no cut for epoch " + query.epoch());
+    }
+    return result;
+  }
+
+  private <T> T callLocked(Supplier<T> operation) {
+    lock.lock();
+    try {
+      if (failure != null) {
+        throw new IllegalStateException("the ledger stopped after a failed log entry", failure);
+      }
+      return operation.get();
+    } finally {
+      lock.unlock();
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package org.offpay.ledger;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.offpay.ledger.api.Cbor;
+import org.offpay.ledger.store.RowReader;
+import org.offpay.ledger.store.RowStore;
+import org.offpay.protocol.WalletId;
+
+/** The allowances that hold escrow, in memory, with their usage written behind at each flush. */
+final class LiveAllowances {
+  /** Many small maps, because growing one map of millions of entries would stall the shard. */
+  private static final int PARTITION_BITS = 6;
+
+  private final List<Long2ObjectOpenHashMap<AllowanceRow>> newestByWallet =
+      Stream.generate(Long2ObjectOpenHashMap<AllowanceRow>::new)
+          .limit(1 << PARTITION_BITS)
+          .toList();
+  private final List<AllowanceRow> dirtyRows = new ArrayList<>();
+  private long count;
+
+  static LiveAllowances load(RowReader rows) {
+    LiveAllowances allowances = new LiveAllowances();
+    Rows.forEach(
+        rows,
+        Table.LIVE_ALLOWANCE,
+        (key, value) ->
+            allowances.link(new AllowanceRow(Cbor.decode(value, IssuedAllowance.class).terms())));
+    long[] usageCount = {0};
+    Rows.forEach(
+        rows,
+        Table.USAGE,
+        (key, value) -> {
+          allowances.get(Table.getField(key, 0), Table.getField(key, 1)).decodeUsage(value);
+          usageCount[0]++;
+        });
+    if (usageCount[0] != allowances.count) {
+      throw new IllegalStateException(
+          "the store has "
+              + allowances.count
+              + " live allowances but "
+              + usageCount[0]
+              + " usage rows");
+    }
+    return allowances;
+  }
+
+  long getCount() {
+    return count;
+  }
+
+  /** Returns the head of the wallet's list, which {@link AllowanceRow#next} continues. */
+  @Nullable AllowanceRow getNewest(long wallet) {
+    return getPartition(wallet).get(wallet);
+  }
+
+  @Nullable AllowanceRow find(long wallet, long serial) {
+    AllowanceRow row = getNewest(wallet);
+    while (row != null && row.firstSerial > serial) {
+      row = row.next;
+    }
+    return row != null && row.covers(serial) ? row : null;
+  }
+
+  void add(AllowanceRow row) {
+    link(row);
+    markDirty(row);
+  }
+
+  /** Removes and returns the allowance that covers {@code serial}. */
+  AllowanceRow release(long wallet, long serial) {
+    AllowanceRow row = get(wallet, serial);
+    setSuccessor(findPredecessor(row), wallet, row.next);
+    count--;
+    row.next = null;
+    row.released = true;
+    markDirty(row);
+    return row;
+  }
+
+  void markDirty(AllowanceRow row) {
+    if (!row.dirty) {
+      row.dirty = true;
+      dirtyRows.add(row);
+    }
+  }
+
+  int getDirtyCount() {
+    return dirtyRows.size();
+  }
+
+  void flush(RowStore rows) {
+    for (AllowanceRow row : dirtyRows) {
+      rows.writeDeferred(
+          Table.USAGE.createKey(row.wallet, row.getLastSerial()),
+          row.released ? null : row.encodeUsage());
+      row.dirty = false;
+    }
+    dirtyRows.clear();
+  }
+
+  private AllowanceRow get(long wallet, long serial) {
+    AllowanceRow row = find(wallet, serial);
+    if (row == null) {
+      throw new IllegalStateException(
+          "no live allowance covers serial " + serial + " of wallet " + new WalletId(wallet));
+    }
+    return row;
+  }
+
+  private void link(AllowanceRow row) {
+    AllowanceRow predecessor = findPredecessor(row);
+    row.next = predecessor == null ? getNewest(row.wallet) : predecessor.next;
+    setSuccessor(predecessor, row.wallet, row);
+    count++;
+  }
+
+  private @Nullable AllowanceRow findPredecessor(AllowanceRow row) {
+    AllowanceRow predecessor = null;
+    for (AllowanceRow other = getNewest(row.wallet);
+        other != null && other.firstSerial > row.firstSerial;
+        other = other.next) {
+      predecessor = other;
+    }
+    return predecessor;
+  }
+
+  private void setSuccessor(
+      @Nullable AllowanceRow predecessor, long wallet, @Nullable AllowanceRow successor) {
+    if (predecessor != null) {
+      predecessor.next = successor;
+    } else if (successor != null) {
+      getPartition(wallet).put(wallet, successor);
+    } else {
+      getPartition(wallet).remove(wallet);
+    }
+  }
+
+  private Long2ObjectOpenHashMap<AllowanceRow> getPartition(long wallet) {
+    return newestByWallet.get((int) (HashCommon.mix(wallet) >>> (Long.SIZE - PARTITION_BITS)));
+  }
+}

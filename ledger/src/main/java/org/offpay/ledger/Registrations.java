@@ -1,0 +1,121 @@
+package org.offpay.ledger;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import org.offpay.ledger.api.Cbor;
+import org.offpay.ledger.api.Done;
+import org.offpay.ledger.api.Limits;
+import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.RefusalException;
+import org.offpay.ledger.api.WalletProfile;
+import org.offpay.ledger.api.WalletStatus;
+import org.offpay.ledger.api.command.CreateWallet;
+import org.offpay.ledger.api.command.RegisterWallet;
+import org.offpay.ledger.api.query.FindRegistration;
+import org.offpay.ledger.store.RowStore;
+import org.offpay.protocol.WalletId;
+import org.offpay.protocol.crypto.Sha256;
+
+/** Assigns wallet ids to external references, and creates wallets. */
+final class Registrations {
+  /** The rest of a wallet's 48-bit number is its directory shard, which makes the id unique. */
+  private static final int HASH_BITS = 38;
+
+  private final int shard;
+  private final RowStore rows;
+  private final Wallets wallets;
+  private long walletCount;
+
+  Registrations(int shard, RowStore rows, Wallets wallets, long walletCount) {
+    this.walletCount = walletCount;
+    this.shard = shard;
+    this.rows = rows;
+    this.wallets = wallets;
+  }
+
+  /** The hash of name and key tells a retry from another use of the reference. */
+  record Registration(WalletId wallet, long argumentHash) {}
+
+  long getWalletCount() {
+    return walletCount;
+  }
+
+  RegisterWallet.Result register(RegisterWallet command, int shardCount) {
+    byte[] key = Table.REGISTRATION.createKey(command.externalReference());
+    byte[] name = command.displayName().getBytes(StandardCharsets.UTF_8);
+    long argumentHash = hash(name) ^ (command.publicKey() == null ? 0 : hash(command.publicKey()));
+    Registration existing = Rows.read(rows, key, Registration.class);
+    if (existing != null) {
+      if (existing.argumentHash() != argumentHash) {
+        throw new RefusalException(
+            RefusalCode.REFERENCE_CONFLICT,
+            "external_reference "
+                + command.externalReference()
+                + " is registered as wallet "
+                + existing.wallet()
+                + " with another name or key");
+      }
+      return new RegisterWallet.Result(existing.wallet(), true);
+    }
+    Limits.requireRange("home_shard", command.homeShard(), 0, shardCount - 1);
+    WalletId wallet = assignId(command);
+    rows.put(key, Cbor.encode(new Registration(wallet, argumentHash)));
+    if (wallet.shard() == shard) {
+      putNewProfile(wallet, command);
+    } else {
+      rows.put(Table.ASSIGNED_ID.createKey(wallet.value()), Table.NO_VALUE);
+    }
+    return new RegisterWallet.Result(wallet, false);
+  }
+
+  Done create(CreateWallet command) {
+    Limits.requireRange("the wallet's shard", command.wallet().shard(), shard, shard);
+    if (!wallets.contains(command.wallet())) {
+      putNewProfile(command.wallet(), command.registration());
+    }
+    return new Done();
+  }
+
+  WalletId find(FindRegistration query) {
+    Registration registration =
+        Rows.read(
+            rows, Table.REGISTRATION.createKey(query.externalReference()), Registration.class);
+    if (registration == null) {
+      throw new RefusalException(
+          RefusalCode.NOT_FOUND, "no wallet has external_reference " + query.externalReference());
+    }
+    return registration.wallet();
+  }
+
+  /**
+   * Derives the id from the reference. A counter would, after a restore from backup, give a new
+   * customer the id that payee addresses in circulation still name.
+   */
+  private WalletId assignId(RegisterWallet command) {
+    Table table = command.homeShard() == shard ? Table.PROFILE : Table.ASSIGNED_ID;
+    long candidate = hash(command.externalReference().getBytes(StandardCharsets.UTF_8));
+    while (true) {
+      long number = ((long) shard << HASH_BITS) | (candidate++ & ((1L << HASH_BITS) - 1));
+      WalletId wallet = WalletId.of(command.homeShard(), number);
+      if (rows.get(table.createKey(wallet.value())) == null) {
+        return wallet;
+      }
+    }
+  }
+
+  private void putNewProfile(WalletId wallet, RegisterWallet command) {
+    wallets.putProfile(
+        wallet,
+        new WalletProfile(
+            command.externalReference(),
+            command.displayName(),
+            command.publicKey(),
+            0,
+            WalletStatus.ACTIVE));
+    walletCount++;
+  }
+
+  private static long hash(byte[] bytes) {
+    return ByteBuffer.wrap(Sha256.computeDigest(bytes)).getLong(Long.BYTES);
+  }
+}

@@ -1,0 +1,112 @@
+package org.offpay.ledger;
+
+import org.offpay.ledger.api.Decision;
+import org.offpay.ledger.api.feed.FeedCodec;
+import org.offpay.protocol.Outcome;
+import org.offpay.protocol.WalletId;
+
+/** Decides payments. A new payment on a live allowance touches only memory. */
+final class Settlement {
+  private final ShardClock clock;
+  private final Wallets wallets;
+  private final LiveAllowances live;
+  private final Allowances allowances;
+  private final Transfers transfers;
+  private final Feed feed;
+  private final FraudEvidence evidence;
+  private long paymentCount;
+
+  Settlement(
+      ShardClock clock,
+      Wallets wallets,
+      LiveAllowances live,
+      Allowances allowances,
+      Transfers transfers,
+      Feed feed,
+      FraudEvidence evidence,
+      long paymentCount) {
+    this.clock = clock;
+    this.wallets = wallets;
+    this.live = live;
+    this.allowances = allowances;
+    this.transfers = transfers;
+    this.feed = feed;
+    this.evidence = evidence;
+    this.paymentCount = paymentCount;
+  }
+
+  long getPaymentCount() {
+    return paymentCount;
+  }
+
+  /** The shard's rows of the decision table. The first match wins. Returns a packed decision. */
+  long decide(PaymentView payment) {
+    if (!transfers.canReach(payment.getPayee())) {
+      return Decision.pack(Outcome.UNKNOWN_PAYEE);
+    }
+    // A retired allowance is deleted, so only a payment without an allowance can be retired.
+    AllowanceRow allowance = allowances.find(payment.getPayer(), payment.getSerial());
+    if (allowance == null && isRetired(payment)) {
+      return Decision.pack(Outcome.RETIRED);
+    }
+    if (allowance == null || !allowance.matches(payment) || payment.getAmount() <= 0) {
+      return Decision.pack(Outcome.FORGED);
+    }
+    if (payment.getCreatedAtMillis() > allowance.expiresAtMillis) {
+      return Decision.pack(Outcome.EXPIRED);
+    }
+    if (allowance.isDecided(payment.getSerial())) {
+      byte[] record = feed.readDecision(payment);
+      return payment.hasBodyOf(record)
+          ? FeedCodec.getPackedDecision(record)
+          : rejectConflict(payment, allowance, record);
+    }
+    if (clock.getExpiryTimeMillis() > allowance.uploadDeadlineMillis) {
+      return Decision.pack(Outcome.EXPIRED);
+    }
+    return allowance.canPay(payment.getAmount())
+        ? settle(payment, allowance)
+        : rejectOverspend(payment, allowance);
+  }
+
+  /** Returns false if the archive certainly has no unretired decision for the payment's serial. */
+  boolean mayBeDecided(PaymentView payment) {
+    AllowanceRow allowance = live.find(payment.getPayer(), payment.getSerial());
+    return allowance == null ? !isRetired(payment) : allowance.isDecided(payment.getSerial());
+  }
+
+  private boolean isRetired(PaymentView payment) {
+    long serial = payment.getSerial();
+    return serial >= 0
+        && serial < wallets.getAccount(new WalletId(payment.getPayer())).retiredSerial();
+  }
+
+  private long settle(PaymentView payment, AllowanceRow allowance) {
+    allowance.decide(payment.getSerial(), payment.getAmount());
+    transfers.addCredit(payment.getPayee(), payment.getAmount());
+    paymentCount++;
+    return recordDecision(payment, allowance, Outcome.SETTLED);
+  }
+
+  private long rejectOverspend(PaymentView payment, AllowanceRow allowance) {
+    allowance.decide(payment.getSerial(), 0);
+    evidence.add(allowance, Outcome.OVERSPEND, payment.copySignedPayment(), null);
+    return recordDecision(payment, allowance, Outcome.OVERSPEND);
+  }
+
+  private long rejectConflict(PaymentView payment, AllowanceRow allowance, byte[] record) {
+    evidence.add(
+        allowance,
+        Outcome.SERIAL_CONFLICT,
+        payment.copySignedPayment(),
+        FeedCodec.getSignedPayment(record));
+    return Decision.pack(Outcome.SERIAL_CONFLICT);
+  }
+
+  private long recordDecision(PaymentView payment, AllowanceRow allowance, Outcome outcome) {
+    long decision = Decision.pack(outcome, payment.getSigningKeyId(), clock.getTimeMillis());
+    live.markDirty(allowance);
+    feed.appendPayment(payment, decision, outcome == Outcome.SETTLED);
+    return decision;
+  }
+}

@@ -1,0 +1,221 @@
+package org.offpay.ledger;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.offpay.ledger.api.Done;
+import org.offpay.ledger.api.Reply;
+import org.offpay.ledger.api.TransferBatch;
+import org.offpay.ledger.api.WalletProfile;
+import org.offpay.ledger.api.command.AcknowledgeTransfer;
+import org.offpay.ledger.api.command.ApplyTransfer;
+import org.offpay.ledger.api.command.Command;
+import org.offpay.ledger.api.command.Compensate;
+import org.offpay.ledger.api.command.CreateWallet;
+import org.offpay.ledger.api.command.CutSnapshot;
+import org.offpay.ledger.api.command.Deposit;
+import org.offpay.ledger.api.command.EpochCommand;
+import org.offpay.ledger.api.command.IssueAllowance;
+import org.offpay.ledger.api.command.PutDocument;
+import org.offpay.ledger.api.command.Refund;
+import org.offpay.ledger.api.command.RegisterWallet;
+import org.offpay.ledger.api.command.RemoveFeedConsumer;
+import org.offpay.ledger.api.command.ReplaceKey;
+import org.offpay.ledger.api.command.SealOutbox;
+import org.offpay.ledger.api.command.SetFeedCursor;
+import org.offpay.ledger.api.command.SetShardCount;
+import org.offpay.ledger.api.command.SetWalletStatus;
+import org.offpay.ledger.api.command.Withdraw;
+import org.offpay.ledger.api.query.FindExternalTransaction;
+import org.offpay.ledger.api.query.FindRegistration;
+import org.offpay.ledger.api.query.GetDocument;
+import org.offpay.ledger.api.query.ListAllowances;
+import org.offpay.ledger.api.query.ListEvidence;
+import org.offpay.ledger.api.query.ListFeedConsumers;
+import org.offpay.ledger.api.query.PendingCredits;
+import org.offpay.ledger.api.query.ReadPendingCredits;
+import org.offpay.ledger.api.query.ReadShard;
+import org.offpay.ledger.api.query.ReadWallet;
+import org.offpay.ledger.api.query.ShardState;
+import org.offpay.ledger.api.query.WalletState;
+import org.offpay.ledger.store.Archive;
+import org.offpay.ledger.store.RowStore;
+import org.offpay.protocol.WalletId;
+
+/** Assembles the parts of a shard's state, and applies log entries to them. Not thread-safe. */
+final class Shard {
+  final Feed feed;
+  final Transfers transfers;
+  final Allowances allowances;
+  final Settlement settlement;
+  final RequestHandlers handlers = new RequestHandlers();
+
+  private final int number;
+  private final RowStore rows;
+  private final ShardClock clock;
+  private final Wallets wallets;
+  private final WalletRequests requests;
+  private final Registrations registrations;
+  private final LiveAllowances live;
+  private final FraudEvidence evidence;
+  private long snapshotEpoch;
+
+  Shard(ShardRow stored, RowStore rows, Archive archive) {
+    this.rows = rows;
+    number = stored.shard();
+    snapshotEpoch = stored.snapshotEpoch();
+    clock = new ShardClock(stored.timeMillis(), stored.expiryTimeMillis());
+    wallets = new Wallets(rows);
+    requests = new WalletRequests(rows, clock, wallets);
+    registrations = new Registrations(number, rows, wallets, stored.walletCount());
+    feed = new Feed(rows, archive, stored.feed());
+    transfers = new Transfers(number, clock, wallets, stored.transfers());
+    live = LiveAllowances.load(rows);
+    allowances = new Allowances(rows, clock, wallets, feed, live);
+    evidence = new FraudEvidence(rows, clock, wallets, allowances);
+    settlement =
+        new Settlement(
+            clock, wallets, live, allowances, transfers, feed, evidence, stored.paymentCount());
+    addWalletHandlers();
+    addBankHandlers();
+    addClusterHandlers();
+  }
+
+  /** Expiry advances after the payments, so an entry never expires what it delivers. */
+  EntryResult apply(LogEntry entry) {
+    cutIfEpochAdvances(entry.commands());
+    clock.advanceTo(entry.timeMillis());
+    List<Reply> replies = new ArrayList<>(entry.commands().size());
+    for (Command<?> command : entry.commands()) {
+      replies.add(handlers.handle(command));
+    }
+    PaymentView payments = new PaymentView(entry.payments());
+    long[] decisions = new long[payments.getCount()];
+    for (int index = 0; index < decisions.length; index++) {
+      decisions[index] = settlement.decide(payments.moveTo(index));
+    }
+    if (!entry.holdsExpiry()) {
+      clock.advanceExpiry();
+    }
+    allowances.runMaintenanceStep();
+    feed.truncate();
+    return new EntryResult(replies, decisions);
+  }
+
+  /** Writes the state that lives in memory to the rows. */
+  void flush() {
+    live.flush(rows);
+    new ShardRow(
+            number,
+            clock.getTimeMillis(),
+            clock.getExpiryTimeMillis(),
+            snapshotEpoch,
+            registrations.getWalletCount(),
+            settlement.getPaymentCount(),
+            feed.getState(),
+            transfers.getState())
+        .write(rows);
+  }
+
+  ShardState getState() {
+    Feed.State feedState = feed.getState();
+    return new ShardState(
+        number,
+        transfers.getShardCount(),
+        snapshotEpoch,
+        clock.getTimeMillis(),
+        clock.getExpiryTimeMillis(),
+        feedState.startPosition(),
+        feedState.endPosition(),
+        settlement.getPaymentCount(),
+        transfers.getCreditCount(),
+        live.getCount(),
+        transfers.getOutboxAgeMillis());
+  }
+
+  @Nullable ApplyTransfer getNextTransfer(int destinationShard) {
+    TransferBatch batch = transfers.getOldestSealed(destinationShard);
+    return batch == null ? null : new ApplyTransfer(number, snapshotEpoch, batch);
+  }
+
+  private void cutIfEpochAdvances(List<Command<?>> commands) {
+    long previousEpoch = snapshotEpoch;
+    for (Command<?> command : commands) {
+      if (command instanceof EpochCommand<?> marked) {
+        snapshotEpoch = Math.max(snapshotEpoch, marked.epoch());
+      }
+    }
+    if (snapshotEpoch > previousEpoch) {
+      flush();
+      rows.cut(snapshotEpoch);
+    }
+  }
+
+  private WalletState readWallet(ReadWallet query) {
+    WalletId wallet = query.wallet();
+    WalletProfile profile = wallets.getProfile(wallet);
+    long ownCredits =
+        transfers.readPendingCredits(wallet).credits().stream()
+            .mapToLong(PendingCredits.Credit::amount)
+            .sum();
+    return new WalletState(
+        profile,
+        wallets.getAccount(wallet).balance() + ownCredits,
+        allowances.getEscrow(wallet),
+        requests.getLatest(wallet).sequence(),
+        transfers.getAppliedSequences(),
+        clock.getTimeMillis());
+  }
+
+  private void addWalletHandlers() {
+    Reimbursements reimbursements = new Reimbursements(rows, clock, wallets, transfers, feed);
+    handlers.add(
+        IssueAllowance.class,
+        command ->
+            requests.applyOnce(
+                command, () -> allowances.issue(command.wallet(), command.parameters())));
+    handlers.add(
+        Refund.class, command -> requests.applyOnce(command, () -> reimbursements.refund(command)));
+    handlers.add(Compensate.class, reimbursements::compensate);
+    handlers.add(ReplaceKey.class, requests::replaceKey);
+    handlers.add(ReadWallet.class, this::readWallet);
+    handlers.add(ReadPendingCredits.class, query -> transfers.readPendingCredits(query.wallet()));
+    handlers.add(ListAllowances.class, allowances::list);
+  }
+
+  private void addBankHandlers() {
+    ExternalTransactions transactions = new ExternalTransactions(rows, clock, wallets, feed);
+    handlers.add(
+        RegisterWallet.class,
+        command -> registrations.register(command, transfers.getShardCount()));
+    handlers.add(CreateWallet.class, registrations::create);
+    handlers.add(FindRegistration.class, registrations::find);
+    handlers.add(Deposit.class, transactions::deposit);
+    handlers.add(Withdraw.class, transactions::withdraw);
+    handlers.add(SetWalletStatus.class, transactions::setStatus);
+    handlers.add(FindExternalTransaction.class, transactions::find);
+    handlers.add(ListEvidence.class, evidence::list);
+    handlers.add(SetFeedCursor.class, feed::setCursor);
+    handlers.add(RemoveFeedConsumer.class, feed::removeConsumer);
+    handlers.add(
+        ListFeedConsumers.class, query -> new ListFeedConsumers.Result(feed.getState().cursors()));
+  }
+
+  private void addClusterHandlers() {
+    Documents documents = new Documents(rows);
+    handlers.add(PutDocument.class, documents::put);
+    handlers.add(GetDocument.class, documents::get);
+    handlers.add(SetShardCount.class, command -> transfers.raiseShardCount(command.shardCount()));
+    handlers.add(ReadShard.class, query -> getState());
+    handlers.add(CutSnapshot.class, command -> new Done());
+    handlers.add(SealOutbox.class, command -> transfers.seal(command.destinationShard()));
+    handlers.add(
+        ApplyTransfer.class,
+        command ->
+            new AcknowledgeTransfer(
+                number,
+                transfers.applyBatch(command.sourceShard(), command.batch()),
+                snapshotEpoch));
+    handlers.add(AcknowledgeTransfer.class, transfers::acknowledge);
+  }
+}

@@ -1,0 +1,29 @@
+package org.offpay.ledger;
+
+/** A shard's time, which enters only through the log and never decreases. */
+final class ShardClock {
+  private long timeMillis;
+  private long expiryTimeMillis;
+
+  ShardClock(long timeMillis, long expiryTimeMillis) {
+    this.timeMillis = timeMillis;
+    this.expiryTimeMillis = expiryTimeMillis;
+  }
+
+  long getTimeMillis() {
+    return timeMillis;
+  }
+
+  /** Returns the time that upload deadlines and retention are compared with. */
+  long getExpiryTimeMillis() {
+    return expiryTimeMillis;
+  }
+
+  void advanceTo(long entryTimeMillis) {
+    timeMillis = Math.max(timeMillis, entryTimeMillis);
+  }
+
+  void advanceExpiry() {
+    expiryTimeMillis = timeMillis;
+  }
+}

@@ -1,0 +1,81 @@
+package org.offpay.ledger;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+
+/** The tables of a shard. A key is the table's code followed by the listed big-endian fields. */
+enum Table {
+  /** No fields: the {@link ShardRow}. */
+  SHARD(1),
+  /** Wallet: its {@code WalletProfile}. */
+  PROFILE(2),
+  /** Wallet: its {@link Account}, once it has held money. */
+  ACCOUNT(3),
+  /** Wallet: its latest signed write with the reply. */
+  LATEST_REQUEST(4),
+  /** External reference: the wallet registered under it. */
+  REGISTRATION(5),
+  /** Wallet: marks an id that this directory shard assigned on another home shard. */
+  ASSIGNED_ID(6),
+  /** Wallet, external reference: the {@code ExternalTransaction}. */
+  EXTERNAL_TRANSACTION(7),
+  /** Upload deadline, wallet, last serial: the terms of an allowance that holds escrow. */
+  LIVE_ALLOWANCE(8),
+  /** Wallet, last serial: the escrow and deduplication state of a live allowance. */
+  USAGE(9),
+  /** Wallet, last serial: a {@link ReleasedAllowance}. */
+  RELEASED_ALLOWANCE(10),
+  /** Retirement time, wallet, last serial: queues a released allowance for retirement. */
+  RETIREMENT(11),
+  /** Feed position: the issue of an unretired allowance, from which the archive is retained. */
+  ARCHIVE_PIN(12),
+  /** Wallet, last serial: the fraud evidence of an allowance. */
+  EVIDENCE(13),
+  /** Payment id: the sum of its refunds. */
+  REFUND_TOTAL(14),
+  /** Payment id: its compensation. */
+  COMPENSATION(15),
+  /** Allowance id: the sum of compensations for its payments. */
+  ALLOWANCE_COMPENSATION_TOTAL(16),
+  /** Payee: the sum of its compensations. */
+  PAYEE_COMPENSATION_TOTAL(17),
+  /** Name: the cluster {@code Document}. */
+  DOCUMENT(18),
+  /** No fields: the sum of deposits, which only enforces their cap. */
+  DEPOSIT_TOTAL(19);
+
+  static final byte[] NO_VALUE = new byte[0];
+
+  private final byte code;
+
+  Table(int code) {
+    this.code = (byte) code;
+  }
+
+  byte[] createKey(long... fields) {
+    return createKey(NO_VALUE, fields);
+  }
+
+  /** Returns the key of {@code fields} followed by {@code suffix}. */
+  byte[] createKey(String suffix, long... fields) {
+    return createKey(suffix.getBytes(StandardCharsets.UTF_8), fields);
+  }
+
+  /** Returns the key of {@code fields} followed by {@code suffix}. */
+  byte[] createKey(byte[] suffix, long... fields) {
+    ByteBuffer key = ByteBuffer.allocate(1 + fields.length * Long.BYTES + suffix.length).put(code);
+    for (long field : fields) {
+      key.putLong(field);
+    }
+    return key.put(suffix).array();
+  }
+
+  /** Returns the smallest key after this table. */
+  byte[] createEndKey() {
+    return new byte[] {(byte) (code + 1)};
+  }
+
+  static long getField(byte[] key, int fieldIndex) {
+    return ByteBuffer.wrap(key).getLong(1 + fieldIndex * Long.BYTES);
+  }
+}

@@ -1,0 +1,66 @@
+package org.offpay.ledger;
+
+import java.util.function.UnaryOperator;
+import org.offpay.ledger.api.Cbor;
+import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.RefusalException;
+import org.offpay.ledger.api.WalletProfile;
+import org.offpay.ledger.api.WalletStatus;
+import org.offpay.ledger.store.RowStore;
+import org.offpay.protocol.WalletId;
+
+/** The profile and account rows of a shard's wallets. */
+final class Wallets {
+  private final RowStore rows;
+
+  Wallets(RowStore rows) {
+    this.rows = rows;
+  }
+
+  boolean contains(WalletId wallet) {
+    return rows.get(Table.PROFILE.createKey(wallet.value())) != null;
+  }
+
+  WalletProfile getProfile(WalletId wallet) {
+    WalletProfile profile =
+        Rows.read(rows, Table.PROFILE.createKey(wallet.value()), WalletProfile.class);
+    if (profile == null) {
+      throw new RefusalException(
+          RefusalCode.UNKNOWN_WALLET, "wallet " + wallet + " is not registered");
+    }
+    return profile;
+  }
+
+  /** Returns the profile of a wallet that money may leave. */
+  WalletProfile getUnfrozenProfile(WalletId wallet) {
+    WalletProfile profile = getProfile(wallet);
+    if (profile.status() == WalletStatus.FROZEN) {
+      throw new RefusalException(RefusalCode.WALLET_FROZEN, "wallet " + wallet + " is frozen");
+    }
+    return profile;
+  }
+
+  void putProfile(WalletId wallet, WalletProfile profile) {
+    rows.put(Table.PROFILE.createKey(wallet.value()), Cbor.encode(profile));
+  }
+
+  void setStatus(WalletId wallet, WalletStatus status) {
+    WalletProfile old = getProfile(wallet);
+    putProfile(
+        wallet,
+        new WalletProfile(
+            old.externalReference(), old.displayName(), old.publicKey(), old.keyVersion(), status));
+  }
+
+  Account getAccount(WalletId wallet) {
+    Account account = Rows.read(rows, Table.ACCOUNT.createKey(wallet.value()), Account.class);
+    return account == null ? Account.EMPTY : account;
+  }
+
+  /** Applies {@code change}, which may refuse, and returns the account as it was before. */
+  Account updateAccount(WalletId wallet, UnaryOperator<Account> change) {
+    Account previous = getAccount(wallet);
+    rows.put(Table.ACCOUNT.createKey(wallet.value()), Cbor.encode(change.apply(previous)));
+    return previous;
+  }
+}
