@@ -1,0 +1,16 @@
+package org.offpay.rpc.config;
+
+import java.nio.file.Path;
+
+/**
+ * The operator's {@code cluster.json}. It holds no secrets: the operator's TLS credentials are in
+ * the directory {@link FileNames#OPERATOR_DIRECTORY} beside it.
+ *
+ * @param rootPublicKey the bank's root public key that phones pin, in hexadecimal
+ * @param topology the last topology that the operator's tools saw; shard 0 holds the current one
+ */
+public record ClusterConfig(String rootPublicKey, Topology topology) {
+  public static ClusterConfig read(Path file) {
+    return ConfigCodec.read(file, ClusterConfig.class);
+  }
+}

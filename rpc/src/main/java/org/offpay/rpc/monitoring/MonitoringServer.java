@@ -1,0 +1,105 @@
+package org.offpay.rpc.monitoring;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import org.offpay.rpc.config.Address;
+
+/** Serves {@code /health}, {@code /ready} and Prometheus {@code /metrics} over plain HTTP. */
+public final class MonitoringServer implements AutoCloseable {
+  private record Response(int status, String body) {}
+
+  private final HttpServer server;
+  private final ExecutorService executor =
+      Executors.newFixedThreadPool(4, new DefaultThreadFactory("monitoring", true));
+  private final PrometheusMeterRegistry registry;
+  private final Supplier<Optional<String>> readinessProblem;
+
+  private MonitoringServer(
+      HttpServer server,
+      PrometheusMeterRegistry registry,
+      Supplier<Optional<String>> readinessProblem) {
+    this.server = server;
+    this.registry = registry;
+    this.readinessProblem = readinessProblem;
+    server.createContext("/", this::handleExchange);
+    server.setExecutor(executor);
+    server.start();
+  }
+
+  /** Returns a registry that already reports the process's memory, CPU and uptime. */
+  public static PrometheusMeterRegistry createRegistry() {
+    PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    new JvmMemoryMetrics().bindTo(registry);
+    new ProcessorMetrics().bindTo(registry);
+    new UptimeMetrics().bindTo(registry);
+    return registry;
+  }
+
+  /**
+   * Binds {@code address} and starts to serve.
+   *
+   * @param readinessProblem says why the process is not ready, or is empty when it is
+   */
+  public static MonitoringServer start(
+      Address address,
+      PrometheusMeterRegistry registry,
+      Supplier<Optional<String>> readinessProblem)
+      throws IOException {
+    try {
+      return new MonitoringServer(
+          HttpServer.create(address.resolve(), 0), registry, readinessProblem);
+    } catch (IOException e) {
+      throw new IOException(
+          "cannot listen on monitoring address " + address + ": " + e.getMessage(), e);
+    }
+  }
+
+  public int getPort() {
+    return server.getAddress().getPort();
+  }
+
+  private void handleExchange(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      Response response =
+          exchange.getRequestMethod().equals("GET")
+              ? createResponse(exchange.getRequestURI().getPath())
+              : new Response(405, "method must be GET\n");
+      byte[] body = response.body().getBytes(UTF_8);
+      exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
+      exchange.sendResponseHeaders(response.status(), body.length);
+      exchange.getResponseBody().write(body);
+    }
+  }
+
+  private Response createResponse(String path) {
+    return switch (path) {
+      case "/health" -> new Response(200, "ok\n");
+      case "/ready" ->
+          readinessProblem
+              .get()
+              .map(problem -> new Response(503, problem + "\n"))
+              .orElse(new Response(200, "ready\n"));
+      case "/metrics" -> new Response(200, registry.scrape());
+      default -> new Response(404, "path must be /health, /ready or /metrics\n");
+    };
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+    executor.shutdownNow();
+  }
+}

@@ -1,0 +1,110 @@
+package org.offpay.rpc.shard;
+
+import io.netty.channel.EventLoop;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
+
+/**
+ * Sends the queued work of all shards in one pass on one event loop, so that everything for a node
+ * shares one socket write. {@link WritePacer} spaces the passes.
+ */
+final class Dispatcher {
+  private static final long CHECK_INTERVAL_MILLIS = 100;
+
+  /** A call to a node rather than to a shard. */
+  record NodeCall(int nodeId, Runnable sender) {}
+
+  private final EventLoop eventLoop;
+  private final Collection<ShardRoute> routes;
+  private final IntFunction<CompletableFuture<NodeStatus>> statusReader;
+  private final WritePacer pacer = new WritePacer(System.nanoTime());
+  private final Queue<NodeCall> nodeCalls = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean isDispatchRequested = new AtomicBoolean();
+  private boolean isCheckScheduled;
+  private boolean isRetryScheduled;
+
+  Dispatcher(
+      EventLoop eventLoop,
+      Collection<ShardRoute> routes,
+      IntFunction<CompletableFuture<NodeStatus>> statusReader) {
+    this.eventLoop = eventLoop;
+    this.routes = routes;
+    this.statusReader = statusReader;
+  }
+
+  /** Thread-safe. The caller bounds the number of queued calls. */
+  void addNodeCall(NodeCall call) {
+    nodeCalls.add(call);
+    requestDispatch();
+  }
+
+  /** Thread-safe. Wakes the event loop at most once for each pass. */
+  void requestDispatch() {
+    if (!isDispatchRequested.get() && isDispatchRequested.compareAndSet(false, true)) {
+      eventLoop.execute(this::dispatch);
+    }
+  }
+
+  private void dispatch() {
+    long nowNanos = System.nanoTime();
+    long delayNanos = pacer.getDelayNanos(nowNanos);
+    if (delayNanos > 0) {
+      eventLoop.schedule(this::dispatch, delayNanos, TimeUnit.NANOSECONDS);
+      return;
+    }
+    isDispatchRequested.set(false);
+    Set<Integer> writtenNodeIds = new HashSet<>();
+    for (NodeCall call = nodeCalls.poll(); call != null; call = nodeCalls.poll()) {
+      call.sender().run();
+      writtenNodeIds.add(call.nodeId());
+    }
+    for (ShardRoute route : routes) {
+      for (ShardQueue queue : route.getQueues()) {
+        if (queue.dispatch(nowNanos)) {
+          writtenNodeIds.add(route.getLeader().getTargetId());
+        }
+        scheduleRetry(queue.getBackoffNanos(nowNanos));
+      }
+    }
+    pacer.recordDispatch(nowNanos, writtenNodeIds.size());
+    scheduleCheck();
+  }
+
+  private void scheduleRetry(long delayNanos) {
+    if (delayNanos > 0 && !isRetryScheduled) {
+      isRetryScheduled = true;
+      eventLoop.schedule(
+          () -> {
+            isRetryScheduled = false;
+            requestDispatch();
+          },
+          delayNanos,
+          TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void scheduleCheck() {
+    if (!isCheckScheduled) {
+      isCheckScheduled = true;
+      eventLoop.schedule(this::checkProgress, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void checkProgress() {
+    isCheckScheduled = false;
+    long nowNanos = System.nanoTime();
+    for (ShardRoute route : routes) {
+      if (!route.getQueues().stream().allMatch(ShardQueue::isEmpty)) {
+        scheduleCheck();
+        route.checkProgress(nowNanos, statusReader);
+      }
+    }
+  }
+}

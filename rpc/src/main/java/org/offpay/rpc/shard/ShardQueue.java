@@ -1,0 +1,274 @@
+package org.offpay.rpc.shard;
+
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.offpay.ledger.api.Decision;
+import org.offpay.rpc.Futures;
+import org.offpay.rpc.transport.NodeLinks;
+import org.offpay.rpc.transport.RpcException;
+import org.offpay.rpc.transport.RpcException.Reason;
+
+/**
+ * The unanswered operations of one traffic class for one shard: batches them, and resends them
+ * until their deadlines. Only {@link #offer} is thread-safe; the rest runs on the client's event
+ * loop.
+ */
+final class ShardQueue {
+  static final long MAX_QUEUED_BYTES = 32 << 20;
+
+  /**
+   * The window after a failure, so that a search for the leader does not resend a whole backlog.
+   */
+  private static final int MIN_WINDOW_BYTES = 64 << 10;
+
+  private static final int WINDOW_GROWTH_FACTOR = 4;
+  private static final long OVERLOAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** One call to one node. Compared by identity. */
+  private final class Attempt {
+    final List<Operation<?>> operations = new ArrayList<>(1);
+    final int nodeId = leader.getTargetId();
+    final long generation = leader.getGeneration();
+    final long startNanos = System.nanoTime();
+    long timeoutNanos;
+    int bodyBytes;
+    int chargedBytes;
+
+    void add(Operation<?> operation) {
+      operations.add(operation);
+      timeoutNanos = Math.max(timeoutNanos, operation.deadlineNanos() - startNanos);
+      bodyBytes += operation.body().length;
+      chargedBytes += operation.getChargedBytes();
+    }
+  }
+
+  private final int shard;
+  private final TrafficClass trafficClass;
+  private final LeaderTracker leader;
+  private final NodeLinks links;
+  private final Runnable dispatchRequest;
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final Queue<Operation<?>> submitted = new ConcurrentLinkedQueue<>();
+  private final Queue<Operation<?>> retried = new ArrayDeque<>();
+  private final Set<Attempt> attempts = new HashSet<>();
+  private int windowBytes;
+  private int inFlightBytes;
+  private long resumeNanos = System.nanoTime();
+  private @Nullable RuntimeException lastError;
+
+  ShardQueue(
+      int shard,
+      TrafficClass trafficClass,
+      LeaderTracker leader,
+      NodeLinks links,
+      Runnable dispatchRequest) {
+    this.shard = shard;
+    this.trafficClass = trafficClass;
+    this.leader = leader;
+    this.links = links;
+    this.dispatchRequest = dispatchRequest;
+    windowBytes = trafficClass.getMaxWindowBytes();
+  }
+
+  /** Queues {@code operation}, or fails it at once if the queue is full. */
+  void offer(Operation<?> operation) {
+    if (queuedBytes.addAndGet(operation.getChargedBytes()) > MAX_QUEUED_BYTES) {
+      queuedBytes.addAndGet(-operation.getChargedBytes());
+      operation
+          .result()
+          .completeExceptionally(
+              new ShardUnavailableException(
+                  shard, true, "its queue exceeds " + MAX_QUEUED_BYTES + " bytes"));
+    } else {
+      submitted.add(operation);
+    }
+  }
+
+  boolean isEmpty() {
+    return queuedBytes.get() == 0;
+  }
+
+  /** Returns how long unsent operations still wait after a failure; 0 if none does. */
+  long getBackoffNanos(long nowNanos) {
+    return selectSource().isEmpty() ? 0 : Math.max(0, resumeNanos - nowNanos);
+  }
+
+  /** Sends as much as the window allows, and returns whether that was anything. */
+  boolean dispatch(long nowNanos) {
+    boolean hasSent = false;
+    while (nowNanos - resumeNanos >= 0
+        && inFlightBytes < windowBytes
+        && !selectSource().isEmpty()) {
+      sendAttempt(takeBatch());
+      hasSent = true;
+    }
+    return hasSent;
+  }
+
+  private Queue<Operation<?>> selectSource() {
+    return retried.isEmpty() ? submitted : retried;
+  }
+
+  private Attempt takeBatch() {
+    Attempt attempt = new Attempt();
+    int maxBytes = Math.min(trafficClass.getMaxBatchBytes(), windowBytes);
+    Operation<?> next;
+    do {
+      attempt.add(selectSource().remove());
+      next = selectSource().peek();
+    } while (next != null && attempt.bodyBytes + next.body().length <= maxBytes);
+    return attempt;
+  }
+
+  private void sendAttempt(Attempt attempt) {
+    ByteBuf request =
+        ShardMessages.allocateRequest(
+            shard, trafficClass == TrafficClass.SPOOLED_PAYMENTS, attempt.bodyBytes);
+    for (Operation<?> operation : attempt.operations) {
+      request.writeBytes(operation.body());
+    }
+    attempts.add(attempt);
+    inFlightBytes += attempt.chargedBytes;
+    long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(attempt.timeoutNanos) + 1;
+    links
+        .call(attempt.nodeId, trafficClass.getService(), request, timeoutMillis)
+        .thenApply(response -> readAnswer(attempt, response))
+        .whenComplete((answer, error) -> finishAttempt(attempt, answer, error));
+  }
+
+  private ByteBuffer readAnswer(Attempt attempt, byte[] response) {
+    ByteBuffer answer = ShardMessages.readAnswer(response);
+    int paymentCount = attempt.bodyBytes / Decision.PAYMENT_LENGTH;
+    if (trafficClass != TrafficClass.REQUESTS && answer.remaining() != paymentCount * Long.BYTES) {
+      throw new RpcException(
+          Reason.FAILED,
+          "got " + answer.remaining() + " bytes of decisions for " + paymentCount + " payments");
+    }
+    return answer;
+  }
+
+  private void finishAttempt(Attempt attempt, ByteBuffer answer, @Nullable Throwable error) {
+    if (!removeAttempt(attempt)) {
+      return;
+    }
+    if (error == null) {
+      leader.recordSuccess();
+      lastError = null;
+      windowBytes = Math.min(trafficClass.getMaxWindowBytes(), windowBytes * WINDOW_GROWTH_FACTOR);
+      queuedBytes.addAndGet(-attempt.chargedBytes);
+      attempt.operations.forEach(operation -> operation.complete(answer));
+    } else if (Futures.unwrapError(error) instanceof NotLeaderException notLeader) {
+      retryOnOtherNode(attempt, notLeader, notLeader.getLeaderId());
+    } else {
+      handleFailure(attempt, RpcException.from(error));
+    }
+    if (!selectSource().isEmpty()) {
+      dispatchRequest.run();
+    }
+  }
+
+  private void handleFailure(Attempt attempt, RpcException error) {
+    switch (error.getReason()) {
+      case UNREACHABLE, SILENT ->
+          retryOnOtherNode(attempt, error, NotLeaderException.UNKNOWN_LEADER);
+      case OVERLOADED -> retryAttempt(attempt, error, OVERLOAD_DELAY_NANOS);
+      case TIMEOUT -> failAttempt(attempt, createTimeoutError());
+      case FORBIDDEN, FAILED -> failAttempt(attempt, error);
+    }
+  }
+
+  private boolean removeAttempt(Attempt attempt) {
+    boolean wasOutstanding = attempts.remove(attempt);
+    if (wasOutstanding) {
+      inFlightBytes -= attempt.chargedBytes;
+    }
+    return wasOutstanding;
+  }
+
+  private void retryOnOtherNode(Attempt attempt, RuntimeException error, int hintedLeaderId) {
+    leader.recordFailure(attempt.generation, hintedLeaderId);
+    retryAttempt(attempt, error, leader.getRetryDelayNanos());
+  }
+
+  private void retryAttempt(Attempt attempt, RuntimeException error, long delayNanos) {
+    lastError = error;
+    windowBytes = MIN_WINDOW_BYTES;
+    resumeNanos = System.nanoTime() + delayNanos;
+    retried.addAll(attempt.operations);
+  }
+
+  private void failAttempt(Attempt attempt, RuntimeException error) {
+    attempt.operations.forEach(operation -> discardOperation(operation, error));
+  }
+
+  private void discardOperation(Operation<?> operation, RuntimeException error) {
+    queuedBytes.addAndGet(-operation.getChargedBytes());
+    operation.result().completeExceptionally(error);
+  }
+
+  /** Fails the operations whose deadline has passed. */
+  void expireOperations(long nowNanos) {
+    for (Queue<Operation<?>> source : List.of(retried, submitted)) {
+      for (Iterator<Operation<?>> iterator = source.iterator(); iterator.hasNext(); ) {
+        Operation<?> operation = iterator.next();
+        if (nowNanos - operation.deadlineNanos() >= 0) {
+          iterator.remove();
+          discardOperation(operation, createTimeoutError());
+        }
+      }
+    }
+    for (Attempt attempt : attempts) {
+      for (Operation<?> operation : attempt.operations) {
+        if (nowNanos - operation.deadlineNanos() >= 0 && !operation.result().isDone()) {
+          operation.result().completeExceptionally(createTimeoutError());
+        }
+      }
+    }
+  }
+
+  /** Resends what has stalled on a former leader, and returns whether any attempt has stalled. */
+  boolean retryStalledAttempts(long nowNanos) {
+    List<Attempt> stalled =
+        attempts.stream().filter(attempt -> nowNanos - attempt.startNanos > STALL_NANOS).toList();
+    for (Attempt attempt : stalled) {
+      if (attempt.nodeId != leader.getTargetId()) {
+        removeAttempt(attempt);
+        retried.addAll(attempt.operations);
+        dispatchRequest.run();
+      }
+    }
+    return !stalled.isEmpty();
+  }
+
+  void failAllOperations(RuntimeException error) {
+    for (Attempt attempt : List.copyOf(attempts)) {
+      removeAttempt(attempt);
+      failAttempt(attempt, error);
+    }
+    while (!selectSource().isEmpty()) {
+      discardOperation(selectSource().remove(), error);
+    }
+  }
+
+  private ShardUnavailableException createTimeoutError() {
+    boolean overloaded =
+        lastError instanceof RpcException error && error.getReason() == Reason.OVERLOADED;
+    String cause =
+        lastError == null
+            ? "node-" + leader.getTargetId() + " has not answered"
+            : lastError.getMessage();
+    return new ShardUnavailableException(shard, overloaded, "timed out; " + cause);
+  }
+}
