@@ -34,5 +34,10 @@
       <groupId>com.github.ben-manes.caffeine</groupId>
       <artifactId>caffeine</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.offpay</groupId>
+      <artifactId>offpay-keyring</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -16,5 +16,10 @@
       <artifactId>offpay-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.offpay</groupId>
+      <artifactId>offpay-rpc</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

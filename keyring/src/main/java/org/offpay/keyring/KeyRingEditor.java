@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.offpay.protocol.Protocol;
 import org.offpay.protocol.crypto.CryptoProvider;
 import org.offpay.protocol.crypto.PortableCryptoProvider;
@@ -41,7 +42,7 @@ public final class KeyRingEditor {
   }
 
   /** Starts version 0, with one active key of each kind and no gateway. */
-  public static KeyRingEditor createRing(OfflineKeys offlineKeys, long nowMillis) {
+  static KeyRingEditor createRing(OfflineKeys offlineKeys, long nowMillis) {
     KeyRingEditor editor =
         new KeyRingEditor(
             offlineKeys, 0, BankKeys.fromRootKey(offlineKeys.root().key().getPublicKey()));
@@ -55,6 +56,17 @@ public final class KeyRingEditor {
 
   /** Starts the version after {@code ring}. */
   public static KeyRingEditor editRing(OfflineKeys offlineKeys, KeyRing ring) {
+    return copyRing(offlineKeys, ring, ring.version() + 1);
+  }
+
+  /** Starts version 0 for a new cluster, with the keys of {@code ring} and no gateway. */
+  static KeyRingEditor restartRing(OfflineKeys offlineKeys, KeyRing ring) {
+    KeyRingEditor editor = copyRing(offlineKeys, ring, 0);
+    editor.wrappingKeysByName.keySet().retainAll(Set.of(OFFLINE_RECIPIENT));
+    return editor;
+  }
+
+  private static KeyRingEditor copyRing(OfflineKeys offlineKeys, KeyRing ring, long version) {
     if (!ring.getBankId().equals(offlineKeys.root().getBankId())) {
       throw new IllegalArgumentException(
           "the root key belongs to bank "
@@ -62,7 +74,7 @@ public final class KeyRingEditor {
               + ", the key ring to bank "
               + ring.getBankId());
     }
-    KeyRingEditor editor = new KeyRingEditor(offlineKeys, ring.version() + 1, ring.publicKeys());
+    KeyRingEditor editor = new KeyRingEditor(offlineKeys, version, ring.publicKeys());
     editor.protocolVersion = ring.protocolVersion();
     editor.entries.addAll(ring.entries());
     editor.secrets.addAll(ring.unwrapSecrets(offlineKeys.wrappingKey()));

@@ -8,7 +8,7 @@ import org.offpay.protocol.keys.RootSigner;
 
 /** What changing a key ring takes: the root key, and a wrapping key that opens every secret. */
 public record OfflineKeys(RootSigner root, AgreementKey wrappingKey) {
-  public static OfflineKeys importKeys(SecretBytes rootSeed, SecretBytes wrappingSecret) {
+  static OfflineKeys importKeys(SecretBytes rootSeed, SecretBytes wrappingSecret) {
     CryptoProvider crypto = PortableCryptoProvider.INSTANCE;
     return new OfflineKeys(
         new RootSigner(crypto.importEd25519Key(rootSeed)), crypto.importX25519Key(wrappingSecret));

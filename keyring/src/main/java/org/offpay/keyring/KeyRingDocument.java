@@ -1,0 +1,14 @@
+package org.offpay.keyring;
+
+import org.offpay.protocol.crypto.PortableCryptoProvider;
+
+/** The JSON form in which the cluster stores a signed {@link KeyRing}. */
+public record KeyRingDocument(byte[] signedRing) {
+  /** The name of the cluster document. */
+  public static final String NAME = "key-ring";
+
+  /** Decodes the ring and verifies its root signature. */
+  public KeyRing decodeRing() {
+    return KeyRing.decode(PortableCryptoProvider.INSTANCE, signedRing);
+  }
+}
