@@ -15,6 +15,7 @@
     <module>ledger-api</module>
     <module>ledger</module>
     <module>storage</module>
+    <module>test-support</module>
     <module>rpc</module>
     <module>consensus</module>
     <module>node</module>
@@ -120,6 +121,11 @@
         <groupId>org.hdrhistogram</groupId>
         <artifactId>HdrHistogram</artifactId>
         <version>2.2.2</version>
+      </dependency>
+      <dependency>
+        <groupId>org.awaitility</groupId>
+        <artifactId>awaitility</artifactId>
+        <version>4.4.0</version>
       </dependency>
       <dependency>
         <groupId>org.jctools</groupId>
