@@ -1,0 +1,140 @@
+package org.offpay.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.offpay.ledger.store.Archive;
+import org.offpay.ledger.store.RowReader;
+import org.offpay.ledger.store.RowStore;
+
+/** The storage interfaces in memory, promising no more than their contracts do. */
+final class MemoryStore implements RowStore, Archive {
+  private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+  private final NavigableMap<byte[], byte[]> deferredRows = new TreeMap<>(Arrays::compareUnsigned);
+  private final Map<Long, MemoryStore> cuts = new HashMap<>();
+  private final NavigableMap<Long, byte[]> records = new TreeMap<>();
+  private final NavigableMap<IndexKey, Long> serials = new TreeMap<>();
+  private final NavigableMap<IndexKey, Long> postings = new TreeMap<>();
+  private long endPosition;
+
+  private record IndexKey(long wallet, long number) implements Comparable<IndexKey> {
+    @Override
+    public int compareTo(IndexKey other) {
+      return wallet != other.wallet
+          ? Long.compare(wallet, other.wallet)
+          : Long.compare(number, other.number);
+    }
+  }
+
+  /** Returns what a restart from a snapshot would see. */
+  MemoryStore copy() {
+    MemoryStore copy = new MemoryStore();
+    copy.rows.putAll(rows);
+    deferredRows.forEach((key, value) -> copy.rows.compute(key, (sameKey, old) -> value));
+    copy.records.putAll(records);
+    copy.serials.putAll(serials);
+    copy.postings.putAll(postings);
+    copy.endPosition = endPosition;
+    return copy;
+  }
+
+  int getRowCount() {
+    return rows.size();
+  }
+
+  int getRecordCount() {
+    return records.size();
+  }
+
+  @Override
+  public byte[] get(byte[] key) {
+    return rows.get(key);
+  }
+
+  @Override
+  public void scan(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
+    for (Map.Entry<byte[], byte[]> row : rows.subMap(fromKey, toKey).entrySet()) {
+      if (!visitor.visit(row.getKey(), row.getValue())) {
+        return;
+      }
+    }
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    rows.put(key, value);
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    rows.remove(key);
+  }
+
+  @Override
+  public void writeDeferred(byte[] key, byte[] value) {
+    deferredRows.put(key, value);
+  }
+
+  @Override
+  public void cut(long epoch) {
+    cuts.put(epoch, copy());
+  }
+
+  @Override
+  public <T> T readCut(long epoch, Function<RowReader, T> reader) {
+    return cuts.containsKey(epoch) ? reader.apply(cuts.get(epoch)) : null;
+  }
+
+  @Override
+  public long append(byte[] record) {
+    records.put(endPosition, record.clone());
+    return endPosition++;
+  }
+
+  @Override
+  public void indexSerial(long payer, long serial, long position) {
+    assertThat(serials.put(new IndexKey(payer, serial), position)).isNull();
+  }
+
+  @Override
+  public void indexWallet(long wallet, long position) {
+    postings.put(new IndexKey(wallet, position), position);
+  }
+
+  @Override
+  public void truncateBefore(long position) {
+    records.headMap(position).clear();
+  }
+
+  @Override
+  public byte[] read(long position) {
+    return records.get(position);
+  }
+
+  @Override
+  public long findSerial(long payer, long serial) {
+    return serials.getOrDefault(new IndexKey(payer, serial), NO_POSITION);
+  }
+
+  @Override
+  public long[] listSerials(long payer, long fromSerial, long toSerial) {
+    return listRange(serials, payer, fromSerial, toSerial).toArray();
+  }
+
+  @Override
+  public long[] listPostings(long wallet, long fromPosition, int limit) {
+    return listRange(postings, wallet, fromPosition, Long.MAX_VALUE).limit(limit).toArray();
+  }
+
+  private static LongStream listRange(
+      NavigableMap<IndexKey, Long> index, long wallet, long from, long to) {
+    return index.subMap(new IndexKey(wallet, from), new IndexKey(wallet, to)).values().stream()
+        .mapToLong(position -> position);
+  }
+}
