@@ -1,6 +1,11 @@
 package org.offpay.cli;
 
 import java.util.Objects;
+import org.offpay.cli.cluster.ClusterCommand;
+import org.offpay.cli.cluster.InitCommand;
+import org.offpay.cli.cluster.StatusCommand;
+import org.offpay.cli.cluster.TlsCommand;
+import org.offpay.cli.cluster.TopologyCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -19,6 +24,11 @@ import picocli.CommandLine.ScopeType;
     usageHelpWidth = 100,
     versionProvider = OffpayCommand.ManifestVersion.class,
     subcommands = {
+      ClusterCommand.class,
+      InitCommand.class,
+      StatusCommand.class,
+      TopologyCommand.class,
+      TlsCommand.class,
       HelpCommand.class,
     })
 public final class OffpayCommand {

@@ -2,6 +2,8 @@ package org.offpay.cli.common;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.offpay.launcher.ClusterDirectory;
+import org.offpay.launcher.admin.ClusterAdmin;
 import picocli.CommandLine.Option;
 
 /** The {@code --cluster} option of the commands that act on an existing cluster. */
@@ -29,5 +31,14 @@ public final class ClusterOption {
               + ": pass --cluster, or create a cluster with 'offpay cluster up' or 'offpay init'");
     }
     return file.toAbsolutePath().normalize();
+  }
+
+  public ClusterDirectory getDirectory() {
+    return new ClusterDirectory(getConfigFile());
+  }
+
+  /** Connects to the nodes with the operator's credentials. */
+  public ClusterAdmin connectAdmin() {
+    return ClusterAdmin.connect(getDirectory());
   }
 }

@@ -10,6 +10,9 @@ public final class FileNames {
   public static final String NODE_CONFIG = "node.json";
   public static final String GATEWAY_CONFIG = "gateway.json";
 
+  /** A server's default data directory, inside its own directory. */
+  public static final String DATA_DIRECTORY = "data";
+
   /** PKCS#8 private key and its certificate in one file, so that one rename replaces both. */
   public static final String TLS_IDENTITY = "tls-identity.pem";
 

@@ -19,4 +19,9 @@ public record GatewayConfig(
   public static GatewayConfig read(Path directory) {
     return ConfigCodec.read(directory.resolve(FileNames.GATEWAY_CONFIG), GatewayConfig.class);
   }
+
+  public GatewayConfig withPeerAddresses(Map<Integer, Address> addresses) {
+    return new GatewayConfig(
+        gatewayId, publicListenAddress, bankListenAddress, monitoringAddress, addresses);
+  }
 }

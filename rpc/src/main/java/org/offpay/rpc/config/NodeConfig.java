@@ -19,4 +19,8 @@ public record NodeConfig(
   public static NodeConfig read(Path directory) {
     return ConfigCodec.read(directory.resolve(FileNames.NODE_CONFIG), NodeConfig.class);
   }
+
+  public NodeConfig withPeerAddresses(Map<Integer, Address> addresses) {
+    return new NodeConfig(clusterId, nodeId, listenAddress, monitoringAddress, addresses);
+  }
 }

@@ -3,6 +3,7 @@ package org.offpay.rpc.config;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The members of a cluster and the placement of its shards.
@@ -27,6 +28,10 @@ public record Topology(
       check(id >= 0, "id must not be negative, got %d", id);
       Address.checkPort("monitoring_port", monitoringPort);
     }
+
+    public Address getMonitoringAddress() {
+      return new Address(address.host(), monitoringPort);
+    }
   }
 
   /** A gateway, with the addresses of its public API and its bank API. */
@@ -34,6 +39,10 @@ public record Topology(
     public Gateway {
       check(id >= 0, "id must not be negative, got %d", id);
       Address.checkPort("monitoring_port", monitoringPort);
+    }
+
+    public Address getMonitoringAddress() {
+      return new Address(bankAddress.host(), monitoringPort);
     }
   }
 
@@ -93,6 +102,14 @@ public record Topology(
         .orElseThrow(() -> new IllegalArgumentException("the topology has no node " + nodeId));
   }
 
+  public Gateway getGateway(int gatewayId) {
+    return gateways.stream()
+        .filter(gateway -> gateway.id() == gatewayId)
+        .findFirst()
+        .orElseThrow(
+            () -> new IllegalArgumentException("the topology has no gateway " + gatewayId));
+  }
+
   public Shard getShard(int shardId) {
     check(shardId >= 0 && shardId < shards.size(), "the topology has no shard %d", shardId);
     return shards.get(shardId);
@@ -107,12 +124,22 @@ public record Topology(
     return new Topology(foundingShardCount, newNodes, gateways, shards, revokedCertificates);
   }
 
+  public Topology withGateways(List<Gateway> newGateways) {
+    return new Topology(foundingShardCount, nodes, newGateways, shards, revokedCertificates);
+  }
+
   public Topology withShards(List<Shard> newShards) {
     return new Topology(foundingShardCount, nodes, gateways, newShards, revokedCertificates);
   }
 
   public Topology withRevokedCertificates(List<String> serialNumbers) {
     return new Topology(foundingShardCount, nodes, gateways, shards, serialNumbers);
+  }
+
+  /** Returns a copy that also refuses {@code serialNumbers}. */
+  public Topology revokeCertificates(List<String> serialNumbers) {
+    return withRevokedCertificates(
+        Stream.concat(revokedCertificates.stream(), serialNumbers.stream()).distinct().toList());
   }
 
   private static int countActive(List<Shard> shards) {

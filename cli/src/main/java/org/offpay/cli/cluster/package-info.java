@@ -1,0 +1,2 @@
+/** The commands that create, inspect and change a cluster. */
+package org.offpay.cli.cluster;

@@ -1,0 +1,62 @@
+package org.offpay.launcher;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.offpay.launcher.network.PortAllocator;
+import org.offpay.launcher.process.CpuList;
+import org.offpay.launcher.process.MachineCapacity;
+import org.offpay.launcher.provision.ClusterLayout;
+import org.offpay.launcher.provision.ShardPlacement;
+import org.offpay.ledger.api.Limits;
+
+/**
+ * The size of a cluster on this machine. Everything else has its production default.
+ *
+ * @param capacity the share of the machine that the servers divide between them
+ * @param partitionable whether servers connect through proxies, which partitions need
+ */
+public record LocalClusterOptions(
+    int nodeCount, int gatewayCount, MachineCapacity capacity, boolean partitionable) {
+  private static final int MAX_SERVER_COUNT = 64;
+
+  public LocalClusterOptions {
+    Limits.requireRange("node count", nodeCount, 1, MAX_SERVER_COUNT);
+    Limits.requireRange("gateway count", gatewayCount, 1, MAX_SERVER_COUNT);
+  }
+
+  public LocalClusterOptions(int nodeCount, int gatewayCount) {
+    this(nodeCount, gatewayCount, MachineCapacity.detect(), false);
+  }
+
+  /** Pins the servers to CPUs given as for {@code taskset --cpu-list}. */
+  public LocalClusterOptions withCpus(String cpuList) {
+    CpuList cpus = CpuList.parse(cpuList);
+    MachineCapacity pinned =
+        new MachineCapacity(cpus.cpuCount(), capacity.memoryMib(), Optional.of(cpus));
+    return new LocalClusterOptions(nodeCount, gatewayCount, pinned, partitionable);
+  }
+
+  public LocalClusterOptions withPartitionSupport() {
+    return new LocalClusterOptions(nodeCount, gatewayCount, capacity, true);
+  }
+
+  /** Returns a layout on free loopback ports, with one shard for each node. */
+  public ClusterLayout createLayout(PortAllocator ports) throws IOException {
+    return new ClusterLayout(
+        allocateAddresses(ports, nodeCount, ClusterLayout.NODE_PORT_COUNT),
+        allocateAddresses(ports, gatewayCount, ClusterLayout.GATEWAY_PORT_COUNT),
+        nodeCount,
+        ShardPlacement.DEFAULT_REPLICA_COUNT);
+  }
+
+  private static List<String> allocateAddresses(PortAllocator ports, int serverCount, int portCount)
+      throws IOException {
+    List<String> addresses = new ArrayList<>();
+    while (addresses.size() < serverCount) {
+      addresses.add(ports.allocatePorts(portCount).toString());
+    }
+    return addresses;
+  }
+}

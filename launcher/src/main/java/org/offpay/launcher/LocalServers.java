@@ -1,0 +1,97 @@
+package org.offpay.launcher;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.commons.io.FileUtils;
+import org.offpay.launcher.admin.ReadinessProbe;
+import org.offpay.launcher.process.MachineCapacity;
+import org.offpay.launcher.process.ServerProcess;
+import org.offpay.rpc.config.Address;
+
+/** The processes of a cluster whose servers all run on this machine. Thread-safe. */
+public final class LocalServers {
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
+
+  private final ClusterDirectory directory;
+  private final MachineCapacity capacity;
+  private final Map<ServerId, ServerProcess> processes = new TreeMap<>();
+
+  public LocalServers(ClusterDirectory directory, MachineCapacity capacity) {
+    this.directory = directory;
+    this.capacity = capacity;
+    directory.listServers().forEach(this::getProcess);
+  }
+
+  public synchronized ServerProcess getProcess(ServerId server) {
+    return processes.computeIfAbsent(server, this::attachProcess);
+  }
+
+  /** Starts {@code server} unless it is running, and does not wait for it. */
+  public void startServer(ServerId server, List<String> extraJavaOptions) throws IOException {
+    long sameKindCount =
+        directory.listServers().stream().filter(other -> other.kind() == server.kind()).count();
+    List<String> options =
+        new ArrayList<>(capacity.getJavaOptions(server.kind(), (int) sameKindCount));
+    options.addAll(extraJavaOptions);
+    getProcess(server).start(options, capacity.pinnedCpus());
+  }
+
+  /** Starts every server that is not running, and waits until all are ready. */
+  public void startAll() throws IOException {
+    List<ServerId> servers = directory.listServers();
+    for (ServerId server : servers) {
+      startServer(server, List.of());
+    }
+    servers.forEach(this::waitUntilReady);
+  }
+
+  /** Waits for the server's {@code /ready} endpoint. Fails at once if any server has crashed. */
+  public void waitUntilReady(ServerId server) {
+    Address address = server.getMonitoringAddress(directory.readTopology());
+    Polling.waitForValue(
+        READY_TIMEOUT,
+        () -> ReadinessProbe.findProblem(address).join(),
+        problem -> {
+          checkNoCrash();
+          return problem.map(text -> server + " is not ready: " + text);
+        });
+  }
+
+  /** Throws if a server has exited by itself, with the end of its log. */
+  public void checkNoCrash() {
+    listProcesses().forEach(ServerProcess::checkNotCrashed);
+  }
+
+  /** Stops the gateways first, so that the nodes can still decide their uploads. */
+  public void stopAll() throws IOException {
+    List<ServerProcess> nodesThenGateways = listProcesses();
+    for (int index = nodesThenGateways.size() - 1; index >= 0; index--) {
+      nodesThenGateways.get(index).stop();
+    }
+  }
+
+  /** Kills every server, and deletes the cluster's keys and data. */
+  public void deleteCluster() throws IOException {
+    for (ServerProcess process : listProcesses()) {
+      process.kill();
+    }
+    FileUtils.deleteDirectory(directory.getPath().toFile());
+  }
+
+  private synchronized List<ServerProcess> listProcesses() {
+    return List.copyOf(processes.values());
+  }
+
+  private ServerProcess attachProcess(ServerId server) {
+    try {
+      return new ServerProcess(server, directory.getServerDirectory(server).toRealPath());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package org.offpay.launcher;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Waits for a state of the cluster that can only be observed by asking. */
+public final class Polling {
+  private static final long INTERVAL_MILLIS = 50;
+
+  private Polling() {}
+
+  /**
+   * Returns the first result of {@code readValue} for which {@code findProblem} is empty.
+   *
+   * @throws IllegalStateException after {@code timeout}, naming the last problem
+   */
+  public static <T> T waitForValue(
+      Duration timeout, Supplier<T> readValue, Function<T, Optional<String>> findProblem) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      T value = readValue.get();
+      Optional<String> problem = findProblem.apply(value);
+      if (problem.isEmpty()) {
+        return value;
+      }
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new IllegalStateException(
+            "timeout after " + timeout.toSeconds() + " s: " + problem.get());
+      }
+      try {
+        Thread.sleep(INTERVAL_MILLIS);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new IllegalStateException("interrupted: " + problem.get(), e);
+      }
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package org.offpay.launcher.admin;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.offpay.launcher.ServerId;
+import org.offpay.launcher.provision.ShardPlacement;
+import org.offpay.ledger.api.Limits;
+import org.offpay.ledger.api.command.SetShardCount;
+import org.offpay.rpc.config.Topology;
+import org.offpay.rpc.config.Topology.Node;
+import org.offpay.rpc.config.Topology.Shard;
+import org.offpay.rpc.config.Topology.ShardState;
+import org.offpay.rpc.shard.NodeStatus;
+
+/**
+ * Moves and adds the shards of a running cluster. A new replica catches up before an old one
+ * leaves, so redundancy never drops. Repeating an interrupted operation completes it.
+ */
+public final class ShardMover {
+  private static final Duration STEP_TIMEOUT = Duration.ofMinutes(30);
+  private static final long COMMAND_TIMEOUT_MILLIS = 60_000;
+
+  private final ClusterAdmin admin;
+  private final Consumer<String> progressListener;
+
+  public ShardMover(ClusterAdmin admin, Consumer<String> progressListener) {
+    this.admin = admin;
+    this.progressListener = progressListener;
+  }
+
+  /** Spreads the replicas and leaders over all nodes and zones. */
+  public void rebalanceShards() throws IOException {
+    Topology topology = admin.fetchTopology();
+    applyPlacement(topology, topology.nodes(), topology.shards().size());
+  }
+
+  /** Raises the shard count to {@code shardCount}. New shards take new wallets only. */
+  public void addShards(int shardCount) throws IOException {
+    Topology topology = admin.fetchTopology();
+    Limits.requireRange(
+        "shard count", shardCount, topology.shards().size(), Limits.MAX_SHARD_COUNT);
+    applyPlacement(topology, topology.nodes(), shardCount);
+    // Balance reads must include a new shard's outbox before it can hold a payer.
+    for (int shardId = 0; shardId < shardCount; shardId++) {
+      admin
+          .getLedger()
+          .callShard(shardId, new SetShardCount(shardCount), COMMAND_TIMEOUT_MILLIS)
+          .join();
+    }
+    for (int shardId = topology.getActiveShardCount(); shardId < shardCount; shardId++) {
+      Shard shard = admin.fetchTopology().getShard(shardId);
+      applyStep(new Shard(shardId, shard.replicas(), shard.preferredLeader(), ShardState.ACTIVE));
+    }
+  }
+
+  void evacuateNode(Node node) throws IOException {
+    Topology topology = admin.fetchTopology();
+    List<Node> remainingNodes =
+        topology.nodes().stream().filter(other -> !other.equals(node)).toList();
+    int requiredCount = Math.min(getReplicaCount(), getMinReplicaCount(topology));
+    if (remainingNodes.size() < requiredCount) {
+      throw new IllegalArgumentException(
+          "removing %s would leave %d nodes for %d replicas of each shard: add a node first"
+              .formatted(ServerId.ofNode(node.id()), remainingNodes.size(), requiredCount));
+    }
+    applyPlacement(topology, remainingNodes, topology.shards().size());
+  }
+
+  private void applyPlacement(Topology current, List<Node> nodes, int shardCount)
+      throws IOException {
+    List<Shard> targets =
+        ShardPlacement.placeShards(
+            nodes, current.shards(), shardCount, getReplicaCount(), ShardState.JOINING);
+    for (Shard target : targets) {
+      if (target.id() < current.shards().size()) {
+        moveShard(current.getShard(target.id()), target);
+      } else {
+        requireReachable(target.replicas());
+        applyStep(target);
+      }
+    }
+  }
+
+  private void moveShard(Shard source, Shard target) throws IOException {
+    List<Integer> addedNodeIds =
+        target.replicas().stream().filter(nodeId -> !source.replicas().contains(nodeId)).toList();
+    requireReachable(addedNodeIds);
+    List<Integer> allNodeIds =
+        Stream.concat(source.replicas().stream(), addedNodeIds.stream()).sorted().toList();
+    applyStep(new Shard(target.id(), allNodeIds, target.preferredLeader(), target.state()));
+    for (int nodeId : addedNodeIds) {
+      admin.waitForShard(target.id(), STEP_TIMEOUT, status -> status.findReplicaProblem(nodeId, 0));
+    }
+    // Clients look for the leader among the replicas in the topology.
+    admin.waitForShard(
+        target.id(),
+        STEP_TIMEOUT,
+        status ->
+            target.replicas().stream().anyMatch(nodeId -> Objects.equals(nodeId, status.leaderId()))
+                ? Optional.empty()
+                : Optional.of("shard " + target.id() + " has no leader in " + target.replicas()));
+    applyStep(target);
+  }
+
+  /** Publishes the placement of one shard, and waits until its Raft group has those members. */
+  private void applyStep(Shard shard) throws IOException {
+    if (!admin.fetchTopology().shards().contains(shard)) {
+      progressListener.accept(
+          "shard %d: %s on nodes %s, led by node %d"
+              .formatted(
+                  shard.id(),
+                  shard.state() == ShardState.ACTIVE ? "active" : "joining",
+                  shard.replicas(),
+                  shard.preferredLeader()));
+      admin.updateTopology(topology -> replaceShard(topology, shard));
+    }
+    admin.waitForShard(shard.id(), STEP_TIMEOUT, ShardStatus::findMembershipProblem);
+  }
+
+  private void requireReachable(List<Integer> nodeIds) {
+    List<Integer> missingIds = new ArrayList<>(nodeIds);
+    missingIds.removeAll(admin.readNodeStatuses(nodeIds).stream().map(NodeStatus::nodeId).toList());
+    if (!missingIds.isEmpty()) {
+      throw new IllegalStateException(
+          ServerId.ofNode(missingIds.get(0))
+              + " is unreachable: start it, then repeat this command");
+    }
+  }
+
+  private int getReplicaCount() {
+    return admin.getDirectory().readConfig().replicaCount();
+  }
+
+  private static Topology replaceShard(Topology topology, Shard shard) {
+    List<Shard> shards = new ArrayList<>(topology.shards());
+    shards.removeIf(other -> other.id() == shard.id());
+    shards.add(shard.id(), shard);
+    return topology.withShards(shards);
+  }
+
+  private static int getMinReplicaCount(Topology topology) {
+    return topology.shards().stream()
+        .mapToInt(shard -> shard.replicas().size())
+        .min()
+        .orElseThrow();
+  }
+}
