@@ -46,17 +46,23 @@ public final class BankKeys {
 
   /** Decodes and verifies a set. The caller compares {@link #getBankId} with its pinned value. */
   public static BankKeys decode(CryptoProvider crypto, byte[] encoded) {
-    return ByteReader.parseMessage(
-        "key set",
-        encoded,
-        reader -> {
-          BankKeys root =
-              fromRootKey(reader.requireVersion(Protocol.VERSION).readBytes(Curve25519Key.LENGTH));
-          return root.addKeys(
-              crypto,
-              reader.readList(MAX_KEY_COUNT, KeyCertificate::readFrom),
-              reader.readList(MAX_KEY_COUNT, KeyRevocation::readFrom));
-        });
+    BankKeys keys =
+        ByteReader.parseMessage(
+            "key set",
+            encoded,
+            reader -> {
+              BankKeys root =
+                  fromRootKey(
+                      reader.requireVersion(Protocol.VERSION).readBytes(Curve25519Key.LENGTH));
+              return root.addKeys(
+                  crypto,
+                  reader.readList(MAX_KEY_COUNT, KeyCertificate::readFrom),
+                  reader.readList(MAX_KEY_COUNT, KeyRevocation::readFrom));
+            });
+    if (keys.encode().length != encoded.length) {
+      throw new MalformedMessageException("key set repeats a certificate or revocation");
+    }
+    return keys;
   }
 
   public byte[] encode() {
