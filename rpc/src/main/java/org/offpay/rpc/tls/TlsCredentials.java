@@ -155,8 +155,9 @@ public final class TlsCredentials {
               .trustManager(trustManager)
               .endpointIdentificationAlgorithm(null)
               .build();
+      KeyPairCheck.requireMatchingKey(identityPem);
       return new Contexts(server, client, trustManager);
-    } catch (SSLException | IllegalArgumentException e) {
+    } catch (SSLException | GeneralSecurityException | IllegalArgumentException e) {
       throw new ConfigException(
           identityFile + ": expected a PKCS#8 private key and its certificate: " + e.getMessage(),
           e);

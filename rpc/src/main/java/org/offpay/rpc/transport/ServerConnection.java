@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.offpay.rpc.Futures;
 import org.offpay.rpc.tls.Identity;
 import org.offpay.rpc.tls.TlsCredentials;
 import org.offpay.rpc.transport.RpcException.Reason;
@@ -79,12 +80,9 @@ final class ServerConnection extends Connection {
   }
 
   private void runCall(int serviceNumber, long callId, ByteBuf request) {
-    CompletableFuture<byte[]> result;
-    try {
-      result = selectHandler(serviceNumber).handleCall(requireNonNull(caller), request);
-    } catch (RuntimeException e) {
-      result = CompletableFuture.failedFuture(e);
-    }
+    CompletableFuture<byte[]> result =
+        Futures.captureError(
+            () -> selectHandler(serviceNumber).handleCall(requireNonNull(caller), request));
     runningCallCount++;
     result.whenCompleteAsync(
         (response, error) -> finishCall(callId, response, error),
