@@ -39,5 +39,9 @@
       <artifactId>offpay-keyring</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>com.github.victools</groupId>
+      <artifactId>jsonschema-generator</artifactId>
+    </dependency>
   </dependencies>
 </project>

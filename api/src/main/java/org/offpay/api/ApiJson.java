@@ -26,11 +26,13 @@ import java.util.Locale;
  * Requests are read strictly. Responses may have fields that a later version added.
  */
 public final class ApiJson {
+  private static final ScalarCodecs SCALAR_CODECS = new ScalarCodecs();
+
   // Android compiles records to plain classes, which are bound by field and parameter name.
   private static final ObjectMapper MAPPER =
       JsonMapper.builder()
           .addModule(new ParameterNamesModule())
-          .addModule(ScalarCodecs.createModule())
+          .addModule(SCALAR_CODECS.getModule())
           .visibility(PropertyAccessor.FIELD, Visibility.ANY)
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enumNamingStrategy(EnumNamingStrategies.SnakeCaseStrategy.INSTANCE)
@@ -75,6 +77,11 @@ public final class ApiJson {
   /** Reads a response body. */
   public static <T> T readResponse(byte[] json, Class<T> type) throws IOException {
     return read(RESPONSE_READER, json, type);
+  }
+
+  /** Returns whether a codec writes values of {@code type} as JSON strings. */
+  public static boolean isEncodedAsString(Class<?> type) {
+    return SCALAR_CODECS.isEncodedAsString(type);
   }
 
   /** Returns the JSON name of an enum constant. */

@@ -11,6 +11,8 @@ import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -29,39 +31,44 @@ import org.offpay.protocol.encoding.ByteText;
 
 /** Codecs of JSON scalars that never coerce: {@code 1.5} and {@code "1"} are not integers. */
 final class ScalarCodecs {
-  private ScalarCodecs() {}
+  private final SimpleModule module = new SimpleModule();
+  private final Set<Class<?>> stringTypes = new HashSet<>();
 
-  static SimpleModule createModule() {
+  ScalarCodecs() {
     Predicate<JsonToken> isInteger = token -> token == JsonToken.VALUE_NUMBER_INT;
-    SimpleModule module = new SimpleModule();
-    addScalar(module, long.class, "an integer", isInteger, JsonParser::getLongValue);
-    addScalar(module, Long.class, "an integer", isInteger, JsonParser::getLongValue);
-    addScalar(module, int.class, "an integer", isInteger, JsonParser::getIntValue);
-    addScalar(module, Integer.class, "an integer", isInteger, JsonParser::getIntValue);
-    addScalar(
-        module, boolean.class, "true or false", JsonToken::isBoolean, JsonParser::getBooleanValue);
-    addText(module, String.class, text -> text);
-    addText(module, AccountStatus.class, text -> ApiJson.parseEnum(AccountStatus.class, text));
-    addText(module, WalletId.class, WalletId::parse);
+    addScalar(long.class, "an integer", isInteger, JsonParser::getLongValue);
+    addScalar(Long.class, "an integer", isInteger, JsonParser::getLongValue);
+    addScalar(int.class, "an integer", isInteger, JsonParser::getIntValue);
+    addScalar(Integer.class, "an integer", isInteger, JsonParser::getIntValue);
+    addScalar(boolean.class, "true or false", JsonToken::isBoolean, JsonParser::getBooleanValue);
+    addText(String.class, text -> text);
+    addText(AccountStatus.class, text -> ApiJson.parseEnum(AccountStatus.class, text));
+    addText(WalletId.class, WalletId::parse);
     module.addSerializer(WalletId.class, ToStringSerializer.instance);
-    addText(module, Cursor.class, Cursor::parse);
+    addText(Cursor.class, Cursor::parse);
     module.addSerializer(Cursor.class, ToStringSerializer.instance);
-    addText(module, AllowanceId.class, AllowanceId::parse);
+    addText(AllowanceId.class, AllowanceId::parse);
     module.addSerializer(AllowanceId.class, ToStringSerializer.instance);
-    addHex(module, byte[].class, bytes -> bytes, bytes -> bytes);
-    addHex(module, BankId.class, BankId::new, BankId::toBytes);
-    addHex(module, WalletKey.class, WalletKey::new, WalletKey::toBytes);
-    addHex(module, PaymentId.class, PaymentId::new, PaymentId::toBytes);
-    addHex(module, PayeeAddress.class, PayeeAddress::decode, PayeeAddress::encode);
-    addHex(module, PayeeCertificate.class, PayeeCertificate::decode, PayeeCertificate::encode);
-    addHex(module, SignedAllowance.class, SignedAllowance::decode, SignedAllowance::encode);
-    addHex(module, SignedPayment.class, SignedPayment::decode, SignedPayment::encode);
+    addHex(byte[].class, bytes -> bytes, bytes -> bytes);
+    addHex(BankId.class, BankId::new, BankId::toBytes);
+    addHex(WalletKey.class, WalletKey::new, WalletKey::toBytes);
+    addHex(PaymentId.class, PaymentId::new, PaymentId::toBytes);
+    addHex(PayeeAddress.class, PayeeAddress::decode, PayeeAddress::encode);
+    addHex(PayeeCertificate.class, PayeeCertificate::decode, PayeeCertificate::encode);
+    addHex(SignedAllowance.class, SignedAllowance::decode, SignedAllowance::encode);
+    addHex(SignedPayment.class, SignedPayment::decode, SignedPayment::encode);
+  }
+
+  SimpleModule getModule() {
     return module;
   }
 
-  private static <T> void addHex(
-      SimpleModule module, Class<T> type, Function<byte[], T> decode, Function<T, byte[]> encode) {
-    addText(module, type, text -> decode.apply(ByteText.decodeHex("the value", text)));
+  boolean isEncodedAsString(Class<?> type) {
+    return stringTypes.contains(type);
+  }
+
+  private <T> void addHex(Class<T> type, Function<byte[], T> decode, Function<T, byte[]> encode) {
+    addText(type, text -> decode.apply(ByteText.decodeHex("the value", text)));
     module.addSerializer(
         type,
         new JsonSerializer<T>() {
@@ -73,21 +80,17 @@ final class ScalarCodecs {
         });
   }
 
-  private static <T> void addText(SimpleModule module, Class<T> type, Function<String, T> parse) {
+  private <T> void addText(Class<T> type, Function<String, T> parse) {
+    stringTypes.add(type);
     addScalar(
-        module,
         type,
         "a string",
         token -> token == JsonToken.VALUE_STRING,
         parser -> parse.apply(parser.getText()));
   }
 
-  private static <T> void addScalar(
-      SimpleModule module,
-      Class<T> type,
-      String expected,
-      Predicate<JsonToken> isExpected,
-      ScalarReader<T> reader) {
+  private <T> void addScalar(
+      Class<T> type, String expected, Predicate<JsonToken> isExpected, ScalarReader<T> reader) {
     module.addDeserializer(
         type,
         new JsonDeserializer<T>() {

@@ -1,0 +1,35 @@
+package org.offpay.gateway.banking;
+
+/** All operations of the JSON APIs, grouped by resource. */
+public record BankOperations(
+    BankContext context,
+    Policies policies,
+    Wallets wallets,
+    Enrolments enrolments,
+    Transactions transactions,
+    Allowances allowances,
+    Payments payments,
+    History history,
+    ConsumerRegistry consumers,
+    LedgerSnapshots snapshots,
+    FraudProofs fraudProofs,
+    Compensations compensations) {
+  public static BankOperations create(BankContext context) {
+    Policies policies = new Policies(context);
+    Wallets wallets = new Wallets(context);
+    Payments payments = new Payments(context);
+    return new BankOperations(
+        context,
+        policies,
+        wallets,
+        new Enrolments(context, wallets),
+        new Transactions(context.ledger()),
+        new Allowances(context, policies),
+        payments,
+        new History(context),
+        new ConsumerRegistry(context),
+        new LedgerSnapshots(context),
+        new FraudProofs(context),
+        new Compensations(context, policies, payments));
+  }
+}

@@ -1,0 +1,87 @@
+package org.offpay.gateway.banking;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.offpay.api.history.Cursor;
+import org.offpay.api.history.FeedConsumers;
+import org.offpay.api.history.FeedConsumers.FeedConsumer;
+import org.offpay.ledger.api.command.RemoveFeedConsumer;
+import org.offpay.ledger.api.command.SetFeedCursor;
+import org.offpay.ledger.api.feed.FeedCursor;
+import org.offpay.ledger.api.query.ListFeedConsumers;
+import org.offpay.ledger.api.query.ReadShard;
+import org.offpay.ledger.api.query.ShardState;
+
+/** The feed's consumers. Each shard stores its own component of a consumer's cursor. */
+public final class ConsumerRegistry {
+  private final BankContext bank;
+
+  ConsumerRegistry(BankContext bank) {
+    this.bank = bank;
+  }
+
+  public CompletableFuture<FeedConsumers> listConsumers() {
+    return bank.callAllShards(new ListFeedConsumers())
+        .thenCompose(
+            cursors ->
+                readEndPositions().thenApply(endPositions -> mergeCursors(cursors, endPositions)));
+  }
+
+  /** Checks the whole cursor first, because a shard never moves its component back. */
+  public CompletableFuture<FeedConsumers> commitCursor(String consumer, @Nullable Cursor cursor) {
+    return readEndPositions()
+        .thenAccept(endPositions -> PageRange.checkCursor(cursor, endPositions))
+        .thenCompose(
+            unused ->
+                bank.mapShards(
+                    shard ->
+                        bank.ledger()
+                            .callShard(
+                                shard,
+                                new SetFeedCursor(
+                                    consumer, cursor == null ? 0 : cursor.getPosition(shard)))))
+        .thenCompose(committed -> listConsumers());
+  }
+
+  public CompletableFuture<FeedConsumers> removeConsumer(String consumer) {
+    return bank.callAllShards(new RemoveFeedConsumer(consumer))
+        .thenCompose(done -> listConsumers());
+  }
+
+  private CompletableFuture<List<Long>> readEndPositions() {
+    return bank.mapShards(
+        shard ->
+            bank.ledger().callShard(shard, new ReadShard()).thenApply(ShardState::feedEndPosition));
+  }
+
+  private static FeedConsumers mergeCursors(
+      List<ListFeedConsumers.Result> shards, List<Long> endPositions) {
+    Map<String, List<Long>> positionsByName = new TreeMap<>();
+    for (int shard = 0; shard < shards.size(); shard++) {
+      for (FeedCursor cursor : shards.get(shard).cursors()) {
+        positionsByName
+            .computeIfAbsent(
+                cursor.consumer(), name -> new ArrayList<>(Collections.nCopies(shards.size(), 0L)))
+            .set(shard, cursor.position());
+      }
+    }
+    List<FeedConsumer> consumers = new ArrayList<>();
+    positionsByName.forEach(
+        (name, positions) ->
+            consumers.add(
+                new FeedConsumer(
+                    name,
+                    new Cursor(positions),
+                    sumPositions(endPositions) - sumPositions(positions))));
+    return new FeedConsumers(consumers);
+  }
+
+  private static long sumPositions(List<Long> positions) {
+    return positions.stream().mapToLong(Long::longValue).sum();
+  }
+}

@@ -1,0 +1,62 @@
+package org.offpay.gateway.banking;
+
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.List;
+import org.offpay.api.ApiException;
+import org.offpay.api.ErrorCode;
+import org.offpay.protocol.WalletId;
+import org.offpay.protocol.crypto.SecretBytes;
+import org.offpay.protocol.crypto.Sha256;
+import org.offpay.protocol.encoding.ByteReader;
+import org.offpay.protocol.encoding.ByteText;
+import org.offpay.protocol.encoding.ByteWriter;
+import org.offpay.protocol.encoding.MalformedMessageException;
+
+/**
+ * The content of an enrolment code: permission to replace version {@code keyVersion} of a wallet's
+ * key. The replacement increments the version, so a code works once and nothing is stored for it.
+ */
+record EnrolmentGrant(WalletId wallet, int keyVersion, long expiresAtMillis) {
+  private static final String NAME = "enrolment code";
+  private static final int VERSION = 1;
+  private static final int MAC_LENGTH = 16;
+
+  /** Returns the grant in {@code code} if one of {@code keys} authenticates it. */
+  static EnrolmentGrant parseCode(String code, List<SecretBytes> keys) {
+    try {
+      byte[] encoded = ByteText.decodeBase64Url(NAME, code.strip());
+      EnrolmentGrant grant = ByteReader.parseMessage(NAME, encoded, EnrolmentGrant::readFrom);
+      if (keys.stream().noneMatch(key -> MessageDigest.isEqual(grant.encode(key), encoded))) {
+        throw new MalformedMessageException("this bank did not issue the " + NAME);
+      }
+      return grant;
+    } catch (MalformedMessageException e) {
+      throw new ApiException(ErrorCode.INVALID_ENROLMENT_CODE, String.valueOf(e.getMessage()));
+    }
+  }
+
+  String formatCode(SecretBytes key) {
+    return ByteText.encodeBase64Url(encode(key));
+  }
+
+  private byte[] encode(SecretBytes key) {
+    ByteWriter writer =
+        new ByteWriter()
+            .writeUint8(VERSION)
+            .writeInt64(wallet.value())
+            .writeInt32(keyVersion)
+            .writeInt64(expiresAtMillis);
+    byte[] mac = Sha256.computeMac(key.exposeBytes(), writer.toBytes());
+    return writer.writeBytes(Arrays.copyOf(mac, MAC_LENGTH)).toBytes();
+  }
+
+  private static EnrolmentGrant readFrom(ByteReader reader) {
+    reader.requireVersion(VERSION);
+    EnrolmentGrant grant =
+        new EnrolmentGrant(
+            new WalletId(reader.readInt64()), reader.readInt32(), reader.readInt64());
+    reader.readBytes(MAC_LENGTH);
+    return grant;
+  }
+}

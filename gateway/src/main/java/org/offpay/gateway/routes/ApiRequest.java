@@ -1,0 +1,121 @@
+package org.offpay.gateway.routes;
+
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.ext.web.RoutingContext;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.offpay.api.ApiException;
+import org.offpay.api.ApiJson;
+import org.offpay.api.Endpoint;
+import org.offpay.api.ErrorCode;
+import org.offpay.api.Parameter;
+import org.offpay.api.Validation;
+import org.offpay.api.wallet.Consistency;
+import org.offpay.gateway.banking.BankContext;
+import org.offpay.gateway.banking.PageRange;
+import org.offpay.gateway.banking.SignedRequest;
+import org.offpay.protocol.WalletId;
+import org.offpay.protocol.request.HttpCall;
+import org.offpay.protocol.request.WalletAuthorization;
+
+/** A request, detached from its connection so that worker threads can read it. */
+record ApiRequest<Q>(
+    Endpoint<Q, ?> endpoint,
+    HttpCall call,
+    Map<String, String> parameters,
+    @Nullable String authorization) {
+  private static final long DEFAULT_LIMIT = 100;
+
+  static <Q> ApiRequest<Q> read(Endpoint<Q, ?> endpoint, RoutingContext context) {
+    Map<String, String> parameters = new HashMap<>(context.pathParams());
+    for (Map.Entry<String, String> entry : context.queryParams()) {
+      String name = entry.getKey();
+      boolean isDeclared =
+          endpoint.parameters().stream().anyMatch(declared -> declared.name().equals(name));
+      if (!isDeclared || parameters.put(name, entry.getValue()) != null) {
+        throw new ApiException(
+            ErrorCode.INVALID_REQUEST,
+            "parameter '"
+                + Validation.abbreviate(name)
+                + (isDeclared ? "' is repeated" : "' is unknown"));
+      }
+    }
+    Buffer body = context.body().buffer();
+    HttpServerRequest request = context.request();
+    HttpCall call =
+        new HttpCall(
+            endpoint.method(), request.uri(), body == null ? new byte[0] : body.getBytes());
+    return new ApiRequest<>(
+        endpoint, call, parameters, request.getHeader(HttpHeaders.AUTHORIZATION));
+  }
+
+  Q parseBody() {
+    return ApiJson.readRequest(call.body(), endpoint.requestType());
+  }
+
+  <T> Optional<T> findParameter(Parameter<T> parameter) {
+    return Optional.ofNullable(parameters.get(parameter.name())).map(parameter::parseValue);
+  }
+
+  <T> T requireParameter(Parameter<T> parameter) {
+    return findParameter(parameter)
+        .orElseThrow(
+            () ->
+                new ApiException(
+                    ErrorCode.INVALID_REQUEST, "parameter " + parameter.name() + " is required"));
+  }
+
+  WalletId getWallet() {
+    return requireParameter(Parameter.WALLET);
+  }
+
+  Consistency getConsistency() {
+    return findParameter(Parameter.CONSISTENCY).orElse(Consistency.STRONG);
+  }
+
+  WalletId getFromWallet() {
+    return findParameter(Parameter.FROM_WALLET).orElse(new WalletId(0));
+  }
+
+  long getFromSerial() {
+    return findParameter(Parameter.FROM_SERIAL).orElse(0L);
+  }
+
+  int getLimit() {
+    return findParameter(Parameter.LIMIT).orElse(DEFAULT_LIMIT).intValue();
+  }
+
+  PageRange getPageRange() {
+    return new PageRange(
+        findParameter(Parameter.CURSOR).orElse(null),
+        findParameter(Parameter.UNTIL).orElse(null),
+        getLimit());
+  }
+
+  /** Verifies that the key in the header signed this request for the wallet in the path. */
+  SignedRequest verifySignature(BankContext bank) {
+    WalletAuthorization claims;
+    try {
+      claims =
+          WalletAuthorization.parseHeader(
+              Validation.require("the Authorization header", authorization));
+    } catch (IllegalArgumentException e) {
+      throw new ApiException(ErrorCode.UNAUTHENTICATED, String.valueOf(e.getMessage()));
+    }
+    if (!claims.wallet().equals(getWallet())) {
+      throw new ApiException(
+          ErrorCode.FORBIDDEN,
+          "wallet " + claims.wallet() + " has no access to wallet " + getWallet());
+    }
+    if (!claims.verifySignature(bank.crypto(), bank.getKeys().getBankId(), call)) {
+      throw new ApiException(
+          ErrorCode.UNAUTHENTICATED,
+          "the signature does not match the bank id, method, target and body");
+    }
+    return new SignedRequest(claims, call);
+  }
+}

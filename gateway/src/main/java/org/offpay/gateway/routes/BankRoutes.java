@@ -1,0 +1,132 @@
+package org.offpay.gateway.routes;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.offpay.api.BankEndpoints;
+import org.offpay.api.Parameter;
+import org.offpay.api.bank.DepositResults;
+import org.offpay.api.bank.RegistrationResults;
+import org.offpay.api.history.StatementPage;
+import org.offpay.gateway.banking.BankOperations;
+import org.offpay.gateway.banking.ConsumerRegistry;
+import org.offpay.gateway.banking.Enrolments;
+import org.offpay.gateway.banking.LedgerSnapshots;
+import org.offpay.gateway.banking.Transactions;
+import org.offpay.gateway.banking.Wallets;
+
+/** Binds {@link BankEndpoints} to their operations. */
+final class BankRoutes {
+  private BankRoutes() {}
+
+  static void addRoutes(RouteTable routes, BankOperations bank) {
+    addWalletRoutes(routes, bank.wallets(), bank.enrolments());
+    addTransactionRoutes(routes, bank.transactions());
+    addHistoryRoutes(routes, bank);
+    addSnapshotRoutes(routes, bank.snapshots());
+    addConsumerRoutes(routes, bank.consumers());
+    routes.addRoute(BankEndpoints.GET_POLICY, request -> bank.policies().readPolicy());
+    routes.addRoute(
+        BankEndpoints.UPDATE_POLICY, request -> bank.policies().updatePolicy(request.parseBody()));
+    routes.addRoute(
+        BankEndpoints.LIST_FRAUD_PROOFS,
+        request -> bank.fraudProofs().listProofs(request.getFromWallet(), request.getFromSerial()));
+    routes.addRoute(
+        BankEndpoints.COMPENSATE,
+        request -> bank.compensations().compensatePayee(request.parseBody().signedPayment()));
+  }
+
+  private static void addWalletRoutes(RouteTable routes, Wallets wallets, Enrolments enrolments) {
+    routes.addRoute(
+        BankEndpoints.REGISTER_WALLET, request -> wallets.registerWallet(request.parseBody()));
+    routes.addRoute(
+        BankEndpoints.REGISTER_WALLETS,
+        request ->
+            ErrorMapping.executeBatch(request.parseBody().registrations(), wallets::registerWallet)
+                .thenApply(RegistrationResults::new));
+    routes.addRoute(
+        BankEndpoints.FIND_WALLET,
+        request ->
+            wallets.findWallet(
+                request.requireParameter(Parameter.EXTERNAL_REFERENCE), request.getConsistency()));
+    routes.addRoute(
+        BankEndpoints.GET_WALLET,
+        request -> wallets.readWallet(request.getWallet(), request.getConsistency()));
+    routes.addRoute(
+        BankEndpoints.REPLACE_KEY,
+        request -> wallets.replaceKey(request.getWallet(), request.parseBody()));
+    routes.addRoute(
+        BankEndpoints.CREATE_ENROLMENT_CODE,
+        request -> enrolments.createCode(request.getWallet(), request.parseBody()));
+  }
+
+  private static void addTransactionRoutes(RouteTable routes, Transactions transactions) {
+    routes.addRoute(
+        BankEndpoints.DEPOSIT, request -> transactions.depositFunds(request.parseBody()));
+    routes.addRoute(
+        BankEndpoints.DEPOSIT_BATCH,
+        request ->
+            ErrorMapping.executeBatch(request.parseBody().deposits(), transactions::depositFunds)
+                .thenApply(DepositResults::new));
+    routes.addRoute(
+        BankEndpoints.WITHDRAW, request -> transactions.withdrawFunds(request.parseBody()));
+    routes.addRoute(
+        BankEndpoints.CHANGE_STATUS,
+        request -> transactions.changeStatus(request.getWallet(), request.parseBody()));
+    routes.addRoute(
+        BankEndpoints.FIND_TRANSACTION,
+        request ->
+            transactions.findTransaction(
+                request.getWallet(), request.requireParameter(Parameter.EXTERNAL_REFERENCE)));
+  }
+
+  private static void addHistoryRoutes(RouteTable routes, BankOperations bank) {
+    Function<ApiRequest<Void>, CompletableFuture<StatementPage>> readStatement =
+        request ->
+            bank.wallets()
+                .readState(request.getWallet())
+                .thenCompose(
+                    existing ->
+                        bank.history().readStatement(request.getWallet(), request.getPageRange()));
+    routes.addRoute(BankEndpoints.GET_STATEMENT, readStatement);
+    routes.addRoute(
+        BankEndpoints.GET_STATEMENT_CSV,
+        readStatement,
+        page -> ApiResponse.ofCsv(page, bank.policies().getCachedPolicy().currency()));
+    routes.addRoute(
+        BankEndpoints.READ_FEED, request -> bank.history().readFeed(request.getPageRange()));
+    routes.addRoute(
+        BankEndpoints.LIST_ALLOWANCES,
+        request -> bank.allowances().listAllowances(request.getWallet(), request.getFromSerial()));
+    routes.addRoute(
+        BankEndpoints.GET_PAYMENT,
+        request ->
+            bank.payments()
+                .readPayment(request.getWallet(), request.requireParameter(Parameter.SERIAL)));
+  }
+
+  private static void addSnapshotRoutes(RouteTable routes, LedgerSnapshots snapshots) {
+    routes.addRoute(BankEndpoints.TAKE_SNAPSHOT, request -> snapshots.takeSnapshot());
+    routes.addRoute(
+        BankEndpoints.EXPORT_SNAPSHOT,
+        request ->
+            snapshots.readRows(
+                request.requireParameter(Parameter.EPOCH),
+                request.getFromWallet(),
+                request.getLimit()));
+    routes.addRoute(
+        BankEndpoints.GET_REPLICA_DIGESTS,
+        request -> snapshots.readDigests(request.requireParameter(Parameter.EPOCH)));
+  }
+
+  private static void addConsumerRoutes(RouteTable routes, ConsumerRegistry consumers) {
+    routes.addRoute(BankEndpoints.LIST_CONSUMERS, request -> consumers.listConsumers());
+    routes.addRoute(
+        BankEndpoints.COMMIT_CURSOR,
+        request ->
+            consumers.commitCursor(
+                request.requireParameter(Parameter.CONSUMER), request.parseBody().cursor()));
+    routes.addRoute(
+        BankEndpoints.REMOVE_CONSUMER,
+        request -> consumers.removeConsumer(request.requireParameter(Parameter.CONSUMER)));
+  }
+}

@@ -1,0 +1,77 @@
+package org.offpay.gateway.routes;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.offpay.api.PublicEndpoints;
+import org.offpay.api.history.StatementPage;
+import org.offpay.gateway.banking.AuthenticatedWallet;
+import org.offpay.gateway.banking.BankOperations;
+
+/** Binds {@link PublicEndpoints} to their operations. */
+final class PublicRoutes {
+  private static final int MAX_STATEMENT_PAGE_SIZE = 1_000;
+
+  private PublicRoutes() {}
+
+  static void addRoutes(RouteTable routes, BankOperations bank) {
+    routes.addRoute(
+        PublicEndpoints.GET_KEYS, request -> completedFuture(bank.policies().getBankInfo()));
+    routes.addRoute(
+        PublicEndpoints.ENROL, request -> bank.enrolments().enrolWallet(request.parseBody()));
+    // The balance read also returns the wallet's key, which saves this route a round trip.
+    routes.addRoute(
+        PublicEndpoints.GET_BALANCE,
+        request ->
+            bank.wallets()
+                .readOwnBalance(request.verifySignature(bank.context()), request.getConsistency()));
+    routes.addRoute(
+        PublicEndpoints.ISSUE_ALLOWANCE,
+        authenticate(
+            bank,
+            (request, caller) -> bank.allowances().issueAllowance(caller, request.parseBody())));
+    routes.addRoute(
+        PublicEndpoints.LIST_ALLOWANCES,
+        authenticate(
+            bank,
+            (request, caller) ->
+                bank.allowances().listAllowances(caller.getWallet(), request.getFromSerial())));
+    routes.addRoute(
+        PublicEndpoints.GET_PAYEE_CERTIFICATE,
+        authenticate(
+            bank,
+            (request, caller) ->
+                completedFuture(
+                    bank.enrolments().certifyPayee(caller.getWallet(), caller.state().profile()))));
+    routes.addRoute(
+        PublicEndpoints.REFUND,
+        authenticate(
+            bank, (request, caller) -> bank.payments().refundPayment(caller, request.parseBody())));
+
+    Function<ApiRequest<Void>, CompletableFuture<StatementPage>> readStatement =
+        authenticate(
+            bank,
+            (request, caller) ->
+                bank.history()
+                    .readStatement(
+                        caller.getWallet(),
+                        request.getPageRange().capLimit(MAX_STATEMENT_PAGE_SIZE)));
+    routes.addRoute(PublicEndpoints.GET_STATEMENT, readStatement);
+    routes.addRoute(
+        PublicEndpoints.GET_STATEMENT_CSV,
+        readStatement,
+        page -> ApiResponse.ofCsv(page, bank.policies().getCachedPolicy().currency()));
+  }
+
+  /** Runs {@code operation} on a worker once the request's key is known to be the wallet's. */
+  private static <Q, R> Function<ApiRequest<Q>, CompletableFuture<R>> authenticate(
+      BankOperations bank,
+      BiFunction<ApiRequest<Q>, AuthenticatedWallet, CompletableFuture<R>> operation) {
+    return request ->
+        bank.wallets()
+            .authenticate(request.verifySignature(bank.context()))
+            .thenComposeAsync(caller -> operation.apply(request, caller), bank.context().workers());
+  }
+}
