@@ -27,6 +27,15 @@ public record Allowance(
     Protocol.requireRange("expires_at", expiresAtMillis, 0, uploadDeadlineMillis);
   }
 
+  /** Returns whether {@code payment}, taken alone and apart from time, is within these terms. */
+  public boolean coversPayment(Payment payment) {
+    return payment.payer().equals(wallet)
+        && payment.allowanceId().equals(id)
+        && payment.payerKey().equals(payerKey)
+        && containsSerial(payment.serial())
+        && payment.amount() <= Math.min(ceiling, maxPaymentAmount);
+  }
+
   public boolean containsSerial(long serial) {
     return serial >= firstSerial && serial < firstSerial + serialCount;
   }

@@ -46,23 +46,22 @@ public final class BankKeys {
 
   /** Decodes and verifies a set. The caller compares {@link #getBankId} with its pinned value. */
   public static BankKeys decode(CryptoProvider crypto, byte[] encoded) {
+    BankKeys claimed = ByteReader.parseMessage("key set", encoded, BankKeys::readTrusted);
     BankKeys keys =
-        ByteReader.parseMessage(
-            "key set",
-            encoded,
-            reader -> {
-              BankKeys root =
-                  fromRootKey(
-                      reader.requireVersion(Protocol.VERSION).readBytes(Curve25519Key.LENGTH));
-              return root.addKeys(
-                  crypto,
-                  reader.readList(MAX_KEY_COUNT, KeyCertificate::readFrom),
-                  reader.readList(MAX_KEY_COUNT, KeyRevocation::readFrom));
-            });
+        fromRootKey(claimed.rootKey.toBytes())
+            .addKeys(crypto, claimed.certificates, claimed.revocations);
     if (keys.encode().length != encoded.length) {
       throw new MalformedMessageException("key set repeats a certificate or revocation");
     }
     return keys;
+  }
+
+  /** Reads a set from the caller's own storage, without verifying it again. */
+  public static BankKeys readTrusted(ByteReader reader) {
+    return new BankKeys(
+        Curve25519Key.readFrom(reader.requireVersion(Protocol.VERSION)),
+        reader.readList(MAX_KEY_COUNT, KeyCertificate::readFrom),
+        reader.readList(MAX_KEY_COUNT, KeyRevocation::readFrom));
   }
 
   public byte[] encode() {

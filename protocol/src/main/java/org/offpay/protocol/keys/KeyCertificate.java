@@ -1,5 +1,6 @@
 package org.offpay.protocol.keys;
 
+import org.offpay.protocol.Allowance;
 import org.offpay.protocol.Protocol;
 import org.offpay.protocol.Signature;
 import org.offpay.protocol.encoding.ByteReader;
@@ -32,6 +33,11 @@ public record KeyCertificate(
         reader.readInt64(),
         reader.readInt64(),
         Signature.readFrom(reader));
+  }
+
+  /** Returns whether the key is certified until the upload deadline of {@code allowance}. */
+  public boolean coversAllowance(Allowance allowance) {
+    return allowance.uploadDeadlineMillis() <= notAfterMillis;
   }
 
   public byte[] encode() {

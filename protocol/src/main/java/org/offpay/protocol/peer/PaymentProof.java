@@ -1,5 +1,7 @@
 package org.offpay.protocol.peer;
 
+import java.util.List;
+import org.offpay.protocol.Allowance;
 import org.offpay.protocol.BankId;
 import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.SignedAllowance;
@@ -9,6 +11,7 @@ import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.encoding.ByteReader;
 import org.offpay.protocol.encoding.ByteWriter;
 import org.offpay.protocol.encoding.MalformedMessageException;
+import org.offpay.protocol.keys.BankKeys;
 import org.offpay.protocol.keys.KeyCertificate;
 import org.offpay.protocol.keys.KeyPurpose;
 import org.offpay.protocol.keys.PacketSealer;
@@ -56,6 +59,24 @@ public record PaymentProof(
         .writeBytes(signingKey.encode())
         .writeBytes(sealingKey.encode())
         .toBytes();
+  }
+
+  public List<KeyCertificate> listCertificates() {
+    return List.of(signingKey, sealingKey);
+  }
+
+  /** Verifies all signatures, and that both bank keys are certified until the upload deadline. */
+  public boolean verifyChain(CryptoProvider crypto, BankKeys keys) {
+    Allowance terms = allowance.allowance();
+    boolean isAllowanceAuthentic =
+        keys.tryAddCertificates(crypto, listCertificates())
+            .filter(extended -> extended.verifySignature(crypto, allowance))
+            .flatMap(extended -> extended.findKey(KeyPurpose.SIGNING, allowance.signingKeyId()))
+            .filter(key -> key.coversAllowance(terms))
+            .isPresent();
+    return isAllowanceAuthentic
+        && sealingKey.coversAllowance(terms)
+        && payment.verifySignature(crypto, keys.getBankId());
   }
 
   /** Returns the packet. Payer and payee each compute it, and get the same bytes. */

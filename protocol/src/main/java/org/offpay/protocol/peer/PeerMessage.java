@@ -23,7 +23,7 @@ public sealed interface PeerMessage
     return type.cast(this);
   }
 
-  private static PeerMessage readFrom(ByteReader reader) {
+  static PeerMessage readFrom(ByteReader reader) {
     int type = reader.requireVersion(Protocol.VERSION).readUint8();
     return switch (type) {
       case PaymentRequest.TYPE -> PaymentRequest.readFields(reader);

@@ -1,10 +1,23 @@
 package org.offpay.protocol.upload;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.offpay.protocol.Protocol;
 import org.offpay.protocol.Verdict;
 
 /** A gateway's answer to one packet. */
 public sealed interface UploadResult {
+  /** Returns the verdicts among {@code results}, without verifying them. */
+  static List<Verdict> decodeVerdicts(List<UploadResult> results) {
+    List<Verdict> verdicts = new ArrayList<>();
+    for (UploadResult result : results) {
+      if (result instanceof Decided decided) {
+        verdicts.add(decided.decodeVerdict());
+      }
+    }
+    return verdicts;
+  }
+
   /** The bank's verdict, kept encoded because gateways cache it and relays forward it. */
   record Decided(byte[] encodedVerdict) implements UploadResult {
     public Decided {

@@ -1,0 +1,218 @@
+package org.offpay.wallet;
+
+import static java.util.stream.Collectors.toList;
+
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.offpay.api.Currency;
+import org.offpay.protocol.Allowance;
+import org.offpay.protocol.Nonce;
+import org.offpay.protocol.Payment;
+import org.offpay.protocol.RequestId;
+import org.offpay.protocol.SignedAllowance;
+import org.offpay.protocol.SignedPayment;
+import org.offpay.protocol.crypto.SecretBytes;
+import org.offpay.protocol.keys.BankKeys;
+import org.offpay.protocol.keys.KeyCertificate;
+import org.offpay.protocol.keys.KeyPurpose;
+import org.offpay.protocol.peer.Acknowledgement;
+import org.offpay.protocol.peer.PaymentProof;
+import org.offpay.protocol.peer.PaymentReply;
+import org.offpay.protocol.peer.PaymentRequest;
+import org.offpay.protocol.peer.RequestTerms;
+import org.offpay.wallet.Schema.SentReply;
+import org.offpay.wallet.WalletException.Code;
+import org.offpay.wallet.store.StoreTransaction;
+
+/** The payer's side of an exchange, within one store transaction. */
+final class Payer {
+  private final Device device;
+  private final StoreTransaction rows;
+  private final PaymentHistory history;
+  private final BankKeys keys;
+
+  Payer(Device device, StoreTransaction rows) {
+    this.device = device;
+    this.rows = rows;
+    this.history = new PaymentHistory(rows);
+    this.keys = Schema.BANK_KEYS.get(rows);
+  }
+
+  RequestTerms verifyRequest(PaymentRequest request) {
+    RequestTerms terms = request.terms();
+    if (!terms.bankId().equals(keys.getBankId())) {
+      throw new WalletException(
+          Code.INVALID_REQUEST,
+          "request is for bank " + terms.bankId() + ", expected " + keys.getBankId());
+    }
+    if (!request.verifyChain(device.crypto(), keys)) {
+      throw new WalletException(
+          Code.INVALID_REQUEST, "request has an invalid signature or relies on a revoked bank key");
+    }
+    if (terms.payee().address().wallet().equals(Schema.CERTIFICATE.get(rows).address().wallet())) {
+      throw new WalletException(Code.INVALID_REQUEST, "a wallet cannot pay its own request");
+    }
+    return terms;
+  }
+
+  PaymentReply payRequest(PaymentRequest request) {
+    RequestTerms terms = verifyRequest(request);
+    return history
+        .findByRequest(terms.requestId())
+        .map(record -> repeatReply(terms, record))
+        .orElseGet(() -> createReply(terms));
+  }
+
+  PaymentRecord confirmPayment(Acknowledgement acknowledgement) {
+    RequestId requestId = acknowledgement.requestId();
+    PaymentRecord record =
+        history
+            .findByRequest(requestId)
+            .filter(found -> found.direction() == Direction.SENT)
+            .orElseThrow(
+                () ->
+                    new WalletException(
+                        Code.UNKNOWN_REQUEST, "this wallet has not paid request " + requestId));
+    Optional<SentReply> sent = Schema.UNACKNOWLEDGED_REPLIES.find(rows, requestId);
+    if (!sent.isPresent()) {
+      return record;
+    }
+    if (!acknowledgement.verifySignature(
+        device.crypto(), keys.getBankId(), sent.get().payeeKey(), record.getPayment())) {
+      throw new WalletException(
+          Code.INVALID_ACKNOWLEDGEMENT,
+          "the payee did not sign this acknowledgement for payment " + record.computeId());
+    }
+    boolean isAccepted = acknowledgement.status().isAccepted();
+    if (isAccepted) {
+      Schema.UNACKNOWLEDGED_REPLIES.delete(rows, requestId);
+    }
+    if (record.verdict() != null) {
+      return record;
+    }
+    return history.updatePayment(
+        record, record.withState(isAccepted ? PaymentState.ACCEPTED : PaymentState.DECLINED));
+  }
+
+  private PaymentReply repeatReply(RequestTerms terms, PaymentRecord record) {
+    Payment payment = record.getPayment();
+    String request = "request " + terms.requestId();
+    if (!payment.payee().equals(terms.payee().address()) || payment.amount() != terms.amount()) {
+      throw new WalletException(
+          Code.REQUEST_CONFLICT, request + " was paid with another payee or amount");
+    }
+    if (record.state() == PaymentState.REJECTED) {
+      throw new WalletException(
+          Code.REQUEST_CONFLICT,
+          "the bank rejected the payment of " + request + "; a new request is required");
+    }
+    SentReply sent =
+        Schema.UNACKNOWLEDGED_REPLIES
+            .find(rows, terms.requestId())
+            .orElseThrow(
+                () ->
+                    new WalletException(
+                        Code.ALREADY_PAID, request + " is already paid and acknowledged"));
+    if (record.state() == PaymentState.DECLINED) {
+      history.updatePayment(record, record.withState(PaymentState.UNCONFIRMED));
+    }
+    return sent.reply();
+  }
+
+  private PaymentReply createReply(RequestTerms terms) {
+    long nowMillis = new BankClock(device.clock(), rows).estimateTimeMillis();
+    AllowanceRecord allowance =
+        selectAllowance(terms.amount(), Math.max(nowMillis, terms.createdAtMillis()));
+    SignedAllowance signedAllowance = allowance.signedAllowance();
+    KeyCertificate signingKey = requireKey(findSigningKey(allowance), allowance);
+    KeyCertificate sealingKey =
+        requireKey(keys.findCurrentKey(KeyPurpose.SEALING, nowMillis), allowance);
+    PaymentProof proof =
+        new PaymentProof(
+            signPayment(terms, allowance, nowMillis),
+            signedAllowance,
+            SecretBytes.generate(device.random()),
+            signingKey,
+            sealingKey);
+    PaymentReply reply =
+        PaymentReply.encryptProof(
+            device.crypto(), terms, proof, SecretBytes.generate(device.random()));
+
+    Schema.ALLOWANCES.put(rows, allowance.getTerms().id(), allowance.withPayment(terms.amount()));
+    Schema.UNACKNOWLEDGED_REPLIES.put(
+        rows, terms.requestId(), new SentReply(terms.payee().key(), reply));
+    history.addPayment(
+        Direction.SENT,
+        proof,
+        terms.payee().displayName(),
+        proof.sealPacket(device.crypto(), keys.getBankId()));
+    return reply;
+  }
+
+  private SignedPayment signPayment(
+      RequestTerms request, AllowanceRecord allowance, long nowMillis) {
+    Allowance terms = allowance.getTerms();
+    return new Payment(
+            terms.wallet(),
+            terms.id(),
+            allowance.getNextSerial(),
+            terms.payerKey(),
+            request.payee().address(),
+            request.amount(),
+            nowMillis,
+            request.requestId(),
+            Nonce.generate(device.random()))
+        .sign(keys.getBankId(), device.key());
+  }
+
+  /** Returns the allowance that expires first, preferring one whose signing key is unrevoked. */
+  private AllowanceRecord selectAllowance(long amount, long timeMillis) {
+    List<AllowanceRecord> usable =
+        Schema.ALLOWANCES
+            .scanAll(rows)
+            .filter(allowance -> allowance.isUsableAt(timeMillis))
+            .collect(toList());
+    Comparator<AllowanceRecord> unrevokedFirst =
+        Comparator.comparing(allowance -> !findSigningKey(allowance).isPresent());
+    return usable.stream()
+        .filter(allowance -> allowance.getMaxNextAmount() >= amount)
+        .min(unrevokedFirst.thenComparingLong(allowance -> allowance.getTerms().expiresAtMillis()))
+        .orElseThrow(
+            () ->
+                new WalletException(
+                    Code.NO_USABLE_ALLOWANCE, describeShortfall(usable, amount, timeMillis)));
+  }
+
+  private String describeShortfall(List<AllowanceRecord> usable, long amount, long timeMillis) {
+    OptionalLong maxAmount = usable.stream().mapToLong(AllowanceRecord::getMaxNextAmount).max();
+    if (!maxAmount.isPresent()) {
+      return "no allowance with money and serials left is valid at "
+          + Instant.ofEpochMilli(timeMillis)
+          + "; load one while online";
+    }
+    Currency currency = Schema.CURRENCY.get(rows);
+    return "amount "
+        + currency.formatAmount(amount)
+        + " exceeds the largest possible offline payment, "
+        + currency.formatAmount(maxAmount.getAsLong());
+  }
+
+  private Optional<KeyCertificate> findSigningKey(AllowanceRecord allowance) {
+    return keys.findKey(KeyPurpose.SIGNING, allowance.signedAllowance().signingKeyId());
+  }
+
+  private static KeyCertificate requireKey(
+      Optional<KeyCertificate> key, AllowanceRecord allowance) {
+    return key.filter(certificate -> certificate.coversAllowance(allowance.getTerms()))
+        .orElseThrow(
+            () ->
+                new WalletException(
+                    Code.SYNCHRONIZATION_REQUIRED,
+                    "allowance "
+                        + allowance.getTerms().id()
+                        + " relies on a revoked or expiring bank key; synchronize while online"));
+  }
+}

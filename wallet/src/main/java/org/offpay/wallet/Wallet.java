@@ -1,0 +1,180 @@
+package org.offpay.wallet;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.offpay.api.Currency;
+import org.offpay.protocol.PayeeCertificate;
+import org.offpay.protocol.PaymentId;
+import org.offpay.protocol.Protocol;
+import org.offpay.protocol.RequestId;
+import org.offpay.protocol.Verdict;
+import org.offpay.protocol.WalletId;
+import org.offpay.protocol.keys.BankKeys;
+import org.offpay.protocol.keys.KeyCertificate;
+import org.offpay.protocol.keys.KeyRevocation;
+import org.offpay.protocol.peer.Acknowledgement;
+import org.offpay.protocol.peer.PaymentReply;
+import org.offpay.protocol.peer.PaymentRequest;
+import org.offpay.protocol.peer.RequestTerms;
+import org.offpay.wallet.store.StoreTransaction;
+
+/**
+ * A wallet on one phone. Every instance method works offline; {@link OnlineWallet} has the calls to
+ * the bank.
+ *
+ * <p>All state is in the {@link WalletStore}. Each method is one transaction that is durable before
+ * the method returns, so a message can never leave the phone before its effect is stored. Any
+ * number of threads and processes may use one store. Amounts are minor units.
+ *
+ * <p>A refusal is a {@link WalletException}; a damaged message is a {@code
+ * MalformedMessageException}.
+ */
+public final class Wallet {
+  /** The default of {@link #setPayerLimit}. */
+  public static final long NO_PAYER_LIMIT = Long.MAX_VALUE;
+
+  private final Device device;
+  private final WalletId id;
+
+  private Wallet(Device device, WalletId id) {
+    this.device = device;
+    this.id = id;
+  }
+
+  public static boolean isEnrolled(Device device) {
+    return device.store().runTransaction(rows -> new Account(device, rows).isEnrolled());
+  }
+
+  /** Opens an enrolled wallet, without any network. */
+  public static Wallet open(Device device) {
+    return new Wallet(
+        device,
+        device
+            .store()
+            .runTransaction(rows -> new Account(device, rows).requireEnrolment())
+            .address()
+            .wallet());
+  }
+
+  /**
+   * Opens a wallet whose key the bank has certified by other means than {@link OnlineWallet#enrol}.
+   */
+  public static Wallet create(
+      Device device, BankKeys keys, Currency currency, PayeeCertificate certificate) {
+    device.updateStore(
+        rows -> new Account(device, rows).storeEnrolment(keys, currency, certificate));
+    return open(device);
+  }
+
+  /** Creates a new request. To retry a sale, show the same request again. */
+  public PaymentRequest requestPayment(long amount) {
+    return runTransaction(rows -> new Payee(device, rows).requestPayment(amount));
+  }
+
+  /** Returns the same request for the same {@code orderReference}, also after a restart. */
+  public PaymentRequest requestPayment(long amount, String orderReference) {
+    return runTransaction(
+        rows -> new Payee(device, rows).requestOrderPayment(amount, orderReference));
+  }
+
+  /** Returns the authentic payee name and amount to show before {@link #payRequest}. */
+  public RequestTerms verifyRequest(PaymentRequest request) {
+    return runTransaction(rows -> new Payer(device, rows).verifyRequest(request));
+  }
+
+  /**
+   * Verifies and pays a request, at most once. A repeat returns the same reply until the payee has
+   * acknowledged it as accepted, and fails with {@code ALREADY_PAID} after that.
+   */
+  public PaymentReply payRequest(PaymentRequest request) {
+    return runTransaction(rows -> new Payer(device, rows).payRequest(request));
+  }
+
+  /** Checks a reply offline and, if the status is {@code ACCEPTED}, stores the payment. */
+  public Acceptance acceptPayment(PaymentReply reply) {
+    return runTransaction(rows -> new Payee(device, rows).acceptPayment(reply));
+  }
+
+  /** Records the payee's answer. Once she has accepted, later acknowledgements are ignored. */
+  public PaymentRecord confirmPayment(Acknowledgement acknowledgement) {
+    return runTransaction(rows -> new Payer(device, rows).confirmPayment(acknowledgement));
+  }
+
+  /**
+   * Applies those of {@code verdicts} that are valid and about this wallet's payments, and returns
+   * the payments that changed. The verdicts may come from anyone.
+   */
+  public List<PaymentRecord> applyVerdicts(Collection<Verdict> verdicts) {
+    return runTransaction(
+        rows -> {
+          Settlement settlement = new Settlement(device, rows);
+          List<PaymentRecord> changed = new ArrayList<>();
+          verdicts.forEach(verdict -> settlement.applyVerdict(verdict).ifPresent(changed::add));
+          return changed;
+        });
+  }
+
+  /** Adds key statements from anyone. It fails unless the bank's root key signed them all. */
+  public void addKeys(
+      Collection<KeyCertificate> certificates, Collection<KeyRevocation> revocations) {
+    device.updateStore(rows -> new Settlement(device, rows).addKeys(certificates, revocations));
+  }
+
+  /** Caps the sum of the pending and rejected payments that this wallet holds from one payer. */
+  public void setPayerLimit(long amount) {
+    Protocol.requireRange("payer limit", amount, 0, NO_PAYER_LIMIT);
+    device.updateStore(rows -> Schema.PAYER_LIMIT.put(rows, amount));
+  }
+
+  /** Returns the payments whose packets await a verdict, by upload deadline. */
+  public List<PaymentRecord> listPendingPayments() {
+    return runTransaction(rows -> new PaymentHistory(rows).listPending());
+  }
+
+  /** Returns up to {@code limit} payments numbered {@code maxNumber} or lower, newest first. */
+  public List<PaymentRecord> listPayments(long maxNumber, int limit) {
+    Protocol.requireRange("maxNumber", maxNumber, 0, Long.MAX_VALUE);
+    Protocol.requirePositive("limit", limit);
+    return runTransaction(rows -> new PaymentHistory(rows).listNewestFirst(maxNumber, limit));
+  }
+
+  public Optional<PaymentRecord> findPayment(PaymentId paymentId) {
+    return runTransaction(rows -> new PaymentHistory(rows).findBySubject(paymentId));
+  }
+
+  /** Returns the payment that this wallet sent or accepted for a request. */
+  public Optional<PaymentRecord> findPayment(RequestId requestId) {
+    return runTransaction(rows -> new PaymentHistory(rows).findByRequest(requestId));
+  }
+
+  public WalletSummary getSummary() {
+    return runTransaction(rows -> new Account(device, rows).getSummary());
+  }
+
+  public WalletId getId() {
+    return id;
+  }
+
+  public PayeeCertificate getCertificate() {
+    return runTransaction(Schema.CERTIFICATE::get);
+  }
+
+  public Currency getCurrency() {
+    return runTransaction(Schema.CURRENCY::get);
+  }
+
+  public BankKeys getBankKeys() {
+    return runTransaction(Schema.BANK_KEYS::get);
+  }
+
+  Device getDevice() {
+    return device;
+  }
+
+  private <T> T runTransaction(Function<StoreTransaction, T> work) {
+    return device.store().runTransaction(work);
+  }
+}

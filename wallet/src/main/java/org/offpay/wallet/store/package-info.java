@@ -1,0 +1,2 @@
+/** The wallet's storage interface, with implementations on SQLite and in memory. */
+package org.offpay.wallet.store;
