@@ -43,5 +43,11 @@
       <groupId>com.github.victools</groupId>
       <artifactId>jsonschema-generator</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.offpay</groupId>
+      <artifactId>offpay-test-support</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

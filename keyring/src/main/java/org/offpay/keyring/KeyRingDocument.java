@@ -1,11 +1,15 @@
 package org.offpay.keyring;
 
 import org.offpay.protocol.crypto.PortableCryptoProvider;
+import org.offpay.rpc.document.DocumentType;
 
 /** The JSON form in which the cluster stores a signed {@link KeyRing}. */
 public record KeyRingDocument(byte[] signedRing) {
   /** The name of the cluster document. */
   public static final String NAME = "key-ring";
+
+  public static final DocumentType<KeyRingDocument> TYPE =
+      DocumentType.ofJson(NAME, KeyRingDocument.class);
 
   /** Decodes the ring and verifies its root signature. */
   public KeyRing decodeRing() {

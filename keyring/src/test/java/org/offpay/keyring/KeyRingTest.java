@@ -104,6 +104,24 @@ class KeyRingTest {
   }
 
   @Test
+  void openRing_olderVersionOrOtherBank_refuses() {
+    KeyRingOpener opener = new KeyRingOpener(CRYPTO, gatewaySecret);
+    KeyRingDocument older = new KeyRingDocument(document);
+    opener.openRing(older);
+    OfflineKeys otherKeys =
+        OfflineKeys.importKeys(SecretBytes.generate(random), SecretBytes.generate(random));
+    byte[] foreign =
+        KeyRingEditor.createRing(otherKeys, NOW_MILLIS)
+            .addGateway("gateway-0", derivePublicKey(gatewaySecret))
+            .signRing();
+    assertThatThrownBy(() -> opener.openRing(new KeyRingDocument(foreign)))
+        .hasMessageContaining("of bank " + otherKeys.root().getBankId());
+    rotateKey(KeyKind.SIGNING);
+    opener.openRing(new KeyRingDocument(document));
+    assertThatThrownBy(() -> opener.openRing(older)).hasMessageContaining("at least version 1");
+  }
+
+  @Test
   void editRing_otherRootKey_refuses() {
     OfflineKeys otherKeys =
         OfflineKeys.importKeys(SecretBytes.generate(random), SecretBytes.generate(random));

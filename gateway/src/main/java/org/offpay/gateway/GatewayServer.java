@@ -1,0 +1,125 @@
+package org.offpay.gateway;
+
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.vertx.ext.web.Router;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.offpay.gateway.http.Listeners;
+import org.offpay.gateway.http.UploadHandler;
+import org.offpay.gateway.packets.Cluster;
+import org.offpay.gateway.packets.CryptoWorkers;
+import org.offpay.gateway.packets.PacketPipeline;
+import org.offpay.gateway.routes.JsonApi;
+import org.offpay.gateway.spool.Spool;
+import org.offpay.nativecrypto.NativeCryptoProvider;
+import org.offpay.rpc.config.GatewayConfig;
+import org.offpay.rpc.document.DocumentType;
+import org.offpay.rpc.ledger.LedgerClient;
+import org.offpay.rpc.monitoring.MonitoringServer;
+import org.offpay.rpc.tls.TlsCredentials;
+import org.offpay.rpc.transport.Transport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The gateway process: its listeners, the packet path and its links to the nodes. */
+public final class GatewayServer implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(GatewayServer.class);
+  private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final int EVENT_LOOP_COUNT =
+      Math.min(PROCESSOR_COUNT, Math.max(2, PROCESSOR_COUNT / 4));
+
+  /** 100,000 packets a processor, which it replays in about 12 s. */
+  private static final long MAX_PARTITION_BYTES = Math.min(PROCESSOR_COUNT, 8) * (32L << 20);
+
+  /** What a processor can verify in 16 s. */
+  private static final int CACHE_CAPACITY = Math.min(PROCESSOR_COUNT, 8) << 17;
+
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+  private volatile Optional<String> readinessProblem = Optional.of("starting");
+
+  private GatewayServer() {}
+
+  /**
+   * Starts a gateway and returns once it accepts requests. It does not wait for the nodes.
+   *
+   * @param directory the configuration and secrets that {@code offpay init} wrote
+   * @param dataDirectory for the spool and the latest cluster documents
+   */
+  public static GatewayServer start(Path directory, Path dataDirectory) throws IOException {
+    GatewayServer server = new GatewayServer();
+    try {
+      server.startComponents(GatewayConfig.read(directory), directory, dataDirectory);
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+    return server;
+  }
+
+  private void startComponents(GatewayConfig config, Path directory, Path dataDirectory)
+      throws IOException {
+    PrometheusMeterRegistry registry = MonitoringServer.createRegistry();
+    addResource(
+        MonitoringServer.start(config.monitoringAddress(), registry, () -> readinessProblem));
+    TlsCredentials credentials = TlsCredentials.load(directory);
+    Transport transport = addResource(new Transport(credentials, 1));
+    LedgerClient ledger =
+        addResource(
+            new LedgerClient(
+                transport,
+                DocumentType.TOPOLOGY.readInitialValue(directory),
+                config.peerAddresses(),
+                dataDirectory));
+    Cluster cluster = new LedgerCluster(ledger, directory);
+    KeyMetrics.registerGauges(registry, () -> cluster.getKeys().getRing());
+
+    CryptoWorkers workers = addResource(new CryptoWorkers(PROCESSOR_COUNT));
+    Spool spool =
+        addResource(new Spool(dataDirectory.resolve("spool"), MAX_PARTITION_BYTES, registry));
+    PacketPipeline pipeline = new PacketPipeline(cluster, workers, spool, CACHE_CAPACITY, registry);
+    resources.push(
+        () -> pipeline.awaitActivePackets().get(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+
+    JsonApi api =
+        addResource(
+            new JsonApi(ledger, cluster::getKeys, NativeCryptoProvider.INSTANCE, credentials));
+    Listeners listeners = addResource(new Listeners(credentials, EVENT_LOOP_COUNT));
+    Router publicRouter = listeners.createRouter();
+    Router bankRouter = listeners.createRouter();
+    api.mountPublicRoutes(publicRouter);
+    api.mountBankRoutes(bankRouter);
+    listeners.startBankListener(config.bankListenAddress(), bankRouter);
+    listeners.startPublicListener(
+        config.publicListenAddress(), () -> new UploadHandler(pipeline, publicRouter, registry));
+    readinessProblem = Optional.empty();
+    logger.info(
+        "Gateway {} listens on {} (public) and {} (bank)",
+        config.gatewayId(),
+        config.publicListenAddress(),
+        config.bankListenAddress());
+  }
+
+  private <T extends AutoCloseable> T addResource(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  /** Stops listening, lets each delivered packet be decided or spooled, and releases everything. */
+  @Override
+  public synchronized void close() {
+    readinessProblem = Optional.of("stopping");
+    while (!resources.isEmpty()) {
+      try {
+        resources.pop().close();
+      } catch (Exception e) {
+        logger.warn("A component did not stop cleanly", e);
+      }
+    }
+  }
+}

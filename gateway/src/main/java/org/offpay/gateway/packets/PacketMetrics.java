@@ -1,0 +1,54 @@
+package org.offpay.gateway.packets;
+
+import static java.util.Objects.requireNonNull;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import org.offpay.protocol.Outcome;
+
+/** Counters of the packet path. */
+final class PacketMetrics {
+  /** How an uploaded packet was handled. */
+  enum Handling {
+    /** Answered from the verdict cache. */
+    CACHED,
+    /** Joined the computation of a concurrent copy. */
+    SHARED,
+    /** Opened and verified. */
+    PROCESSED,
+    /** A copy of it is already in the spool. */
+    SPOOLED,
+    /** Refused for overload. */
+    REFUSED
+  }
+
+  private final Map<Handling, Counter> uploadCounters;
+  private final Map<Outcome, Counter> verdictCounters;
+
+  PacketMetrics(MeterRegistry registry) {
+    uploadCounters =
+        registerCounters(registry, "offpay.gateway.uploads", "handling", Handling.class);
+    verdictCounters =
+        registerCounters(registry, "offpay.gateway.verdicts", "outcome", Outcome.class);
+  }
+
+  void countUpload(Handling handling) {
+    requireNonNull(uploadCounters.get(handling)).increment();
+  }
+
+  void countVerdict(Outcome outcome) {
+    requireNonNull(verdictCounters.get(outcome)).increment();
+  }
+
+  private static <E extends Enum<E>> Map<E, Counter> registerCounters(
+      MeterRegistry registry, String name, String tag, Class<E> type) {
+    Map<E, Counter> counters = new EnumMap<>(type);
+    for (E constant : type.getEnumConstants()) {
+      counters.put(constant, registry.counter(name, tag, constant.name().toLowerCase(Locale.ROOT)));
+    }
+    return counters;
+  }
+}

@@ -1,0 +1,181 @@
+package org.offpay.gateway.packets;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.offpay.gateway.packets.PacketMetrics.Handling;
+import org.offpay.gateway.spool.Partition;
+import org.offpay.gateway.spool.Spool;
+import org.offpay.protocol.PacketDigest;
+import org.offpay.protocol.upload.UploadResult;
+import org.offpay.protocol.upload.UploadResult.Decided;
+import org.offpay.protocol.upload.UploadResult.Undecided;
+import org.offpay.rpc.Futures;
+
+/**
+ * The entry to the packet path. It answers copies from the cache, joins concurrent copies, refuses
+ * overload before any public-key operation, and hands the rest on in batches. Thread-safe.
+ */
+public final class PacketPipeline {
+  /** About 4 ms of work, so that a large request spreads over the processors. */
+  private static final int MAX_BATCH_SIZE = 32;
+
+  /** Bounds memory while shards are slow. Each shard's share is bounded by its client. */
+  private static final int MAX_ACTIVE_PACKETS = 250_000;
+
+  private static final CompletableFuture<UploadResult> PENDING =
+      CompletableFuture.completedFuture(Undecided.PENDING);
+  private static final CompletableFuture<UploadResult> RETRY =
+      CompletableFuture.completedFuture(Undecided.RETRY);
+
+  private final Map<PacketDigest, CompletableFuture<UploadResult>> activeResults =
+      new ConcurrentHashMap<>();
+  private final Cluster cluster;
+  private final CryptoWorkers workers;
+  private final Spool spool;
+  private final VerdictCache cache;
+  private final PacketDeferrer deferrer;
+  private final PacketMetrics metrics;
+  private final PacketProcessor processor;
+
+  /** Creates the pipeline and starts to replay {@code spool} through it. */
+  public PacketPipeline(
+      Cluster cluster,
+      CryptoWorkers workers,
+      Spool spool,
+      int cacheCapacity,
+      MeterRegistry registry) {
+    this.cluster = cluster;
+    this.workers = workers;
+    this.spool = spool;
+    cache = new VerdictCache(cacheCapacity);
+    deferrer = new PacketDeferrer(spool);
+    metrics = new PacketMetrics(registry);
+    processor = new PacketProcessor(cluster, workers, cache, deferrer, metrics);
+    Gauge.builder("offpay.gateway.packets.queued", workers::getQueuedPacketCount)
+        .register(registry);
+    Gauge.builder("offpay.gateway.packets.active", activeResults::size).register(registry);
+    spool.startReplay(this::replayPackets);
+  }
+
+  /** Returns one result for each packet, in order. It never fails, and nothing cancels its work. */
+  public CompletableFuture<List<UploadResult>> uploadPackets(List<byte[]> packets) {
+    return new Submission(null).submitPackets(packets);
+  }
+
+  /**
+   * Spools the packets whose result is {@code retry}, because their sender will never read that.
+   */
+  public void spoolRefusedPackets(List<byte[]> packets, List<UploadResult> results) {
+    spool.appendPackets(Partition.UNOPENED, selectRefused(packets, results));
+  }
+
+  /** Completes when each packet that is now in progress has a verdict or is spooled. */
+  public CompletableFuture<?> awaitActivePackets() {
+    return Futures.collectResults(List.copyOf(activeResults.values()));
+  }
+
+  private CompletableFuture<List<byte[]>> replayPackets(Partition partition, List<byte[]> packets) {
+    return new Submission(partition)
+        .submitPackets(packets)
+        .thenApply(results -> selectRefused(packets, results));
+  }
+
+  private static List<byte[]> selectRefused(List<byte[]> packets, List<UploadResult> results) {
+    return IntStream.range(0, packets.size())
+        .filter(index -> results.get(index) == Undecided.RETRY)
+        .mapToObj(packets::get)
+        .toList();
+  }
+
+  /** The packets of one request or one replay. A replay is never refused: it bounds itself. */
+  private final class Submission {
+    private final @Nullable Partition source;
+    private final long receivedAtNanos = System.nanoTime();
+    private final int cacheGeneration = PacketProcessor.getCacheGeneration(cluster.getKeys());
+    private final boolean isOverloaded =
+        workers.isOverloaded() || activeResults.size() >= MAX_ACTIVE_PACKETS;
+    private List<PacketTask> batch = new ArrayList<>();
+
+    Submission(@Nullable Partition source) {
+      this.source = source;
+    }
+
+    CompletableFuture<List<UploadResult>> submitPackets(List<byte[]> packets) {
+      List<CompletableFuture<UploadResult>> results = new ArrayList<>(packets.size());
+      for (byte[] packet : packets) {
+        results.add(submitPacket(packet));
+      }
+      flushBatch();
+      return Futures.collectResults(results);
+    }
+
+    private CompletableFuture<UploadResult> submitPacket(byte[] packet) {
+      PacketDigest digest = PacketDigest.compute(packet);
+      // A verdict enters the cache before it leaves the active results, so this order misses none.
+      CompletableFuture<UploadResult> active = activeResults.get(digest);
+      if (active != null) {
+        return isWaiting(digest) ? countUpload(Handling.SPOOLED, PENDING) : joinTask(active);
+      }
+      byte[] verdict = cache.findVerdict(digest, cacheGeneration);
+      if (verdict != null) {
+        return countUpload(
+            Handling.CACHED, CompletableFuture.completedFuture(new Decided(verdict)));
+      }
+
+      if (isWaiting(digest)) {
+        return countUpload(Handling.SPOOLED, PENDING);
+      }
+      if (source == null && isOverloaded) {
+        return countUpload(Handling.REFUSED, RETRY);
+      }
+      return startTask(packet, digest);
+    }
+
+    private CompletableFuture<UploadResult> startTask(byte[] packet, PacketDigest digest) {
+      CompletableFuture<UploadResult> result = new CompletableFuture<>();
+      CompletableFuture<UploadResult> active = activeResults.putIfAbsent(digest, result);
+      if (active != null) {
+        return joinTask(active);
+      }
+      result.thenRun(() -> activeResults.remove(digest));
+      batch.add(new PacketTask(packet, digest, source, receivedAtNanos, result));
+      if (batch.size() == MAX_BATCH_SIZE) {
+        flushBatch();
+      }
+      return countUpload(Handling.PROCESSED, result);
+    }
+
+    /** Another task's "pending" may refer to the very file that a replay is about to delete. */
+    private CompletableFuture<UploadResult> joinTask(CompletableFuture<UploadResult> active) {
+      return source == null
+          ? countUpload(Handling.SHARED, active)
+          : active.thenApply(result -> result instanceof Decided ? result : Undecided.RETRY);
+    }
+
+    private boolean isWaiting(PacketDigest digest) {
+      return source == null && deferrer.isWaiting(digest);
+    }
+
+    private void flushBatch() {
+      if (!batch.isEmpty()) {
+        processor.processBatch(batch);
+        batch = new ArrayList<>();
+      }
+    }
+
+    private CompletableFuture<UploadResult> countUpload(
+        Handling handling, CompletableFuture<UploadResult> result) {
+      if (source == null) {
+        metrics.countUpload(handling);
+      }
+      return result;
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package org.offpay.gateway.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.offpay.gateway.packets.PipelineFixture.waitUntil;
+
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.ext.web.Router;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.offpay.api.ApiJson;
+import org.offpay.api.Problem;
+import org.offpay.gateway.packets.FakeCluster;
+import org.offpay.gateway.packets.PipelineFixture;
+import org.offpay.protocol.upload.UploadCodec;
+import org.offpay.protocol.upload.UploadResult;
+
+@Timeout(120)
+class UploadHandlerTest {
+  private static final String HOST = "127.0.0.1";
+
+  private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1));
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final List<Socket> sockets = new ArrayList<>();
+  private FakeCluster cluster;
+  private PipelineFixture gateway;
+  private volatile int port;
+
+  @BeforeEach
+  void startServer(@TempDir Path directory) throws IOException {
+    cluster = new FakeCluster(directory);
+    gateway = new PipelineFixture(cluster, directory, 1 << 20);
+    vertx
+        .deployVerticle(
+            context ->
+                vertx
+                    .createHttpServer()
+                    .requestHandler(
+                        new UploadHandler(gateway.pipeline, Router.router(vertx), gateway.registry))
+                    .listen(0, HOST)
+                    .onSuccess(server -> port = server.actualPort()))
+        .await();
+  }
+
+  @AfterEach
+  void stopServer() throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+    vertx.close().await();
+    gateway.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, UploadCodec.MAX_PACKET_COUNT})
+  void post_validPackets_returnsOneVerdictEach(int count) throws Exception {
+    HttpResponse<byte[]> response =
+        postChunked(UploadCodec.encodeRequest(cluster.createPackets(0, count)));
+    assertThat(UploadCodec.decodeResponse(response.body()))
+        .hasSize(count)
+        .hasOnlyElementsOfType(UploadResult.Decided.class);
+  }
+
+  @Test
+  void post_truncatedBody_returns400AndSettlesNothing() throws Exception {
+    HttpResponse<byte[]> response =
+        postChunked(Arrays.copyOf(UploadCodec.encodeRequest(cluster.createPackets(0, 2)), 400));
+    assertThat(response.statusCode()).isEqualTo(400);
+    assertThat(ApiJson.readResponse(response.body(), Problem.class).detail())
+        .contains("truncated: 400 bytes");
+    assertThat(gateway.getUploadCount("processed")).isZero();
+  }
+
+  @Test
+  void post_oversizedBody_returns413WithoutWaitingForIt() throws Exception {
+    assertThat(postChunked(new byte[UploadCodec.MAX_REQUEST_LENGTH + 1]).statusCode())
+        .isEqualTo(413);
+    assertThat(sendRequest(1L << 40, new byte[0]).getInputStream().readNBytes(12))
+        .asString(US_ASCII)
+        .isEqualTo("HTTP/1.1 413");
+  }
+
+  @Test
+  void post_clientHangsUpWhileShardIsDown_settlesLater() throws IOException {
+    cluster.downShards.add(1);
+    sendAndHangUp(cluster.createPackets(1, 10));
+    waitUntil(() -> !gateway.spool.isEmpty());
+    cluster.downShards.clear();
+    waitUntil(() -> cluster.decisions.size() == 10);
+  }
+
+  @Test
+  void post_clientHangsUpDuringOverload_settlesLater() throws IOException {
+    CompletableFuture<Void> overload = gateway.overloadWorkers();
+    sendAndHangUp(cluster.createPackets(1, 10));
+    waitUntil(() -> !gateway.spool.isEmpty());
+    assertThat(gateway.getUploadCount("refused")).isEqualTo(10);
+    overload.complete(null);
+    waitUntil(() -> cluster.decisions.size() == 10);
+  }
+
+  @Test
+  void post_stalledClientsExceedBufferLimit_evictsOldestAndServesOthers() throws Exception {
+    for (int count = 0; count < 64; count++) {
+      sendRequest(UploadCodec.MAX_REQUEST_LENGTH, new byte[UploadCodec.MAX_REQUEST_LENGTH - 1]);
+    }
+    assertThat(sockets.get(0).getInputStream().read()).isEqualTo(-1);
+    assertThat(postChunked(UploadCodec.encodeRequest(cluster.createPackets(0, 100))).statusCode())
+        .isEqualTo(200);
+    assertThat(cluster.decisions).hasSize(100);
+  }
+
+  private HttpResponse<byte[]> postChunked(byte[] body) throws Exception {
+    return client.send(
+        HttpRequest.newBuilder(URI.create("http://" + HOST + ":" + port + "/v1/packets"))
+            .POST(HttpRequest.BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(body)))
+            .build(),
+        HttpResponse.BodyHandlers.ofByteArray());
+  }
+
+  private void sendAndHangUp(List<byte[]> packets) throws IOException {
+    byte[] body = UploadCodec.encodeRequest(packets);
+    sendRequest(body.length, body).close();
+  }
+
+  private Socket sendRequest(long declaredLength, byte[] body) throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
+    sockets.add(socket);
+    socket.setSoTimeout(60_000);
+    socket
+        .getOutputStream()
+        .write(
+            ("POST /v1/packets HTTP/1.1\r\nHost: localhost\r\nContent-Length: "
+                    + declaredLength
+                    + "\r\n\r\n")
+                .getBytes(US_ASCII));
+    socket.getOutputStream().write(body);
+    return socket;
+  }
+}

@@ -1,0 +1,117 @@
+package org.offpay.gateway.spool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.offpay.gateway.packets.PipelineFixture.waitUntil;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.offpay.protocol.encoding.ByteWriter;
+
+class SpoolTest {
+  private static final Partition SHARD = new Partition(3);
+
+  @TempDir Path directory;
+  private final Queue<Integer> decidedNumbers = new ConcurrentLinkedQueue<>();
+  private MeterRegistry registry;
+
+  @Test
+  void replay_randomFailuresAndRestarts_decidesEveryDurablePacket() throws IOException {
+    Random random = new Random(1);
+    int packetCount = 0;
+    for (int restart = 0; restart < 12; restart++) {
+      try (Spool spool = openSpool()) {
+        spool.startReplay(createReplayer(number -> random.nextInt(3) == 0));
+        for (Partition partition :
+            List.of(SHARD, Partition.UNCONFIRMED, Partition.UNOPENED, SHARD)) {
+          int count = restart % 4 == 0 ? SpoolFile.MAX_PACKET_COUNT + 1 : restart;
+          assertThat(spool.appendPackets(partition, createPackets(packetCount, count)).join())
+              .isTrue();
+          packetCount += count;
+        }
+      }
+    }
+    drainSpool();
+    assertThat(new HashSet<>(decidedNumbers)).hasSize(packetCount);
+    assertThat(SpoolFile.recoverFiles(directory)).isEmpty();
+  }
+
+  @Test
+  void replay_longOutage_mergesFilesAndKeepsTheirAge() throws IOException {
+    long spooledAtMillis = System.currentTimeMillis() - 60_000;
+    for (int sequence = 0; sequence < 5; sequence++) {
+      SpoolFile.write(
+          directory, SHARD, sequence, spooledAtMillis + sequence, createPackets(sequence, 1));
+    }
+    AtomicInteger attemptCount = new AtomicInteger();
+    try (Spool spool = openSpool()) {
+      spool.startReplay(createReplayer(number -> attemptCount.incrementAndGet() < 0));
+      waitUntil(() -> attemptCount.get() > 5);
+      assertThat(registry.get("offpay.gateway.spool.age").gauge().value())
+          .isGreaterThanOrEqualTo(60);
+    }
+    assertThat(SpoolFile.recoverFiles(directory)).hasSize(1);
+    drainSpool();
+    assertThat(decidedNumbers).containsExactly(0, 1, 2, 3, 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 4, 6, 12})
+  void replay_damagedFile_keepsItAsideAndContinues(int damagedOffset) throws IOException {
+    Path damaged = SpoolFile.write(directory, SHARD, 1, 1, createPackets(1, 1)).path();
+    SpoolFile.write(directory, SHARD, 2, 2, createPackets(2, 1));
+    byte[] content = Files.readAllBytes(damaged);
+    content[damagedOffset] ^= 2;
+    Files.write(damaged, content);
+    drainSpool();
+    assertThat(decidedNumbers).containsExactly(2);
+    assertThat(Path.of(damaged + ".unreadable")).hasBinaryContent(content);
+    assertThat(registry.counter("offpay.gateway.spool.errors").count()).isEqualTo(1);
+  }
+
+  private Spool openSpool() throws IOException {
+    registry = new SimpleMeterRegistry();
+    return new Spool(directory, 1 << 20, registry);
+  }
+
+  private void drainSpool() throws IOException {
+    try (Spool spool = openSpool()) {
+      spool.startReplay(createReplayer(number -> true));
+      waitUntil(spool::isEmpty);
+    }
+  }
+
+  private Replayer createReplayer(IntPredicate isDecided) {
+    return (partition, packets) ->
+        CompletableFuture.completedFuture(
+            packets.stream()
+                .filter(
+                    packet -> {
+                      int number = ByteBuffer.wrap(packet).getInt();
+                      return !(isDecided.test(number) && decidedNumbers.add(number));
+                    })
+                .toList());
+  }
+
+  private static List<byte[]> createPackets(int firstNumber, int count) {
+    return IntStream.range(firstNumber, firstNumber + count)
+        .mapToObj(number -> new ByteWriter().writeInt32(number).toBytes())
+        .toList();
+  }
+}
