@@ -1,0 +1,114 @@
+package org.offpay.consensus.jraft;
+
+import static java.util.Objects.requireNonNull;
+
+import com.alipay.sofa.jraft.FSMCaller;
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.BallotBox;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
+import java.io.IOException;
+import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.commons.lang3.reflect.FieldUtils;
+import org.jspecify.annotations.Nullable;
+import org.offpay.consensus.format.EntryId;
+import org.offpay.consensus.format.Members;
+
+/**
+ * The library's Raft node, with accessors that do not wait for its lock. The library holds that
+ * lock while it syncs a vote, so on a stalled disk its own accessors block indefinitely.
+ */
+public final class JraftNode extends NodeImpl {
+  private static final AtomicLong INSTANCE_COUNTER = new AtomicLong();
+
+  private record Components(LogManager log, BallotBox ballotBox, FSMCaller applier) {}
+
+  private volatile @Nullable Components components;
+  private volatile OptionalInt lastKnownLeaderId = OptionalInt.empty();
+
+  public JraftNode(int groupId, int nodeId) {
+    // The library has process-wide tables by group name. The name is not compared between peers.
+    super("group-" + groupId + "_" + INSTANCE_COUNTER.incrementAndGet(), Members.toPeer(nodeId));
+  }
+
+  /** Loads the latest snapshot and joins the group. Call {@link #stop} even if this fails. */
+  public void start(JraftOptions options) throws IOException {
+    ThreadPoolsFactory.registerThreadPool(getGroupId(), JraftThreads.CALLBACKS);
+    NodeManager.getInstance().addAddress(getServerId().getEndpoint());
+    if (!init(options)) {
+      throw new IOException("cannot start " + getNodeId() + "; the log names the cause");
+    }
+    components =
+        new Components(
+            (LogManager) readField("logManager"),
+            (BallotBox) readField("ballotBox"),
+            (FSMCaller) readField("fsmCaller"));
+  }
+
+  /** Returns once the state machine receives no further call. */
+  public void stop() throws InterruptedException {
+    shutdown();
+    join();
+  }
+
+  /** Waits until every entry received so far is durable, and returns the last one. */
+  public EntryId flushLog() {
+    return EntryId.from(getComponents().log().getLastLogId(true));
+  }
+
+  /** Returns the last index of the log, including entries that are not yet durable. */
+  public long getLastIndex() {
+    return getComponents().log().getLastLogIndex();
+  }
+
+  public long getCommitIndex() {
+    return Math.max(getComponents().ballotBox().getLastCommittedIndex(), getAppliedIndex());
+  }
+
+  /** Returns the last index of the last batch that was applied completely. */
+  public long getAppliedIndex() {
+    return getComponents().applier().getLastAppliedIndex();
+  }
+
+  /** Returns the latest configuration in the log, which is empty if the log is. */
+  public ConfigurationEntry getLatestConfiguration() {
+    return getComponents().log().checkAndSetConfiguration(new ConfigurationEntry());
+  }
+
+  public OptionalInt findLeaderId() {
+    if (readLock.tryLock()) {
+      try {
+        PeerId leader = getLeaderId();
+        lastKnownLeaderId =
+            leader == null ? OptionalInt.empty() : OptionalInt.of(Members.toNodeId(leader));
+      } finally {
+        readLock.unlock();
+      }
+    }
+    return lastKnownLeaderId;
+  }
+
+  /** Ends {@code term}, which discards the acknowledgements counted for uncommitted entries. */
+  public void endTerm(long term) {
+    // The only public path to a step-down is a request from a later term.
+    handleTimeoutNowRequest(TimeoutNowRequest.newBuilder().setTerm(term + 1).buildPartial(), null);
+  }
+
+  private Components getComponents() {
+    return requireNonNull(components);
+  }
+
+  /** The library has no accessor for these components, and no public way to flush its log. */
+  private Object readField(String name) {
+    try {
+      return FieldUtils.readField(this, name, true);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("cannot read NodeImpl." + name, e);
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package org.offpay.consensus.jraft;
+
+import com.alipay.sofa.jraft.util.NamedThreadFactory;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** The threads that all groups of the process share. */
+final class JraftThreads {
+  static final ScheduledExecutorService SCHEDULER =
+      Executors.newSingleThreadScheduledExecutor(new NamedThreadFactory("raft-timer-", true));
+
+  /** Runs callbacks that may block. Each group has a bounded number of them at a time. */
+  static final ThreadPoolExecutor CALLBACKS =
+      new ThreadPoolExecutor(
+          0,
+          Integer.MAX_VALUE,
+          1,
+          TimeUnit.MINUTES,
+          new SynchronousQueue<>(),
+          new NamedThreadFactory("raft-callback-", true));
+
+  static {
+    // By default the pool that sends heartbeats keeps one thread for each core.
+    System.getProperties().putIfAbsent("jraft.rpc.closure.threadpool.size.min", "1");
+  }
+
+  private JraftThreads() {}
+}

@@ -1,0 +1,43 @@
+package org.offpay.consensus.log;
+
+import static java.util.Objects.requireNonNull;
+
+import com.alipay.sofa.jraft.entity.LogEntry;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last entries of the log. The library drops an entry from memory once it is applied, then
+ * reads all of it back to learn its term or to send it to the slower follower.
+ */
+final class RecentEntries {
+  private static final long MAX_BYTES = 4 << 20;
+
+  private final Map<Long, LogEntry> entries = new HashMap<>();
+  private long firstIndex;
+  private long sizeBytes;
+
+  synchronized void addEntries(List<LogEntry> appended) {
+    if (entries.isEmpty()) {
+      firstIndex = appended.get(0).getId().getIndex();
+    }
+    for (LogEntry entry : appended) {
+      entries.put(entry.getId().getIndex(), entry);
+      sizeBytes += entry.estimatedSize();
+    }
+    while (sizeBytes > MAX_BYTES && entries.size() > 1) {
+      sizeBytes -= requireNonNull(entries.remove(firstIndex++)).estimatedSize();
+    }
+  }
+
+  synchronized @Nullable LogEntry findEntry(long index) {
+    return entries.get(index);
+  }
+
+  synchronized void clear() {
+    entries.clear();
+    sizeBytes = 0;
+  }
+}

@@ -1,0 +1,91 @@
+package org.offpay.consensus.recovery;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.offpay.consensus.format.CorruptStorageException;
+import org.offpay.consensus.format.EntryId;
+import org.offpay.consensus.format.FileIo;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The tmpfs mirror of a replica's durable state. It is written after the disk and before the vote
+ * or acknowledgement that the write allows, so a disk that is not behind it has forgotten nothing.
+ */
+public final class RecoveryRecord implements Closeable {
+  private static final Logger logger = LoggerFactory.getLogger(RecoveryRecord.class);
+
+  private final @Nullable VoterState stateAtStart;
+  private final @Nullable FileChannel channel;
+
+  // Guarded by this.
+  private VoterState voterState = VoterState.INITIAL;
+  private EntryId logTail;
+  private EntryId snapshotTail;
+
+  /** Opens the record without changing it. {@code file} is null on a machine without tmpfs. */
+  public RecoveryRecord(@Nullable Path file, EntryId logTail, EntryId snapshotTail)
+      throws IOException {
+    this.stateAtStart = file == null ? null : readState(file);
+    this.channel = file == null ? null : FileIo.openOrCreate(file);
+    this.logTail = logTail;
+    this.snapshotTail = snapshotTail;
+  }
+
+  /** Returns the last entry that is durable in the log or in a snapshot. */
+  public synchronized EntryId getDurableTail() {
+    return EntryId.max(logTail, snapshotTail);
+  }
+
+  public synchronized void setLogTail(EntryId lastEntryId) throws IOException {
+    logTail = lastEntryId;
+    writeRecord();
+  }
+
+  public synchronized void setSnapshotTail(EntryId lastEntryId) throws IOException {
+    snapshotTail = lastEntryId;
+    writeRecord();
+  }
+
+  synchronized void setVoterState(VoterState state) throws IOException {
+    voterState = state;
+    writeRecord();
+  }
+
+  /** Returns what the previous process recorded, or null after a reboot. */
+  @Nullable VoterState getStateAtStart() {
+    return stateAtStart;
+  }
+
+  /**
+   * Raises the floor of {@code state} to the durable tail: Raft votes for no shorter log either.
+   */
+  VoterState includeDurableTail(VoterState state) {
+    return state.withFloor(EntryId.max(state.floor(), getDurableTail()));
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (channel != null) {
+      channel.close();
+    }
+  }
+
+  private void writeRecord() throws IOException {
+    if (channel != null) {
+      includeDurableTail(voterState).writeFile(channel);
+    }
+  }
+
+  private static @Nullable VoterState readState(Path file) throws IOException {
+    try {
+      return VoterState.readFile(file);
+    } catch (CorruptStorageException e) {
+      logger.warn("Ignoring a recovery record: {}", e.getMessage());
+      return null;
+    }
+  }
+}

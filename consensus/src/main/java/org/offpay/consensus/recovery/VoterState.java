@@ -1,0 +1,54 @@
+package org.offpay.consensus.recovery;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.offpay.consensus.format.Encoding;
+import org.offpay.consensus.format.EntryId;
+import org.offpay.consensus.format.FileIo;
+
+/**
+ * What a replica has promised: its term, its vote in that term, and the position below which it
+ * supports no candidate.
+ */
+record VoterState(long term, int votedNodeId, EntryId floor) {
+  static final int NO_VOTE = -1;
+  static final VoterState INITIAL = new VoterState(0, NO_VOTE, EntryId.NONE);
+
+  /** Returns null if {@code file} has never been written. */
+  static @Nullable VoterState readFile(Path file) throws IOException {
+    if (Files.notExists(file) || Files.size(file) == 0) {
+      return null;
+    }
+    return Encoding.readChecksummed(
+        file, input -> new VoterState(input.readLong(), input.readInt(), EntryId.readFrom(input)));
+  }
+
+  /** Overwrites the file in place. The value fits in one sector, which a disk writes atomically. */
+  void writeFile(FileChannel channel) throws IOException {
+    byte[] bytes =
+        Encoding.encodeChecksummed(
+            output -> {
+              output.writeLong(term);
+              output.writeInt(votedNodeId);
+              floor.writeTo(output);
+            });
+    FileIo.writeFully(channel, 0, ByteBuffer.wrap(bytes));
+  }
+
+  VoterState withFloor(EntryId newFloor) {
+    return new VoterState(term, votedNodeId, newFloor);
+  }
+
+  /** Returns whether this state has forgotten a promise that {@code recorded} holds. */
+  boolean isBehind(VoterState recorded) {
+    boolean lacksVote =
+        term == recorded.term
+            && recorded.votedNodeId != NO_VOTE
+            && recorded.votedNodeId != votedNodeId;
+    return term < recorded.term || lacksVote || floor.isBehind(recorded.floor);
+  }
+}

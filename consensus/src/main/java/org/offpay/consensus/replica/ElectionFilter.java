@@ -1,0 +1,66 @@
+package org.offpay.consensus.replica;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import java.util.concurrent.TimeUnit;
+import org.offpay.consensus.format.EntryId;
+import org.offpay.consensus.jraft.JraftNode;
+import org.offpay.consensus.jraft.JraftOptions;
+import org.offpay.consensus.recovery.VoteStore;
+
+/** The election rules that this module adds to the library's. Thread-safe. */
+final class ElectionFilter {
+  private static final long DEFERRAL_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(3L * JraftOptions.HEARTBEAT_INTERVAL_MILLIS);
+
+  private final int localNodeId;
+  private final JraftNode node;
+  private final VoteStore votes;
+  private volatile long deferUntilNanos = System.nanoTime();
+  private volatile long lastDeferredTerm;
+
+  ElectionFilter(int localNodeId, JraftNode node, VoteStore votes) {
+    this.localNodeId = localNodeId;
+    this.node = node;
+    this.votes = votes;
+  }
+
+  /** Lets the preferred leader win when all members start together. */
+  void deferFirstElection() {
+    long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(JraftOptions.ELECTION_TIMEOUT_MILLIS);
+    deferUntilNanos = System.nanoTime() + timeoutNanos + 2 * DEFERRAL_NANOS;
+  }
+
+  /** Returns whether this replica may send its own {@code request}, or count a response to it. */
+  boolean allowsCandidacy(RequestVoteRequest request) {
+    boolean isDeferred = request.getPreVote() && System.nanoTime() - deferUntilNanos < 0;
+    return reachesFloor(request) && !isDeferred;
+  }
+
+  /** Returns whether the library may consider another candidate's {@code request}. */
+  boolean allowsVote(RequestVoteRequest request) {
+    // The library's leader grants a pre-vote when its slowest live follower is late.
+    return reachesFloor(request) && !(request.getPreVote() && node.isLeader(false));
+  }
+
+  /**
+   * Avoids a split vote between two followers that time out together: the higher node id waits. It
+   * does so once per term, because the other may be unable to receive the response.
+   */
+  void recordPreVote(int candidateId, RequestVoteRequest request, EntryId localTail) {
+    if (candidateId < localNodeId
+        && node.findLeaderId().isEmpty()
+        && !getCandidateTail(request).isBehind(localTail)
+        && request.getTerm() > lastDeferredTerm) {
+      lastDeferredTerm = request.getTerm();
+      deferUntilNanos = System.nanoTime() + DEFERRAL_NANOS;
+    }
+  }
+
+  private boolean reachesFloor(RequestVoteRequest request) {
+    return !getCandidateTail(request).isBehind(votes.getFloor());
+  }
+
+  private static EntryId getCandidateTail(RequestVoteRequest request) {
+    return new EntryId(request.getLastLogTerm(), request.getLastLogIndex());
+  }
+}

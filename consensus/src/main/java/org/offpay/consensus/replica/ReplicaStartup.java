@@ -1,0 +1,145 @@
+package org.offpay.consensus.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.apache.commons.io.IOUtils;
+import org.jspecify.annotations.Nullable;
+import org.offpay.consensus.Membership;
+import org.offpay.consensus.format.Members;
+import org.offpay.consensus.recovery.MemberReport;
+import org.offpay.consensus.recovery.RecoveryRounds;
+import org.offpay.consensus.recovery.StateQuery;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes a replica from its files to the point where it may take part in Raft. It runs on the
+ * control thread; other threads may read its progress and override its wait.
+ */
+final class ReplicaStartup implements Closeable {
+  private static final Logger logger = LoggerFactory.getLogger(ReplicaStartup.class);
+  private static final long RETRY_DELAY_MILLIS = 100;
+
+  private final ReplicaContext context;
+  private final Supplier<Membership> desiredMembership;
+  private final CompletableFuture<?> stopRequest;
+  private volatile @Nullable ReplicaStorage storage;
+  private volatile @Nullable MemberReport localReport;
+  private volatile RecoveryRounds.Wait progress = createProgress("it is verifying its files");
+  private volatile boolean isWaiting;
+  private volatile boolean isOverridden;
+
+  ReplicaStartup(
+      ReplicaContext context,
+      Supplier<Membership> desiredMembership,
+      CompletableFuture<?> stopRequest) {
+    this.context = context;
+    this.desiredMembership = desiredMembership;
+    this.stopRequest = stopRequest;
+  }
+
+  /** Returns the latest known members, or nothing if the replica was stopped while it waited. */
+  Optional<Members> prepareReplica() throws IOException {
+    openStorage();
+    Optional<String> cause = getStorage().getVotes().findRecoveryCause();
+    Optional<Members> members =
+        cause.isEmpty()
+            ? Optional.of(requireNonNull(localReport).members())
+            : recoverReplica(cause.get());
+    progress = createProgress("it is loading its snapshot");
+    return members;
+  }
+
+  /** Valid once {@link #getLocalReport} is not null. */
+  ReplicaStorage getStorage() {
+    return requireNonNull(storage);
+  }
+
+  /** Returns null until the files are verified. */
+  @Nullable MemberReport getLocalReport() {
+    return localReport;
+  }
+
+  RecoveryRounds.Wait getProgress() {
+    return progress;
+  }
+
+  /** Returns whether the recovery was waiting. */
+  boolean overrideWait() {
+    boolean wasWaiting = isWaiting;
+    if (wasWaiting) {
+      isOverridden = true;
+    }
+    return wasWaiting;
+  }
+
+  @Override
+  public void close() throws IOException {
+    IOUtils.close(storage);
+  }
+
+  private void openStorage() throws IOException {
+    storage = ReplicaStorage.open(context);
+    localReport = getStorage().createReport();
+  }
+
+  private Optional<Members> recoverReplica(String cause) throws IOException {
+    int groupId = context.options().groupId();
+    logger.info("The replica of group {} asks the other members because {}", groupId, cause);
+    progress = createProgress(cause + "; it is asking the other members");
+    RecoveryRounds rounds = new RecoveryRounds(context.host().nodeId());
+    while (!stopRequest.isDone()) {
+      RecoveryRounds.Step step = runRound(rounds);
+      isWaiting = step instanceof RecoveryRounds.Wait;
+      if (step instanceof RecoveryRounds.Finish finish) {
+        logger.info(
+            "The replica of group {} has its recovery floor at {}", groupId, finish.floor());
+        saveFloor(finish);
+        return Optional.of(finish.members());
+      } else if (step instanceof RecoveryRounds.Wait wait) {
+        progress = new RecoveryRounds.Wait(wait.awaitedNodeIds(), cause + "; " + wait.problem());
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_DELAY_MILLIS));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private RecoveryRounds.Step runRound(RecoveryRounds rounds) {
+    MemberReport local = requireNonNull(localReport);
+    Membership desired = desiredMembership.get();
+    CompletableFuture<Map<Integer, MemberReport>> responses =
+        StateQuery.collectReports(
+            context.channel(), rounds.selectNodesToAsk(desired), local.logTail().index());
+    CompletableFuture.anyOf(responses, stopRequest).join();
+    Map<Integer, MemberReport> reports = new HashMap<>(responses.getNow(Map.of()));
+    reports.put(context.host().nodeId(), local);
+    return rounds.evaluateRound(reports, desired, isOverridden && responses.isDone());
+  }
+
+  private void saveFloor(RecoveryRounds.Finish finish) throws IOException {
+    int nodeId = context.host().nodeId();
+    MemberReport local = requireNonNull(localReport);
+    if (local.members().getAllIds().equals(List.of(nodeId))
+        && local.logTail().isBehind(finish.floor())) {
+      // An old copy from when this was the only member would elect itself without any message.
+      close();
+      ReplicaStorage.deleteFiles(context.options().directory());
+      openStorage();
+    }
+    getStorage().getVotes().saveFloor(finish.term(), finish.floor(), nodeId);
+  }
+
+  private static RecoveryRounds.Wait createProgress(String description) {
+    return new RecoveryRounds.Wait(List.of(), description);
+  }
+}

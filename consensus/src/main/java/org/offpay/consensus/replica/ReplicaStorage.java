@@ -1,0 +1,220 @@
+package org.offpay.consensus.replica;
+
+import com.alipay.sofa.jraft.JRaftServiceFactory;
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.codec.LogEntryCodecFactory;
+import com.alipay.sofa.jraft.entity.codec.v2.LogEntryV2CodecFactory;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.commons.io.IOUtils;
+import org.offpay.consensus.GroupOptions;
+import org.offpay.consensus.format.CorruptStorageException;
+import org.offpay.consensus.format.Disk;
+import org.offpay.consensus.format.EntryId;
+import org.offpay.consensus.format.FailureHandler;
+import org.offpay.consensus.format.FileIo;
+import org.offpay.consensus.format.Members;
+import org.offpay.consensus.log.JraftLogStorage;
+import org.offpay.consensus.log.SegmentedLog;
+import org.offpay.consensus.recovery.MemberReport;
+import org.offpay.consensus.recovery.RecoveryRecord;
+import org.offpay.consensus.recovery.VoteStore;
+import org.offpay.consensus.snapshot.JraftSnapshotStorage;
+import org.offpay.consensus.snapshot.SnapshotStore;
+import org.offpay.consensus.snapshot.StoredSnapshot;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The verified files of a replica: {@code current/} holds {@code vote}, {@code log/} and {@code
+ * snapshots/}, and {@code corrupt/} holds the last {@code current/} that failed verification.
+ */
+public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
+  private static final Logger logger = LoggerFactory.getLogger(ReplicaStorage.class);
+  private static final String CURRENT = "current";
+  private static final String CORRUPT = "corrupt";
+  private static final String SNAPSHOTS = "snapshots";
+  private static final int SEGMENTS_PER_SNAPSHOT = 8;
+  private static final long MAX_SEGMENT_BYTES = 256 << 20;
+
+  private final ReplicaContext context;
+  private final List<ConfigurationEntry> configurations = new ArrayList<>();
+  private final SnapshotStore snapshots;
+  private final SegmentedLog log;
+  private final RecoveryRecord record;
+  private final VoteStore votes;
+  private final JraftLogStorage logStorage;
+
+  private ReplicaStorage(ReplicaContext context, List<Closeable> opened) throws IOException {
+    this.context = context;
+    GroupOptions options = context.options();
+    Disk disk = context.host().disk();
+    FailureHandler failureHandler = context.failureHandler();
+    Path directory = options.directory().resolve(CURRENT);
+    snapshots = new SnapshotStore(directory.resolve(SNAPSHOTS), context.workers(), failureHandler);
+    snapshots.load();
+    long segmentBytes =
+        Math.min(options.snapshotLogBytes() / SEGMENTS_PER_SNAPSHOT, MAX_SEGMENT_BYTES);
+    log = new SegmentedLog(directory.resolve("log"), segmentBytes, disk);
+    opened.add(log);
+    Path recordFile = context.host().getRecordFile(options.groupId());
+    record = new RecoveryRecord(recordFile, loadLog(), snapshots.getLastEntryId());
+    opened.add(record);
+    votes = new VoteStore(directory.resolve("vote"), record, disk, failureHandler);
+    logStorage = new JraftLogStorage(log, configurations, record::setLogTail, failureHandler);
+  }
+
+  /** Opens and verifies the files. Corrupt ones are set aside, which leaves an empty replica. */
+  static ReplicaStorage open(ReplicaContext context) throws IOException {
+    try {
+      return openCurrent(context);
+    } catch (CorruptStorageException e) {
+      Path directory = context.options().directory();
+      logger.error(
+          "{}; moving the replica's files to {}", e.getMessage(), directory.resolve(CORRUPT));
+      moveCurrent(directory, CORRUPT);
+      return openCurrent(context);
+    }
+  }
+
+  /** Creates a replica that holds only a snapshot with a copy of {@code filesDirectory}. */
+  public static void restoreFiles(Path directory, Members members, Path filesDirectory)
+      throws IOException {
+    Path current = directory.resolve(CURRENT);
+    if (Files.exists(current)) {
+      throw new IOException(directory + " already holds a replica");
+    }
+    Path staging = directory.resolve("restoring");
+    FileIo.deleteTreeIfExists(staging);
+    SnapshotStore.importSnapshot(staging.resolve(SNAPSHOTS), members, filesDirectory);
+    FileIo.renameDurably(staging, current);
+  }
+
+  /** Deletes a closed replica's files. A crash leaves either all of {@code current/} or none. */
+  static void deleteFiles(Path directory) throws IOException {
+    moveCurrent(directory, "deleted");
+    FileIo.deleteTreeIfExists(directory);
+  }
+
+  SnapshotStore getSnapshots() {
+    return snapshots;
+  }
+
+  VoteStore getVotes() {
+    return votes;
+  }
+
+  JraftLogStorage getLogStorage() {
+    return logStorage;
+  }
+
+  EntryId getDurableTail() {
+    return record.getDurableTail();
+  }
+
+  /** Describes the files as they were opened; valid until the Raft library starts. */
+  MemberReport createReport() {
+    EntryId tail = getDurableTail();
+    EntryId promisedTail = votes.getPromisedTail();
+    if (promisedTail.equals(EntryId.NONE)
+        && Files.exists(context.options().directory().resolve(CORRUPT))) {
+      promisedTail = MemberReport.UNKNOWN_TAIL;
+    }
+    return new MemberReport(
+        Math.max(votes.getTerm(), tail.term()), tail, promisedTail, getLoadedMembers(), false);
+  }
+
+  @Override
+  public LogStorage createLogStorage(String uri, RaftOptions options) {
+    return logStorage;
+  }
+
+  @Override
+  public SnapshotStorage createSnapshotStorage(NodeOptions options) {
+    return new JraftSnapshotStorage(
+        snapshots,
+        context.channel(),
+        context.workers(),
+        record::setSnapshotTail,
+        context.failureHandler());
+  }
+
+  @Override
+  public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions options) {
+    return votes;
+  }
+
+  /** The library only passes this to the log storage, which has its own format. */
+  @Override
+  public LogEntryCodecFactory createLogEntryCodecFactory() {
+    return LogEntryV2CodecFactory.getInstance();
+  }
+
+  @Override
+  public void close() throws IOException {
+    IOUtils.close(log, record, votes);
+  }
+
+  private static ReplicaStorage openCurrent(ReplicaContext context) throws IOException {
+    List<Closeable> opened = new ArrayList<>();
+    try {
+      return new ReplicaStorage(context, opened);
+    } catch (IOException e) {
+      IOUtils.closeQuietly(opened);
+      throw e;
+    }
+  }
+
+  private static void moveCurrent(Path directory, String newName) throws IOException {
+    FileIo.deleteTreeIfExists(directory.resolve(newName));
+    FileIo.renameDurably(directory.resolve(CURRENT), directory.resolve(newName));
+  }
+
+  /** Returns the last entry of the log. */
+  private EntryId loadLog() throws IOException {
+    EntryId snapshotTail = snapshots.getLastEntryId();
+    log.load(snapshotTail.index(), this::collectConfiguration);
+    if (log.getFirstIndex() <= snapshotTail.index()
+        && !readEntryId(snapshotTail.index()).equals(snapshotTail)) {
+      // The process stopped after it installed a snapshot and before it dropped the old log.
+      log.truncateAfter(0);
+      configurations.clear();
+    }
+    return readEntryId(log.getLastIndex());
+  }
+
+  private EntryId readEntryId(long index) throws IOException {
+    LogEntry entry = log.readEntry(index);
+    return entry == null ? EntryId.NONE : EntryId.from(entry.getId());
+  }
+
+  private void collectConfiguration(LogEntry entry) {
+    if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
+      configurations.add(
+          new ConfigurationEntry(
+              entry.getId(),
+              new Configuration(entry.getPeers()),
+              new Configuration(entry.getOldPeers())));
+    }
+  }
+
+  private Members getLoadedMembers() {
+    if (!configurations.isEmpty()) {
+      return Members.from(configurations.get(configurations.size() - 1));
+    }
+    StoredSnapshot snapshot = snapshots.getLatest();
+    return snapshot == null ? Members.NONE : snapshot.manifest().members();
+  }
+}

@@ -1,0 +1,80 @@
+package org.offpay.consensus.replica;
+
+import com.alipay.sofa.jraft.Status;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.offpay.consensus.GroupOptions;
+import org.offpay.consensus.ReplicaUnavailableException;
+import org.offpay.consensus.jraft.JraftNode;
+
+/** Starts snapshots, which compact the log, by log bytes, by time and on request. */
+final class SnapshotScheduler {
+  /** Up to this multiple of the byte trigger, a leader keeps the log for a lagging follower. */
+  private static final int MAX_DEFERRAL_FACTOR = 4;
+
+  private final ReplicaContext context;
+  private final JraftNode node;
+  private final Queue<CompletableFuture<Void>> requests = new ArrayBlockingQueue<>(64);
+  private volatile boolean isSaving;
+  private long lastStartNanos = System.nanoTime();
+
+  SnapshotScheduler(ReplicaContext context, JraftNode node) {
+    this.context = context;
+    this.node = node;
+  }
+
+  /** Completes with the first snapshot that starts after this call. */
+  CompletableFuture<Void> requestSnapshot() {
+    CompletableFuture<Void> request = new CompletableFuture<>();
+    if (!requests.offer(request)) {
+      request.completeExceptionally(
+          PendingProposals.createOverloadError(requests.size() + " snapshot requests are waiting"));
+    }
+    return request;
+  }
+
+  /**
+   * Called periodically on the control thread.
+   *
+   * @param isLogNeeded whether a snapshot would discard entries that a responsive follower lacks,
+   *     which would then need one snapshot after another
+   */
+  void checkTriggers(long bytesSinceSnapshot, boolean isLogNeeded) {
+    GroupOptions options = context.options();
+    long chargedBytes = bytesSinceSnapshot / (isLogNeeded ? MAX_DEFERRAL_FACTOR : 1);
+    boolean isIntervalOver =
+        bytesSinceSnapshot > 0
+            && System.nanoTime() - lastStartNanos >= options.snapshotInterval().toNanos();
+    if (!isSaving
+        && (chargedBytes >= options.snapshotLogBytes() || isIntervalOver || !requests.isEmpty())) {
+      isSaving = true;
+      lastStartNanos = System.nanoTime();
+      List<CompletableFuture<Void>> served = drainRequests();
+      context.workers().execute(() -> node.snapshot(status -> finishSnapshot(served, status)));
+    }
+  }
+
+  void failAll(ReplicaUnavailableException error) {
+    drainRequests().forEach(request -> request.completeExceptionally(error));
+  }
+
+  private List<CompletableFuture<Void>> drainRequests() {
+    return Stream.generate(requests::poll).takeWhile(Objects::nonNull).toList();
+  }
+
+  private void finishSnapshot(List<CompletableFuture<Void>> served, Status status) {
+    isSaving = false;
+    for (CompletableFuture<Void> request : served) {
+      if (status.isOk()) {
+        request.complete(null);
+      } else {
+        request.completeExceptionally(new IOException("cannot save a snapshot: " + status));
+      }
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package org.offpay.consensus.snapshot;
+
+import static java.util.Objects.requireNonNull;
+
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import com.alipay.sofa.jraft.storage.SnapshotThrottle;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.offpay.consensus.format.EntryId;
+import org.offpay.consensus.format.FailureHandler;
+import org.offpay.consensus.format.Members;
+import org.offpay.consensus.network.GroupChannel;
+
+/**
+ * Presents a {@link SnapshotStore} to the library, which decides when a snapshot is saved, sent and
+ * loaded. The library's own storage neither syncs nor verifies the files.
+ */
+public final class JraftSnapshotStorage implements SnapshotStorage {
+  /** Receives the last entry of each snapshot once it is durable. */
+  public interface TailListener {
+    void setSnapshotTail(EntryId lastEntryId) throws IOException;
+  }
+
+  private final SnapshotStore store;
+  private final GroupChannel channel;
+  private final Executor workers;
+  private final TailListener tailListener;
+  private final FailureHandler failureHandler;
+
+  public JraftSnapshotStorage(
+      SnapshotStore store,
+      GroupChannel channel,
+      Executor workers,
+      TailListener tailListener,
+      FailureHandler failureHandler) {
+    this.store = store;
+    this.channel = channel;
+    this.workers = workers;
+    this.tailListener = tailListener;
+    this.failureHandler = failureHandler;
+  }
+
+  @Override
+  public @Nullable SnapshotWriter create() {
+    try {
+      Path filesDirectory = store.prepareSave();
+      return new JraftSnapshotWriter(filesDirectory, meta -> finishSave(filesDirectory, meta));
+    } catch (IOException e) {
+      failureHandler.failReplica(e);
+      return null;
+    }
+  }
+
+  @Override
+  public @Nullable SnapshotReader open() {
+    StoredSnapshot snapshot = store.retainLatest();
+    return snapshot == null ? null : createReader(snapshot, () -> store.releaseSnapshot(snapshot));
+  }
+
+  /** Starts a download from {@code uri}, which is {@code leader_id/snapshot_index}. */
+  @Override
+  public SnapshotCopier startToCopyFrom(String uri, SnapshotCopierOptions options) {
+    String[] parts = uri.split("/", 2);
+    Copier copier = new Copier(Integer.parseInt(parts[0]), Long.parseLong(parts[1]));
+    copier.start();
+    return copier;
+  }
+
+  @Override
+  public SnapshotReader copyFrom(String uri, SnapshotCopierOptions options) {
+    throw new UnsupportedOperationException("the library calls only startToCopyFrom");
+  }
+
+  @Override
+  public boolean init(Void options) {
+    return true;
+  }
+
+  @Override
+  public boolean setFilterBeforeCopyRemote() {
+    return true;
+  }
+
+  @Override
+  public void setSnapshotThrottle(SnapshotThrottle throttle) {
+    throw new UnsupportedOperationException("a download bounds its own outstanding chunks");
+  }
+
+  @Override
+  public void shutdown() {}
+
+  private void finishSave(Path filesDirectory, SnapshotMeta meta) throws IOException {
+    EntryId lastEntryId = new EntryId(meta.getLastIncludedTerm(), meta.getLastIncludedIndex());
+    boolean isSaved =
+        failureHandler.runOrFail(
+            () -> {
+              store.finishSave(filesDirectory, lastEntryId, Members.from(meta));
+              tailListener.setSnapshotTail(lastEntryId);
+            });
+    if (!isSaved) {
+      throw new IOException("cannot save the snapshot at " + lastEntryId);
+    }
+  }
+
+  private SnapshotReader createReader(StoredSnapshot snapshot, Runnable onClose) {
+    String uri = channel.getNodeId() + "/" + snapshot.getIndex();
+    return new JraftSnapshotReader(snapshot, uri, onClose);
+  }
+
+  private final class Copier extends SnapshotCopier {
+    private final long snapshotIndex;
+    private final SnapshotDownload download;
+    private final CountDownLatch completion = new CountDownLatch(1);
+
+    Copier(int leaderId, long snapshotIndex) {
+      this.snapshotIndex = snapshotIndex;
+      this.download = new SnapshotDownload(store, channel, leaderId, snapshotIndex);
+    }
+
+    @Override
+    public void start() {
+      workers.execute(this::runDownload);
+    }
+
+    private void runDownload() {
+      try {
+        if (store.getLastEntryId().index() != snapshotIndex) {
+          download.downloadSnapshot();
+          tailListener.setSnapshotTail(store.getLastEntryId());
+        }
+      } catch (IOException e) {
+        failureHandler.failReplica(e);
+        setError(RaftError.EIO, "%s", e);
+      } catch (RuntimeException e) {
+        setError(RaftError.EAGAIN, "%s", e);
+      } finally {
+        completion.countDown();
+      }
+    }
+
+    @Override
+    public void join() throws InterruptedException {
+      completion.await();
+    }
+
+    /** The library never closes this reader, and saves no snapshot until it has been loaded. */
+    @Override
+    public @Nullable SnapshotReader getReader() {
+      return isOk() ? createReader(requireNonNull(store.getLatest()), () -> {}) : null;
+    }
+
+    @Override
+    public void cancel() {
+      download.cancel();
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,79 @@
+package org.offpay.consensus;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.offpay.consensus.format.FileIo;
+
+/** Appends the first 8 bytes of each entry to a list. Snapshots hold one file per 100 values. */
+final class ValueListStateMachine implements ReplicatedStateMachine<ValueListStateMachine.Write> {
+  static final int VALUES_PER_FILE = 100;
+
+  static final class Write extends CompletableFuture<Void> implements Proposal {
+    @Override
+    public void fail(ReplicaUnavailableException cause) {
+      completeExceptionally(cause);
+    }
+  }
+
+  final Gate applyGate = new Gate();
+  final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private final List<Long> values = new ArrayList<>();
+
+  synchronized List<Long> getValues() {
+    return List.copyOf(values);
+  }
+
+  @Override
+  public void applyEntry(long index, ByteBuffer data, Write write) {
+    applyGate.awaitOpen();
+    synchronized (this) {
+      values.add(data.getLong());
+    }
+    if (write != null) {
+      write.complete(null);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> saveSnapshot(Path directory) {
+    List<String> lines = getValues().stream().map(String::valueOf).toList();
+    return CompletableFuture.runAsync(() -> writeFiles(directory.resolve("values"), lines));
+  }
+
+  private static void writeFiles(Path directory, List<String> lines) {
+    try {
+      Files.createDirectory(directory);
+      for (int start = 0; start <= lines.size(); start += VALUES_PER_FILE) {
+        int end = Math.min(start + VALUES_PER_FILE, lines.size());
+        Files.write(directory.resolve("%09d".formatted(start)), lines.subList(start, end));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public synchronized void loadSnapshot(Path directory) throws IOException {
+    values.clear();
+    for (Path file : FileIo.listDirectory(directory.resolve("values"))) {
+      Files.readAllLines(file).forEach(line -> values.add(Long.valueOf(line)));
+    }
+  }
+
+  @Override
+  public void onLeaderStart(long term) {}
+
+  @Override
+  public void onLeaderStop() {}
+
+  @Override
+  public void onFailure(Throwable cause) {
+    failure.complete(cause);
+  }
+}
