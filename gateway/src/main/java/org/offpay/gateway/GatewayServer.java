@@ -90,8 +90,10 @@ public final class GatewayServer implements AutoCloseable {
         addResource(
             new JsonApi(ledger, cluster::getKeys, NativeCryptoProvider.INSTANCE, credentials));
     Listeners listeners = addResource(new Listeners(credentials, EVENT_LOOP_COUNT));
-    Router publicRouter = listeners.createRouter();
-    Router bankRouter = listeners.createRouter();
+    readinessProblem = Optional.of("warming up");
+    WarmUp.warmUpPacketPath(listeners, workers, dataDirectory.resolve("warm-up"));
+    Router publicRouter = Router.router(listeners.getVertx());
+    Router bankRouter = Router.router(listeners.getVertx());
     api.mountPublicRoutes(publicRouter);
     api.mountBankRoutes(bankRouter);
     listeners.startBankListener(config.bankListenAddress(), bankRouter);

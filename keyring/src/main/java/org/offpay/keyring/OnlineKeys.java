@@ -2,6 +2,7 @@ package org.offpay.keyring;
 
 import static java.util.Objects.requireNonNull;
 
+import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,17 @@ public final class OnlineKeys {
     packetVerifier = new PacketVerifier(crypto, ring.getBankId(), sealingKeys, addressKeys);
     activeSigner = requireNonNull(signersById.get(ring.getActiveKey(KeyKind.SIGNING).id()));
     activeAddressKey = requireNonNull(addressKeys.get(ring.getActiveKey(KeyKind.ADDRESS).id()));
+  }
+
+  /** Returns the keys of a bank that exists only in this process's memory. */
+  public static OnlineKeys generateThrowaway(CryptoProvider crypto) {
+    SecureRandom random = new SecureRandom();
+    SecretBytes wrappingSecret = SecretBytes.generate(random);
+    OfflineKeys offlineKeys = OfflineKeys.importKeys(SecretBytes.generate(random), wrappingSecret);
+    return new OnlineKeys(
+        crypto,
+        KeyRing.decode(crypto, KeyRingEditor.createRing(offlineKeys, 0).signRing()),
+        wrappingSecret);
   }
 
   public KeyRing getRing() {

@@ -16,7 +16,6 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.PemTrustOptions;
-import io.vertx.ext.web.Router;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,8 +98,8 @@ public final class Listeners implements AutoCloseable {
             new VertxOptions().setEventLoopPoolSize(eventLoopCount).setPreferNativeTransport(true));
   }
 
-  public Router createRouter() {
-    return Router.router(vertx);
+  public Vertx getVertx() {
+    return vertx;
   }
 
   /** Starts the listener for phones, with one handler from {@code handlers} on each event loop. */
