@@ -27,6 +27,11 @@ record BankClock(Clock deviceClock, StoreTransaction rows) {
     }
   }
 
+  /** Discards the lower bound, which a verdict under a stolen key may have set to any value. */
+  void discardObservedTimes() {
+    Schema.LATEST_BANK_TIME_MILLIS.delete(rows);
+  }
+
   private long getLatestBankTimeMillis() {
     return Schema.LATEST_BANK_TIME_MILLIS.find(rows).orElse(0L);
   }

@@ -34,7 +34,7 @@ record Settlement(Device device, StoreTransaction rows) {
       return;
     }
     Schema.BANK_KEYS.put(rows, merged);
-    if (!merged.getRevocations().isEmpty()) {
+    if (!merged.getRevocations().equals(known.getRevocations())) {
       reopenRevokedVerdicts(merged);
     }
   }
@@ -56,7 +56,9 @@ record Settlement(Device device, StoreTransaction rows) {
    * and uploads such payments again, as long as they can still settle.
    */
   private void reopenRevokedVerdicts(BankKeys keys) {
-    long nowMillis = new BankClock(device.clock(), rows).estimateTimeMillis();
+    BankClock clock = new BankClock(device.clock(), rows);
+    clock.discardObservedTimes();
+    long nowMillis = clock.estimateTimeMillis();
     Optional<KeyCertificate> sealingKey = keys.findCurrentKey(KeyPurpose.SEALING, nowMillis);
     if (!sealingKey.isPresent()) {
       return;

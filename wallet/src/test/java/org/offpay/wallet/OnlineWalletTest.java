@@ -1,0 +1,120 @@
+package org.offpay.wallet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.offpay.protocol.BankId;
+import org.offpay.protocol.PaymentId;
+import org.offpay.protocol.peer.AcceptanceStatus;
+import org.offpay.wallet.SyncResult.ResumedWrite;
+import org.offpay.wallet.store.MemoryWalletStore;
+
+class OnlineWalletTest extends TwoPhoneFixture {
+  @Test
+  void loadAllowance_repeatedAfterLostAnswer_locksMoneyOnce() throws IOException {
+    dropAnswer(() -> payee.loadAmount(500));
+    payee.loadAmount(500);
+
+    assertEscrow(payee, 500);
+  }
+
+  @Test
+  void loadAllowance_otherAmountAfterLostAnswer_keepsBothAllowances() throws IOException {
+    dropAnswer(() -> payee.loadAmount(500));
+    payee.loadAmount(70);
+
+    assertEscrow(payee, 570);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, COMPLETED, 500", "1000001, REFUSED, 0"})
+  void synchronize_afterLostAnswer_finishesLoad(
+      long ceiling, ResumedWrite expected, long expectedEscrow) throws IOException {
+    dropAnswer(() -> payee.loadAmount(ceiling));
+
+    assertThat(payee.online.synchronize().resumedWrite()).isEqualTo(expected);
+    assertThat(payee.online.synchronize().resumedWrite()).isEqualTo(ResumedWrite.NONE);
+    assertEscrow(payee, expectedEscrow);
+  }
+
+  @Test
+  void refundPayment_repeatedAfterLostAnswer_refundsOnce() throws IOException {
+    PaymentId paymentId = payer.payAmount(payee, 300).payment().computeId();
+    payee.online.synchronize();
+    dropAnswer(() -> payee.online.refundPayment(paymentId, 100));
+    payee.online.refundPayment(paymentId, 100);
+
+    assertThat(bank.getBalanceChange(payee.wallet.getId())).isEqualTo(200);
+    TestPhone.assertRefused(
+        WalletException.Code.UNKNOWN_PAYMENT, () -> payer.online.refundPayment(paymentId, 100));
+  }
+
+  @Test
+  void loadAllowance_emptyStoreWithSurvivingKey_neverResumesOldAllowance() throws IOException {
+    payer.payAmount(payee, 100);
+    TestPhone reset = new TestPhone(bank, "Payer");
+    reset.online.synchronize();
+
+    assertThat(reset.wallet.getSummary().allowances())
+        .singleElement()
+        .returns(false, AllowanceRecord::spendable);
+    assertThat(reset.loadAmount(CEILING).id()).isNotEqualTo(allowance.id());
+    assertThat(reset.payAmount(payee, 100).getStatus()).isEqualTo(AcceptanceStatus.ACCEPTED);
+  }
+
+  @Test
+  void synchronize_storeBehindBank_stopsSpendingAllowance() throws IOException {
+    payer.payAmount(payee, 100);
+    payer.online.synchronize();
+    assertThat(payer.wallet.getSummary().computeSpendableAmount()).isEqualTo(CEILING - 100);
+
+    payer.resetAllowances();
+    payer.online.synchronize();
+    assertThat(payer.wallet.getSummary().computeSpendableAmount()).isZero();
+  }
+
+  @Test
+  void enrol_newKeyInSameStore_stopsSpendingOldAllowance() {
+    TestPhone rekeyed =
+        new TestPhone(bank, "Payer", payer.device.store(), TestPhone.deriveKey("new key"));
+
+    assertThat(rekeyed.wallet.getSummary().computeSpendableAmount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-365, 365})
+  void synchronize_clockWrongByAYear_correctsIt(long errorDays) throws IOException {
+    payer.clockErrorMillis = errorDays * TestBank.DAY_MILLIS;
+    payer.online.synchronize();
+    bank.timeMillis = TestBank.START_MILLIS + 1_000;
+
+    assertThat(payer.payAmount(payee, 100).payment().createdAtMillis()).isEqualTo(bank.timeMillis);
+  }
+
+  @Test
+  void enrol_otherBankThanPinned_storesNothing() {
+    Device device = Device.of(new MemoryWalletStore(), TestPhone.deriveKey("Other"));
+
+    assertThatThrownBy(
+            () -> OnlineWallet.enrol(device, bank.client, new BankId(new byte[16]), "Other"))
+        .hasMessageContaining("expected the keys of bank");
+    TestPhone.assertRefused(WalletException.Code.NOT_ENROLLED, () -> Wallet.open(device));
+  }
+
+  private void dropAnswer(ThrowingCallable write) {
+    bank.dropsAnswers = true;
+    assertThatThrownBy(write).isInstanceOf(IOException.class);
+    bank.dropsAnswers = false;
+  }
+
+  private void assertEscrow(TestPhone phone, long expectedAmount) {
+    assertThat(phone.wallet.getSummary().computeSpendableAmount()).isEqualTo(expectedAmount);
+    assertThat(bank.getBalanceChange(phone.wallet.getId())).isEqualTo(-expectedAmount);
+  }
+}

@@ -1,0 +1,303 @@
+package org.offpay.wallet;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.function.Supplier;
+import org.offpay.api.ApiException;
+import org.offpay.api.ApiJson;
+import org.offpay.api.Currency;
+import org.offpay.api.ErrorCode;
+import org.offpay.api.policy.AllowanceLimits;
+import org.offpay.api.wallet.AllowancePage;
+import org.offpay.api.wallet.AllowancePage.AllowanceUsage;
+import org.offpay.api.wallet.AllowanceRequest;
+import org.offpay.api.wallet.Balance;
+import org.offpay.api.wallet.BankInfo;
+import org.offpay.api.wallet.EnrolmentRequest;
+import org.offpay.api.wallet.IssuedAllowance;
+import org.offpay.api.wallet.PayeeIdentity;
+import org.offpay.api.wallet.RefundRequest;
+import org.offpay.api.wallet.RefundResult;
+import org.offpay.client.ApiClient;
+import org.offpay.client.ClientTls;
+import org.offpay.protocol.Allowance;
+import org.offpay.protocol.AllowanceId;
+import org.offpay.protocol.BankId;
+import org.offpay.protocol.BankSigner;
+import org.offpay.protocol.Outcome;
+import org.offpay.protocol.Payment;
+import org.offpay.protocol.SignedPayment;
+import org.offpay.protocol.Verdict;
+import org.offpay.protocol.WalletId;
+import org.offpay.protocol.WalletKey;
+import org.offpay.protocol.crypto.AgreementKey;
+import org.offpay.protocol.crypto.CryptoProvider;
+import org.offpay.protocol.crypto.PortableCryptoProvider;
+import org.offpay.protocol.crypto.SecretBytes;
+import org.offpay.protocol.keys.AddressKey;
+import org.offpay.protocol.keys.BankKeys;
+import org.offpay.protocol.keys.KeyPurpose;
+import org.offpay.protocol.keys.RootSigner;
+import org.offpay.protocol.request.WalletAuthorization;
+import org.offpay.protocol.upload.PacketCheck;
+import org.offpay.protocol.upload.PacketVerifier;
+import org.offpay.protocol.upload.UploadCodec;
+import org.offpay.protocol.upload.UploadResult;
+
+/** A minimal bank behind the real HTTP client. The system tests use a real cluster instead. */
+final class TestBank implements AutoCloseable {
+  static final CryptoProvider CRYPTO = PortableCryptoProvider.INSTANCE;
+  static final Currency CURRENCY = new Currency("EUR", 2);
+  static final long START_MILLIS = 1_800_000_000_000L;
+  static final long DAY_MILLIS = 86_400_000;
+  static final long INITIAL_BALANCE = 1_000_000;
+  static final long MAX_PAYMENT_AMOUNT = 5_000;
+
+  final Random random = new Random(1);
+  final RootSigner root = new RootSigner(CRYPTO.importEd25519Key(SecretBytes.generate(random)));
+  final BankId bankId = root.getBankId();
+  final AddressKey addressKey = new AddressKey(bankId, 1, SecretBytes.generate(random));
+  final ApiClient client;
+
+  volatile long timeMillis = START_MILLIS;
+  volatile BankKeys keys = BankKeys.fromRootKey(root.key().getPublicKey());
+  volatile BankSigner signer;
+
+  /** Whether POST requests take effect and then get no answer. */
+  volatile boolean dropsAnswers;
+
+  private final HttpServer server;
+  private final Map<Integer, AgreementKey> sealingKeys = new HashMap<>();
+  private final Map<WalletId, String> names = new HashMap<>();
+  private final Map<WalletId, Long> balances = new HashMap<>();
+  private final Map<WalletId, LatestWrite> latestWrites = new HashMap<>();
+  private final Map<AllowanceId, Allowance> allowances = new LinkedHashMap<>();
+  private final Map<Long, Payment> settledBySerial = new HashMap<>();
+
+  private record LatestWrite(long sequence, byte[] body, Object answer) {}
+
+  TestBank() {
+    rotateKeys();
+    try {
+      server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    server.createContext("/", this::handleExchange);
+    server.start();
+    client =
+        new ApiClient(
+            List.of(URI.create("http://localhost:" + server.getAddress().getPort())),
+            ClientTls.trustPlatform());
+  }
+
+  synchronized void rotateKeys() {
+    int keyId = sealingKeys.size() + 1;
+    signer = new BankSigner(bankId, keyId, CRYPTO.importEd25519Key(SecretBytes.generate(random)));
+    sealingKeys.put(keyId, CRYPTO.importX25519Key(SecretBytes.generate(random)));
+    long notAfterMillis = timeMillis + 365 * DAY_MILLIS;
+    keys =
+        keys.addKeys(
+            CRYPTO,
+            List.of(
+                root.certifyKey(
+                    KeyPurpose.SIGNING,
+                    keyId,
+                    signer.key().getPublicKey(),
+                    timeMillis,
+                    notAfterMillis),
+                root.certifyKey(
+                    KeyPurpose.SEALING,
+                    keyId,
+                    sealingKeys.get(keyId).getPublicKey(),
+                    timeMillis,
+                    notAfterMillis)),
+            List.of());
+  }
+
+  synchronized void revokeSigningKey() {
+    keys =
+        keys.addKeys(
+            CRYPTO, List.of(), List.of(root.revokeKey(KeyPurpose.SIGNING, signer.keyId())));
+    rotateKeys();
+  }
+
+  synchronized long getBalanceChange(WalletId wallet) {
+    return balances.get(wallet) - INITIAL_BALANCE;
+  }
+
+  synchronized Verdict decidePacket(byte[] packet) {
+    PacketCheck check =
+        new PacketVerifier(CRYPTO, bankId, sealingKeys, Map.of(1, addressKey)).verifyPacket(packet);
+    Payment payment =
+        SignedPayment.decode(((PacketCheck.Verified) check).signedPayment()).payment();
+    if (settledBySerial.putIfAbsent(payment.serial(), payment) == null) {
+      balances.merge(payment.payee().wallet(), payment.amount(), Long::sum);
+    }
+    boolean isSettled = settledBySerial.get(payment.serial()).equals(payment);
+    return signer.signVerdict(
+        payment.computeId(),
+        isSettled ? Outcome.SETTLED : Outcome.SERIAL_CONFLICT,
+        isSettled ? timeMillis : 0);
+  }
+
+  /** The enrolment code is the display name, and equal names are one wallet. */
+  synchronized PayeeIdentity enrolWallet(String name, WalletKey key) {
+    WalletId wallet = WalletId.of(0, Integer.toUnsignedLong(name.hashCode()));
+    names.put(wallet, name);
+    balances.putIfAbsent(wallet, INITIAL_BALANCE);
+    return new PayeeIdentity(
+        wallet, name, signer.signPayeeCertificate(addressKey.issueAddress(wallet), key, name));
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    server.stop(0);
+  }
+
+  private void handleExchange(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      int status = 200;
+      Object answer;
+      try {
+        answer =
+            answerCall(
+                exchange.getRequestMethod()
+                    + " "
+                    + Path.of(exchange.getRequestURI().getPath()).getFileName(),
+                exchange.getRequestHeaders().getFirst("Authorization"),
+                exchange.getRequestBody().readAllBytes());
+      } catch (ApiException e) {
+        status = e.getProblem().status();
+        answer = e.getProblem();
+      }
+      if (!(dropsAnswers && exchange.getRequestMethod().equals("POST"))) {
+        byte[] body = answer instanceof byte[] bytes ? bytes : ApiJson.write(answer);
+        exchange.getResponseHeaders().add("Connection", "close");
+        exchange.sendResponseHeaders(status, body.length);
+        exchange.getResponseBody().write(body);
+      }
+    }
+  }
+
+  private synchronized Object answerCall(String call, String authorization, byte[] body) {
+    return switch (call) {
+      case "GET keys" ->
+          new BankInfo(bankId, keys.encode(), CURRENCY, AllowanceLimits.UNRESTRICTED);
+      case "POST packets" ->
+          UploadCodec.encodeResponse(
+              UploadCodec.decodeRequest(body).stream()
+                  .map(packet -> new UploadResult.Decided(decidePacket(packet).encode()))
+                  .toList());
+      case "POST enrolments" -> {
+        EnrolmentRequest request = ApiJson.readRequest(body, EnrolmentRequest.class);
+        yield enrolWallet(request.code(), request.publicKey());
+      }
+      default -> answerSignedCall(call, WalletAuthorization.parseHeader(authorization), body);
+    };
+  }
+
+  private Object answerSignedCall(String call, WalletAuthorization caller, byte[] body) {
+    WalletId wallet = caller.wallet();
+    return switch (call) {
+      case "GET balance" ->
+          new Balance(
+              wallet,
+              balances.get(wallet),
+              0,
+              false,
+              getLatestWrite(wallet).sequence(),
+              timeMillis);
+      case "GET payee-certificate" -> enrolWallet(names.get(wallet), caller.key());
+      case "GET allowances" ->
+          new AllowancePage(
+              allowances.values().stream()
+                  .filter(allowance -> allowance.wallet().equals(wallet))
+                  .map(this::computeUsage)
+                  .toList(),
+              null);
+      case "POST allowances" ->
+          applyOnce(
+              caller,
+              body,
+              () -> issueAllowance(caller, ApiJson.readRequest(body, AllowanceRequest.class)));
+      case "POST refunds" ->
+          applyOnce(
+              caller,
+              body,
+              () -> refundPayment(wallet, ApiJson.readRequest(body, RefundRequest.class)));
+      default -> throw new ApiException(ErrorCode.NOT_FOUND, call);
+    };
+  }
+
+  private Object applyOnce(WalletAuthorization caller, byte[] body, Supplier<Object> write) {
+    LatestWrite latest = getLatestWrite(caller.wallet());
+    if (caller.requestSequence() > latest.sequence()) {
+      latest = new LatestWrite(caller.requestSequence(), body, write.get());
+      latestWrites.put(caller.wallet(), latest);
+    } else if (caller.requestSequence() < latest.sequence()
+        || !Arrays.equals(body, latest.body())) {
+      throw new ApiException(ErrorCode.STALE_REQUEST_SEQUENCE, "latest is " + latest.sequence());
+    }
+    return latest.answer();
+  }
+
+  private LatestWrite getLatestWrite(WalletId wallet) {
+    return latestWrites.getOrDefault(wallet, new LatestWrite(0, new byte[0], ""));
+  }
+
+  private IssuedAllowance issueAllowance(WalletAuthorization caller, AllowanceRequest request) {
+    if (request.ceiling() > balances.get(caller.wallet())) {
+      throw new ApiException(ErrorCode.INSUFFICIENT_FUNDS, "ceiling " + request.ceiling());
+    }
+    balances.merge(caller.wallet(), -request.ceiling(), Long::sum);
+    long expiresAtMillis =
+        timeMillis + Objects.requireNonNullElse(request.lifetimeMillis(), DAY_MILLIS);
+    Allowance allowance =
+        new Allowance(
+            caller.wallet(),
+            AllowanceId.generate(random),
+            caller.key(),
+            request.ceiling(),
+            MAX_PAYMENT_AMOUNT,
+            (allowances.size() + 1L) * Allowance.MAX_SERIAL_COUNT,
+            Objects.requireNonNullElse(request.serialCount(), 200),
+            expiresAtMillis,
+            expiresAtMillis + Objects.requireNonNullElse(request.graceMillis(), 7 * DAY_MILLIS));
+    allowances.put(allowance.id(), allowance);
+    return IssuedAllowance.of(signer.signAllowance(allowance));
+  }
+
+  private RefundResult refundPayment(WalletId payee, RefundRequest request) {
+    balances.merge(payee, -request.amount(), Long::sum);
+    balances.merge(request.payer(), request.amount(), Long::sum);
+    return new RefundResult(request.paymentId(), request.amount(), request.amount(), timeMillis);
+  }
+
+  private AllowanceUsage computeUsage(Allowance allowance) {
+    long[] amounts =
+        settledBySerial.values().stream()
+            .filter(payment -> payment.allowanceId().equals(allowance.id()))
+            .mapToLong(Payment::amount)
+            .toArray();
+    return new AllowanceUsage(
+        IssuedAllowance.of(signer.signAllowance(allowance)),
+        Arrays.stream(amounts).sum(),
+        amounts.length,
+        timeMillis > allowance.uploadDeadlineMillis());
+  }
+}
