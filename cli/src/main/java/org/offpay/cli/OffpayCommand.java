@@ -1,6 +1,8 @@
 package org.offpay.cli;
 
 import java.util.Objects;
+import org.offpay.cli.audit.AuditCommand;
+import org.offpay.cli.bank.BankCommand;
 import org.offpay.cli.cluster.ClusterCommand;
 import org.offpay.cli.cluster.InitCommand;
 import org.offpay.cli.cluster.StatusCommand;
@@ -29,6 +31,8 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       TopologyCommand.class,
       TlsCommand.class,
+      BankCommand.class,
+      AuditCommand.class,
       HelpCommand.class,
     })
 public final class OffpayCommand {

@@ -1,0 +1,59 @@
+package org.offpay.cli.audit;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.offpay.api.snapshot.Snapshot;
+import org.offpay.cli.bank.ApiOutput;
+import org.offpay.cli.bank.BankApiCommand;
+import org.offpay.cli.bank.BankSession;
+import org.offpay.client.BankCalls;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Checks that no money was created or lost. */
+@Command(
+    name = "audit",
+    description =
+        "Take a snapshot and check that balances plus escrow equal deposits minus withdrawals.")
+public final class AuditCommand extends BankApiCommand {
+  @Option(
+      names = "--full",
+      description =
+          "Also recompute every wallet from the feed, verify the payers' signatures and compare the replicas.")
+  private boolean isFull;
+
+  @Option(
+      names = "--baseline",
+      paramLabel = "DIRECTORY",
+      description = "Recompute balances from this output of 'offpay bank export'. Implies --full.")
+  private @Nullable Path baseline;
+
+  @Mixin private ApiOutput output;
+
+  @Override
+  protected void runCommand(BankSession bank) throws IOException {
+    Violations violations = new Violations();
+    FullAudit fullAudit = isFull || baseline != null ? new FullAudit(bank, violations) : null;
+    Snapshot snapshot =
+        fullAudit == null
+            ? bank.executeScan(BankCalls.takeSnapshot())
+            : fullAudit.auditLedger(baseline);
+    violations.checkEqual(
+        "balances plus escrow",
+        snapshot.balanceTotal() + snapshot.escrowTotal(),
+        snapshot.depositTotal() - snapshot.withdrawalTotal());
+    AuditReport report =
+        new AuditReport(
+            violations.getCount() == 0,
+            violations.getCount(),
+            violations.getDescriptions(),
+            snapshot,
+            fullAudit == null ? null : fullAudit.getCoverage());
+    output.printResult(report, report.formatText(bank.getCurrency()));
+    if (!report.passed()) {
+      throw new IllegalStateException("the audit failed; violations: " + report.violationCount());
+    }
+  }
+}

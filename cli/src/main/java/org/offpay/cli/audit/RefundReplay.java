@@ -1,0 +1,54 @@
+package org.offpay.cli.audit;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.offpay.api.history.Cursor;
+import org.offpay.api.history.LedgerEvent;
+import org.offpay.api.history.StatementEntry;
+import org.offpay.protocol.WalletId;
+
+/**
+ * Checks refunds against their payments. Refunds are rare, so their payments are looked up
+ * afterwards instead of keeping every payment in memory.
+ */
+final class RefundReplay {
+  private final Cursor oldestCursor;
+  private final Violations violations;
+  private final Map<WalletId, List<LedgerEvent>> refundsByPayer = new HashMap<>();
+
+  RefundReplay(Cursor oldestCursor, Violations violations) {
+    this.oldestCursor = oldestCursor;
+    this.violations = violations;
+  }
+
+  void applyRefund(LedgerEvent refund) {
+    refundsByPayer
+        .computeIfAbsent(requireNonNull(refund.recipient()), payer -> new ArrayList<>())
+        .add(refund);
+  }
+
+  Set<WalletId> listRefundedPayers() {
+    return refundsByPayer.keySet();
+  }
+
+  void checkRefunds(WalletId payer, Map<String, StatementEntry> paymentsById) {
+    Map<String, Long> totalsByPaymentId = new HashMap<>();
+    for (LedgerEvent refund : refundsByPayer.getOrDefault(payer, List.of())) {
+      StatementEntry payment = paymentsById.get(refund.reference());
+      long total = totalsByPaymentId.merge(refund.reference(), refund.amount(), Long::sum);
+      if (payment == null) {
+        violations.checkEvent(
+            oldestCursor.getPosition(payer.shard()) > 0, refund, "has no payment");
+      } else {
+        violations.checkEvent(
+            refund.wallet().equals(payment.counterparty()), refund, "is not from the payee");
+        violations.checkEvent(total <= payment.amount(), refund, "exceeds its payment");
+      }
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** {@code offpay audit}: checks the ledger from outside, through the bank API alone. */
+package org.offpay.cli.audit;

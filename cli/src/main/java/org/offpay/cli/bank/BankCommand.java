@@ -1,0 +1,28 @@
+package org.offpay.cli.bank;
+
+import picocli.CommandLine.Command;
+
+/** Groups the commands of the bank API. */
+@Command(
+    name = "bank",
+    description = "Register, fund, reconcile and support wallets.",
+    subcommands = {
+      WalletCommands.Register.class,
+      WalletCommands.CreateCode.class,
+      WalletCommands.Show.class,
+      TransactionCommands.Deposit.class,
+      TransactionCommands.Withdraw.class,
+      TransactionCommands.Find.class,
+      ImportWalletsCommand.class,
+      ImportDepositsCommand.class,
+      StatementCommand.class,
+      PaymentCommand.class,
+      FeedCommand.class,
+      ExportCommand.class,
+      PolicyCommand.class,
+      FraudCommand.class,
+      TransactionCommands.Freeze.class,
+      TransactionCommands.Activate.class,
+      WalletCommands.ReplaceKey.class,
+    })
+public final class BankCommand {}

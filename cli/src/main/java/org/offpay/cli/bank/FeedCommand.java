@@ -1,0 +1,140 @@
+package org.offpay.cli.bank;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.offpay.api.Validation;
+import org.offpay.api.history.Cursor;
+import org.offpay.api.history.EventPage;
+import org.offpay.api.history.FeedConsumers;
+import org.offpay.api.history.FeedConsumers.FeedConsumer;
+import org.offpay.cli.common.TextTable;
+import org.offpay.client.ApiCall;
+import org.offpay.client.BankCalls;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Reads the ledger feed and manages its consumers. */
+@Command(
+    name = "feed",
+    description = "Read the gapless feed of all money movements.",
+    subcommands = {
+      FeedCommand.Read.class,
+      FeedCommand.Commit.class,
+      FeedCommand.ListConsumers.class,
+      FeedCommand.Remove.class
+    })
+final class FeedCommand {
+  @Command(
+      name = "read",
+      description = "Print events as JSON Lines, and then the next cursor on standard error.")
+  static final class Read extends BankApiCommand {
+    private static final long POLL_INTERVAL_MILLIS = 500;
+
+    @Option(
+        names = "--cursor",
+        paramLabel = "CURSOR",
+        description = "Where to start (default: the consumer's cursor, or the oldest event).")
+    private @Nullable String cursorText;
+
+    @Option(names = "--until", paramLabel = "CURSOR", description = "Where to stop.")
+    private @Nullable String untilText;
+
+    @Option(
+        names = "--consumer",
+        paramLabel = "NAME",
+        description = "Register this consumer, and commit its cursor after printing each page.")
+    private @Nullable String consumer;
+
+    @Option(names = "--follow", description = "Keep waiting for new events.")
+    private boolean isFollowing;
+
+    @Override
+    protected void runCommand(BankSession bank) throws IOException, InterruptedException {
+      Cursor until = untilText == null ? null : Cursor.parse(untilText);
+      Cursor cursor = findStart(bank);
+      while (true) {
+        EventPage page = bank.execute(BankCalls.readFeed(cursor, until, Validation.MAX_BATCH_SIZE));
+        writeOutput(ApiOutput.formatJsonLines(page.events()));
+        cursor = page.nextCursor();
+        if (consumer != null && !page.events().isEmpty()) {
+          bank.execute(BankCalls.commitCursor(consumer, cursor));
+        }
+        if (!page.hasMore() && (!isFollowing || until != null)) {
+          printNotice("Continue with --cursor " + cursor);
+          return;
+        }
+        Thread.sleep(page.hasMore() ? 0 : POLL_INTERVAL_MILLIS);
+      }
+    }
+
+    private @Nullable Cursor findStart(BankSession bank) throws IOException {
+      if (cursorText != null) {
+        return Cursor.parse(cursorText);
+      }
+      return consumer == null
+          ? null
+          : bank.execute(BankCalls.commitCursor(consumer, null)).consumers().stream()
+              .filter(registered -> registered.name().equals(consumer))
+              .findFirst()
+              .orElseThrow()
+              .cursor();
+    }
+  }
+
+  @Command(
+      name = "commit",
+      description = "Register a consumer or advance its cursor. Retention waits for it.")
+  static final class Commit extends ConsumerCommand {
+    @Parameters(index = "0", paramLabel = "NAME", description = "The consumer.")
+    private String consumer;
+
+    @Parameters(
+        index = "1",
+        arity = "0..1",
+        paramLabel = "CURSOR",
+        description = "The first event that it has not processed.")
+    private @Nullable String cursor;
+
+    @Override
+    ApiCall<FeedConsumers> createCall() {
+      return BankCalls.commitCursor(consumer, cursor == null ? null : Cursor.parse(cursor));
+    }
+  }
+
+  @Command(name = "consumers", description = "List the consumers and their lag.")
+  static final class ListConsumers extends ConsumerCommand {
+    @Override
+    ApiCall<FeedConsumers> createCall() {
+      return BankCalls.listConsumers();
+    }
+  }
+
+  @Command(name = "remove", description = "Stop retaining events for a consumer.")
+  static final class Remove extends ConsumerCommand {
+    @Parameters(paramLabel = "NAME", description = "The consumer.")
+    private String consumer;
+
+    @Override
+    ApiCall<FeedConsumers> createCall() {
+      return BankCalls.removeConsumer(consumer);
+    }
+  }
+
+  abstract static class ConsumerCommand extends BankApiCommand {
+    @Mixin private ApiOutput output;
+
+    abstract ApiCall<FeedConsumers> createCall();
+
+    @Override
+    protected final void runCommand(BankSession bank) throws IOException {
+      FeedConsumers consumers = bank.execute(createCall());
+      TextTable table = new TextTable("CONSUMER", "LAG", "CURSOR");
+      for (FeedConsumer consumer : consumers.consumers()) {
+        table.addRow(consumer.name(), consumer.lag(), consumer.cursor());
+      }
+      output.printResult(consumers, table);
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package org.offpay.cli.bank;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.offpay.api.ApiJson;
+import org.offpay.api.Validation;
+import org.offpay.api.fraud.Compensation;
+import org.offpay.api.fraud.FraudProof;
+import org.offpay.api.fraud.FraudProofPage;
+import org.offpay.api.wallet.BankInfo;
+import org.offpay.cli.common.TextTable;
+import org.offpay.client.ApiClient;
+import org.offpay.client.BankCalls;
+import org.offpay.client.PublicCalls;
+import org.offpay.protocol.BankId;
+import org.offpay.protocol.Payment;
+import org.offpay.protocol.PaymentId;
+import org.offpay.protocol.Protocol;
+import org.offpay.protocol.SignedPayment;
+import org.offpay.protocol.WalletId;
+import org.offpay.protocol.crypto.CryptoProvider;
+import org.offpay.protocol.crypto.PortableCryptoProvider;
+import org.offpay.protocol.crypto.Sha256;
+import org.offpay.protocol.encoding.ByteText;
+import org.offpay.protocol.keys.BankKeys;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Lists and verifies fraud proofs, and compensates their victims. */
+@Command(
+    name = "fraud",
+    description = "Handle double spends and overspends.",
+    subcommands = {
+      FraudCommand.ListProofs.class,
+      FraudCommand.Verify.class,
+      FraudCommand.Compensate.class
+    })
+final class FraudCommand {
+  private static final int FORMAT_VERSION = 1;
+
+  /** Proofs with the bank's public keys: all that a third party needs to check them. */
+  record ProofFile(int formatVersion, BankInfo bank, List<FraudProof> proofs) {
+    ProofFile {
+      Protocol.requireRange("format_version", formatVersion, FORMAT_VERSION, FORMAT_VERSION);
+      Validation.require("bank", bank);
+      Validation.require("proofs", proofs);
+    }
+  }
+
+  @Command(name = "list", description = "List the proofs. With --json, as a file for 'verify'.")
+  static final class ListProofs extends BankApiCommand {
+    @Parameters(arity = "0..1", paramLabel = "PAYER", description = "Only this wallet's proofs.")
+    private @Nullable String payerText;
+
+    @Mixin private ApiOutput output;
+
+    @Override
+    protected void runCommand(BankSession bank) throws IOException {
+      List<FraudProof> proofs =
+          readProofs(bank, payerText == null ? null : bank.resolveWallet(payerText).wallet());
+      try (ApiClient publicClient = bank.gateways().createPublicClient()) {
+        ProofFile file =
+            new ProofFile(FORMAT_VERSION, publicClient.execute(PublicCalls.getKeys()), proofs);
+        output.printResult(file, formatProofs(file, findDefects(file, bank.gateways().bankId())));
+      }
+    }
+
+    private static List<FraudProof> readProofs(BankSession bank, @Nullable WalletId payer)
+        throws IOException {
+      Predicate<WalletId> isSelected = wallet -> payer == null || payer.equals(wallet);
+      List<FraudProof> proofs = new ArrayList<>();
+      FraudProofPage page = new FraudProofPage(List.of(), payer, 0);
+      do {
+        page = bank.execute(BankCalls.listFraudProofs(page.nextWallet(), page.nextSerial()));
+        page.proofs().stream()
+            .filter(proof -> isSelected.test(proof.rejectedPayment().payment().payer()))
+            .forEach(proofs::add);
+      } while (page.nextWallet() != null && isSelected.test(page.nextWallet()));
+      return proofs;
+    }
+  }
+
+  @Command(name = "verify", description = "Verify a file of proofs. It needs no cluster.")
+  static final class Verify implements Callable<Integer> {
+    @Spec private CommandSpec command;
+
+    @Parameters(paramLabel = "FILE", description = "The output of 'list --json'.")
+    private Path path;
+
+    @Option(
+        names = "--bank-id",
+        required = true,
+        paramLabel = "ID",
+        description = "The id of the bank that must have issued the allowances.")
+    private String bankId;
+
+    @Override
+    public Integer call() throws IOException {
+      ProofFile file = ApiJson.readRequest(Files.readAllBytes(path), ProofFile.class);
+      List<Optional<String>> defects = findDefects(file, BankId.parse(bankId));
+      command.commandLine().getOut().println(formatProofs(file, defects));
+      return defects.stream().allMatch(Optional::isEmpty) ? 0 : 1;
+    }
+  }
+
+  @Command(
+      name = "compensate",
+      description = "Pay the payee of a rejected payment from the guarantee wallet, once.")
+  static final class Compensate extends BankApiCommand {
+    @Parameters(
+        paramLabel = "PAYMENT",
+        description = "The id of a listed payment, or the payee's signed payment in hexadecimal.")
+    private String paymentText;
+
+    @Mixin private ApiOutput output;
+
+    @Override
+    protected void runCommand(BankSession bank) throws IOException {
+      Compensation paid = bank.execute(BankCalls.compensatePayee(resolvePayment(bank)));
+      output.printResult(
+          paid,
+          "%s %s to wallet %s"
+              .formatted(
+                  paid.repeated() ? "Already paid" : "Paid",
+                  bank.formatAmount(paid.amount()),
+                  paid.payee()));
+    }
+
+    private SignedPayment resolvePayment(BankSession bank) throws IOException {
+      byte[] bytes = ByteText.decodeHex("PAYMENT", paymentText);
+      if (bytes.length != Sha256.LENGTH) {
+        return SignedPayment.decode(bytes);
+      }
+      return ListProofs.readProofs(bank, null).stream()
+          .map(FraudProof::rejectedPayment)
+          .filter(signed -> signed.payment().computeId().equals(new PaymentId(bytes)))
+          .findFirst()
+          .orElseThrow(
+              () ->
+                  new IllegalArgumentException(
+                      "no proof lists payment "
+                          + paymentText
+                          + "; pass the payee's signed payment"));
+    }
+  }
+
+  private static List<Optional<String>> findDefects(ProofFile file, BankId bankId) {
+    CryptoProvider crypto = PortableCryptoProvider.INSTANCE;
+    BankKeys keys = file.bank().verifyKeys(crypto, bankId);
+    return file.proofs().stream().map(proof -> proof.findDefect(crypto, keys)).toList();
+  }
+
+  private static String formatProofs(ProofFile file, List<Optional<String>> defects) {
+    TextTable table =
+        new TextTable("PAYER", "SERIAL", "OUTCOME", "PAYEE", "AMOUNT", "REJECTED PAYMENT", "PROOF");
+    for (int index = 0; index < defects.size(); index++) {
+      FraudProof proof = file.proofs().get(index);
+      Payment payment = proof.rejectedPayment().payment();
+      table.addRow(
+          payment.payer(),
+          payment.serial(),
+          ApiJson.formatEnum(proof.outcome()),
+          payment.payee().wallet(),
+          file.bank().currency().formatAmount(payment.amount()),
+          payment.computeId(),
+          defects.get(index).map(defect -> "INVALID: " + defect).orElse("valid"));
+    }
+    return table + "Proofs of bank " + file.bank().bankId() + ": " + defects.size();
+  }
+}

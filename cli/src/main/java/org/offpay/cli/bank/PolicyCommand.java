@@ -1,0 +1,179 @@
+package org.offpay.cli.bank;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.offpay.api.Currency;
+import org.offpay.api.Validation;
+import org.offpay.api.policy.AllowanceLimits;
+import org.offpay.api.policy.Guarantee;
+import org.offpay.api.policy.Policy;
+import org.offpay.api.policy.Range;
+import org.offpay.api.policy.VersionedPolicy;
+import org.offpay.cli.common.TextTable;
+import org.offpay.client.BankCalls;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Shows the policy, after changing the fields that options name. */
+@Command(
+    name = "policy",
+    description = "Show or change the limits. Issued allowances keep their terms.",
+    footer =
+        "%nA RANGE is MIN,DEFAULT,MAX or one value for all three. Durations end in d, h, m, s or ms.")
+final class PolicyCommand extends BankApiCommand {
+  @Option(names = "--max-ceiling", paramLabel = "AMOUNT", description = "The largest allowance.")
+  private @Nullable String maxCeiling;
+
+  @Option(names = "--max-payment", paramLabel = "AMOUNT", description = "The largest payment.")
+  private @Nullable String maxPayment;
+
+  @Option(names = "--serials", paramLabel = "RANGE", description = "Payments per allowance.")
+  private @Nullable String serials;
+
+  @Option(names = "--lifetime", paramLabel = "RANGE", description = "From issue to expiry.")
+  private @Nullable String lifetime;
+
+  @Option(names = "--grace", paramLabel = "RANGE", description = "From expiry to upload deadline.")
+  private @Nullable String grace;
+
+  @Option(
+      names = "--retention",
+      paramLabel = "DURATION",
+      converter = DurationText.class,
+      description = "From upload deadline to deletion of the records.")
+  private @Nullable Long retentionMillis;
+
+  @Option(
+      names = "--currency",
+      paramLabel = "CODE",
+      description = "An ISO 4217 code. Set it before the first deposit.")
+  private @Nullable String currencyCode;
+
+  @Option(
+      names = "--minor-unit-digits",
+      paramLabel = "N",
+      description = "Decimals of the currency; required with --currency.")
+  private @Nullable Integer minorUnitDigits;
+
+  @ArgGroup(exclusive = false)
+  private @Nullable GuaranteeOptions guarantee;
+
+  @Mixin private ApiOutput output;
+
+  static final class GuaranteeOptions {
+    @Option(
+        names = "--guarantee-wallet",
+        required = true,
+        paramLabel = "WALLET",
+        description = "Pays compensation. It cannot be changed later.")
+    private String wallet;
+
+    @Option(
+        names = "--allowance-cap",
+        required = true,
+        paramLabel = "AMOUNT",
+        description = "The most compensation for one allowance.")
+    private String allowanceCap;
+
+    @Option(
+        names = "--payee-cap",
+        required = true,
+        paramLabel = "AMOUNT",
+        description = "The most compensation for one payee.")
+    private String payeeCap;
+  }
+
+  @Override
+  protected void runCommand(BankSession bank) throws IOException {
+    VersionedPolicy current = bank.policy();
+    Policy changed = applyOptions(bank, current.policy());
+    VersionedPolicy result =
+        changed.equals(current.policy())
+            ? current
+            : bank.execute(BankCalls.updatePolicy(current.version(), changed));
+    output.printResult(result, formatPolicy(result));
+  }
+
+  private Policy applyOptions(BankSession bank, Policy policy) throws IOException {
+    Currency currency =
+        currencyCode == null && minorUnitDigits == null
+            ? policy.currency()
+            : new Currency(
+                Validation.require("--currency", currencyCode).toUpperCase(Locale.ROOT),
+                Validation.require("--minor-unit-digits", minorUnitDigits));
+    AllowanceLimits limits = policy.allowanceLimits();
+    DurationText durations = new DurationText();
+    return new Policy(
+        currency,
+        new AllowanceLimits(
+            maxCeiling == null ? limits.maxCeiling() : currency.parseAmount(maxCeiling),
+            maxPayment == null ? limits.maxPaymentAmount() : currency.parseAmount(maxPayment),
+            serials == null
+                ? limits.serialCount()
+                : parseRange("--serials", serials, Long::parseLong),
+            lifetime == null
+                ? limits.lifetimeMillis()
+                : parseRange("--lifetime", lifetime, durations::convert),
+            grace == null
+                ? limits.graceMillis()
+                : parseRange("--grace", grace, durations::convert)),
+        requireNonNullElse(retentionMillis, policy.retentionMillis()),
+        guarantee == null
+            ? policy.guarantee()
+            : new Guarantee(
+                bank.resolveWallet(guarantee.wallet).wallet(),
+                currency.parseAmount(guarantee.allowanceCap),
+                currency.parseAmount(guarantee.payeeCap)));
+  }
+
+  private static Range parseRange(String option, String text, ToLongFunction<String> parser) {
+    try {
+      long[] values =
+          Arrays.stream(text.split(",", -1)).map(String::strip).mapToLong(parser).toArray();
+      Validation.check(
+          values.length == 1 || values.length == 3, "expected one value or MIN,DEFAULT,MAX", text);
+      return new Range(values[0], values[values.length / 2], values[values.length - 1]);
+    } catch (RuntimeException e) {
+      throw new IllegalArgumentException("invalid " + option + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static TextTable formatPolicy(VersionedPolicy versioned) {
+    Policy policy = versioned.policy();
+    Currency currency = policy.currency();
+    AllowanceLimits limits = policy.allowanceLimits();
+    Guarantee guarantee = policy.guarantee();
+    return new TextTable("Version", String.valueOf(versioned.version()))
+        .addRow("Max ceiling", currency.formatAmount(limits.maxCeiling()))
+        .addRow("Max payment", currency.formatAmount(limits.maxPaymentAmount()))
+        .addRow("Serials", formatRange(limits.serialCount(), String::valueOf))
+        .addRow("Lifetime", formatRange(limits.lifetimeMillis(), DurationText::formatMillis))
+        .addRow("Grace", formatRange(limits.graceMillis(), DurationText::formatMillis))
+        .addRow("Retention", DurationText.formatMillis(policy.retentionMillis()))
+        .addRow(
+            "Guarantee",
+            guarantee == null
+                ? "none"
+                : "wallet %s, up to %s an allowance and %s a payee"
+                    .formatted(
+                        guarantee.wallet(),
+                        currency.formatAmount(guarantee.allowanceCap()),
+                        currency.formatAmount(guarantee.payeeCap())));
+  }
+
+  private static String formatRange(Range range, LongFunction<String> formatter) {
+    return "%s (%s to %s)"
+        .formatted(
+            formatter.apply(range.defaultValue()),
+            formatter.apply(range.min()),
+            formatter.apply(range.max()));
+  }
+}

@@ -1,0 +1,115 @@
+package org.offpay.cli.bank;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.UUID;
+import org.offpay.api.ApiJson;
+import org.offpay.api.Currency;
+import org.offpay.api.bank.AccountStatus;
+import org.offpay.api.bank.StatusChange;
+import org.offpay.api.bank.Transaction;
+import org.offpay.api.bank.TransactionRequest;
+import org.offpay.client.ApiCall;
+import org.offpay.client.BankCalls;
+import org.offpay.protocol.WalletId;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that apply an operation to a wallet once per external reference. */
+final class TransactionCommands {
+  private TransactionCommands() {}
+
+  @Command(name = "deposit", description = "Add money to a wallet.")
+  static final class Deposit extends AmountCommand {
+
+    @Override
+    ApiCall<Transaction> createCall(WalletId wallet, Currency currency) {
+      return BankCalls.depositFunds(createRequest(wallet, currency));
+    }
+  }
+
+  @Command(name = "withdraw", description = "Remove money from a wallet's balance.")
+  static final class Withdraw extends AmountCommand {
+
+    @Override
+    ApiCall<Transaction> createCall(WalletId wallet, Currency currency) {
+      return BankCalls.withdrawFunds(createRequest(wallet, currency));
+    }
+  }
+
+  @Command(name = "transaction", description = "Look up a deposit or withdrawal by its reference.")
+  static final class Find extends TransactionCommand {
+    @Parameters(index = "1", paramLabel = "REFERENCE", description = "The transaction's reference.")
+    private String reference;
+
+    @Override
+    ApiCall<Transaction> createCall(WalletId wallet, Currency currency) {
+      return BankCalls.findTransaction(wallet, reference);
+    }
+  }
+
+  @Command(
+      name = "freeze",
+      description = "Stop a wallet's new allowances, withdrawals and refunds.")
+  static final class Freeze extends TransactionCommand {
+    @Override
+    ApiCall<Transaction> createCall(WalletId wallet, Currency currency) {
+      return changeStatus(wallet, AccountStatus.FROZEN);
+    }
+  }
+
+  @Command(name = "activate", description = "Lift a freeze, or the block that follows fraud.")
+  static final class Activate extends TransactionCommand {
+    @Override
+    ApiCall<Transaction> createCall(WalletId wallet, Currency currency) {
+      return changeStatus(wallet, AccountStatus.ACTIVE);
+    }
+  }
+
+  abstract static class TransactionCommand extends BankApiCommand {
+    @Parameters(index = "0", paramLabel = "WALLET", description = BankSession.WALLET_DESCRIPTION)
+    private String walletText;
+
+    @Mixin private ApiOutput output;
+
+    abstract ApiCall<Transaction> createCall(WalletId wallet, Currency currency);
+
+    @Override
+    protected final void runCommand(BankSession bank) throws IOException {
+      ApiCall<Transaction> call =
+          createCall(bank.resolveWallet(walletText).wallet(), bank.getCurrency());
+      Transaction transaction = bank.execute(call);
+      output.printResult(
+          transaction,
+          "Wallet %s: %s%s %s at %s"
+              .formatted(
+                  transaction.wallet(),
+                  ApiJson.formatEnum(transaction.type()),
+                  transaction.amount() == 0 ? "" : " of " + bank.formatAmount(transaction.amount()),
+                  transaction.repeated() ? "was already applied" : "applied",
+                  Instant.ofEpochMilli(transaction.timeMillis())));
+    }
+  }
+
+  abstract static class AmountCommand extends TransactionCommand {
+    @Parameters(index = "1", paramLabel = "AMOUNT", description = "In major units, such as 12.50.")
+    private String amount;
+
+    @Option(
+        names = "--reference",
+        required = true,
+        paramLabel = "REFERENCE",
+        description = "Identifies the transaction, so that repeating the command is safe.")
+    private String reference;
+
+    TransactionRequest createRequest(WalletId wallet, Currency currency) {
+      return TransactionRequest.of(wallet, currency.parseAmount(amount), reference);
+    }
+  }
+
+  private static ApiCall<Transaction> changeStatus(WalletId wallet, AccountStatus status) {
+    return BankCalls.changeStatus(wallet, new StatusChange(status, "status-" + UUID.randomUUID()));
+  }
+}

@@ -1,0 +1,159 @@
+package org.offpay.cli.bank;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.offpay.api.ApiJson;
+import org.offpay.api.bank.EnrolmentCode;
+import org.offpay.api.bank.KeyReplacement;
+import org.offpay.api.bank.Registration;
+import org.offpay.api.bank.WalletDetails;
+import org.offpay.api.wallet.AllowancePage;
+import org.offpay.api.wallet.AllowancePage.AllowanceUsage;
+import org.offpay.api.wallet.Balance;
+import org.offpay.api.wallet.Consistency;
+import org.offpay.api.wallet.IssuedAllowance;
+import org.offpay.cli.common.TextTable;
+import org.offpay.client.BankCalls;
+import org.offpay.protocol.WalletId;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that create a wallet, show it and control its key. */
+final class WalletCommands {
+  private WalletCommands() {}
+
+  @Command(name = "register", description = "Register a wallet and print a code to enrol a phone.")
+  static final class Register extends BankApiCommand {
+    @Parameters(paramLabel = "REFERENCE", description = "The bank's unique name for the wallet.")
+    private String externalReference;
+
+    @Option(names = "--name", paramLabel = "NAME", description = "The name that payers see.")
+    private @Nullable String displayName;
+
+    @Mixin private ApiOutput output;
+
+    @Override
+    protected void runCommand(BankSession bank) throws IOException {
+      WalletId wallet =
+          bank.execute(
+                  BankCalls.registerWallet(new Registration(externalReference, displayName, null)))
+              .wallet();
+      // A code would hand an enrolled customer's wallet to whoever reused the reference.
+      if (bank.execute(BankCalls.getWallet(wallet, Consistency.AVAILABLE)).keyVersion() > 0) {
+        throw new IllegalArgumentException(
+            "'%s' is wallet %s, which is already enrolled; to move it to another phone, use replace-key"
+                .formatted(externalReference, wallet));
+      }
+      printCode(bank, wallet, null, output);
+    }
+  }
+
+  @Command(name = "enrolment-code", description = "Print a one-time code to enrol a phone.")
+  static final class CreateCode extends BankApiCommand {
+    @Parameters(paramLabel = "WALLET", description = BankSession.WALLET_DESCRIPTION)
+    private String wallet;
+
+    @Option(
+        names = "--lifetime",
+        paramLabel = "DURATION",
+        converter = DurationText.class,
+        description = "How long the code is valid (default: 1d).")
+    private @Nullable Long lifetimeMillis;
+
+    @Mixin private ApiOutput output;
+
+    @Override
+    protected void runCommand(BankSession bank) throws IOException {
+      printCode(bank, bank.resolveWallet(wallet).wallet(), lifetimeMillis, output);
+    }
+  }
+
+  @Command(
+      name = "replace-key",
+      description = "Lock out a wallet's phone at once, and print a code to enrol another.")
+  static final class ReplaceKey extends BankApiCommand {
+    @Parameters(paramLabel = "WALLET", description = BankSession.WALLET_DESCRIPTION)
+    private String wallet;
+
+    @Mixin private ApiOutput output;
+
+    @Override
+    protected void runCommand(BankSession bank) throws IOException {
+      WalletDetails details = bank.resolveWallet(wallet);
+      bank.execute(
+          BankCalls.replaceKey(details.wallet(), new KeyReplacement(details.keyVersion(), null)));
+      printCode(bank, details.wallet(), null, output);
+    }
+  }
+
+  @Command(name = "show", description = "Show a wallet, its balance and its allowances.")
+  static final class Show extends BankApiCommand {
+    @Parameters(paramLabel = "WALLET", description = BankSession.WALLET_DESCRIPTION)
+    private String wallet;
+
+    @Mixin private ApiOutput output;
+
+    record Result(WalletDetails details, List<AllowanceUsage> allowances) {}
+
+    @Override
+    protected void runCommand(BankSession bank) throws IOException {
+      WalletDetails details = bank.resolveWallet(wallet);
+      List<AllowanceUsage> allowances = new ArrayList<>();
+      for (Long serial = 0L; serial != null; ) {
+        AllowancePage page = bank.execute(BankCalls.listAllowances(details.wallet(), serial));
+        allowances.addAll(page.allowances());
+        serial = page.nextSerial();
+      }
+      output.printResult(
+          new Result(details, allowances),
+          formatDetails(bank, details)
+              + (allowances.isEmpty() ? "" : "\n" + formatAllowances(bank, allowances)));
+    }
+
+    private static TextTable formatDetails(BankSession bank, WalletDetails details) {
+      Balance funds = details.funds();
+      return new TextTable("Wallet", details.wallet().toString())
+          .addRow("Reference", details.externalReference())
+          .addRow("Name", details.displayName())
+          .addRow("Status", ApiJson.formatEnum(details.status()))
+          .addRow("Key", details.publicKey() == null ? "none" : "version " + details.keyVersion())
+          .addRow(
+              "Balance",
+              bank.formatAmount(funds.balance())
+                  + (funds.lowerBound() ? " or more (a shard is unreachable)" : ""))
+          .addRow("Escrow", bank.formatAmount(funds.escrow()));
+    }
+
+    private static TextTable formatAllowances(BankSession bank, List<AllowanceUsage> allowances) {
+      TextTable table =
+          new TextTable("SERIALS", "CEILING", "SPENT", "EXPIRES", "UPLOAD DEADLINE", "ESCROW");
+      for (AllowanceUsage usage : allowances) {
+        IssuedAllowance terms = usage.allowance();
+        table.addRow(
+            terms.firstSerial() + "-" + (terms.firstSerial() + terms.serialCount() - 1),
+            bank.formatAmount(terms.ceiling()),
+            bank.formatAmount(usage.spent()),
+            Instant.ofEpochMilli(terms.expiresAtMillis()),
+            Instant.ofEpochMilli(terms.uploadDeadlineMillis()),
+            usage.released() ? "released" : "held");
+      }
+      return table;
+    }
+  }
+
+  private static void printCode(
+      BankSession bank, WalletId wallet, @Nullable Long lifetimeMillis, ApiOutput output)
+      throws IOException {
+    EnrolmentCode code = bank.execute(BankCalls.createEnrolmentCode(wallet, lifetimeMillis));
+    output.printResult(
+        code,
+        new TextTable("Wallet", wallet.toString())
+            .addRow("Enrolment code", code.code())
+            .addRow("Valid until", Instant.ofEpochMilli(code.expiresAtMillis())));
+  }
+}

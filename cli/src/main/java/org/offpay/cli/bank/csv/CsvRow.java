@@ -1,0 +1,53 @@
+package org.offpay.cli.bank.csv;
+
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.offpay.api.Validation;
+
+/** A non-empty row below the header. */
+public record CsvRow(long lineNumber, List<String> cells, Map<String, Integer> indexesByColumn) {
+  private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
+  private static final Pattern FORMULA_ERROR = Pattern.compile("#(N/A|[A-Z/0]+[!?])");
+  private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)((grand |sub-?)?totals?|sum):?");
+
+  /** Returns the text without surrounding spaces; empty if the file or the row lacks the column. */
+  public String getCell(Column column) {
+    Integer index = indexesByColumn.get(column.name());
+    return index == null || index >= cells.size() ? "" : stripSpaces(cells.get(index));
+  }
+
+  /** Returns a cell that identifies something, unless a spreadsheet has evidently generated it. */
+  public String getIdentifier(Column column) {
+    String text = getCell(column);
+    Validation.checkReference(column.name(), text);
+    refuseMatch(
+        ROUNDED_NUMBER, column, text, "was rounded by a spreadsheet; format the column as text");
+    refuseMatch(FORMULA_ERROR, column, text, "is a formula error");
+    refuseMatch(TOTAL_LABEL, column, text, "marks a row of totals; remove that row");
+    return text;
+  }
+
+  private static void refuseMatch(Pattern pattern, Column column, String text, String reason) {
+    if (pattern.matcher(text).matches()) {
+      throw new IllegalArgumentException(column + " '" + text + "' " + reason);
+    }
+  }
+
+  /** As {@link String#strip}, but also for non-breaking spaces. */
+  static String stripSpaces(String text) {
+    int start = 0;
+    int end = text.length();
+    while (start < end && isSpace(text.charAt(start))) {
+      start++;
+    }
+    while (start < end && isSpace(text.charAt(end - 1))) {
+      end--;
+    }
+    return text.substring(start, end);
+  }
+
+  private static boolean isSpace(char character) {
+    return Character.isWhitespace(character) || Character.isSpaceChar(character);
+  }
+}
