@@ -45,6 +45,7 @@ public final class MonitoringServer implements AutoCloseable {
     new JvmMemoryMetrics().bindTo(registry);
     new ProcessorMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);
+    new ResidentMemoryMetrics().bindTo(registry);
     return registry;
   }
 

@@ -27,7 +27,10 @@ class MonitoringServerTest {
       problem.set(Optional.empty());
       assertThat(fetchPath(server, "/ready")).isEqualTo("200 ready\n");
       assertThat(fetchPath(server, "/metrics"))
-          .contains("offpay_uploads_total 3", "jvm_memory_used_bytes");
+          .contains(
+              "offpay_uploads_total 3",
+              "process_resident_memory_peak_bytes",
+              "process_cpu_time_ns_total");
       assertThat(fetchPath(server, "/other")).startsWith("404");
     }
   }

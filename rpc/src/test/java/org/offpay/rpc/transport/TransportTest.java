@@ -148,13 +148,15 @@ class TransportTest {
     assertFailure(link.call(Service.SHARD, PAYLOAD, 1_200), Reason.TIMEOUT, "node-0");
   }
 
-  @Test
-  void call_pausedNode_failsAsSilentAndRecovers() {
+  /** After the longer pause the link has replaced its connection. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2_000})
+  void call_pausedNode_failsAsSilentAndRecovers(long remainingPauseMillis) {
     CompletableFuture<Void> resume = network.pauseTransport(serverTransport);
     NodeLink unconnectedLink = clientTransport.createLink(0, server.getAddress());
     assertFailure(call(link, Service.STATUS, PAYLOAD), Reason.SILENT, "node-0");
     assertFailure(call(unconnectedLink, Service.STATUS, PAYLOAD), Reason.SILENT, "node-0");
-    resume.complete(null);
+    resume.completeOnTimeout(null, remainingPauseMillis, TimeUnit.MILLISECONDS);
     waitUntil(() -> isEchoed(link) && isEchoed(unconnectedLink));
   }
 
