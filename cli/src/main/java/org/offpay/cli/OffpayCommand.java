@@ -3,6 +3,7 @@ package org.offpay.cli;
 import java.util.Objects;
 import org.offpay.cli.audit.AuditCommand;
 import org.offpay.cli.bank.BankCommand;
+import org.offpay.cli.bench.BenchCommand;
 import org.offpay.cli.cluster.ClusterCommand;
 import org.offpay.cli.cluster.InitCommand;
 import org.offpay.cli.cluster.StatusCommand;
@@ -33,6 +34,7 @@ import picocli.CommandLine.ScopeType;
       TlsCommand.class,
       BankCommand.class,
       AuditCommand.class,
+      BenchCommand.class,
       HelpCommand.class,
     })
 public final class OffpayCommand {

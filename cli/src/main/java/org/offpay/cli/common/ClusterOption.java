@@ -23,6 +23,11 @@ public final class ClusterOption {
 
   /** Returns the absolute path of an existing {@code cluster.json}. */
   public Path getConfigFile() {
+    return resolveConfigFile(path);
+  }
+
+  /** Returns the existing {@code cluster.json} that {@code path} names or contains. */
+  public static Path resolveConfigFile(Path path) {
     Path file = Files.isDirectory(path) ? path.resolve("cluster.json") : path;
     if (!Files.isRegularFile(file)) {
       throw new IllegalArgumentException(

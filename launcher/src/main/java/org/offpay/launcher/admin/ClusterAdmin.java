@@ -95,7 +95,7 @@ public final class ClusterAdmin implements AutoCloseable {
     return readNodeStatuses(ledger.getTopology().nodes().stream().map(Node::id).toList());
   }
 
-  List<NodeStatus> readNodeStatuses(List<Integer> nodeIds) {
+  public List<NodeStatus> readNodeStatuses(List<Integer> nodeIds) {
     List<CompletableFuture<Optional<NodeStatus>>> reports =
         nodeIds.stream()
             .map(ledger.getShardClient()::getNodeStatus)

@@ -1,0 +1,18 @@
+package org.offpay.bench.check;
+
+/** The checks of docs/benchmark.md, with their numbers. */
+public enum Check {
+  SETTLEMENT(1),
+  RECEIPT(2),
+  REJECTION(3),
+  ESCROW(4),
+  READ(5),
+  SNAPSHOT(6),
+  FINAL_LEDGER(7);
+
+  final int number;
+
+  Check(int number) {
+    this.number = number;
+  }
+}

@@ -1,0 +1,70 @@
+package org.offpay.bench.check;
+
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.offpay.bench.history.BalanceRead;
+import org.offpay.bench.history.History;
+import org.offpay.bench.history.Snapshot;
+import org.offpay.protocol.Verdict;
+
+/** Applies the checks to the history of one load generator. */
+public final class HistoryChecker {
+  private final LedgerModel model;
+  private final History history;
+  private final IntPredicate isExclusiveWallet;
+
+  /**
+   * Creates a checker.
+   *
+   * @param isExclusiveWallet false for a wallet that other generators also pay; its reads can only
+   *     be checked after the histories are merged
+   */
+  public HistoryChecker(LedgerModel model, IntPredicate isExclusiveWallet) {
+    this.model = model;
+    this.history = model.history;
+    this.isExclusiveWallet = isExclusiveWallet;
+  }
+
+  /** Applies check 6. */
+  public static void checkSnapshots(
+      List<Snapshot> snapshots, long depositTotal, Violations violations) {
+    for (Snapshot snapshot : snapshots) {
+      if (snapshot.balanceTotal() + snapshot.escrowTotal() != depositTotal) {
+        violations.add(
+            Check.SNAPSHOT,
+            "a snapshot has balances of %d and escrow of %d, but deposits are %d"
+                .formatted(snapshot.balanceTotal(), snapshot.escrowTotal(), depositTotal));
+      }
+    }
+  }
+
+  /** Applies every check except 6, which needs the deposits of all generators. */
+  public void checkHistory(Predicate<Verdict> signatureVerifier, Violations violations) {
+    new VerdictCheck(model, signatureVerifier, violations).checkVerdicts();
+    new AllowanceCheck(model, violations).checkAllowances();
+    ReadCheck readCheck = createReadCheck(history.timedReads().listReads());
+    model.forEachMovement(readCheck);
+    readCheck.reportViolations(Check.READ, history.walletIds(), violations);
+    compareFinalLedger().reportViolations(history.walletIds(), violations);
+  }
+
+  /** Checks that {@code reads} reflect the delivered payments whose every copy hung up. */
+  public void checkUnansweredPayments(List<BalanceRead> reads, Violations violations) {
+    ReadCheck readCheck = createReadCheck(reads);
+    model.forEachMovement(0, readCheck);
+    readCheck.reportViolations(Check.FINAL_LEDGER, history.walletIds(), violations);
+  }
+
+  public FinalLedgerCheck compareFinalLedger() {
+    FinalLedgerCheck check =
+        new FinalLedgerCheck(history.finalReads().listReads(), isExclusiveWallet);
+    model.forEachMovement(check);
+    return check;
+  }
+
+  private ReadCheck createReadCheck(List<BalanceRead> reads) {
+    return new ReadCheck(
+        reads.stream().filter(read -> isExclusiveWallet.test(read.wallet())).toList());
+  }
+}

@@ -1,0 +1,123 @@
+package org.offpay.bench.check;
+
+import static org.offpay.bench.check.RunConditions.DEADLINE_TOLERANCE_MICROS;
+import static org.offpay.bench.history.HistoryClock.NEVER;
+
+import java.util.function.Consumer;
+import org.offpay.bench.history.AllowanceLog;
+import org.offpay.bench.history.History;
+import org.offpay.bench.plan.AllowanceTable;
+import org.offpay.bench.plan.PaymentTable;
+import org.offpay.bench.workload.PaymentKind;
+
+/** The ledger as recomputed from deposits, allowances and receipts. */
+public final class LedgerModel {
+  final History history;
+  final RunConditions conditions;
+  final PaymentResults results;
+  private final PaymentTable payments;
+  private final AllowanceTable allowances;
+  private final long[] spentAmounts;
+  private final long[] deadlineMicros;
+
+  /** Folds the uploads that {@code history} holds now. */
+  public LedgerModel(History history, RunConditions conditions) {
+    this.history = history;
+    this.conditions = conditions;
+    results = new PaymentResults(history);
+    payments = history.plan().payments();
+    allowances = history.plan().allowances();
+    spentAmounts = new long[allowances.size()];
+    deadlineMicros = new long[allowances.size()];
+    for (int allowance = 0; allowance < allowances.size(); allowance++) {
+      deadlineMicros[allowance] =
+          conditions.toHistoryMicros(
+              history.allowances().getIssue(allowance).uploadDeadlineMillis());
+    }
+    for (int payment = 0; payment < payments.size(); payment++) {
+      if (isDebited(payment)) {
+        spentAmounts[payments.getAllowance(payment)] += payments.getAmount(payment);
+      }
+    }
+  }
+
+  public PaymentResults getResults() {
+    return results;
+  }
+
+  /** Passes every movement of money that happened, or may have happened, to {@code consumer}. */
+  public void forEachMovement(Consumer<Movement> consumer) {
+    forEachMovement(NEVER, consumer);
+  }
+
+  /**
+   * Like {@link #forEachMovement(Consumer)}, where valid payments that were delivered, but whose
+   * verdict nobody read, must have settled by {@code unansweredDeadlineMicros}.
+   */
+  void forEachMovement(long unansweredDeadlineMicros, Consumer<Movement> consumer) {
+    long[] deposits = history.deposits();
+    for (int wallet = 0; wallet < deposits.length; wallet++) {
+      consumer.accept(Movement.ofDeposit(wallet, deposits[wallet]));
+    }
+    for (int allowance = 0; allowance < allowances.size(); allowance++) {
+      addAllowanceMovements(allowance, consumer);
+    }
+    for (int payment = 0; payment < payments.size(); payment++) {
+      if (isDebited(payment)) {
+        addPaymentMovements(payment, results.getFirstVerdictMicros(payment), consumer);
+      } else if (results.isUnanswered(payment) && payments.getKind(payment).isIntact()) {
+        boolean mustSettle =
+            payments.getKind(payment) == PaymentKind.VALID && isDeliveredBeforeDeadline(payment);
+        addPaymentMovements(payment, mustSettle ? unansweredDeadlineMicros : NEVER, consumer);
+      }
+    }
+  }
+
+  /** Returns whether an intact payment has a receipt. */
+  boolean isDebited(int payment) {
+    return results.isSettled(payment) && payments.getKind(payment).isIntact();
+  }
+
+  long getUnspentAmount(int allowance) {
+    return allowances.getCeiling(allowance) - spentAmounts[allowance];
+  }
+
+  long getUploadDeadlineMicros(int payment) {
+    return deadlineMicros[payments.getAllowance(payment)];
+  }
+
+  boolean isDeliveredBeforeDeadline(int payment) {
+    return results.getFirstDeliveryMicros(payment)
+        < getUploadDeadlineMicros(payment) - DEADLINE_TOLERANCE_MICROS;
+  }
+
+  String describePayment(int payment) {
+    PaymentKind kind = payments.getKind(payment);
+    return kind
+        + (kind.isIntact() ? " payment " : " packet ")
+        + history.packets().getSubject(payment);
+  }
+
+  private void addAllowanceMovements(int allowance, Consumer<Movement> consumer) {
+    if (!history.allowances().isIssued(allowance)) {
+      return;
+    }
+    int wallet = allowances.getWallet(allowance);
+    long ceiling = allowances.getCeiling(allowance);
+    AllowanceLog.Issue issue = history.allowances().getIssue(allowance);
+    consumer.accept(
+        new Movement(wallet, -ceiling, ceiling, issue.startMicros(), issue.endMicros()));
+    long unspent = getUnspentAmount(allowance);
+    long releaseMicros = deadlineMicros[allowance] - DEADLINE_TOLERANCE_MICROS;
+    consumer.accept(new Movement(wallet, unspent, -unspent, releaseMicros, NEVER));
+  }
+
+  private void addPaymentMovements(int payment, long latestMicros, Consumer<Movement> consumer) {
+    long amount = payments.getAmount(payment);
+    long earliestMicros = results.getFirstSendMicros(payment);
+    consumer.accept(
+        new Movement(history.plan().getPayer(payment), 0, -amount, earliestMicros, latestMicros));
+    consumer.accept(
+        new Movement(payments.getPayee(payment), amount, 0, earliestMicros, latestMicros));
+  }
+}

@@ -1,0 +1,127 @@
+package org.offpay.bench.check;
+
+import static org.offpay.bench.check.RunConditions.DEADLINE_TOLERANCE_MICROS;
+
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.offpay.bench.history.HistoryClock;
+import org.offpay.bench.history.UploadLog;
+import org.offpay.bench.plan.PaymentTable;
+import org.offpay.bench.workload.PaymentKind;
+import org.offpay.protocol.Outcome;
+import org.offpay.protocol.Verdict;
+
+/** Checks 1 to 3 for single payments: every copy gets one authentic, correct and timely verdict. */
+final class VerdictCheck {
+  private final LedgerModel model;
+  private final PaymentResults results;
+  private final PaymentTable payments;
+  private final Predicate<Verdict> signatureVerifier;
+  private final Violations violations;
+
+  VerdictCheck(LedgerModel model, Predicate<Verdict> signatureVerifier, Violations violations) {
+    this.model = model;
+    this.results = model.results;
+    this.payments = model.history.plan().payments();
+    this.signatureVerifier = signatureVerifier;
+    this.violations = violations;
+  }
+
+  void checkVerdicts() {
+    IntStream.range(0, payments.size()).parallel().forEach(this::checkFirstVerdict);
+    for (UploadLog log : model.history.uploadLogs()) {
+      log.forEachUpload((request, upload) -> checkAnswered(log, request, upload));
+      log.getDivergentVerdicts()
+          .forEach((upload, verdict) -> checkDivergent(log, upload, Verdict.decode(verdict)));
+    }
+  }
+
+  private void checkAnswered(UploadLog log, int request, int upload) {
+    if (!log.isAnswered(upload) && !log.getSchedule().isHangup(request)) {
+      report(Check.SETTLEMENT, log.getSchedule().getPayment(upload), "has a copy with no verdict");
+    }
+  }
+
+  private void checkFirstVerdict(int payment) {
+    byte[] encodedVerdict = model.history.verdicts().findFirstVerdict(payment);
+    if (encodedVerdict == null) {
+      return;
+    }
+    Verdict verdict = Verdict.decode(encodedVerdict);
+    checkAuthenticity(payment, verdict);
+    long deliveryMicros = results.getFirstAwaitedDeliveryMicros(payment);
+    long verdictMicros = results.getFirstVerdictMicros(payment);
+    if (!isOutcomePermitted(payment, verdict.outcome())) {
+      boolean isValid = payments.getKind(payment) == PaymentKind.VALID;
+      report(isValid ? Check.SETTLEMENT : Check.REJECTION, payment, "got " + verdict.outcome());
+    } else if (verdict.isReceipt()
+        && verdictMicros > model.conditions.computeSettlementDeadline(deliveryMicros)) {
+      double seconds = HistoryClock.toSeconds(verdictMicros - deliveryMicros);
+      report(Check.SETTLEMENT, payment, "got its receipt " + seconds + " s after delivery");
+    }
+  }
+
+  private void checkAuthenticity(int payment, Verdict verdict) {
+    Check check = verdict.isReceipt() ? Check.RECEIPT : Check.REJECTION;
+    if (!verdict.subject().equals(model.history.packets().getSubject(payment))) {
+      report(check, payment, "got a verdict on " + verdict.subject());
+    }
+    if (!signatureVerifier.test(verdict)) {
+      report(check, payment, "got a verdict whose signature does not verify");
+    }
+  }
+
+  /** A rejection may be signed again under a newer key, and any payment may retire. */
+  private void checkDivergent(UploadLog log, int upload, Verdict verdict) {
+    int payment = log.getSchedule().getPayment(upload);
+    checkAuthenticity(payment, verdict);
+    Outcome firstOutcome = results.findOutcome(payment);
+    if (verdict.outcome() == firstOutcome) {
+      if (verdict.isReceipt()) {
+        report(Check.RECEIPT, payment, "got receipts that differ");
+      }
+    } else if (firstOutcome == Outcome.RETIRED
+        ? verdict.outcome() != Outcome.EXPIRED
+        : verdict.outcome() != Outcome.RETIRED || !canRetire(payment, log.getEndMicros(upload))) {
+      report(Check.REJECTION, payment, "got both " + firstOutcome + " and " + verdict.outcome());
+    }
+  }
+
+  private boolean isOutcomePermitted(int payment, Outcome outcome) {
+    PaymentKind kind = payments.getKind(payment);
+    return switch (outcome) {
+      case TAMPERED -> kind == PaymentKind.TAMPERED || kind == PaymentKind.GARBAGE;
+      case FORGED -> kind == PaymentKind.FORGED;
+      case OVERSPEND -> kind == PaymentKind.OVERSPEND;
+      case SERIAL_CONFLICT -> kind == PaymentKind.SERIAL_CONFLICT;
+      case UNKNOWN_PAYEE -> false;
+      case RETIRED -> canRetire(payment, results.getFirstVerdictMicros(payment));
+      case EXPIRED -> kind == PaymentKind.EXPIRED || (kind.isIntact() && canExpire(payment));
+      case SETTLED -> kind != PaymentKind.EXPIRED && kind.isIntact() && canSettle(payment);
+    };
+  }
+
+  private boolean canSettle(int payment) {
+    return model.conditions.isExpiryDelayPossible()
+        || results.getFirstSendMicros(payment)
+            <= model.getUploadDeadlineMicros(payment) + DEADLINE_TOLERANCE_MICROS;
+  }
+
+  private boolean canExpire(int payment) {
+    return !model.isDeliveredBeforeDeadline(payment)
+        && isPastDeadline(payment, results.getFirstVerdictMicros(payment));
+  }
+
+  private boolean canRetire(int payment, long verdictMicros) {
+    return payments.getKind(payment).isIntact()
+        && isPastDeadline(payment, verdictMicros - model.conditions.retentionMicros());
+  }
+
+  private boolean isPastDeadline(int payment, long micros) {
+    return micros >= model.getUploadDeadlineMicros(payment) - DEADLINE_TOLERANCE_MICROS;
+  }
+
+  private void report(Check check, int payment, String defect) {
+    violations.add(check, model.describePayment(payment) + " " + defect);
+  }
+}

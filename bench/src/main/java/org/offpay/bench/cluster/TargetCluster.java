@@ -1,0 +1,57 @@
+package org.offpay.bench.cluster;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.offpay.bench.workload.Fault;
+import org.offpay.bench.workload.Workload;
+import org.offpay.launcher.ClusterDirectory;
+import org.offpay.launcher.LocalCluster;
+import org.offpay.launcher.LocalClusterOptions;
+
+/**
+ * The cluster that a benchmark runs on. Closing it deletes a cluster that {@link #start} created.
+ *
+ * @param localCluster its processes, if this JVM controls them
+ */
+public record TargetCluster(
+    ClusterDirectory directory, @Nullable LocalCluster localCluster, boolean isOwned)
+    implements Closeable {
+
+  /** Starts a local cluster that supports the faults of {@code workload}. */
+  public static TargetCluster start(LocalClusterOptions options, Workload workload)
+      throws IOException {
+    FaultInjector.checkServerCounts(workload.faults(), options.nodeCount(), options.gatewayCount());
+    boolean needsProxies = workload.hasFault(Fault.Action.PARTITION);
+    LocalCluster cluster =
+        LocalCluster.start(needsProxies ? options.withPartitionSupport() : options);
+    return new TargetCluster(cluster.getDirectory(), cluster, true);
+  }
+
+  /** Uses a local cluster that the caller owns. */
+  public static TargetCluster attach(LocalCluster cluster) {
+    return new TargetCluster(cluster.getDirectory(), cluster, false);
+  }
+
+  /** Uses the running cluster that a {@code cluster.json} describes. */
+  public static TargetCluster attach(Path configFile) {
+    return new TargetCluster(new ClusterDirectory(configFile), null, false);
+  }
+
+  /** Returns the processes that faults act on, or refuses the workload. */
+  public LocalCluster requireLocalCluster() {
+    if (localCluster == null) {
+      throw new IllegalArgumentException(
+          "faults need a cluster that the benchmark starts itself; omit --cluster");
+    }
+    return localCluster;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (isOwned) {
+      requireLocalCluster().close();
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package org.offpay.bench.history;
+
+import static org.offpay.bench.history.HistoryClock.NEVER;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.offpay.bench.plan.UploadSchedule;
+
+/**
+ * The result of every upload of one schedule. Threads may record distinct requests concurrently. A
+ * verdict takes memory only if it differs from the first one of its payment.
+ */
+public final class UploadLog {
+  /** Receives an upload and the request that carried it. */
+  public interface UploadVisitor {
+    void visitUpload(int request, int upload);
+  }
+
+  private final UploadSchedule schedule;
+  private final VerdictStore firstVerdicts;
+  private final long[] startMicros;
+  private final long[] deliveryMicros;
+  private final long[] endMicros;
+  private final short[] gateways;
+  private final boolean[] isAnswered;
+  private final Map<Integer, byte[]> divergentVerdicts = new ConcurrentHashMap<>();
+
+  UploadLog(UploadSchedule schedule, VerdictStore firstVerdicts) {
+    this.schedule = schedule;
+    this.firstVerdicts = firstVerdicts;
+    startMicros = new long[schedule.getRequestCount()];
+    deliveryMicros = new long[schedule.getRequestCount()];
+    Arrays.fill(deliveryMicros, NEVER);
+    endMicros = new long[schedule.getUploadCount()];
+    gateways = new short[schedule.getUploadCount()];
+    isAnswered = new boolean[schedule.getUploadCount()];
+  }
+
+  public UploadSchedule getSchedule() {
+    return schedule;
+  }
+
+  public void recordStart(int request, long micros) {
+    startMicros[request] = micros;
+  }
+
+  /** Records when a gateway took responsibility for all packets of a request, or NEVER. */
+  public void recordDelivery(int request, long micros) {
+    deliveryMicros[request] = micros;
+  }
+
+  /** Records the end of an attempt, with the verdict that it read, if any. */
+  public void recordEnd(int upload, int gateway, long micros, byte @Nullable [] verdict) {
+    gateways[upload] = (short) gateway;
+    endMicros[upload] = micros;
+    isAnswered[upload] = verdict != null;
+    if (verdict != null && !firstVerdicts.storeOrCompare(schedule.getPayment(upload), verdict)) {
+      divergentVerdicts.put(upload, verdict);
+    }
+  }
+
+  public void forEachUpload(UploadVisitor visitor) {
+    for (int request = 0; request < schedule.getRequestCount(); request++) {
+      int endUpload = schedule.getEndUpload(request);
+      for (int upload = schedule.getFirstUpload(request); upload < endUpload; upload++) {
+        visitor.visitUpload(request, upload);
+      }
+    }
+  }
+
+  public long getStartMicros(int request) {
+    return startMicros[request];
+  }
+
+  public long getDeliveryMicros(int request) {
+    return deliveryMicros[request];
+  }
+
+  public long getEndMicros(int upload) {
+    return endMicros[upload];
+  }
+
+  public int getGateway(int upload) {
+    return gateways[upload];
+  }
+
+  public boolean isAnswered(int upload) {
+    return isAnswered[upload];
+  }
+
+  /** Returns, by upload, the verdicts that differ from the first one of their payment. */
+  public Map<Integer, byte[]> getDivergentVerdicts() {
+    return Collections.unmodifiableMap(divergentVerdicts);
+  }
+
+  byte @Nullable [] findVerdict(int upload) {
+    if (!isAnswered[upload]) {
+      return null;
+    }
+    byte[] verdict = divergentVerdicts.get(upload);
+    return verdict != null ? verdict : firstVerdicts.findFirstVerdict(schedule.getPayment(upload));
+  }
+}

@@ -1,0 +1,31 @@
+package org.offpay.bench.http;
+
+import org.jspecify.annotations.Nullable;
+import org.offpay.bench.history.HistoryClock;
+
+/**
+ * One request on one gateway.
+ *
+ * @param sentMicros when the whole request had been written to the socket, or NEVER
+ * @param failure why there is no response; empty if there is one
+ */
+public record Attempt(
+    int gateway,
+    long startMicros,
+    long sentMicros,
+    long endMicros,
+    @Nullable Response response,
+    String failure) {
+
+  /** An HTTP response; {@code retryAfterSeconds} is 0 if that header is absent. */
+  public record Response(int status, byte[] body, int retryAfterSeconds) {}
+
+  boolean isSent() {
+    return sentMicros != HistoryClock.NEVER;
+  }
+
+  String describeResult() {
+    String result = response == null ? failure : "HTTP status " + response.status;
+    return "gateway " + gateway + ": " + result;
+  }
+}

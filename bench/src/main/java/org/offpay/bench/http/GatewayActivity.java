@@ -1,0 +1,77 @@
+package org.offpay.bench.http;
+
+import static org.offpay.bench.history.HistoryClock.MICROS_PER_SECOND;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import org.offpay.bench.history.HistoryClock;
+
+/** What one client has observed of each gateway: its traffic and its failures. Thread-safe. */
+public final class GatewayActivity {
+  /** Operations are abandoned once none has completed for this long. */
+  private static final long STALL_TIMEOUT_MICROS = 60 * MICROS_PER_SECOND;
+
+  private final long originMicros = HistoryClock.getMicros();
+  private final long[] completedCounts;
+  private final BitSet[] failedSeconds;
+  private int inFlightCount;
+  private long retryCount;
+  private long lastProgressMicros;
+
+  GatewayActivity(int gatewayCount) {
+    completedCounts = new long[gatewayCount];
+    failedSeconds = new BitSet[gatewayCount];
+    Arrays.setAll(failedSeconds, gateway -> new BitSet());
+  }
+
+  synchronized void recordStart() {
+    if (inFlightCount++ == 0) {
+      expectOutageUntil(HistoryClock.getMicros());
+    }
+  }
+
+  synchronized void recordAttempt(Attempt attempt, boolean isComplete) {
+    if (isComplete) {
+      inFlightCount--;
+      completedCounts[attempt.gateway()]++;
+      lastProgressMicros = Math.max(lastProgressMicros, attempt.endMicros());
+    } else {
+      retryCount++;
+      recordFailure(attempt.gateway(), attempt.startMicros(), attempt.endMicros());
+    }
+  }
+
+  synchronized void recordAbandonment() {
+    inFlightCount--;
+  }
+
+  synchronized boolean isStalled() {
+    return HistoryClock.getMicros() > lastProgressMicros + STALL_TIMEOUT_MICROS;
+  }
+
+  /** Starts the stall timeout no earlier than {@code endMicros}. */
+  public synchronized void expectOutageUntil(long endMicros) {
+    lastProgressMicros = Math.max(lastProgressMicros, endMicros);
+  }
+
+  /** Records a period in which a gateway was down, refused work or could not finish it. */
+  public synchronized void recordFailure(int gateway, long startMicros, long endMicros) {
+    failedSeconds[gateway].set(toSecond(startMicros), toSecond(endMicros) + 1);
+  }
+
+  public synchronized boolean hasFailed(int gateway, long startMicros, long endMicros) {
+    return !failedSeconds[gateway].get(toSecond(startMicros), toSecond(endMicros) + 1).isEmpty();
+  }
+
+  public synchronized long getCompletedCount(int gateway) {
+    return completedCounts[gateway];
+  }
+
+  public synchronized long getRetryCount() {
+    return retryCount;
+  }
+
+  private int toSecond(long micros) {
+    return (int) (Math.max(0, micros - originMicros) / MICROS_PER_SECOND);
+  }
+}

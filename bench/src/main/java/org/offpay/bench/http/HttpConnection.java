@@ -1,0 +1,134 @@
+package org.offpay.bench.http;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import org.offpay.bench.http.Attempt.Response;
+import org.offpay.client.ApiCall;
+
+/** One HTTP/1.1 connection, which carries one exchange at a time. */
+final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse> {
+  private final ConnectionPool pool;
+  private final Channel channel;
+  private @Nullable Exchange exchange;
+  private int requestCount;
+  private boolean isClosed;
+
+  /** Creates a connection that sends {@code firstExchange} once the TLS handshake is complete. */
+  HttpConnection(ConnectionPool pool, Channel channel, Exchange firstExchange) {
+    this.pool = pool;
+    this.channel = channel;
+    this.exchange = firstExchange;
+  }
+
+  void sendRequest(Exchange next) {
+    exchange = next;
+    requestCount++;
+    ApiCall<?> call = next.operation.createCall();
+    next.setTimer(
+        channel.eventLoop(),
+        pool.computeTimeoutMicros(call.body().length),
+        () -> close("response timeout"));
+    channel.writeAndFlush(createRequest(call)).addListener(write -> handleWrite(next, write));
+  }
+
+  /** Closes the connection and fails its exchange, if any. */
+  void close(String reason) {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    channel.close();
+    if (exchange != null) {
+      exchange.finish(null, reason);
+      exchange = null;
+    }
+    pool.handleClosed(this);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (!(event instanceof SslHandshakeCompletionEvent handshake) || exchange == null) {
+      return;
+    }
+    if (!handshake.isSuccess()) {
+      close("TLS handshake failed: " + handshake.cause());
+      return;
+    }
+    SlowLinkHandler slowLink = channel.pipeline().get(SlowLinkHandler.class);
+    if (slowLink != null) {
+      slowLink.startThrottling(channel);
+    }
+    sendRequest(exchange);
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
+    Exchange answered = exchange;
+    if (answered == null || response.decoderResult().isFailure()) {
+      close("malformed or unsolicited response");
+      return;
+    }
+    exchange = null;
+    answered.finish(
+        new Response(
+            response.status().code(),
+            ByteBufUtil.getBytes(response.content()),
+            response.headers().getInt(HttpHeaderNames.RETRY_AFTER, 0)),
+        "");
+    if (HttpUtil.isKeepAlive(response) && pool.canReuse(requestCount)) {
+      pool.handleIdle(this);
+    } else {
+      // A reset avoids TIME_WAIT, which would exhaust the ports of the one client address.
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      close("last request");
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    close("connection closed by the gateway");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    close(cause.toString());
+  }
+
+  private void handleWrite(Exchange written, Future<?> write) {
+    if (!write.isSuccess()) {
+      close("write failed: " + write.cause());
+      return;
+    }
+    written.markSent();
+    if (written.operation.isHangup()) {
+      close("hang-up");
+    }
+  }
+
+  private FullHttpRequest createRequest(ApiCall<?> call) {
+    FullHttpRequest request =
+        new DefaultFullHttpRequest(
+            HttpVersion.HTTP_1_1,
+            HttpMethod.valueOf(call.method()),
+            call.target(),
+            Unpooled.wrappedBuffer(call.body()));
+    call.headers().forEach(request.headers()::set);
+    request.headers().set(HttpHeaderNames.HOST, pool.getAuthority());
+    HttpUtil.setContentLength(request, call.body().length);
+    return request;
+  }
+}

@@ -1,0 +1,45 @@
+package org.offpay.bench.load;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import org.offpay.bench.check.LedgerModel;
+import org.offpay.bench.group.GeneratorGroup.SharedInstant;
+import org.offpay.bench.group.GeneratorId;
+import org.offpay.bench.group.PartialResult;
+import org.offpay.bench.group.PayeeHistory;
+import org.offpay.bench.history.History;
+import org.offpay.bench.history.HistoryWriter;
+import org.offpay.bench.report.Report;
+import org.offpay.bench.report.TrafficStatistics;
+
+/** A finished and checked run of one generator. */
+public record RunResult(
+    Report report,
+    History history,
+    LedgerModel model,
+    TrafficStatistics statistics,
+    SharedInstant loadStart,
+    long loadEndMicros) {
+
+  /** In every history file, the timed run starts at this time. */
+  private static final long LOAD_START_FILE_MICROS = TimeUnit.DAYS.toMicros(1);
+
+  public void writeHistory(Path file) throws IOException {
+    HistoryWriter.writeFile(history, loadStart.micros() - LOAD_START_FILE_MICROS, file);
+  }
+
+  /** Returns this generator's input to the merge; {@code wholeReport} names the whole workload. */
+  public PartialResult createPartialResult(GeneratorId generator, Report wholeReport) {
+    PayeeHistory payees = PayeeHistory.extract(history, model, loadStart.micros());
+    return new PartialResult(
+        generator,
+        loadStart.addDelay(loadEndMicros - loadStart.micros()).maxErrorMicros(),
+        wholeReport,
+        statistics,
+        history.sumDeposits() - Arrays.stream(payees.deposits()).sum(),
+        history.snapshots(),
+        payees);
+  }
+}

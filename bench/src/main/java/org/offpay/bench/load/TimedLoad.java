@@ -1,0 +1,189 @@
+package org.offpay.bench.load;
+
+import static org.offpay.bench.history.HistoryClock.MICROS_PER_SECOND;
+import static org.offpay.bench.history.HistoryClock.NEVER;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.offpay.bench.BackgroundTasks;
+import org.offpay.bench.check.Check;
+import org.offpay.bench.check.Violations;
+import org.offpay.bench.cluster.FaultInjector;
+import org.offpay.bench.cluster.MeasurementWindow;
+import org.offpay.bench.history.History;
+import org.offpay.bench.history.HistoryClock;
+import org.offpay.bench.history.ReadLog;
+import org.offpay.bench.history.UploadLog;
+import org.offpay.bench.http.GatewayClient;
+import org.offpay.bench.http.UploadOperation;
+import org.offpay.bench.plan.PaymentSampler;
+import org.offpay.bench.plan.UploadSchedule;
+import org.offpay.bench.report.TrafficStatistics;
+import org.offpay.bench.setup.AllowanceIssuer;
+import org.offpay.bench.setup.ClusterFixture;
+import org.offpay.bench.setup.Wallets;
+import org.offpay.bench.workload.Workload;
+
+/** The timed run: open-loop uploads, reads and allowance requests, with snapshots and faults. */
+final class TimedLoad {
+  private static final int SECONDS_PER_SNAPSHOT = 60;
+  private static final int MIN_SNAPSHOT_COUNT = 2;
+
+  /** A gateway has decided or spooled a packet this long after reading it. */
+  private static final long DURABILITY_DELAY_MICROS = 3 * MICROS_PER_SECOND;
+
+  private final ClusterFixture fixture;
+  private final Wallets wallets;
+  private final History history;
+  private final Workload workload;
+  private final GatewayClient client;
+  private final Violations violations;
+  private final long startMicros;
+  private final UploadSchedule schedule;
+  private final UploadLog uploadLog;
+  private final TrafficStatistics statistics;
+  private final Pacer pacer;
+
+  TimedLoad(RunContext context, GatewayClient client, UploadLog uploadLog, long startMicros) {
+    fixture = context.fixture();
+    wallets = context.wallets();
+    history = context.history();
+    violations = context.violations();
+    workload = history.plan().workload();
+    this.client = client;
+    this.uploadLog = uploadLog;
+    this.startMicros = startMicros;
+    schedule = uploadLog.getSchedule();
+    statistics = new TrafficStatistics(workload.getDurationSeconds());
+    pacer = new Pacer(startMicros, statistics);
+  }
+
+  /** Returns once every operation, fault and {@code concurrentTask} has ended. */
+  LoadResult run(MeasurementWindow window, BackgroundTasks.Task concurrentTask)
+      throws InterruptedException {
+    FaultInjector injector =
+        new FaultInjector(
+            fixture.getTarget(),
+            fixture.getConnection().getTopology(),
+            client.getActivity(),
+            fixture.getProgress());
+    int hotShard = history.getWalletId(PaymentSampler.getFirstPayee(workload)).shard();
+    try (BackgroundTasks tasks = new BackgroundTasks("load")) {
+      tasks.startTask(() -> sendMeasuredUploads(window));
+      tasks.startTask(() -> sendUploads(selectRequests(false)));
+      tasks.startTask(this::sendReads);
+      tasks.startTask(this::requestAllowances);
+      if (fixture.getGenerator().isFirst()) {
+        tasks.startTask(this::takeSnapshots);
+      }
+      workload
+          .faults()
+          .forEach(fault -> tasks.startTask(() -> injector.runFault(fault, startMicros, hotShard)));
+      HistoryClock.sleepUntil(startMicros);
+      window.markStart();
+      tasks.startTask(concurrentTask);
+      fixture.getProgress().reportStep("sending timed uploads: " + schedule.getUploadCount());
+      tasks.waitForAll();
+    }
+    sleepUntilSecond(workload.getDurationSeconds());
+    summarizeUploads();
+    return new LoadResult(statistics, injector.listFaults(), injector.listOutages());
+  }
+
+  private int[] selectRequests(boolean isMeasured) {
+    return IntStream.range(0, schedule.getRequestCount())
+        .filter(request -> schedule.isMeasured(request) == isMeasured)
+        .toArray();
+  }
+
+  private void sendMeasuredUploads(MeasurementWindow window) throws InterruptedException {
+    int[] requests = selectRequests(true);
+    sendUploads(requests);
+    if (requests.length == 0) {
+      sleepUntilSecond(workload.getDurationSeconds());
+    }
+    window.markEnd();
+  }
+
+  private void sendUploads(int[] requests) throws InterruptedException {
+    pacer.runTasks(
+        requests.length,
+        index -> schedule.getSendMicros(requests[index]),
+        (index, scheduledMicros) ->
+            UploadOperation.sendRequest(
+                client, history, uploadLog, requests[index], scheduledMicros),
+        failure -> violations.add(Check.SETTLEMENT, failure));
+  }
+
+  private void sendReads() throws InterruptedException {
+    pacer.runTasks(
+        history.timedReads().size(),
+        index -> HistoryClock.toMicros(index / workload.balanceReadsPerSecond()),
+        this::sendRead,
+        failure -> violations.add(Check.READ, failure));
+  }
+
+  private CompletableFuture<Void> sendRead(int index, long scheduledMicros) {
+    ReadLog log = history.timedReads();
+    return wallets
+        .readBalance(client, log.getWallet(index))
+        .thenAccept(
+            read -> {
+              log.recordRead(index, read);
+              statistics.recordReadLatency(read.endMicros() - scheduledMicros);
+            });
+  }
+
+  private void requestAllowances() throws InterruptedException {
+    AllowanceIssuer issuer = new AllowanceIssuer(wallets, history, client, NEVER);
+    int firstAllowance = history.plan().setupAllowanceCount();
+    pacer.runTasks(
+        history.plan().allowances().size() - firstAllowance,
+        index -> HistoryClock.toMicros(index / workload.allowanceIssuesPerSecond()),
+        (index, scheduledMicros) ->
+            issuer
+                .issueAllowance(firstAllowance + index)
+                .thenRun(
+                    () ->
+                        statistics.recordAllowanceLatency(
+                            HistoryClock.getMicros() - scheduledMicros)),
+        failure -> violations.add(Check.ESCROW, failure));
+  }
+
+  private void takeSnapshots() throws InterruptedException {
+    double durationSeconds = workload.getDurationSeconds();
+    int count = Math.max(MIN_SNAPSHOT_COUNT, (int) (durationSeconds / SECONDS_PER_SNAPSHOT));
+    for (int number = 1; number <= count; number++) {
+      sleepUntilSecond(durationSeconds * number / (count + 1));
+      history.snapshots().add(fixture.takeSnapshot());
+      fixture.getProgress().reportStep("took snapshot " + number + " of " + count);
+    }
+  }
+
+  private void sleepUntilSecond(double seconds) throws InterruptedException {
+    HistoryClock.sleepUntil(startMicros + HistoryClock.toMicros(seconds));
+  }
+
+  private void summarizeUploads() {
+    statistics.countRetries(client.getActivity().getRetryCount());
+    uploadLog.forEachUpload(
+        (request, upload) -> {
+          long sendMicros = schedule.getSendMicros(request);
+          statistics.countUploads(sendMicros, 1);
+          if (schedule.isHangup(request)) {
+            revokeUnreliableDelivery(request, uploadLog.getGateway(upload));
+          } else if (schedule.isMeasured(request)) {
+            statistics.recordVerdicts(sendMicros, uploadLog.getEndMicros(upload) - startMicros, 1);
+          }
+        });
+  }
+
+  /** A client that hung up cannot know whether a failing or overloaded gateway took its packets. */
+  private void revokeUnreliableDelivery(int request, int gateway) {
+    long micros = uploadLog.getDeliveryMicros(request);
+    if (micros != NEVER
+        && client.getActivity().hasFailed(gateway, micros, micros + DURABILITY_DELAY_MICROS)) {
+      uploadLog.recordDelivery(request, NEVER);
+    }
+  }
+}

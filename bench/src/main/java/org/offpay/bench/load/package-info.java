@@ -1,0 +1,2 @@
+/** Sends the timed load and reads the ledger afterwards. */
+package org.offpay.bench.load;

@@ -1,0 +1,125 @@
+package org.offpay.bench.report;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.offpay.bench.BenchmarkJson;
+import org.offpay.bench.report.TrafficFigures.Percentiles;
+import org.offpay.bench.workload.Fault;
+import org.offpay.bench.workload.Workload;
+
+/**
+ * The result of a benchmark. The figures of a run with violations serve only for diagnosis.
+ *
+ * @param details further top-level fields that depend on the mode of the benchmark
+ */
+public record Report(
+    Workload workload,
+    List<String> violations,
+    @JsonProperty("setup_s") double setupSeconds,
+    @JsonProperty("crypto_roofline_us") double cryptoRooflineMicros,
+    List<FaultFigures> faults,
+    ResourceFigures resources,
+    TrafficFigures traffic,
+    Map<String, Object> details) {
+  private static final int FORMAT_VERSION = 1;
+
+  /** The payments that a shard settled and the credit rows that it applied in the timed run. */
+  public record ShardFigures(int shard, long paymentCount, long creditCount) {}
+
+  /** A fault, the servers that it hit, and how long the last of them took to catch up. */
+  public record FaultFigures(
+      @JsonProperty("at_s") double atSeconds,
+      Fault.Action action,
+      Fault.Target target,
+      List<String> servers,
+      @JsonProperty("recovered_after_s") double recoveredAfterSeconds) {}
+
+  public boolean hasPassed() {
+    return violations.isEmpty();
+  }
+
+  public Report withWorkload(Workload newWorkload) {
+    return new Report(
+        newWorkload,
+        violations,
+        setupSeconds,
+        cryptoRooflineMicros,
+        faults,
+        resources,
+        traffic,
+        details);
+  }
+
+  public Report withDetail(String field, Object value) {
+    Map<String, Object> extended = new LinkedHashMap<>(details);
+    extended.put(field, value);
+    return new Report(
+        workload,
+        violations,
+        setupSeconds,
+        cryptoRooflineMicros,
+        faults,
+        resources,
+        traffic,
+        extended);
+  }
+
+  /** Writes one JSON object, with the nested groups of figures as top-level fields. */
+  public void writeFile(Path file) throws IOException {
+    ObjectNode json = BenchmarkJson.MAPPER.createObjectNode();
+    json.put("format_version", FORMAT_VERSION).put("name", workload.name());
+    json.put("passed", hasPassed()).setAll(BenchmarkJson.MAPPER.<ObjectNode>valueToTree(this));
+    for (String group : List.of("details", "resources", "traffic")) {
+      json.setAll((ObjectNode) json.remove(group));
+    }
+    json.set("workload", json.remove("workload"));
+    Files.writeString(file, json.toPrettyString() + "\n");
+  }
+
+  /** Returns a few lines for the terminal. */
+  public String formatSummary() {
+    if (!hasPassed()) {
+      return "FAILED " + workload.name() + "\n  " + String.join("\n  ", violations) + "\n";
+    }
+    double microsPerCpuSecond = 1e6 / Math.max(1, traffic.newPaymentCount());
+    return String.format(
+        Locale.ROOT,
+        """
+        PASSED %s
+          uploads       %,d (%,.0f/s), %s
+          new payments  %,d (%,.0f/s)
+          reads         %,d, %s
+          allowances    %,d, %s
+          CPU per new payment: gateways %.1f us, nodes %.1f us (crypto roofline %.1f us)
+        """,
+        workload.name(),
+        traffic.uploadCount(),
+        traffic.uploadsPerSecond(),
+        formatLatency(traffic.uploadLatencyMs()),
+        traffic.newPaymentCount(),
+        traffic.newPaymentsPerSecond(),
+        traffic.readLatencyMs().count(),
+        formatLatency(traffic.readLatencyMs()),
+        traffic.allowanceLatencyMs().count(),
+        formatLatency(traffic.allowanceLatencyMs()),
+        resources.gatewayCpuSeconds() * microsPerCpuSecond,
+        resources.nodeCpuSeconds() * microsPerCpuSecond,
+        cryptoRooflineMicros);
+  }
+
+  private static String formatLatency(Percentiles millis) {
+    return String.format(
+        Locale.ROOT,
+        "p50 %.1f ms, p99 %.1f ms, max %.1f ms",
+        millis.p50(),
+        millis.p99(),
+        millis.max());
+  }
+}

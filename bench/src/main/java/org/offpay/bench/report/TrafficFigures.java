@@ -1,0 +1,30 @@
+package org.offpay.bench.report;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+
+/**
+ * Throughput and latency as the clients saw them.
+ *
+ * @param windowSeconds from the first scheduled send to the last verdict on a fast link
+ * @param generatorLagMs how late the generator started requests; it is part of their latency
+ */
+public record TrafficFigures(
+    long uploadCount,
+    long newPaymentCount,
+    @JsonProperty("uploads_per_s") double uploadsPerSecond,
+    @JsonProperty("new_payments_per_s") double newPaymentsPerSecond,
+    @JsonProperty("window_s") double windowSeconds,
+    long retryCount,
+    Percentiles uploadLatencyMs,
+    Percentiles readLatencyMs,
+    Percentiles allowanceLatencyMs,
+    Percentiles generatorLagMs,
+    List<Second> timeline) {
+
+  /** A latency distribution in milliseconds; all zero if {@code count} is. */
+  public record Percentiles(double p50, double p99, double p999, double max, long count) {}
+
+  /** The uploads that were scheduled in one second of the timed run. */
+  public record Second(int second, long uploadCount, @JsonProperty("p99_ms") double p99Millis) {}
+}

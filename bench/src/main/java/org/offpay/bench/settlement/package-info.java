@@ -1,0 +1,2 @@
+/** The settlement tier alone: verified payments sent straight to the nodes. */
+package org.offpay.bench.settlement;

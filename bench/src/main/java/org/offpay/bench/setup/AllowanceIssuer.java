@@ -1,0 +1,92 @@
+package org.offpay.bench.setup;
+
+import static org.offpay.bench.history.HistoryClock.MICROS_PER_MILLI;
+
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.offpay.api.wallet.AllowanceRequest;
+import org.offpay.api.wallet.IssuedAllowance;
+import org.offpay.bench.history.AllowanceLog.Issue;
+import org.offpay.bench.history.History;
+import org.offpay.bench.history.HistoryClock;
+import org.offpay.bench.http.ClosedLoop;
+import org.offpay.bench.http.GatewayClient;
+import org.offpay.bench.plan.AllowanceTable;
+
+/** Requests the allowances of a plan, one at a time for each wallet. Thread-safe. */
+public final class AllowanceIssuer {
+  private final Wallets wallets;
+  private final History history;
+  private final AllowanceTable allowances;
+  private final GatewayClient client;
+  private final long expiringDeadlineMicros;
+  private final Map<Integer, CompletableFuture<Void>> lastRequestByWallet =
+      new ConcurrentHashMap<>();
+
+  /** Creates an issuer that aims the expiring allowances at {@code expiringDeadlineMicros}. */
+  public AllowanceIssuer(
+      Wallets wallets, History history, GatewayClient client, long expiringDeadlineMicros) {
+    this.wallets = wallets;
+    this.history = history;
+    this.allowances = history.plan().allowances();
+    this.client = client;
+    this.expiringDeadlineMicros = expiringDeadlineMicros;
+  }
+
+  void issueAll(int[] allowanceIndexes) throws InterruptedException {
+    ClosedLoop.runTasks(
+        allowanceIndexes.length,
+        Wallets.MAX_CALLS_IN_FLIGHT,
+        index -> issueAllowance(allowanceIndexes[index]));
+  }
+
+  /** Requests an allowance once the wallet's previous request has ended, and records it. */
+  public CompletableFuture<Void> issueAllowance(int allowance) {
+    int wallet = allowances.getWallet(allowance);
+    CompletableFuture<Void> ended = new CompletableFuture<>();
+    CompletableFuture<Void> previous = lastRequestByWallet.put(wallet, ended);
+    CompletableFuture<Void> result =
+        previous == null
+            ? sendRequest(allowance)
+            : previous.thenCompose(unused -> sendRequest(allowance));
+    return result.whenComplete(
+        (unused, error) -> {
+          lastRequestByWallet.remove(wallet, ended);
+          ended.complete(null);
+        });
+  }
+
+  private CompletableFuture<Void> sendRequest(int allowance) {
+    int wallet = allowances.getWallet(allowance);
+    long startMicros = HistoryClock.getMicros();
+    AllowanceRequest request = createRequest(allowance, startMicros);
+    long sequence = wallets.takeRequestSequence(wallet);
+    return client
+        .sendCall(() -> wallets.createCalls(wallet).issueAllowance(request, sequence))
+        .thenAccept(
+            reply -> {
+              IssuedAllowance issued = reply.value();
+              Issue issue =
+                  new Issue(
+                      issued.allowanceId(),
+                      issued.firstSerial(),
+                      issued.expiresAtMillis(),
+                      issued.uploadDeadlineMillis(),
+                      startMicros,
+                      reply.attempt().endMicros());
+              history.allowances().recordIssue(allowance, issue);
+            });
+  }
+
+  private AllowanceRequest createRequest(int allowance, long nowMicros) {
+    boolean isExpiring = allowances.isExpiring(allowance);
+    Long lifetimeMillis = Math.max(1, (expiringDeadlineMicros - nowMicros) / MICROS_PER_MILLI);
+    return new AllowanceRequest(
+        allowances.getCeiling(allowance),
+        allowances.getSerialCount(allowance),
+        isExpiring ? lifetimeMillis : null,
+        isExpiring ? Long.valueOf(0) : null,
+        null);
+  }
+}

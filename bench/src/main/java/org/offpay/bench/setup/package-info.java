@@ -1,0 +1,2 @@
+/** Wallets, deposits, allowances and packets, prepared through the public APIs. */
+package org.offpay.bench.setup;

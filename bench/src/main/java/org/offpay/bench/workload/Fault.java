@@ -1,0 +1,46 @@
+package org.offpay.bench.workload;
+
+import static org.offpay.bench.workload.FieldChecks.checkRange;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+
+/** A fault that hits {@code count} processes during the timed run and is undone afterwards. */
+public record Fault(
+    @JsonProperty("at_s") double atSeconds,
+    Action action,
+    Target target,
+    int count,
+    @JsonProperty("duration_s") double durationSeconds) {
+
+  /** What happens to the process. */
+  public enum Action {
+    KILL,
+    PAUSE,
+    PARTITION,
+    /** Kill, then restart with an empty disk. */
+    WIPE,
+    /** Kill, then restart with a copy of the disk from before the timed run. */
+    ROLLBACK
+  }
+
+  /** Which kind of process: a node that leads a shard, or the busiest gateway. */
+  public enum Target {
+    NODE,
+    GATEWAY
+  }
+
+  public Fault {
+    checkRange("faults.at_s", atSeconds, 0, Workload.MAX_DURATION_SECONDS);
+    checkRange("faults.count", count, 1, 1000);
+    checkRange("faults.duration_s", durationSeconds, 0, Workload.MAX_DURATION_SECONDS);
+  }
+
+  public boolean isActiveAt(double seconds) {
+    return seconds == atSeconds || (seconds > atSeconds && seconds < getEndSeconds());
+  }
+
+  /** Returns when the fault is undone, in seconds into the timed run. */
+  public double getEndSeconds() {
+    return atSeconds + durationSeconds;
+  }
+}

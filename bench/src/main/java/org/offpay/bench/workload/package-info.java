@@ -1,0 +1,2 @@
+/** The workload file: its fields, defaults and validation. */
+package org.offpay.bench.workload;

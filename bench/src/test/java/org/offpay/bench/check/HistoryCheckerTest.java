@@ -1,0 +1,229 @@
+package org.offpay.bench.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.offpay.bench.SimulatedRun.END_MICROS;
+import static org.offpay.bench.SimulatedRun.START_MICROS;
+import static org.offpay.bench.TestWorkloads.createWorkload;
+
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.offpay.bench.SimulatedRun;
+import org.offpay.bench.history.BalanceRead;
+import org.offpay.bench.history.Snapshot;
+import org.offpay.bench.workload.PaymentKind;
+import org.offpay.bench.workload.Workload;
+import org.offpay.protocol.Outcome;
+import org.offpay.protocol.PacketDigest;
+import org.offpay.protocol.Signature;
+import org.offpay.protocol.Verdict;
+
+/** Each test gives a correct bank one defect, and expects the check that covers it to fail. */
+class HistoryCheckerTest {
+  private static final Workload WORKLOAD =
+      createWorkload(
+          """
+          'copies': {'min': 2, 'max': 4}, 'expiring_allowances': {'fraction': 0.2, 'at_s': 5},
+          'invalid_fractions': {'forged': 0.02, 'tampered': 0.02, 'expired': 0.02,
+                                'overspend': 0.02, 'serial_conflict': 0.02, 'garbage': 0.02}
+          """);
+  private static final Workload HANGUPS = createWorkload("'uplink': {'hangup_fraction': 1}");
+
+  @Test
+  void checkHistory_correctBank_findsNothing() {
+    assertThat(new SimulatedRun(WORKLOAD).findViolations()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "VALID, SETTLED, FORGED, 1, got FORGED",
+    "VALID, SETTLED, EXPIRED, 1, got EXPIRED",
+    "VALID, EXPIRED, SETTLED, 1, got SETTLED",
+    "VALID, EXPIRED, RETIRED, 1, got RETIRED",
+    "FORGED, FORGED, TAMPERED, 3, got TAMPERED",
+    "GARBAGE, TAMPERED, FORGED, 3, got FORGED",
+    "EXPIRED, EXPIRED, SETTLED, 3, got SETTLED",
+    "SERIAL_CONFLICT, SERIAL_CONFLICT, SETTLED, 3, as did another payment with its serial",
+    "SERIAL_CONFLICT, SETTLED, SERIAL_CONFLICT, 3, no payment with its serial settled",
+    "OVERSPEND, SETTLED, OVERSPEND, 3, the unspent escrow covers it",
+    "OVERSPEND, OVERSPEND, SETTLED, 4, exceed its ceiling",
+  })
+  void checkHistory_wrongOutcome_failsItsCheck(
+      PaymentKind kind, Outcome correct, Outcome wrong, int check, String expectedText) {
+    SimulatedRun run =
+        new SimulatedRun(WORKLOAD) {
+          @Override
+          protected Outcome decide(int payment) {
+            Outcome outcome = super.decide(payment);
+            return payments.getKind(payment) == kind && outcome == correct ? wrong : outcome;
+          }
+        };
+
+    assertViolation(run, check, expectedText);
+  }
+
+  @Test
+  void checkHistory_receiptAfter31Seconds_failsCheck1UnlessInAnOutage() {
+    class SlowBank extends SimulatedRun {
+      SlowBank() {
+        super(WORKLOAD);
+      }
+
+      @Override
+      protected long getLatencyMicros() {
+        return 31_000_000;
+      }
+    }
+
+    assertViolation(new SlowBank(), 1, "31.0 s after delivery");
+    assertThat(new SlowBank().findViolations(new RunConditions.Outage(START_MICROS, END_MICROS)))
+        .isEmpty();
+  }
+
+  @Test
+  void checkHistory_unansweredCopy_failsCheck1() {
+    assertViolation(changeSomeReceipts(receipt -> null), 1, "has a copy with no verdict");
+  }
+
+  @Test
+  void checkHistory_differentReceipts_failCheck2() {
+    assertViolation(
+        changeSomeReceipts(
+            receipt -> new Verdict(receipt.subject(), Outcome.SETTLED, 7, 1, receipt.signature())),
+        2,
+        "receipts that differ");
+  }
+
+  @Test
+  void checkHistory_invalidSignature_failsCheck2() {
+    byte[] signature = new byte[Signature.LENGTH];
+    signature[0] = 1;
+    assertViolation(
+        changeSomeReceipts(
+            receipt ->
+                new Verdict(receipt.subject(), Outcome.SETTLED, 0, 1, new Signature(signature))),
+        2,
+        "signature does not verify");
+  }
+
+  @Test
+  void checkHistory_receiptOfAnotherSubject_failsCheck2() {
+    PacketDigest subject = PacketDigest.compute(new byte[0]);
+    assertViolation(
+        changeSomeReceipts(
+            receipt -> new Verdict(subject, Outcome.SETTLED, 0, 1, receipt.signature())),
+        2,
+        "got a verdict on " + subject);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"EXPIRED", "RETIRED"})
+  void checkHistory_receiptAndOtherOutcome_failCheck3(Outcome outcome) {
+    assertViolation(
+        changeSomeReceipts(
+            receipt -> new Verdict(receipt.subject(), outcome, 0, 1, receipt.signature())),
+        3,
+        "got both SETTLED and " + outcome);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void checkHistory_escrowNotReturnedOnce_failsCheck7(int releaseCount) {
+    SimulatedRun run =
+        new SimulatedRun(WORKLOAD) {
+          @Override
+          protected void releaseEscrow(int wallet, long amount) {
+            super.releaseEscrow(wallet, releaseCount * amount);
+          }
+        };
+
+    assertViolation(run, 7, "ends with balance");
+  }
+
+  /** A positive shift makes a read stale; a negative one shows money before it was sent. */
+  @ParameterizedTest
+  @CsvSource({"true, 50000", "false, 50000", "true, -50000", "false, -50000"})
+  void checkHistory_readOfAnotherInstant_failsOnlyCheck5(boolean isPayer, long shiftMicros) {
+    SimulatedRun run =
+        new SimulatedRun(WORKLOAD) {
+          @Override
+          protected BalanceRead readWallet(int wallet, long micros) {
+            boolean isShifted = (wallet < WORKLOAD.payerCount()) == isPayer;
+            return super.readWallet(wallet, micros + (isShifted ? shiftMicros : 0));
+          }
+        };
+
+    assertThat(run.findViolations()).isNotEmpty().allMatch(text -> text.startsWith("check 5: "));
+  }
+
+  @Test
+  void checkHistory_snapshotOffByOne_failsCheck6() {
+    SimulatedRun run =
+        new SimulatedRun(WORKLOAD) {
+          @Override
+          protected Snapshot takeSnapshot() {
+            balances[0]--;
+            return super.takeSnapshot();
+          }
+        };
+
+    assertViolation(run, 6, "a snapshot has");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void checkHistory_onePaymentNotAppliedOnce_failsCheck7(int applyCount) {
+    SimulatedRun run =
+        new SimulatedRun(WORKLOAD) {
+          @Override
+          protected void moveMoney(int payment) {
+            for (int count = payment == 0 ? applyCount : 1; count > 0; count--) {
+              super.moveMoney(payment);
+            }
+          }
+        };
+
+    assertViolation(run, 7, "ends with balance");
+  }
+
+  @Test
+  void checkUnansweredPayments_hangupCancelsOnePayment_failsCheck7() {
+    SimulatedRun cancelling =
+        new SimulatedRun(HANGUPS) {
+          @Override
+          protected Verdict answerUpload(int payment, int upload) {
+            return upload == 0 ? null : super.answerUpload(payment, upload);
+          }
+        };
+
+    assertThat(checkUnansweredPayments(new SimulatedRun(HANGUPS))).isEmpty();
+    assertThat(checkUnansweredPayments(cancelling))
+        .isNotEmpty()
+        .allMatch(text -> text.startsWith("check 7: "));
+  }
+
+  private static List<String> checkUnansweredPayments(SimulatedRun run) {
+    Violations violations = new Violations();
+    new HistoryChecker(run.simulate().createModel(), wallet -> true)
+        .checkUnansweredPayments(run.history.finalReads().listReads(), violations);
+    return violations.listMessages();
+  }
+
+  private static SimulatedRun changeSomeReceipts(UnaryOperator<Verdict> change) {
+    return new SimulatedRun(WORKLOAD) {
+      @Override
+      protected Verdict answerUpload(int payment, int upload) {
+        Verdict verdict = super.answerUpload(payment, upload);
+        return verdict.isReceipt() && upload % 2000 == 1999 ? change.apply(verdict) : verdict;
+      }
+    };
+  }
+
+  private static void assertViolation(SimulatedRun run, int check, String expectedText) {
+    assertThat(run.findViolations())
+        .anyMatch(text -> text.startsWith("check " + check + ": ") && text.contains(expectedText));
+  }
+}

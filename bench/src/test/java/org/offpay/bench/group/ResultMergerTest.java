@@ -1,0 +1,119 @@
+package org.offpay.bench.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.within;
+import static org.offpay.bench.TestWorkloads.createWorkload;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.offpay.bench.TestReports;
+import org.offpay.bench.history.BalanceRead;
+import org.offpay.bench.history.Snapshot;
+import org.offpay.bench.report.Report;
+import org.offpay.bench.report.TrafficStatistics;
+
+/**
+ * Two generators, each with a clock error of up to 5 ms and 500 in its own wallets. Each credits 7
+ * to one payee, who starts with 100, between 1,000 and 1,010 ms.
+ */
+class ResultMergerTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource({
+    "1019000, 100, 114, 1100, ''",
+    "1021000, 114, 114, 1100, ''",
+    "1021000, 107, 114, 1100, check 5",
+    "989000, 107, 114, 1100, check 5",
+    "1021000, 114, 107, 1100, check 7",
+    "1021000, 114, 114, 1200, check 6",
+  })
+  void mergeReports_sharedPayee_isCheckedWithinTheClockMargin(
+      long readMicros, long readBalance, long finalBalance, long snapshotTotal, String failedCheck)
+      throws IOException {
+    List<BalanceRead> reads =
+        List.of(new BalanceRead(0, 0, readMicros, readMicros, readBalance, 0));
+    List<Path> reports =
+        List.of(
+            writePart(1, reads, finalBalance, 0),
+            writePart(0, List.of(), finalBalance, snapshotTotal));
+
+    Report merged = ResultMerger.readParts(reports).mergeReports();
+
+    assertThat(merged.violations())
+        .hasSize(failedCheck.isEmpty() ? 0 : 1)
+        .allMatch(text -> text.startsWith(failedCheck));
+  }
+
+  @Test
+  void mergeReports_twoGenerators_addsTheirHistograms() throws IOException {
+    Report merged = ResultMerger.readParts(List.of(writePart(0), writePart(1))).mergeReports();
+
+    assertThat(merged.traffic().uploadCount()).isEqualTo(200);
+    assertThat(merged.traffic().uploadLatencyMs().p50()).isCloseTo(10, within(0.1));
+    assertThat(merged.traffic().uploadLatencyMs().p99()).isCloseTo(20, within(0.1));
+  }
+
+  @Test
+  void readParts_generatorMissing_isRefused() throws IOException {
+    List<Path> reports = List.of(writePart(0), writePart(0));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> ResultMerger.readParts(reports))
+        .withMessageContaining("one report of each of the 2 generators");
+  }
+
+  @Test
+  void mergeHistories_sharedPayee_hasOneDepositAndWidenedReads() throws IOException {
+    String deposit = "{\"type\":\"deposit\",\"wallet\":\"0000000000000009\",\"amount\":100}";
+    String read = "{\"type\":\"read\",\"wallet\":\"0000000000000009\",";
+    List<String> lines = List.of(deposit, read + "\"start_us\":50000,\"end_us\":60000}");
+    Path output = directory.resolve("merged");
+
+    ResultMerger.readParts(List.of(writePart(0), writePart(1)))
+        .mergeHistories(
+            List.of(
+                Files.write(directory.resolve("a"), lines),
+                Files.write(directory.resolve("b"), lines)),
+            output);
+
+    String widened = read + "\"start_us\":40000,\"end_us\":70000}";
+    assertThat(Files.readAllLines(output)).containsExactly(deposit, widened, widened);
+  }
+
+  private Path writePart(int index) throws IOException {
+    return writePart(index, List.of(), 114, 1100);
+  }
+
+  private Path writePart(int index, List<BalanceRead> reads, long finalBalance, long snapshotTotal)
+      throws IOException {
+    TrafficStatistics statistics = new TrafficStatistics(10);
+    statistics.countUploads(0, 100);
+    statistics.recordVerdicts(0, 10_000L * (index + 1), 100);
+    PayeeHistory payees =
+        new PayeeHistory(
+            new long[] {9},
+            new long[] {100},
+            new int[] {0, 7, 1000, 10},
+            reads,
+            List.of(new BalanceRead(0, 0, 9_000_000, 9_000_000, finalBalance, 0)));
+    Path reportFile = directory.resolve(index + ".json");
+    new PartialResult(
+            new GeneratorId("run", index, 2),
+            5_000,
+            TestReports.createReport(createWorkload(""), List.of(), statistics),
+            statistics,
+            500,
+            List.of(new Snapshot(0, 0, snapshotTotal, 0)),
+            payees)
+        .writeBeside(reportFile);
+    return reportFile;
+  }
+}

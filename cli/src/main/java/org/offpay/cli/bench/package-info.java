@@ -1,0 +1,2 @@
+/** The {@code offpay bench} command. */
+package org.offpay.cli.bench;
