@@ -9,6 +9,7 @@ import org.offpay.cli.cluster.InitCommand;
 import org.offpay.cli.cluster.StatusCommand;
 import org.offpay.cli.cluster.TlsCommand;
 import org.offpay.cli.cluster.TopologyCommand;
+import org.offpay.cli.keys.KeysCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -31,6 +32,7 @@ import picocli.CommandLine.ScopeType;
       InitCommand.class,
       StatusCommand.class,
       TopologyCommand.class,
+      KeysCommand.class,
       TlsCommand.class,
       BankCommand.class,
       AuditCommand.class,

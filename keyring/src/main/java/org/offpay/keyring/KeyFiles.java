@@ -66,11 +66,9 @@ public final class KeyFiles {
         PortableCryptoProvider.INSTANCE.importX25519Key(secret).getPublicKey());
   }
 
-  /** Writes the key ring with which a gateway starts for the first time. */
-  public static void writeInitialRing(Path gatewayDirectory, KeyRingDocument document)
-      throws IOException {
-    ConfigCodec.write(
-        FileNames.getInitialDocumentFile(gatewayDirectory, KeyRingDocument.NAME), document);
+  /** Writes the key ring with which a process starts for the first time. */
+  public static void writeInitialRing(Path directory, KeyRingDocument document) throws IOException {
+    ConfigCodec.write(FileNames.getInitialDocumentFile(directory, KeyRingDocument.NAME), document);
   }
 
   private static KeyRing distributeRing(KeyRingEditor editor, Map<Integer, Path> gatewayDirectories)

@@ -84,6 +84,11 @@ public final class KeyRingEditor {
     return editor;
   }
 
+  /** Returns whether the key of {@code entry} is still in that state. */
+  public boolean hasEntry(KeyEntry entry) {
+    return entries.contains(entry);
+  }
+
   /** Generates a key, unless an interrupted rotation left one published. */
   public KeyRingEditor publishKey(KeyKind kind) {
     if (findKey(kind, KeyState.PUBLISHED).isEmpty()) {
@@ -145,9 +150,7 @@ public final class KeyRingEditor {
 
   /** Withholds this and later versions from the gateway {@code name}. It keeps what it had. */
   public KeyRingEditor removeGateway(String name) {
-    if (name.equals(OFFLINE_RECIPIENT) || wrappingKeysByName.remove(name) == null) {
-      throw new IllegalArgumentException("the key ring has no gateway named " + name);
-    }
+    wrappingKeysByName.remove(name);
     return this;
   }
 

@@ -95,16 +95,9 @@ final class PacketProcessor {
         unconfirmed.add(task);
       }
     }
-    tasksByShard.forEach(
-        (shard, verified) -> decidePayments(shard, verified, keys.getSigner().keyId()));
-    if (unconfirmed.isEmpty()) {
-      return;
-    }
-    if (isConfirmed) {
-      // The cluster accepts a packet version that this gateway does not implement yet.
-      deferrer.deferPackets(Partition.UNCONFIRMED, unconfirmed);
-    } else {
-      confirmDocuments(unconfirmed);
+    tasksByShard.forEach((shard, verified) -> decidePayments(shard, verified, isConfirmed));
+    if (!unconfirmed.isEmpty()) {
+      confirmDocuments(unconfirmed, isConfirmed);
     }
   }
 
@@ -116,7 +109,12 @@ final class PacketProcessor {
         : check;
   }
 
-  private void confirmDocuments(List<PacketTask> tasks) {
+  private void confirmDocuments(List<PacketTask> tasks, boolean isConfirmed) {
+    if (isConfirmed) {
+      // Current documents did not help, as with a packet version that this gateway lacks.
+      deferrer.deferPackets(Partition.UNCONFIRMED, tasks);
+      return;
+    }
     callOrDefer(
         Partition.UNCONFIRMED,
         tasks,
@@ -124,7 +122,8 @@ final class PacketProcessor {
         unused -> queueVerification(tasks, /* isConfirmed= */ true));
   }
 
-  private void decidePayments(int shard, List<VerifiedTask> verified, int signingKeyId) {
+  private void decidePayments(int shard, List<VerifiedTask> verified, boolean isConfirmed) {
+    int signingKeyId = cluster.getKeys().getSigner().keyId();
     ByteWriter payments = new ByteWriter(verified.size() * Decision.PAYMENT_LENGTH);
     List<PacketTask> tasks = new ArrayList<>(verified.size());
     for (VerifiedTask item : verified) {
@@ -137,10 +136,10 @@ final class PacketProcessor {
         timeoutMillis ->
             cluster.decidePayments(
                 shard, payments.toBytes(), tasks.get(0).source() != null, timeoutMillis),
-        decisions -> signDecisions(verified, decisions));
+        decisions -> signDecisions(verified, decisions, isConfirmed));
   }
 
-  private void signDecisions(List<VerifiedTask> verified, long[] decisions) {
+  private void signDecisions(List<VerifiedTask> verified, long[] decisions, boolean isConfirmed) {
     OnlineKeys keys = cluster.getKeys();
     for (int index = 0; index < verified.size(); index++) {
       VerifiedTask item = verified.get(index);
@@ -150,7 +149,7 @@ final class PacketProcessor {
           decision.isRecorded() ? keys.findSigner(decision.signingKeyId()) : keys.getSigner();
       if (signer == null) {
         // Another gateway proposed the payment under a newer key ring.
-        confirmDocuments(List.of(item.task()));
+        confirmDocuments(List.of(item.task()), isConfirmed);
       } else {
         finishTask(
             item.task(),

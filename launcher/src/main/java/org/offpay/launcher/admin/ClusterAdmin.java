@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.offpay.keyring.KeyRingDocument;
 import org.offpay.launcher.ClusterDirectory;
 import org.offpay.launcher.Polling;
 import org.offpay.launcher.ServerId;
@@ -22,8 +21,6 @@ import org.offpay.rpc.config.Topology;
 import org.offpay.rpc.config.Topology.Gateway;
 import org.offpay.rpc.config.Topology.Node;
 import org.offpay.rpc.config.Topology.Shard;
-import org.offpay.rpc.document.DocumentType;
-import org.offpay.rpc.document.DocumentWatcher;
 import org.offpay.rpc.document.DocumentWatcher.Versioned;
 import org.offpay.rpc.ledger.LedgerClient;
 import org.offpay.rpc.shard.NodeStatus;
@@ -58,15 +55,6 @@ public final class ClusterAdmin implements AutoCloseable {
   /** Commits an idempotent change to the topology, and saves the result in {@code cluster.json}. */
   void updateTopology(UnaryOperator<Topology> change) throws IOException {
     directory.writeTopology(ledger.getTopologyWatcher().update(change).join().value());
-  }
-
-  DocumentWatcher<KeyRingDocument> watchKeyRing() {
-    DocumentType<KeyRingDocument> type =
-        DocumentType.ofJson(KeyRingDocument.NAME, KeyRingDocument.class);
-    return ledger
-        .getDocuments()
-        .watchDocument(
-            type, type.readInitialValue(directory.getServerDirectory(ServerId.ofGateway(0))));
   }
 
   /** Asks every server. Uses the last known topology while shard 0 has no leader. */

@@ -21,10 +21,14 @@ public final class ReadinessProbe {
   /** Returns why the server is not ready, or nothing if it is. Never fails. */
   public static CompletableFuture<Optional<String>> findProblem(Address monitoringAddress) {
     URI uri = URI.create("http://" + monitoringAddress + "/ready");
-    return HTTP.sendAsync(
-            HttpRequest.newBuilder(uri).timeout(TIMEOUT).build(), BodyHandlers.ofString())
+    return sendRequest(uri)
         .thenApply(ReadinessProbe::getProblem)
         .exceptionally(error -> Optional.of("no response from " + uri));
+  }
+
+  static CompletableFuture<HttpResponse<String>> sendRequest(URI uri) {
+    return HTTP.sendAsync(
+        HttpRequest.newBuilder(uri).timeout(TIMEOUT).build(), BodyHandlers.ofString());
   }
 
   private static Optional<String> getProblem(HttpResponse<String> response) {

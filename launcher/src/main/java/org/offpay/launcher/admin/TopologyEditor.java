@@ -6,9 +6,6 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.offpay.keyring.KeyFiles;
-import org.offpay.keyring.KeyRingDocument;
-import org.offpay.keyring.KeyRingEditor;
-import org.offpay.keyring.OfflineKeys;
 import org.offpay.launcher.ClusterDirectory;
 import org.offpay.launcher.ServerId;
 import org.offpay.launcher.provision.CertificateAuthority;
@@ -52,7 +49,8 @@ public final class TopologyEditor {
     Curve25519Key wrappingKey = KeyFiles.createWrappingKey(serverDirectory);
     KeyFiles.writeInitialRing(
         serverDirectory,
-        updateKeyRing(editor -> editor.addGateway(server.toString(), wrappingKey)));
+        new KeyOperations(admin)
+            .updateRing(editor -> editor.addGateway(server.toString(), wrappingKey)));
     admin.updateTopology(change);
     return server;
   }
@@ -74,7 +72,7 @@ public final class TopologyEditor {
       if (current.gateways().size() == 1) {
         throw new IllegalArgumentException(server + " is the only gateway: add another first");
       }
-      updateKeyRing(editor -> editor.removeGateway(server.toString()));
+      new KeyOperations(admin).updateRing(editor -> editor.removeGateway(server.toString()));
       change = topology -> topology.withGateways(remove(topology.gateways(), gateway));
     }
     admin.updateTopology(topology -> change.apply(topology).revokeCertificates(serialNumbers));
@@ -84,20 +82,6 @@ public final class TopologyEditor {
     Topology changed = change.apply(admin.fetchTopology());
     ClusterLayout.checkDistinctAddresses(changed.nodes(), changed.gateways());
     ClusterProvisioner.writeServer(directory, changed, server);
-  }
-
-  private KeyRingDocument updateKeyRing(UnaryOperator<KeyRingEditor> change) {
-    OfflineKeys offlineKeys = KeyFiles.readOfflineKeys(directory.getOfflineDirectory());
-    return admin
-        .watchKeyRing()
-        .update(
-            document ->
-                new KeyRingDocument(
-                    change
-                        .apply(KeyRingEditor.editRing(offlineKeys, document.decodeRing()))
-                        .signRing()))
-        .join()
-        .value();
   }
 
   /** An id is never reused, so that a removed server cannot be mistaken for its successor. */

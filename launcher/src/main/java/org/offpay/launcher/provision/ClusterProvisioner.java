@@ -11,6 +11,7 @@ import java.util.UUID;
 import org.apache.commons.io.file.PathUtils;
 import org.offpay.keyring.KeyFiles;
 import org.offpay.keyring.KeyRing;
+import org.offpay.keyring.KeyRingDocument;
 import org.offpay.launcher.ClusterDirectory;
 import org.offpay.launcher.ServerId;
 import org.offpay.rpc.config.ClusterConfig;
@@ -62,6 +63,9 @@ public final class ClusterProvisioner {
             .map(gateway -> ServerId.ofGateway(gateway.id()))
             .collect(toMap(ServerId::index, directory::getServerDirectory));
     KeyRing ring = keys.writeKeys(directory.getOfflineDirectory(), gatewayDirectories);
+    KeyFiles.writeInitialRing(
+        directory.getOperatorDirectory(),
+        KeyRingDocument.TYPE.readInitialValue(directory.getServerDirectory(ServerId.ofGateway(0))));
     CertificateAuthority.create(directory.getPath()).issueCertificate(OPERATOR, List.of());
     ConfigCodec.write(
         directory.configFile(),

@@ -1,0 +1,2 @@
+/** {@code offpay keys}. */
+package org.offpay.cli.keys;
