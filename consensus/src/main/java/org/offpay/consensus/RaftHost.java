@@ -34,7 +34,7 @@ public final class RaftHost implements AutoCloseable {
             links::call,
             new MemberClocks(options.nodeId(), InstantSource.system()),
             Disk.SYSTEM,
-            RecoveryRecords.createClusterDirectory(options.clusterId())));
+            () -> RecoveryRecords.createClusterDirectory(options.clusterId())));
     server.register(Service.RAFT, this::handleCall);
     server.register(Service.RECOVERY, this::handleCall);
   }

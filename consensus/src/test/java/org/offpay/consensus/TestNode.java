@@ -49,7 +49,7 @@ final class TestNode {
                 cluster.network.createEndpoint(id),
                 new MemberClocks(id, () -> Instant.now().plus(clockOffset)),
                 this::syncData,
-                cluster.recordDirectory));
+                () -> cluster.recordDirectory));
     cluster.network.attachHost(id, host);
     ValueListStateMachine stateMachine = new ValueListStateMachine();
     GroupOptions options =

@@ -1,6 +1,7 @@
 package org.offpay.consensus.replica;
 
 import java.nio.file.Path;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.format.Disk;
 import org.offpay.consensus.network.MemberClocks;
@@ -10,17 +11,17 @@ import org.offpay.consensus.recovery.RecoveryRecords;
 /**
  * The network, clock and disk that the replicas of a node share.
  *
- * @param recordDirectory holds the recovery records; null on a machine without tmpfs
+ * @param recordDirectory creates the directory of the recovery records; it gives null on a machine
+ *     without tmpfs
  */
 public record HostEnvironment(
     int nodeId,
     PeerNetwork network,
     MemberClocks clocks,
     Disk disk,
-    @Nullable Path recordDirectory) {
+    Supplier<@Nullable Path> recordDirectory) {
   @Nullable Path getRecordFile(int groupId) {
-    return recordDirectory == null
-        ? null
-        : RecoveryRecords.getRecordFile(recordDirectory, nodeId, groupId);
+    Path directory = recordDirectory.get();
+    return directory == null ? null : RecoveryRecords.getRecordFile(directory, nodeId, groupId);
   }
 }

@@ -1,0 +1,46 @@
+package org.offpay.consensus.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LeadershipPolicyTest {
+  private static final int FOLLOWER_ID = 2;
+
+  /** Each index grows by the given number of entries per sample. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "healthy,                      10, 10, 10, 10, false, true",
+    "idle or all stalled,           0,  0,  0,  0, false, true",
+    "slow leader disk,              3, 10, 10, 10, true,  true",
+    "stalled leader state machine, 10,  0, 10, 10, true,  true",
+    "saturated leader,             10,  3, 10, 10, false, true",
+    "slow follower disk,           10, 10,  3,  3, false, false",
+    "slow follower state machine,  10, 10, 10,  3, false, false",
+  })
+  void addSample_steadyRates_givesTheExpectedDecision(
+      String situation,
+      long leaderDurableRate,
+      long leaderApplyRate,
+      long followerMatchRate,
+      long followerApplyRate,
+      boolean isSlow,
+      boolean isPreferredReady) {
+    LeadershipPolicy policy = new LeadershipPolicy();
+
+    for (int i = 1; i <= 30; i++) {
+      FollowerProgress follower =
+          new FollowerProgress(
+              FOLLOWER_ID, 1, i * followerMatchRate, i * followerApplyRate, true, 0);
+      policy.addSample(
+          new LeadershipPolicy.Sample(
+              i * leaderDurableRate, i * leaderApplyRate, List.of(follower)),
+          FOLLOWER_ID);
+    }
+
+    assertThat(policy.isLeaderSlow()).as(situation).isEqualTo(isSlow);
+    assertThat(policy.isPreferredLeaderReady()).as(situation).isEqualTo(isPreferredReady);
+  }
+}
