@@ -9,7 +9,9 @@ import org.offpay.cli.cluster.InitCommand;
 import org.offpay.cli.cluster.StatusCommand;
 import org.offpay.cli.cluster.TlsCommand;
 import org.offpay.cli.cluster.TopologyCommand;
+import org.offpay.cli.demo.DemoCommand;
 import org.offpay.cli.keys.KeysCommand;
+import org.offpay.cli.server.GatewayCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -28,8 +30,10 @@ import picocli.CommandLine.ScopeType;
     usageHelpWidth = 100,
     versionProvider = OffpayCommand.ManifestVersion.class,
     subcommands = {
+      DemoCommand.class,
       ClusterCommand.class,
       InitCommand.class,
+      GatewayCommand.class,
       StatusCommand.class,
       TopologyCommand.class,
       KeysCommand.class,

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.commons.io.FileUtils;
+import org.offpay.consensus.RaftHost;
 import org.offpay.launcher.admin.ReadinessProbe;
 import org.offpay.launcher.process.MachineCapacity;
 import org.offpay.launcher.process.ServerProcess;
@@ -29,6 +30,11 @@ public final class LocalServers {
 
   public synchronized ServerProcess getProcess(ServerId server) {
     return processes.computeIfAbsent(server, this::attachProcess);
+  }
+
+  /** Returns every server that has belonged to the cluster since this object was created. */
+  public synchronized List<ServerId> listServers() {
+    return List.copyOf(processes.keySet());
   }
 
   /** Starts {@code server} unless it is running, and does not wait for it. */
@@ -80,6 +86,7 @@ public final class LocalServers {
     for (ServerProcess process : listProcesses()) {
       process.kill();
     }
+    RaftHost.deleteRecoveryRecords(directory.readConfig().clusterId());
     FileUtils.deleteDirectory(directory.getPath().toFile());
   }
 

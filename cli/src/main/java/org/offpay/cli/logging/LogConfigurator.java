@@ -30,6 +30,8 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     root.addAppender(appender);
     root.setLevel(readLevel("offpay.log.libraryLevel"));
     context.getLogger("org.offpay").setLevel(readLevel("offpay.log.level"));
+    // It warns about every failed message; the consensus module logs the events that matter.
+    context.getLogger("com.alipay.sofa.jraft").setLevel(Level.ERROR);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 

@@ -72,10 +72,23 @@ public final class TopologyEditor {
       if (current.gateways().size() == 1) {
         throw new IllegalArgumentException(server + " is the only gateway: add another first");
       }
+      requireEmptySpool(gateway);
       new KeyOperations(admin).updateRing(editor -> editor.removeGateway(server.toString()));
       change = topology -> topology.withGateways(remove(topology.gateways(), gateway));
     }
     admin.updateTopology(topology -> change.apply(topology).revokeCertificates(serialNumbers));
+  }
+
+  /** A removed gateway can no longer deliver the packets that it answered with "pending". */
+  private static void requireEmptySpool(Gateway gateway) {
+    double spoolBytes =
+        MetricsProbe.readMetric(gateway.getMonitoringAddress(), "offpay_gateway_spool_size_bytes")
+            .orElse(0.0);
+    if (spoolBytes > 0) {
+      throw new IllegalStateException(
+          "%s still has %.0f bytes of undecided packets in its spool: repeat this later"
+              .formatted(ServerId.ofGateway(gateway.id()), spoolBytes));
+    }
   }
 
   private void writeServer(ServerId server, UnaryOperator<Topology> change) throws IOException {
