@@ -3,6 +3,7 @@ package org.offpay.cli.bank.csv;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,7 +86,7 @@ public final class CsvTable {
       throw new IllegalArgumentException(file + ", line " + lineNumber + ": " + e.getMessage(), e);
     } catch (CsvParseException e) {
       throw new IllegalArgumentException(
-          file + ": the row after line " + lineNumber + " has a misplaced or unclosed quote", e);
+          file + " has a misplaced or unclosed quote: " + e.getMessage(), e);
     }
   }
 
@@ -139,8 +140,9 @@ public final class CsvTable {
         .fieldSeparator(separator)
         .detectBomHeader(true)
         .trimWhitespacesAroundQuotes(true)
-        .allowMissingFields(true)
-        .allowExtraFields(true)
+        .allowUnclosedQuote(false)
+        .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
         .ofCsvRecord(file);
   }
 }
