@@ -1,0 +1,57 @@
+package org.offpay.node;
+
+import java.nio.ByteBuffer;
+import org.offpay.ledger.api.Decision;
+import org.offpay.ledger.api.Limits;
+import org.offpay.ledger.api.command.Deposit;
+import org.offpay.ledger.api.command.IssueAllowance;
+import org.offpay.ledger.api.command.RegisterWallet;
+import org.offpay.ledger.api.command.WalletAuthorization;
+import org.offpay.protocol.PaymentLayout;
+import org.offpay.protocol.WalletId;
+
+/**
+ * A funded wallet with one allowance, whose payments are unsigned. A shard accepts them because
+ * only gateways verify signatures. For ledgers that hold no real money.
+ */
+record SyntheticPayer(WalletId wallet) {
+  static final long CEILING = 1_000_000;
+
+  static RegisterWallet createRegistration(String externalReference, int shard) {
+    return new RegisterWallet(externalReference, shard, "", new byte[Limits.PUBLIC_KEY_LENGTH]);
+  }
+
+  Deposit createDeposit() {
+    return new Deposit(wallet, CEILING, "synthetic");
+  }
+
+  /** The upload deadline is {@code lifetimeMillis} after the issue. */
+  IssueAllowance createAllowanceRequest(
+      int serialCount, long lifetimeMillis, long retentionMillis) {
+    return new IssueAllowance(
+        wallet,
+        new WalletAuthorization(1, 1, new byte[Limits.DIGEST_LENGTH], Long.MAX_VALUE),
+        new IssueAllowance.Parameters(
+            new byte[Limits.ALLOWANCE_ID_LENGTH],
+            new byte[Limits.PUBLIC_KEY_LENGTH],
+            CEILING,
+            CEILING,
+            serialCount,
+            lifetimeMillis,
+            0,
+            retentionMillis,
+            0),
+        true);
+  }
+
+  /** Appends a payment of one minor unit to {@code batch}, whose remaining bytes are zero. */
+  void appendPayment(ByteBuffer batch, long serial, WalletId payee) {
+    int offset = batch.position();
+    batch
+        .putLong(offset + PaymentLayout.PAYER_OFFSET, wallet.value())
+        .putLong(offset + PaymentLayout.SERIAL_OFFSET, serial)
+        .putLong(offset + PaymentLayout.PAYEE_OFFSET, payee.value())
+        .putLong(offset + PaymentLayout.AMOUNT_OFFSET, 1)
+        .position(offset + Decision.PAYMENT_LENGTH);
+  }
+}

@@ -1,0 +1,98 @@
+package org.offpay.node;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.offpay.ledger.Ledger;
+import org.offpay.ledger.LogEntry;
+import org.offpay.ledger.api.Decision;
+import org.offpay.ledger.api.Limits;
+import org.offpay.ledger.api.Reply;
+import org.offpay.ledger.api.ShardCodec;
+import org.offpay.ledger.api.command.Command;
+import org.offpay.ledger.api.command.RegisterWallet;
+import org.offpay.ledger.api.command.SealOutbox;
+import org.offpay.storage.ShardStore;
+import org.offpay.storage.StoreLimits;
+import org.offpay.storage.engine.DatabaseEnvironment;
+import org.offpay.storage.engine.Directories;
+
+/**
+ * Settles payments on a throwaway ledger, so that the JIT has compiled the apply and flush paths
+ * before the node reports ready. It also fails the start of a node whose disk is not writable.
+ */
+final class WarmUp {
+  private static final int PAYER_COUNT = 2_000;
+  private static final int SERIAL_COUNT = 50;
+  private static final int SERIALS_PER_SNAPSHOT = 25;
+  private static final int COPY_INTERVAL = 5;
+
+  private WarmUp() {}
+
+  /** Uses and deletes {@code directory}, and returns the number of settled payments. */
+  static long settlePayments(DatabaseEnvironment environment, Path directory) throws IOException {
+    try (ShardStore store = ShardStore.createEmpty(environment, StoreLimits.DEFAULT, directory)) {
+      Ledger ledger = Ledger.open(0, 1, store.getRows(), store.getArchive());
+      List<SyntheticPayer> payers = createPayers(ledger);
+      for (int serial = 0; serial < SERIAL_COUNT; serial++) {
+        settleSerial(ledger, payers, serial);
+        if ((serial + 1) % SERIALS_PER_SNAPSHOT == 0) {
+          Path snapshotDirectory = Files.createDirectory(directory.resolve("snapshot-" + serial));
+          ledger.flush(() -> store.saveSnapshot(snapshotDirectory)).join();
+        }
+      }
+      return ledger.getState().paymentCount();
+    } finally {
+      Directories.deleteRecursively(directory);
+    }
+  }
+
+  private static List<SyntheticPayer> createPayers(Ledger ledger) {
+    List<SyntheticPayer> payers =
+        applyCommands(
+                ledger,
+                IntStream.range(0, PAYER_COUNT)
+                    .mapToObj(index -> SyntheticPayer.createRegistration("payer-" + index, 0)))
+            .stream()
+            .map(
+                reply ->
+                    new SyntheticPayer(
+                        ((RegisterWallet.Result) ((Reply.Success) reply).result()).wallet()))
+            .toList();
+    applyCommands(ledger, payers.stream().map(SyntheticPayer::createDeposit));
+    applyCommands(
+        ledger,
+        payers.stream()
+            .map(
+                payer ->
+                    payer.createAllowanceRequest(SERIAL_COUNT, Limits.MAX_DURATION_MILLIS, 0)));
+    return payers;
+  }
+
+  private static void settleSerial(Ledger ledger, List<SyntheticPayer> payers, int serial) {
+    ByteBuffer payments = ByteBuffer.allocate(PAYER_COUNT * Decision.PAYMENT_LENGTH);
+    SplittableRandom random = new SplittableRandom(serial);
+    payers.forEach(
+        payer ->
+            payer.appendPayment(
+                payments, serial, payers.get(random.nextInt(PAYER_COUNT)).wallet()));
+    ledger.findStoredDecisions(payments.flip());
+    List<byte[]> seal = List.of(ShardCodec.encodeRequest(new SealOutbox(0)));
+    ledger.apply(LogEntry.allocate(1, false, seal, PAYER_COUNT).put(payments.duplicate()).flip());
+    if (serial % COPY_INTERVAL == COPY_INTERVAL - 1) {
+      ledger.findStoredDecisions(payments);
+    }
+  }
+
+  private static List<Reply> applyCommands(Ledger ledger, Stream<Command<?>> commands) {
+    return ledger
+        .apply(
+            LogEntry.allocate(1, false, commands.map(ShardCodec::encodeRequest).toList(), 0).flip())
+        .replies();
+  }
+}

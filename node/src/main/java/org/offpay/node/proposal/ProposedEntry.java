@@ -1,0 +1,102 @@
+package org.offpay.node.proposal;
+
+import static org.offpay.ledger.api.Decision.PAYMENT_LENGTH;
+import static org.offpay.protocol.PaymentLayout.BODY_LENGTH;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.offpay.consensus.Proposal;
+import org.offpay.consensus.ReplicaUnavailableException;
+import org.offpay.ledger.EntryResult;
+import org.offpay.ledger.LogEntry;
+import org.offpay.protocol.PaymentLayout;
+
+/**
+ * A log entry on the leader that proposes it. Only the proposer's thread reads or adds payments.
+ */
+public final class ProposedEntry implements Proposal {
+  static final int NOT_FOUND = -1;
+
+  private final CompletableFuture<EntryResult> result = new CompletableFuture<>();
+  private final ByteBuffer buffer;
+  private final int paymentsOffset;
+
+  /** An open-addressing hash table. A slot is a payment's hash, then its index + 1. */
+  private final long[] slots;
+
+  private int paymentCount;
+
+  ProposedEntry(long timeMillis, boolean holdsExpiry, List<byte[]> commands, int maxPaymentCount) {
+    buffer = LogEntry.allocate(timeMillis, holdsExpiry, commands, maxPaymentCount);
+    paymentsOffset = buffer.position();
+    slots = new long[HashCommon.nextPowerOfTwo(2 * maxPaymentCount + 1)];
+  }
+
+  /** Hashes the fields that differ between payments, even between those for one serial. */
+  static int hashPayment(byte[] payments, int offset) {
+    ByteBuffer fields = ByteBuffer.wrap(payments);
+    long hash = HashCommon.mix(fields.getLong(offset + PaymentLayout.PAYER_OFFSET));
+    hash = HashCommon.mix(hash + fields.getLong(offset + PaymentLayout.SERIAL_OFFSET));
+    return (int) HashCommon.mix(hash + fields.getLong(offset + PaymentLayout.NONCE_OFFSET));
+  }
+
+  /** Returns the index of a payment with the same body, or {@link #NOT_FOUND}. */
+  int findPayment(byte[] payments, int offset, int hash) {
+    return getIndexIn(findSlot(payments, offset, hash));
+  }
+
+  /** Returns the index of the payment in this entry. */
+  int addPaymentIfAbsent(byte[] payments, int offset, int hash) {
+    int slot = findSlot(payments, offset, hash);
+    if (slots[slot] == 0) {
+      buffer.put(payments, offset, PAYMENT_LENGTH);
+      slots[slot] = ((long) hash << Integer.SIZE) | ++paymentCount;
+    }
+    return getIndexIn(slot);
+  }
+
+  int getPaymentCount() {
+    return paymentCount;
+  }
+
+  ByteBuffer getEncodedEntry() {
+    return buffer.duplicate().flip();
+  }
+
+  CompletableFuture<EntryResult> getResult() {
+    return result;
+  }
+
+  /** Answers every caller that waits for this entry. */
+  public void complete(EntryResult entryResult) {
+    result.complete(entryResult);
+  }
+
+  @Override
+  public void fail(ReplicaUnavailableException cause) {
+    result.completeExceptionally(cause);
+  }
+
+  private int findSlot(byte[] payments, int offset, int hash) {
+    int mask = slots.length - 1;
+    int slot = hash & mask;
+    while (slots[slot] != 0
+        && !((int) (slots[slot] >>> Integer.SIZE) == hash
+            && hasBody(getIndexIn(slot), payments, offset))) {
+      slot = (slot + 1) & mask;
+    }
+    return slot;
+  }
+
+  private int getIndexIn(int slot) {
+    return (int) slots[slot] - 1;
+  }
+
+  private boolean hasBody(int index, byte[] payments, int offset) {
+    return buffer
+        .slice(paymentsOffset + index * PAYMENT_LENGTH, BODY_LENGTH)
+        .equals(ByteBuffer.wrap(payments, offset, BODY_LENGTH));
+  }
+}

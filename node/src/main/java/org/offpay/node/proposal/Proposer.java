@@ -1,0 +1,128 @@
+package org.offpay.node.proposal;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.offpay.consensus.RaftGroup;
+import org.offpay.consensus.ReplicaUnavailableException;
+import org.offpay.ledger.api.Decision;
+import org.offpay.ledger.api.Reply;
+import org.offpay.ledger.api.command.Command;
+import org.offpay.ledger.api.command.EpochCommand;
+import org.offpay.ledger.api.command.SealOutbox;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds and proposes a shard's log entries on its own thread. Thread-safe and non-blocking.
+ * Results complete on the apply thread, or fail with {@link ReplicaUnavailableException}.
+ */
+public final class Proposer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Proposer.class);
+  private static final long TIME_POLL_INTERVAL_MILLIS = 2;
+
+  private final SubmissionQueue queue = new SubmissionQueue();
+  private final ExpiryHold expiryHold = new ExpiryHold(System.nanoTime());
+
+  /** The entries that may have been unapplied when a queued payment was found to be undecided. */
+  private final List<ProposedEntry> recentEntries = new ArrayList<>();
+
+  /** Starts the thread that proposes to {@code group}. */
+  public void start(String threadName, RaftGroup<ProposedEntry> group) {
+    Thread thread = new Thread(() -> proposeUntilClosed(group), threadName);
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  /** Submits {@code command}, of which {@code encoded} is the encoding. */
+  public CompletableFuture<Reply> submitCommand(Command<?> command, byte[] encoded) {
+    PendingCommand pending = new PendingCommand(encoded, new CompletableFuture<>());
+    queue.addCommand(pending, command instanceof SealOutbox || command instanceof EpochCommand);
+    return pending.reply();
+  }
+
+  /**
+   * Decides the payments for which {@code storedDecisions} has {@link Decision#NONE}, and returns
+   * all decisions.
+   */
+  public CompletableFuture<long[]> submitPayments(byte[] payments, long[] storedDecisions) {
+    PendingPayments pending = new PendingPayments(payments, storedDecisions);
+    if (pending.getUndecidedCount() == 0) {
+      return CompletableFuture.completedFuture(storedDecisions);
+    }
+    queue.addPayments(pending);
+    return pending.getResult();
+  }
+
+  /** Ensures that another entry is proposed, which advances time and runs one maintenance step. */
+  public void requestTick() {
+    queue.requestTick();
+  }
+
+  /** Keeps the entries of the next five seconds from advancing the expiry time. */
+  public void holdExpiry() {
+    expiryHold.restartHold(System.nanoTime());
+  }
+
+  private void proposeUntilClosed(RaftGroup<ProposedEntry> group) {
+    try {
+      for (SubmissionQueue.Batch batch = queue.takeBatch();
+          batch != null;
+          batch = queue.takeBatch()) {
+        proposeBatch(group, batch);
+      }
+    } catch (InterruptedException e) {
+      LOGGER.error("The proposer was interrupted", e);
+    }
+  }
+
+  private void proposeBatch(RaftGroup<ProposedEntry> group, SubmissionQueue.Batch batch)
+      throws InterruptedException {
+    List<PendingCommand> commands = batch.commands();
+    ProposedEntry entry =
+        new ProposedEntry(
+            awaitMajorityTime(group),
+            expiryHold.recordEntry(System.nanoTime()),
+            commands.stream().map(PendingCommand::encoded).toList(),
+            batch.paymentCount());
+    recentEntries.removeIf(recent -> recent.getResult().isCompletedExceptionally());
+    batch.payments().forEach(payments -> payments.assignTo(entry, recentEntries));
+    recentEntries.removeIf(recent -> recent.getResult().isDone());
+    if (entry.getPaymentCount() > 0) {
+      recentEntries.add(entry);
+    } else if (commands.isEmpty() && !batch.isTick()) {
+      queue.finishBatch();
+      return;
+    }
+    entry
+        .getResult()
+        .whenComplete(
+            (result, error) -> {
+              queue.finishBatch();
+              for (int index = 0; index < commands.size(); index++) {
+                if (error == null) {
+                  commands.get(index).reply().complete(result.replies().get(index));
+                } else {
+                  commands.get(index).reply().completeExceptionally(error);
+                }
+              }
+            });
+    group.proposeEntry(entry.getEncodedEntry(), entry);
+  }
+
+  /** Without this wait, a new leader could issue allowances with the time from before an outage. */
+  private static long awaitMajorityTime(RaftGroup<?> group) throws InterruptedException {
+    long timeMillis = group.getMajorityTimeMillis();
+    while (timeMillis == 0 && group.isLeader()) {
+      Thread.sleep(TIME_POLL_INTERVAL_MILLIS);
+      timeMillis = group.getMajorityTimeMillis();
+    }
+    return timeMillis;
+  }
+
+  /** Ends the thread after it has passed the queued work to the group, which fails it if closed. */
+  @Override
+  public void close() {
+    queue.close();
+  }
+}

@@ -1,0 +1,157 @@
+package org.offpay.node.proposal;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import org.offpay.consensus.ReplicaUnavailableException;
+
+/**
+ * The work that waits for a log entry, and the rule for when it gets one. An entry costs far more
+ * CPU than a payment in it, so concurrent callers wait briefly to share one. A lone caller and a
+ * full entry never wait. Callers are admitted through {@link AdmissionLimit}, which bounds the
+ * queue.
+ */
+final class SubmissionQueue {
+  static final int FULL_ENTRY_PAYMENTS = 4096;
+  static final int FULL_ENTRY_COMMANDS = 512;
+  static final int MAX_PARTIAL_ENTRIES_IN_FLIGHT = 2;
+  static final int MAX_ENTRIES_IN_FLIGHT = 8;
+  private static final int FULL_ENTRY_COMMAND_BYTES = 256 << 10;
+  private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** The contents of one entry. A tick is proposed even if it has none. */
+  record Batch(
+      List<PendingCommand> commands,
+      List<PendingPayments> payments,
+      int paymentCount,
+      boolean isTick) {}
+
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition delayShortened = lock.newCondition();
+  private final Deque<PendingCommand> commands = new ArrayDeque<>();
+  private final Queue<PendingPayments> payments = new ArrayDeque<>();
+  private int paymentCount;
+  private boolean isTickRequested;
+  private int entriesInFlight;
+  private long lingerEndNanos = System.nanoTime();
+  private boolean isLingering;
+  private boolean isClosed;
+
+  /** An urgent command goes before all others, so that a bulk import does not delay transfers. */
+  void addCommand(PendingCommand command, boolean isUrgent) {
+    updateState(
+        () -> {
+          requireOpen();
+          if (isUrgent) {
+            commands.addFirst(command);
+          } else {
+            commands.addLast(command);
+          }
+        });
+  }
+
+  void addPayments(PendingPayments submission) {
+    updateState(
+        () -> {
+          requireOpen();
+          payments.add(submission);
+          paymentCount += submission.getUndecidedCount();
+        });
+  }
+
+  void requestTick() {
+    updateState(() -> isTickRequested = !isClosed);
+  }
+
+  /** Reports that the entry of a batch was applied, has failed or was not needed. */
+  void finishBatch() {
+    updateState(() -> entriesInFlight--);
+  }
+
+  /** Refuses new work, and releases what is queued without further delay. */
+  void close() {
+    updateState(() -> isClosed = true);
+  }
+
+  /** Blocks until an entry is due. Returns null when the queue is closed and empty. */
+  @Nullable Batch takeBatch() throws InterruptedException {
+    lock.lock();
+    try {
+      for (long delayNanos = getDelayNanos(); delayNanos > 0; delayNanos = getDelayNanos()) {
+        isLingering = delayNanos != Long.MAX_VALUE;
+        delayShortened.awaitNanos(delayNanos);
+      }
+      return hasWork() ? removeBatch() : null;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private Batch removeBatch() {
+    List<PendingCommand> batchCommands = new ArrayList<>();
+    int commandBytes = 0;
+    while (!commands.isEmpty()
+        && batchCommands.size() < FULL_ENTRY_COMMANDS
+        && commandBytes < FULL_ENTRY_COMMAND_BYTES) {
+      commandBytes += commands.element().encoded().length;
+      batchCommands.add(commands.remove());
+    }
+    List<PendingPayments> batchPayments = new ArrayList<>();
+    int batchPaymentCount = 0;
+    while (!payments.isEmpty() && batchPaymentCount < FULL_ENTRY_PAYMENTS) {
+      batchPaymentCount += payments.element().getUndecidedCount();
+      batchPayments.add(payments.remove());
+    }
+    Batch batch = new Batch(batchCommands, batchPayments, batchPaymentCount, isTickRequested);
+    paymentCount -= batchPaymentCount;
+    isTickRequested = false;
+    entriesInFlight++;
+    boolean hasConcurrentCallers =
+        batchCommands.size() + batchPayments.size() > 1 || entriesInFlight > 1;
+    lingerEndNanos = System.nanoTime() + (hasConcurrentCallers ? LINGER_NANOS : 0);
+    return batch;
+  }
+
+  private long getDelayNanos() {
+    if (isClosed) {
+      return 0;
+    }
+    if (paymentCount >= FULL_ENTRY_PAYMENTS || commands.size() >= FULL_ENTRY_COMMANDS) {
+      return entriesInFlight < MAX_ENTRIES_IN_FLIGHT ? 0 : Long.MAX_VALUE;
+    }
+    return hasWork() && entriesInFlight < MAX_PARTIAL_ENTRIES_IN_FLIGHT
+        ? lingerEndNanos - System.nanoTime()
+        : Long.MAX_VALUE;
+  }
+
+  private boolean hasWork() {
+    return isTickRequested || !commands.isEmpty() || !payments.isEmpty();
+  }
+
+  private void requireOpen() {
+    if (isClosed) {
+      throw new ReplicaUnavailableException(
+          ReplicaUnavailableException.Reason.NOT_LEADER, "the replica is closed");
+    }
+  }
+
+  /** Wakes the proposer only if it would otherwise wait too long, since a wake-up costs CPU too. */
+  private void updateState(Runnable update) {
+    lock.lock();
+    try {
+      update.run();
+      long delayNanos = getDelayNanos();
+      if (delayNanos <= 0 || (!isLingering && delayNanos != Long.MAX_VALUE)) {
+        delayShortened.signal();
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Turns a leader's payments and commands into few, large log entries. */
+package org.offpay.node.proposal;

@@ -1,0 +1,131 @@
+package org.offpay.node.replica;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.offpay.consensus.ReplicaUnavailableException;
+import org.offpay.consensus.ReplicatedStateMachine;
+import org.offpay.ledger.EntryResult;
+import org.offpay.ledger.Ledger;
+import org.offpay.ledger.api.query.ShardState;
+import org.offpay.node.proposal.ProposedEntry;
+import org.offpay.node.proposal.Proposer;
+import org.offpay.storage.ShardStore;
+import org.offpay.storage.StoreLimits;
+import org.offpay.storage.engine.DatabaseEnvironment;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Connects a ledger and its store to a Raft group. */
+final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LedgerStateMachine.class);
+
+  private final int shard;
+  private final int foundingShardCount;
+  private final DatabaseEnvironment environment;
+  private final Path storeDirectory;
+  private final Proposer proposer;
+  private volatile ShardStore store;
+  private volatile Ledger ledger;
+  private volatile ShardState state;
+  private boolean isLeader;
+
+  LedgerStateMachine(
+      int shard,
+      int foundingShardCount,
+      DatabaseEnvironment environment,
+      Path storeDirectory,
+      Proposer proposer)
+      throws IOException {
+    this.shard = shard;
+    this.foundingShardCount = foundingShardCount;
+    this.environment = environment;
+    this.storeDirectory = storeDirectory;
+    this.proposer = proposer;
+    openLedger(ShardStore.createEmpty(environment, StoreLimits.DEFAULT, storeDirectory));
+  }
+
+  /** Returns the current ledger. Loading a snapshot replaces it, so callers do not keep it. */
+  Ledger getLedger() {
+    return ledger;
+  }
+
+  ShardStore getStore() {
+    return store;
+  }
+
+  /** Returns the state after the last run of entries, without waiting for the ledger's lock. */
+  ShardState getState() {
+    return state;
+  }
+
+  @Override
+  public void applyEntry(long index, ByteBuffer data, @Nullable ProposedEntry proposal) {
+    EntryResult result;
+    try {
+      store.requireHealthy();
+      result = ledger.apply(data);
+    } catch (RuntimeException | Error e) {
+      if (proposal != null) {
+        proposal.fail(
+            new ReplicaUnavailableException(
+                ReplicaUnavailableException.Reason.NOT_LEADER,
+                "the replica failed at log index " + index));
+      }
+      throw e;
+    }
+    if (proposal != null) {
+      proposal.complete(result);
+    }
+  }
+
+  @Override
+  public void finishBatch() {
+    state = ledger.getState();
+    if (isLeader && ledger.isMaintenanceDue()) {
+      proposer.requestTick();
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> saveSnapshot(Path directory) {
+    return ledger.flush(() -> store.saveSnapshot(directory));
+  }
+
+  @Override
+  public void loadSnapshot(Path directory) throws IOException {
+    store.close();
+    openLedger(
+        ShardStore.restoreSnapshot(environment, StoreLimits.DEFAULT, storeDirectory, directory));
+  }
+
+  @Override
+  public void onLeaderStart(long term) {
+    isLeader = true;
+    proposer.holdExpiry();
+    proposer.requestTick();
+  }
+
+  @Override
+  public void onLeaderStop() {
+    isLeader = false;
+  }
+
+  @Override
+  public void onFailure(Throwable cause) {
+    LOGGER.error("The replica of shard {} has stopped", shard, cause);
+  }
+
+  private void openLedger(ShardStore openedStore) {
+    store = openedStore;
+    ledger = Ledger.open(shard, foundingShardCount, store.getRows(), store.getArchive());
+    state = ledger.getState();
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+}

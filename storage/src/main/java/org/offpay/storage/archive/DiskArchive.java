@@ -1,0 +1,156 @@
+package org.offpay.storage.archive;
+
+import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.offpay.ledger.store.Archive;
+import org.offpay.ledger.store.RowReader;
+import org.offpay.storage.engine.BackgroundWriter;
+import org.offpay.storage.engine.Database;
+import org.offpay.storage.engine.Generations;
+import org.offpay.storage.engine.Table;
+
+/**
+ * An {@link Archive} of records in a {@link RecordLog}, indexed in memory first and then in
+ * RocksDB.
+ */
+public final class DiskArchive implements Archive {
+  private final RecordLog records;
+  private final IndexSweeper sweeper;
+  private final BackgroundWriter writer;
+  private final int maxGenerationEntries;
+  private final RowReader storedSerials;
+  private final RowReader storedPostings;
+  private final Generations<SerialGeneration> recentSerials;
+  private final Generations<PostingGeneration> recentPostings;
+  private long startPosition;
+
+  public DiskArchive(
+      RecordLog records,
+      IndexSweeper sweeper,
+      Database database,
+      BackgroundWriter writer,
+      int maxGenerationEntries) {
+    this.records = records;
+    this.sweeper = sweeper;
+    this.writer = writer;
+    this.maxGenerationEntries = maxGenerationEntries;
+    storedSerials = database.createReader(Table.SERIALS);
+    storedPostings = database.createReader(Table.POSTINGS);
+    recentSerials =
+        new Generations<>(
+            writer,
+            SerialGeneration::new,
+            generation -> database.ingestRows(Table.SERIALS, generation::writeSorted));
+    recentPostings =
+        new Generations<>(
+            writer,
+            PostingGeneration::new,
+            generation -> database.ingestRows(Table.POSTINGS, generation::writeSorted));
+  }
+
+  @Override
+  public long append(byte[] record) {
+    return records.appendRecord(record);
+  }
+
+  @Override
+  public void indexSerial(long payer, long serial, long position) {
+    recentSerials.getActive().addEntry(payer, serial, position);
+    if (recentSerials.getActive().getEntryCount() == maxGenerationEntries) {
+      recentSerials.freezeActive();
+    }
+  }
+
+  @Override
+  public void indexWallet(long wallet, long position) {
+    recentPostings.getActive().addEntry(wallet, position);
+    if (recentPostings.getActive().getEntryCount() == maxGenerationEntries) {
+      recentPostings.freezeActive();
+    }
+  }
+
+  @Override
+  public void truncateBefore(long position) {
+    if (position > startPosition) {
+      startPosition = position;
+      records.deleteBefore(position);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] read(long position) {
+    return records.readRecord(position);
+  }
+
+  @Override
+  public long findSerial(long payer, long serial) {
+    for (SerialGeneration generation : recentSerials.listNewestFirst()) {
+      long position = generation.findPosition(payer, serial);
+      if (position != NO_POSITION) {
+        return position;
+      }
+    }
+    byte[] value = storedSerials.get(IndexCodec.encodeKey(payer, serial));
+    return value == null ? NO_POSITION : IndexCodec.decodeLastPosition(value);
+  }
+
+  @Override
+  public long[] listSerials(long payer, long fromSerial, long toSerial) {
+    Long2LongMap positionsBySerial = new Long2LongAVLTreeMap();
+    for (SerialGeneration generation : recentSerials.listNewestFirst()) {
+      generation.collectPositions(payer, fromSerial, toSerial, positionsBySerial);
+    }
+    storedSerials.scan(
+        IndexCodec.encodeKey(payer, fromSerial),
+        IndexCodec.encodeKey(payer, toSerial),
+        (key, value) -> {
+          positionsBySerial.put(
+              IndexCodec.decodeKeyNumber(key), IndexCodec.decodeLastPosition(value));
+          return true;
+        });
+    return positionsBySerial.values().toLongArray();
+  }
+
+  @Override
+  public long[] listPostings(long wallet, long fromPosition, int limit) {
+    List<PostingGeneration> generations = recentPostings.listNewestFirst();
+    LongArrayList page = new LongArrayList();
+    // A generation that is written meanwhile is visited twice, so only increasing positions count.
+    LongConsumer collector =
+        position -> {
+          if (page.size() < limit
+              && position >= (page.isEmpty() ? fromPosition : page.topLong() + 1)) {
+            page.add(position);
+          }
+        };
+    storedPostings.scan(
+        IndexCodec.encodeKey(wallet, fromPosition),
+        IndexCodec.encodeKey(wallet, Long.MAX_VALUE),
+        (key, value) -> {
+          IndexCodec.decodePositions(value, collector);
+          return page.size() < limit;
+        });
+    for (int index = generations.size() - 1; index >= 0 && page.size() < limit; index--) {
+      generations.get(index).visitPositions(wallet, collector);
+    }
+    return page.toLongArray();
+  }
+
+  /** Queues all index entries, so that the writer's next task sees exactly those in RocksDB. */
+  public void startFlush() {
+    if (recentSerials.getActive().getEntryCount() > 0) {
+      recentSerials.freezeActive();
+    }
+    if (recentPostings.getActive().getEntryCount() > 0) {
+      recentPostings.freezeActive();
+    }
+    // A sweep sees only stored rows, so it starts after the flush.
+    long sweepPosition = startPosition;
+    long endPosition = records.getEndPosition();
+    writer.submitWrite("start a sweep", () -> sweeper.sweepIfDue(sweepPosition, endPosition));
+  }
+}

@@ -1,0 +1,172 @@
+package org.offpay.storage.archive;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedByInterruptException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Locale;
+import java.util.NavigableSet;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentSkipListSet;
+import org.jspecify.annotations.Nullable;
+import org.offpay.storage.engine.Directories;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The archive's files. A segment is a run of fixed-size slots, named after the position of its
+ * first one. Only the last segment is ever appended to, and never after it has been hard-linked.
+ * One thread writes; any thread reads.
+ */
+final class SegmentFiles implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentFiles.class);
+  private static final String SUFFIX = ".segment";
+  private static final int MAX_OPEN_FILES = 64;
+
+  /** Spreads writeback evenly, because a burst at a snapshot would delay the Raft log's fsync. */
+  private static final long SYNC_INTERVAL_BYTES = 4 << 20;
+
+  private final Path directory;
+  private final int slotLength;
+  private final long maxSegmentBytes;
+  private final NavigableSet<Long> firstPositions = new ConcurrentSkipListSet<>();
+  private final LoadingCache<Long, FileChannel> readChannels;
+  private @Nullable FileChannel tailChannel;
+  private long unsyncedBytes;
+
+  SegmentFiles(Path directory, int slotLength, long maxSegmentBytes) throws IOException {
+    this.directory = Files.createDirectories(directory);
+    this.slotLength = slotLength;
+    this.maxSegmentBytes = maxSegmentBytes;
+    for (Path file : Directories.listFiles(directory)) {
+      firstPositions.add(Long.parseLong(file.getFileName().toString().replace(SUFFIX, "")));
+    }
+    readChannels =
+        Caffeine.newBuilder()
+            .maximumSize(MAX_OPEN_FILES)
+            .executor(Runnable::run)
+            .<Long, FileChannel>removalListener((position, channel, cause) -> closeChannel(channel))
+            .build(position -> FileChannel.open(resolveSegment(directory, position)));
+  }
+
+  /** Appends whole slots, of which the first has {@code position}. */
+  void appendSlots(long position, ByteBuffer slots) throws IOException {
+    if (tailChannel == null) {
+      tailChannel =
+          FileChannel.open(
+              resolveSegment(directory, position),
+              StandardOpenOption.CREATE_NEW,
+              StandardOpenOption.WRITE);
+      firstPositions.add(position);
+    }
+    while (slots.hasRemaining()) {
+      unsyncedBytes += tailChannel.write(slots);
+    }
+    if (unsyncedBytes >= SYNC_INTERVAL_BYTES) {
+      tailChannel.force(false);
+      unsyncedBytes = 0;
+    }
+    sealTailIfAtLeast(maxSegmentBytes);
+  }
+
+  /** Fills {@code slot} from a written position, or returns false if its segment was deleted. */
+  boolean readSlot(long position, byte[] slot) throws IOException {
+    while (true) {
+      Long firstPosition = firstPositions.floor(position);
+      if (firstPosition == null) {
+        return false;
+      }
+      try {
+        readFully(readChannels.get(firstPosition), (position - firstPosition) * slotLength, slot);
+        return true;
+      } catch (ClosedByInterruptException e) {
+        throw e;
+      } catch (ClosedChannelException e) {
+        // The cache evicted the channel during the read.
+        readChannels.invalidate(firstPosition);
+      } catch (CompletionException e) {
+        if (firstPositions.contains(firstPosition)) {
+          throw new IOException("cannot open segment " + firstPosition, e);
+        }
+      }
+    }
+  }
+
+  /**
+   * Deletes the segments that end at or before {@code position}; the last ends at {@code
+   * endPosition}.
+   */
+  void deleteBefore(long position, long endPosition) throws IOException {
+    for (long firstPosition : List.copyOf(firstPositions.headSet(position))) {
+      Long nextPosition = firstPositions.higher(firstPosition);
+      if ((nextPosition == null ? endPosition : nextPosition) > position) {
+        return;
+      }
+      if (nextPosition == null) {
+        sealTailIfAtLeast(0);
+      }
+      firstPositions.remove(firstPosition);
+      Files.delete(resolveSegment(directory, firstPosition));
+      readChannels.invalidate(firstPosition);
+    }
+  }
+
+  /** Hard-links the segments. A short tail is copied, so that a quiet shard has few files. */
+  void exportTo(Path targetDirectory) throws IOException {
+    sealTailIfAtLeast(maxSegmentBytes / 16);
+    Files.createDirectories(targetDirectory);
+    for (long firstPosition : firstPositions) {
+      Path source = resolveSegment(directory, firstPosition);
+      Path target = resolveSegment(targetDirectory, firstPosition);
+      if (tailChannel != null && firstPosition == firstPositions.last()) {
+        Files.copy(source, target);
+      } else {
+        Files.createLink(target, source);
+      }
+    }
+  }
+
+  private void sealTailIfAtLeast(long sizeBytes) throws IOException {
+    if (tailChannel != null && tailChannel.position() >= sizeBytes) {
+      tailChannel.close();
+      tailChannel = null;
+    }
+  }
+
+  private static Path resolveSegment(Path parent, long firstPosition) {
+    return parent.resolve(String.format(Locale.ROOT, "%019d%s", firstPosition, SUFFIX));
+  }
+
+  private static void readFully(FileChannel channel, long offset, byte[] bytes) throws IOException {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    while (buffer.hasRemaining()) {
+      if (channel.read(buffer, offset + buffer.position()) < 0) {
+        throw new EOFException("the segment ends before offset " + (offset + bytes.length));
+      }
+    }
+  }
+
+  private static void closeChannel(@Nullable FileChannel channel) {
+    try {
+      if (channel != null) {
+        channel.close();
+      }
+    } catch (IOException e) {
+      LOGGER.warn("Cannot close an archive segment", e);
+    }
+  }
+
+  @Override
+  public void close() {
+    closeChannel(tailChannel);
+    readChannels.invalidateAll();
+  }
+}

@@ -1,0 +1,256 @@
+package org.offpay.storage.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.offpay.ledger.store.RowReader;
+import org.offpay.ledger.store.RowReader.RowVisitor;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
+import org.rocksdb.SstFileWriter;
+
+/**
+ * A RocksDB database that is written only by ingesting sorted files, so it has no memtable and no
+ * write-ahead log. Thread-safe: a call during or after {@link #close} throws instead of touching
+ * freed native memory.
+ */
+public final class Database implements AutoCloseable {
+  @FunctionalInterface
+  private interface NativeCall<T> {
+    T call() throws RocksDBException, IOException;
+  }
+
+  @FunctionalInterface
+  private interface NativeAction {
+    void run() throws RocksDBException, IOException;
+  }
+
+  private final DatabaseEnvironment environment;
+  private final Path directory;
+  private final StoreHealth health;
+  private final RocksDB database;
+  private final Map<Table, ColumnFamilyHandle> handles = new EnumMap<>(Table.class);
+  private final ReadOptions latestReadOptions = new ReadOptions();
+  private final CompactRangeOptions compactionOptions = new CompactRangeOptions();
+  private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
+  private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
+
+  /** Opens the database in {@code directory}, or creates one if it is empty. */
+  public Database(DatabaseEnvironment environment, Path directory, StoreHealth health)
+      throws IOException {
+    this.environment = environment;
+    this.directory = directory;
+    this.health = health;
+    List<ColumnFamilyDescriptor> descriptors =
+        Stream.of(Table.values())
+            .map(
+                table ->
+                    new ColumnFamilyDescriptor(
+                        table.getColumnFamilyName(), environment.getTableOptions(table)))
+            .toList();
+    List<ColumnFamilyHandle> openedHandles = new ArrayList<>();
+    try {
+      database =
+          RocksDB.open(
+              environment.getDatabaseOptions(), directory.toString(), descriptors, openedHandles);
+    } catch (RocksDBException e) {
+      throw new IOException("cannot open the database in " + directory + ": " + e.getMessage(), e);
+    }
+    for (Table table : Table.values()) {
+      handles.put(table, openedHandles.remove(0));
+    }
+    // This allocates the flag that close sets, before any compaction copies the options.
+    compactionOptions.setCanceled(false);
+  }
+
+  /** Fills the new {@code directory} from a checkpoint, which stays unchanged. */
+  public static void restoreCheckpoint(Path checkpointDirectory, Path directory)
+      throws IOException {
+    Files.createDirectories(directory);
+    for (Path file : Directories.listFiles(checkpointDirectory)) {
+      Path target = directory.resolve(file.getFileName());
+      if (file.toString().endsWith(".sst")) {
+        Files.createLink(target, file);
+      } else {
+        Files.copy(file, target);
+      }
+    }
+  }
+
+  /** Returns a reader of the latest rows of {@code table}. */
+  public RowReader createReader(Table table) {
+    return new TableReader(table, latestReadOptions, null);
+  }
+
+  /** Pins the current rows of {@code table} until the result is closed. */
+  public PinnedRows pinRows(Table table) {
+    return callNative("pin rows", () -> new PinnedRows(table, database.getSnapshot()));
+  }
+
+  /** Atomically adds the rows that {@code rowSource} writes. */
+  public void ingestRows(Table table, Consumer<SortedFileWriter> rowSource) {
+    Path file = directory.resolve("ingest-" + Thread.currentThread().getName() + ".tmp");
+    runNative(
+        "write rows",
+        () -> {
+          try (EnvOptions fileOptions = new EnvOptions();
+              Options options =
+                  new Options(
+                      environment.getDatabaseOptions(), environment.getTableOptions(table));
+              SstFileWriter nativeWriter = new SstFileWriter(fileOptions, options);
+              IngestExternalFileOptions ingestOptions = new IngestExternalFileOptions()) {
+            SortedFileWriter writer = new SortedFileWriter(nativeWriter, file);
+            rowSource.accept(writer);
+            if (writer.finishFile()) {
+              ingestOptions.setMoveFiles(true).setWriteGlobalSeqno(false);
+              database.ingestExternalFile(
+                  handles.get(table), List.of(file.toString()), ingestOptions);
+              // A leftover link would let the next writer truncate a live table file.
+              Files.deleteIfExists(file);
+            }
+          }
+        });
+  }
+
+  /** Rewrites {@code table} without its deleted rows. */
+  public void compactTable(Table table) {
+    runNative(
+        "compact rows",
+        () -> database.compactRange(handles.get(table), null, null, compactionOptions));
+  }
+
+  /** Creates {@code checkpointDirectory} with hard links to the table files. */
+  public void createCheckpoint(Path checkpointDirectory) {
+    runNative(
+        "create a checkpoint",
+        () -> {
+          try (Checkpoint checkpoint = Checkpoint.create(database)) {
+            checkpoint.createCheckpoint(checkpointDirectory.toString());
+          }
+        });
+  }
+
+  private void runNative(String operation, NativeAction action) {
+    callNative(
+        operation,
+        () -> {
+          action.run();
+          return true;
+        });
+  }
+
+  private <T> T callNative(String operation, NativeCall<T> call) {
+    closeLock.readLock().lock();
+    try {
+      health.requireHealthy();
+      return call.call();
+    } catch (RocksDBException | IOException e) {
+      throw health.recordFailure(operation + " in " + directory, e);
+    } finally {
+      closeLock.readLock().unlock();
+    }
+  }
+
+  @Override
+  public void close() {
+    health.markClosed();
+    compactionOptions.setCanceled(true);
+    closeLock.writeLock().lock();
+    try {
+      snapshots.forEach(database::releaseSnapshot);
+      handles.values().forEach(ColumnFamilyHandle::close);
+      database.close();
+      latestReadOptions.close();
+      compactionOptions.close();
+    } finally {
+      closeLock.writeLock().unlock();
+    }
+  }
+
+  /** The rows of a table as they were at {@link #pinRows}. */
+  public final class PinnedRows extends TableReader implements AutoCloseable {
+    private PinnedRows(Table table, Snapshot snapshot) {
+      super(table, new ReadOptions().setSnapshot(snapshot), snapshot);
+      snapshots.add(snapshot);
+    }
+
+    @Override
+    public void close() {
+      readOptions.close();
+      runNative(
+          "unpin rows",
+          () -> {
+            if (snapshots.remove(snapshot)) {
+              database.releaseSnapshot(snapshot);
+            }
+          });
+    }
+  }
+
+  private class TableReader implements RowReader {
+    final ReadOptions readOptions;
+    final @Nullable Snapshot snapshot;
+    private final ColumnFamilyHandle handle;
+
+    TableReader(Table table, ReadOptions readOptions, @Nullable Snapshot snapshot) {
+      this.handle = requireNonNull(handles.get(table));
+      this.readOptions = readOptions;
+      this.snapshot = snapshot;
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      return callNative(
+              "read a row", () -> Optional.ofNullable(database.get(handle, readOptions, key)))
+          .orElse(null);
+    }
+
+    @Override
+    public void scan(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
+      runNative(
+          "scan rows",
+          () -> {
+            // An audit scans every pinned row once, which must not evict the working set.
+            try (Slice upperBound = new Slice(toKey);
+                ReadOptions options =
+                    new ReadOptions()
+                        .setSnapshot(snapshot)
+                        .setFillCache(snapshot == null)
+                        .setIterateUpperBound(upperBound);
+                RocksIterator iterator = database.newIterator(handle, options)) {
+              iterator.seek(fromKey);
+              while (iterator.isValid() && visitor.visit(iterator.key(), iterator.value())) {
+                health.requireHealthy();
+                iterator.next();
+              }
+              iterator.status();
+            }
+          });
+    }
+  }
+}

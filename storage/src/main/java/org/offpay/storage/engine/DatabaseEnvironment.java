@@ -1,0 +1,84 @@
+package org.offpay.storage.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.EnumMap;
+import java.util.Map;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.RocksDB;
+
+/** The RocksDB options and the block cache that all stores of a node share. Close it after them. */
+public final class DatabaseEnvironment implements AutoCloseable {
+  private static final long BLOCK_CACHE_BYTES = 256L << 20;
+  private static final int BLOOM_BITS_PER_KEY = 10;
+  private static final int SORTED_RUNS_BEFORE_COMPACTION = 8;
+
+  static {
+    RocksDB.loadLibrary();
+  }
+
+  private final LRUCache blockCache = new LRUCache(BLOCK_CACHE_BYTES);
+  private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
+  private final DBOptions databaseOptions =
+      new DBOptions()
+          .setCreateIfMissing(true)
+          .setCreateMissingColumnFamilies(true)
+          .setMaxOpenFiles(512)
+          // Every checkpoint copies the manifest.
+          .setMaxManifestFileSize(1 << 20)
+          .setBytesPerSync(4 << 20)
+          .setStatsDumpPeriodSec(0)
+          .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+          .setMaxLogFileSize(1 << 20)
+          .setKeepLogFileNum(2);
+  private final Map<Table, ColumnFamilyOptions> tableOptions = new EnumMap<>(Table.class);
+
+  public DatabaseEnvironment() {
+    for (Table table : Table.values()) {
+      tableOptions.put(table, createTableOptions(table));
+    }
+  }
+
+  DBOptions getDatabaseOptions() {
+    return databaseOptions;
+  }
+
+  ColumnFamilyOptions getTableOptions(Table table) {
+    return requireNonNull(tableOptions.get(table));
+  }
+
+  private ColumnFamilyOptions createTableOptions(Table table) {
+    // Partitioned indexes and filters live in the block cache, so memory does not grow with data.
+    BlockBasedTableConfig format =
+        new BlockBasedTableConfig()
+            .setBlockCache(blockCache)
+            .setCacheIndexAndFilterBlocks(true)
+            .setIndexType(IndexType.kTwoLevelIndexSearch);
+    if (table != Table.POSTINGS) {
+      format.setFilterPolicy(bloomFilter).setPartitionFilters(true);
+    }
+    return new ColumnFamilyOptions()
+        .setTableFormatConfig(format)
+        // Tiered compaction rewrites a row fewer times than leveled compaction.
+        .setCompactionStyle(CompactionStyle.UNIVERSAL)
+        .setLevel0FileNumCompactionTrigger(SORTED_RUNS_BEFORE_COMPACTION)
+        .setCompressionType(
+            table == Table.ROWS ? CompressionType.LZ4_COMPRESSION : CompressionType.NO_COMPRESSION);
+  }
+
+  @Override
+  public void close() {
+    tableOptions.values().forEach(ColumnFamilyOptions::close);
+    databaseOptions.close();
+    bloomFilter.close();
+    blockCache.close();
+  }
+}

@@ -1,0 +1,98 @@
+package org.offpay.storage.rows;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.offpay.ledger.store.RowReader;
+import org.offpay.ledger.store.RowStore;
+import org.offpay.storage.engine.BackgroundWriter;
+import org.offpay.storage.engine.Database;
+import org.offpay.storage.engine.Generations;
+import org.offpay.storage.engine.Table;
+
+/** A {@link RowStore} whose writes collect in memory and reach RocksDB one generation at a time. */
+public final class DiskRowStore implements RowStore {
+  private final Database database;
+  private final BackgroundWriter writer;
+  private final long maxGenerationBytes;
+  private final LongConsumer cutListener;
+  private final RowReader storedRows;
+  private final Generations<RowGeneration> generations;
+  private final Cuts cuts = new Cuts();
+
+  public DiskRowStore(
+      Database database,
+      BackgroundWriter writer,
+      long maxGenerationBytes,
+      LongConsumer cutListener) {
+    this.cutListener = cutListener;
+    this.database = database;
+    this.writer = writer;
+    this.maxGenerationBytes = maxGenerationBytes;
+    storedRows = database.createReader(Table.ROWS);
+    generations =
+        new Generations<>(writer, RowGeneration::new, generation -> generation.writeTo(database));
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    for (RowGeneration generation : generations.listNewestFirst()) {
+      Optional<byte[]> value = generation.getOverlay().get(key);
+      if (value != null) {
+        return value.orElse(null);
+      }
+    }
+    return storedRows.get(key);
+  }
+
+  @Override
+  public void scan(byte[] fromKey, byte[] toKey, RowVisitor visitor) {
+    new MergingScan(generations.listNewestFirst(), toKey, visitor).scanFrom(fromKey, storedRows);
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    getWritableGeneration().writeRow(key, value);
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    getWritableGeneration().writeRow(key, null);
+  }
+
+  @Override
+  public void writeDeferred(byte[] key, byte @Nullable [] value) {
+    getWritableGeneration().writeDeferred(key, value);
+  }
+
+  @Override
+  public void cut(long epoch) {
+    startFlush();
+    CompletableFuture<Database.PinnedRows> rows = new CompletableFuture<>();
+    CompletableFuture<Void> pinning =
+        writer.submitWrite("cut epoch " + epoch, () -> rows.complete(database.pinRows(Table.ROWS)));
+    cuts.addCut(epoch, pinning.thenCompose(unused -> rows));
+    cutListener.accept(epoch);
+  }
+
+  @Override
+  public <T> @Nullable T readCut(long epoch, Function<RowReader, T> reader) {
+    return cuts.readCut(epoch, reader);
+  }
+
+  /** Queues all earlier writes, so that the writer's next task sees exactly those in RocksDB. */
+  public void startFlush() {
+    if (generations.getActive().getSizeBytes() > 0) {
+      generations.freezeActive();
+    }
+  }
+
+  private RowGeneration getWritableGeneration() {
+    if (generations.getActive().getSizeBytes() >= maxGenerationBytes) {
+      generations.freezeActive();
+    }
+    return generations.getActive();
+  }
+}

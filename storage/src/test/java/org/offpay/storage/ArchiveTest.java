@@ -1,0 +1,159 @@
+package org.offpay.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.offpay.ledger.api.feed.FeedCodec;
+import org.offpay.ledger.store.Archive;
+import org.offpay.storage.engine.StorageException;
+
+/** The record at position p is serial p / 7 of payer p % 7, and credits payee p % 3. */
+class ArchiveTest extends StoreFixture {
+  private static final int PAYER_COUNT = 7;
+  private static final int PAYEE_COUNT = 3;
+
+  @Test
+  void readAndIndexes_recordsInMemoryAndOnDisk_returnEveryRecord() {
+    for (int endPosition = 0; endPosition < 1500; endPosition += 131) {
+      appendRecords(endPosition, endPosition + 131);
+      verifyRecords(0, endPosition + 131);
+    }
+  }
+
+  @Test
+  void readAndIndexes_concurrentWithWriter_seeEveryEarlierWrite() {
+    AtomicLong endPosition = new AtomicLong(1);
+    appendRecords(0, 1);
+    CompletableFuture<Void> writer =
+        CompletableFuture.runAsync(
+            () -> {
+              for (long position = 1; position < 10_000; position = endPosition.incrementAndGet()) {
+                appendRecords(position, position + 1);
+              }
+            });
+    while (!writer.isDone()) {
+      long end = endPosition.get();
+      verifyRecords(Math.max(0, end - 700), end);
+    }
+    writer.join();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 8, 500})
+  void restoreSnapshot_appendsAfterSave_continuesAtSavedPosition(int savedCount)
+      throws IOException {
+    appendRecords(0, savedCount);
+    Path snapshot = saveSnapshot();
+    long snapshotBytes = sumSizes(snapshot, ".segment");
+
+    for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+      appendRecords(savedCount, savedCount + 300);
+      saveSnapshot();
+      verifyRecords(0, savedCount + 300);
+      restoreSnapshot(snapshot);
+
+      assertThat(store.getArchive().findSerial(savedCount % PAYER_COUNT, savedCount / PAYER_COUNT))
+          .isEqualTo(Archive.NO_POSITION);
+      assertThat(store.getArchive().listPostings(0, savedCount, 10)).isEmpty();
+      assertThat(sumSizes(snapshot, ".segment")).isEqualTo(snapshotBytes);
+    }
+  }
+
+  @Test
+  void read_corruptRecord_failsStore() throws IOException {
+    appendRecords(0, 100);
+    saveSnapshot();
+    flipBit(listFiles(getWorkingDirectory(), ".segment").get(0), 300);
+
+    assertThat(store.getArchive().read(0)).isEqualTo(createRecord(0));
+    assertThatThrownBy(() -> store.getArchive().read(1))
+        .hasMessageContainingAll("record 1", "checksum mismatch");
+    assertThatThrownBy(store::requireHealthy).isInstanceOf(StorageException.class);
+  }
+
+  @Test
+  @Timeout(120)
+  void truncateBefore_severalGenerations_keepsDiskFlat() throws IOException {
+    int generationSize = 2000;
+    appendRecords(0, generationSize);
+    Path first = saveSnapshot();
+
+    for (long start = generationSize; start <= 4L * generationSize; start += generationSize) {
+      appendRecords(start, start + generationSize);
+      store.getArchive().truncateBefore(start);
+      // The sweep runs in the background after a snapshot.
+      Path latest = saveSnapshot();
+      while (store.getArchive().listSerials(0, 0, start / PAYER_COUNT).length > 0
+          || sumSizes(latest, ".sst") > sumSizes(first, ".sst") * 3 / 2) {
+        latest = saveSnapshot();
+      }
+
+      verifyRecords(start, start + generationSize);
+      assertThat(store.getArchive().read(start - generationSize)).isNull();
+      assertThat(sumSizes(latest, ".segment"))
+          .isLessThan(sumSizes(first, ".segment") + 2 * LIMITS.segmentBytes());
+    }
+  }
+
+  @Test
+  void append_afterWholeArchiveIsTruncated_startsNewSegment() throws IOException {
+    appendRecords(0, 2);
+    saveSnapshot();
+    store.getArchive().truncateBefore(2);
+    appendRecords(2, 50);
+    restoreSnapshot(saveSnapshot());
+
+    assertThat(store.getArchive().read(1)).isNull();
+    verifyRecords(2, 50);
+  }
+
+  private void appendRecords(long fromPosition, long toPosition) {
+    Archive archive = store.getArchive();
+    for (long position = fromPosition; position < toPosition; position++) {
+      assertThat(archive.append(createRecord(position))).isEqualTo(position);
+      archive.indexSerial(position % PAYER_COUNT, position / PAYER_COUNT, position);
+      archive.indexWallet(position % PAYEE_COUNT, position);
+    }
+  }
+
+  private void verifyRecords(long fromPosition, long toPosition) {
+    Archive archive = store.getArchive();
+    long[] postings =
+        LongStream.range(fromPosition, toPosition)
+            .filter(position -> position % PAYEE_COUNT == 0)
+            .toArray();
+    assertThat(archive.listPostings(0, fromPosition, postings.length)).isEqualTo(postings);
+    long[] payments =
+        LongStream.range(fromPosition, toPosition)
+            .filter(position -> position % PAYER_COUNT == 0)
+            .toArray();
+    long fromSerial = payments[0] / PAYER_COUNT;
+    assertThat(archive.listSerials(0, fromSerial, fromSerial + payments.length))
+        .isEqualTo(payments);
+    for (long position = toPosition - 1; position >= fromPosition; position--) {
+      assertThat(archive.read(position)).isEqualTo(createRecord(position));
+      assertThat(archive.findSerial(position % PAYER_COUNT, position / PAYER_COUNT))
+          .isEqualTo(position);
+    }
+  }
+
+  private static byte[] createRecord(long position) {
+    byte[] record = new byte[FeedCodec.RECORD_LENGTH];
+    new SplittableRandom(position).nextBytes(record);
+    return record;
+  }
+
+  private static long sumSizes(Path snapshot, String suffix) throws IOException {
+    return listFiles(snapshot, suffix).stream().mapToLong(file -> file.toFile().length()).sum();
+  }
+}
