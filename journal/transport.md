@@ -58,3 +58,6 @@ a leader is overloaded. The client instead asks the other replicas for their sta
 
 Netty builds a context from a key and a certificate that do not belong together, so a reload would have adopted a
 mismatched pair. `KeyPairCheck` refuses it. Key and certificate share one file so that one rename replaces both.
+
+On two cores, a call whose connect raced with `Transport.close` never completed, because no event loop was left to
+report the failure. The transport now tracks its client connections and closes the remaining ones itself.

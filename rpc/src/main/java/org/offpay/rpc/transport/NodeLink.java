@@ -278,6 +278,7 @@ public final class NodeLink implements AutoCloseable {
       lastFailure = failure;
       lastFailureNanos = System.nanoTime();
       connection = null;
+      transport.removeConnection(this);
       failCalls(call -> true, () -> failure);
       isConnected = false;
     }

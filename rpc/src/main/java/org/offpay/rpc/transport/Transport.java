@@ -21,9 +21,13 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.offpay.rpc.config.Address;
@@ -44,10 +48,18 @@ public final class Transport implements AutoCloseable {
   private final TlsCredentials credentials;
   private final EventLoopGroup eventLoops;
   private final ChannelGroup channels;
+  private final Set<Connection> clientConnections = ConcurrentHashMap.newKeySet();
 
   /** Name resolution and file reads: at most one task per link and one reload at a time. */
   private final ExecutorService blockingExecutor =
-      Executors.newCachedThreadPool(new DefaultThreadFactory("rpc-blocking", true));
+      new ThreadPoolExecutor(
+          0,
+          Integer.MAX_VALUE,
+          5,
+          TimeUnit.SECONDS,
+          new SynchronousQueue<>(),
+          new DefaultThreadFactory("rpc-blocking", true),
+          new ThreadPoolExecutor.DiscardPolicy());
 
   /** Starts one I/O thread for every 8 processors, at least 1 and at most 4. */
   public Transport(TlsCredentials credentials) {
@@ -109,6 +121,7 @@ public final class Transport implements AutoCloseable {
 
   /** Connects in the background. {@code connection} is told of success and failure alike. */
   void connect(Address address, EventLoop eventLoop, Connection connection) {
+    clientConnections.add(connection);
     Bootstrap bootstrap =
         new Bootstrap()
             .group(eventLoop)
@@ -126,6 +139,10 @@ public final class Transport implements AutoCloseable {
                         connection.close("cannot connect: " + result.cause());
                       }
                     }));
+  }
+
+  void removeConnection(Connection connection) {
+    clientConnections.remove(connection);
   }
 
   private ChannelInitializer<Channel> createInitializer(
@@ -156,7 +173,20 @@ public final class Transport implements AutoCloseable {
   /** Closes every server and link. Outstanding calls fail. */
   @Override
   public void close() {
-    eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     blockingExecutor.shutdownNow();
+    try {
+      blockingExecutor.awaitTermination(1, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+    // A connect that raced with the shutdown gets no event from its terminated event loop. Netty
+    // reports failed registrations on the global executor, so these closes cannot run concurrently.
+    GlobalEventExecutor.INSTANCE
+        .submit(
+            () ->
+                clientConnections.forEach(
+                    connection -> connection.close("the transport is closed")))
+        .awaitUninterruptibly();
   }
 }

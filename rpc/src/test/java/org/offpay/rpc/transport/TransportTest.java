@@ -203,6 +203,18 @@ class TransportTest {
   }
 
   @Test
+  void close_concurrentWithConnect_failsCall() {
+    for (int round = 0; round < 200; round++) {
+      Transport transport = new Transport(clientTransport.getCredentials(), 1);
+      CompletableFuture<byte[]> response =
+          call(transport.createLink(0, server.getAddress()), Service.SHARD, PAYLOAD);
+      transport.selectEventLoop().submit(() -> {}).awaitUninterruptibly();
+      transport.close();
+      awaitFailure(response, RpcException.class);
+    }
+  }
+
+  @Test
   void listen_portInUse_namesAddress() {
     assertThatThrownBy(() -> serverTransport.listen(server.getAddress()))
         .isInstanceOf(IOException.class)
