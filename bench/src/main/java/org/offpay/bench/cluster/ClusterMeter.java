@@ -1,9 +1,7 @@
 package org.offpay.bench.cluster;
 
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse.BodyHandlers;
+import static org.offpay.launcher.admin.MetricsProbe.sumSeries;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.bench.cluster.UsageSample.ServerUsage;
 import org.offpay.launcher.LocalCluster;
 import org.offpay.launcher.ServerId;
+import org.offpay.launcher.admin.MetricsProbe;
 import org.offpay.launcher.process.ResourceUsage;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ShardState;
@@ -27,14 +26,11 @@ import org.offpay.rpc.shard.ShardClient;
  * cluster, otherwise through each server's monitoring port.
  */
 public final class ClusterMeter {
-  private static final Duration SCRAPE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration SHARD_TIMEOUT = Duration.ofSeconds(60);
 
   /** Disk and memory in use: sums over the nodes, except {@code maxRssBytes}. */
   public record NodeFootprint(long ledgerBytes, long raftLogBytes, long maxRssBytes) {}
 
-  private final HttpClient http =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final Topology topology;
   private final ShardClient shardClient;
   private final List<ServerId> servers;
@@ -109,18 +105,7 @@ public final class ClusterMeter {
   }
 
   private CompletableFuture<Void> scrapeServer(ServerId server, Map<ServerId, String> texts) {
-    URI uri = URI.create("http://" + server.getMonitoringAddress(topology) + "/metrics");
-    return http.sendAsync(
-            HttpRequest.newBuilder(uri).timeout(SCRAPE_TIMEOUT).build(), BodyHandlers.ofString())
-        .thenAccept(response -> texts.put(server, response.body()))
-        .exceptionally(serverDown -> null);
-  }
-
-  private static double sumSeries(String metrics, String name) {
-    return metrics
-        .lines()
-        .filter(line -> line.startsWith(name + " ") || line.startsWith(name + "{"))
-        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
-        .sum();
+    return MetricsProbe.fetchMetrics(server.getMonitoringAddress(topology))
+        .thenAccept(metrics -> metrics.ifPresent(text -> texts.put(server, text)));
   }
 }
