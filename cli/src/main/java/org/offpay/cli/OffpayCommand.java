@@ -12,6 +12,7 @@ import org.offpay.cli.cluster.TopologyCommand;
 import org.offpay.cli.demo.DemoCommand;
 import org.offpay.cli.keys.KeysCommand;
 import org.offpay.cli.server.GatewayCommand;
+import org.offpay.cli.wallet.WalletCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -41,6 +42,7 @@ import picocli.CommandLine.ScopeType;
       BankCommand.class,
       AuditCommand.class,
       BenchCommand.class,
+      WalletCommand.class,
       HelpCommand.class,
     })
 public final class OffpayCommand {

@@ -1,0 +1,203 @@
+package org.offpay.cli.wallet;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.offpay.api.ApiJson;
+import org.offpay.api.Currency;
+import org.offpay.api.history.EventType;
+import org.offpay.api.history.StatementEntry;
+import org.offpay.api.history.StatementPage;
+import org.offpay.api.wallet.AllowanceRequest;
+import org.offpay.api.wallet.RefundRequest;
+import org.offpay.api.wallet.RefundResult;
+import org.offpay.protocol.Allowance;
+import org.offpay.protocol.PaymentId;
+import org.offpay.wallet.Direction;
+import org.offpay.wallet.OnlineWallet;
+import org.offpay.wallet.SyncResult;
+import org.offpay.wallet.Wallet;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that need the bank. */
+final class OnlineCommands {
+  private static final int STATEMENT_PAGE_SIZE = 1000;
+
+  private OnlineCommands() {}
+
+  @Command(name = "load", description = "Move money to escrow, to spend it offline.")
+  static final class Load extends WalletSubcommand {
+    @Parameters(paramLabel = "AMOUNT", description = "For example 50 or 49,99.")
+    private String amount;
+
+    @Option(
+        names = "--payments",
+        paramLabel = "COUNT",
+        description = "The most payments that it can make (default: the bank's policy).")
+    private @Nullable Integer serialCount;
+
+    @Override
+    void runCommand(WalletDirectory directory) throws IOException {
+      Currency currency = directory.openWallet().getCurrency();
+      Allowance allowance =
+          directory
+              .connectWallet()
+              .loadAllowance(
+                  new AllowanceRequest(
+                      currency.parseAmount(amount), serialCount, null, null, null));
+
+      record Result(
+          String allowanceId,
+          long ceiling,
+          int serialCount,
+          long expiresAtMillis,
+          long uploadDeadlineMillis) {}
+      output.printResult(
+          new Result(
+              allowance.id().toString(),
+              allowance.ceiling(),
+              allowance.serialCount(),
+              allowance.expiresAtMillis(),
+              allowance.uploadDeadlineMillis()),
+          "Loaded %s for up to %d payments until %s.%nWhat is unspent returns after %s."
+              .formatted(
+                  currency.formatAmount(allowance.ceiling()),
+                  allowance.serialCount(),
+                  WalletText.formatTime(allowance.expiresAtMillis()),
+                  WalletText.formatTime(allowance.uploadDeadlineMillis())));
+    }
+  }
+
+  @Command(
+      name = "sync",
+      description = "Upload own and carried payments, and refresh keys and allowances.")
+  static final class Sync extends WalletSubcommand {
+    @Override
+    void runCommand(WalletDirectory directory) throws IOException {
+      Wallet wallet = directory.openWallet();
+      SyncResult result = directory.connectWallet().synchronize();
+      int pendingCount = wallet.listPendingPayments().size();
+      String resumedWrite = ApiJson.formatEnum(result.resumedWrite());
+
+      record Result(List<PaymentView> decidedPayments, int pendingCount, String resumedWrite) {}
+      output.printResult(
+          new Result(PaymentView.ofAll(result.decidedPayments()), pendingCount, resumedWrite),
+          new WalletText(wallet.getCurrency()).describePayments(result.decidedPayments())
+              + (result.resumedWrite() == SyncResult.ResumedWrite.NONE
+                  ? ""
+                  : "Interrupted load or refund: " + resumedWrite + "\n")
+              + "Own payments pending: "
+              + pendingCount);
+    }
+  }
+
+  @Command(name = "refund", description = "Return all or part of a settled payment to its payer.")
+  static final class Refund extends WalletSubcommand {
+    @Parameters(
+        index = "0",
+        paramLabel = "PAYMENT",
+        description = "A number from 'list', or a payment id from 'statement'.")
+    private String payment;
+
+    @Parameters(
+        index = "1",
+        arity = "0..1",
+        paramLabel = "AMOUNT",
+        description = "Default: the whole payment.")
+    private @Nullable String amount;
+
+    @Override
+    void runCommand(WalletDirectory directory) throws IOException {
+      Wallet wallet = directory.openWallet();
+      Currency currency = wallet.getCurrency();
+      OnlineWallet online = directory.connectWallet();
+      // The bank refunds only a payment that it has settled.
+      online.uploadPayments();
+      RefundRequest whole =
+          payment.matches("\\d{1,18}") ? findByNumber(wallet) : findInStatement(online);
+      RefundResult result =
+          online.refundPayment(
+              amount == null
+                  ? whole
+                  : new RefundRequest(
+                      whole.payer(),
+                      whole.serial(),
+                      whole.paymentId(),
+                      currency.parseAmount(amount)));
+      output.printResult(
+          result,
+          "Refunded %s to %s (%s of %s in total)."
+              .formatted(
+                  currency.formatAmount(result.amount()),
+                  whole.payer(),
+                  currency.formatAmount(result.refundedTotal()),
+                  currency.formatAmount(whole.amount())));
+    }
+
+    private RefundRequest findByNumber(Wallet wallet) {
+      long number = Long.parseLong(payment);
+      return wallet.listPayments(number, 1).stream()
+          .filter(record -> record.number() == number && record.direction() == Direction.RECEIVED)
+          .map(record -> RefundRequest.of(record.getPayment(), record.getPayment().amount()))
+          .findFirst()
+          .orElseThrow(this::createNotFoundError);
+    }
+
+    private RefundRequest findInStatement(OnlineWallet online) throws IOException {
+      PaymentId paymentId = PaymentId.parse(payment);
+      return readStatement(online).entries().stream()
+          .filter(
+              entry ->
+                  entry.type() == EventType.PAYMENT
+                      && entry.balanceChange() > 0
+                      && entry.reference().equals(paymentId.toString()))
+          .map(
+              entry ->
+                  new RefundRequest(
+                      requireNonNull(entry.counterparty()),
+                      requireNonNull(entry.serial()),
+                      paymentId,
+                      entry.amount()))
+          .findFirst()
+          .orElseThrow(this::createNotFoundError);
+    }
+
+    private IllegalArgumentException createNotFoundError() {
+      return new IllegalArgumentException("this wallet did not receive payment " + payment);
+    }
+  }
+
+  @Command(name = "statement", description = "Print the bank's statement, oldest first.")
+  static final class Statement extends WalletSubcommand {
+    @Override
+    void runCommand(WalletDirectory directory) throws IOException {
+      WholeStatement statement = readStatement(directory.connectWallet());
+      if (statement.truncated()) {
+        printNotice("Older entries are past the bank's retention period.");
+      }
+      output.printResult(
+          statement,
+          new WalletText(directory.openWallet().getCurrency())
+              .formatStatement(statement.entries()));
+    }
+  }
+
+  private record WholeStatement(List<StatementEntry> entries, boolean truncated) {}
+
+  private static WholeStatement readStatement(OnlineWallet online) throws IOException {
+    List<StatementEntry> entries = new ArrayList<>();
+    boolean truncated = false;
+    StatementPage page = null;
+    while (page == null || page.hasMore()) {
+      page = online.getStatement(page == null ? null : page.nextCursor(), STATEMENT_PAGE_SIZE);
+      entries.addAll(page.entries());
+      truncated |= page.truncated();
+    }
+    return new WholeStatement(entries, truncated);
+  }
+}

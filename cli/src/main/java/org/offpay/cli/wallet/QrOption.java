@@ -1,0 +1,43 @@
+package org.offpay.cli.wallet;
+
+import com.google.zxing.BarcodeFormat;
+import com.google.zxing.WriterException;
+import com.google.zxing.common.BitMatrix;
+import com.google.zxing.qrcode.QRCodeWriter;
+import picocli.CommandLine.Option;
+
+/** The {@code --qr} option: a message as a QR code that a phone scans from the terminal. */
+final class QrOption {
+  /** Indexed by the upper module (1) plus the lower module (2). */
+  static final String HALF_BLOCKS = " ▀▄█";
+
+  private static final String BLACK_ON_WHITE = "\033[30;107m";
+  private static final String RESET_COLORS = "\033[0m";
+
+  @Option(names = "--qr", description = "Print the message as a QR code.")
+  private boolean enabled;
+
+  String renderMessage(String text) {
+    return enabled ? renderQrCode(text) : text;
+  }
+
+  static String renderQrCode(String text) {
+    BitMatrix modules;
+    try {
+      modules = new QRCodeWriter().encode(text, BarcodeFormat.QR_CODE, 0, 0);
+    } catch (WriterException e) {
+      throw new IllegalArgumentException(
+          "a message of " + text.length() + " characters does not fit in a QR code", e);
+    }
+    StringBuilder lines = new StringBuilder();
+    for (int y = 0; y < modules.getHeight(); y += 2) {
+      lines.append(BLACK_ON_WHITE);
+      for (int x = 0; x < modules.getWidth(); x++) {
+        boolean isLowerDark = y + 1 < modules.getHeight() && modules.get(x, y + 1);
+        lines.append(HALF_BLOCKS.charAt((modules.get(x, y) ? 1 : 0) + (isLowerDark ? 2 : 0)));
+      }
+      lines.append(RESET_COLORS).append('\n');
+    }
+    return lines.toString();
+  }
+}

@@ -1,0 +1,23 @@
+package org.offpay.cli.wallet;
+
+import picocli.CommandLine.Command;
+
+/** Groups the commands that act as one phone. */
+@Command(
+    name = "wallet",
+    description = "Act as a phone: pay and accept offline, and carry payments for others.",
+    subcommands = {
+      EnrolCommand.class,
+      OnlineCommands.Load.class,
+      ExchangeCommands.Request.class,
+      ExchangeCommands.Pay.class,
+      ExchangeCommands.Accept.class,
+      ExchangeCommands.Confirm.class,
+      ExchangeCommands.Limit.class,
+      OnlineCommands.Sync.class,
+      ListCommand.class,
+      BalanceCommand.class,
+      OnlineCommands.Refund.class,
+      OnlineCommands.Statement.class
+    })
+public final class WalletCommand {}

@@ -1,0 +1,45 @@
+package org.offpay.cli.wallet;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.offpay.cli.bank.ApiOutput;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** A command on the wallet in {@code --directory}. */
+abstract class WalletSubcommand implements Callable<Integer> {
+  @Option(
+      names = {"-d", "--directory"},
+      paramLabel = "DIR",
+      defaultValue = "${env:OFFPAY_WALLET:-offpay-wallet}",
+      description =
+          "The wallet's directory (default: the OFFPAY_WALLET variable, or ./offpay-wallet).")
+  private Path path;
+
+  @Mixin ApiOutput output;
+  @Spec private CommandSpec command;
+
+  @Override
+  public final Integer call() throws IOException {
+    try (WalletDirectory directory = openDirectory(path)) {
+      runCommand(directory);
+    }
+    return ExitCode.OK;
+  }
+
+  WalletDirectory openDirectory(Path directoryPath) throws IOException {
+    return WalletDirectory.open(directoryPath);
+  }
+
+  abstract void runCommand(WalletDirectory directory) throws IOException;
+
+  /** Prints to standard error, which keeps standard output fit for a pipe. */
+  final void printNotice(String text) {
+    command.commandLine().getErr().println(text);
+    command.commandLine().getErr().flush();
+  }
+}

@@ -1,0 +1,136 @@
+package org.offpay.cli.wallet;
+
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.offpay.api.ApiJson;
+import org.offpay.api.Currency;
+import org.offpay.api.history.StatementEntry;
+import org.offpay.cli.common.TextTable;
+import org.offpay.protocol.Allowance;
+import org.offpay.protocol.PayeeAddress;
+import org.offpay.protocol.Payment;
+import org.offpay.protocol.Verdict;
+import org.offpay.protocol.peer.RequestTerms;
+import org.offpay.wallet.AllowanceRecord;
+import org.offpay.wallet.Direction;
+import org.offpay.wallet.PaymentRecord;
+import org.offpay.wallet.WalletSummary;
+
+/** Formats a wallet's records for people. */
+record WalletText(Currency currency) {
+  private static final DateTimeFormatter TIME_FORMAT =
+      DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm z", Locale.ROOT)
+          .withZone(ZoneId.systemDefault());
+
+  static String formatTime(long timeMillis) {
+    return TIME_FORMAT.format(Instant.ofEpochMilli(timeMillis));
+  }
+
+  String describePayment(PaymentRecord record) {
+    return "Payment "
+        + record.number()
+        + ", "
+        + formatAmount(record)
+        + " "
+        + formatParty(record)
+        + ": "
+        + formatState(record);
+  }
+
+  /** Returns one line for each of {@code records}. */
+  String describePayments(List<PaymentRecord> records) {
+    return records.stream()
+        .map(record -> describePayment(record) + "\n")
+        .collect(Collectors.joining());
+  }
+
+  String describeRequest(RequestTerms terms) {
+    return currency.formatAmount(terms.amount())
+        + " to "
+        + formatPayee(terms.payee().displayName(), terms.payee().address());
+  }
+
+  String formatPayments(List<PaymentRecord> records) {
+    TextTable table = new TextTable("NUMBER", "CREATED", "AMOUNT", "PARTY", "STATE", "UPLOAD BY");
+    for (PaymentRecord record : records) {
+      table.addRow(
+          record.number(),
+          formatTime(record.getPayment().createdAtMillis()),
+          formatAmount(record),
+          formatParty(record),
+          formatState(record),
+          record.state().isPending() ? formatTime(record.uploadDeadlineMillis()) : "");
+    }
+    return table.toString();
+  }
+
+  String formatTotals(WalletSummary.Totals totals) {
+    return currency.formatAmount(totals.pending())
+        + " pending, "
+        + currency.formatAmount(totals.settled())
+        + " settled"
+        + (totals.rejected() == 0
+            ? ""
+            : ", " + currency.formatAmount(totals.rejected()) + " rejected");
+  }
+
+  String formatAllowances(WalletSummary summary) {
+    TextTable table = new TextTable("UNSPENT", "PAYMENTS LEFT", "PAY UNTIL", "RETURNS AFTER");
+    for (AllowanceRecord record : summary.allowances()) {
+      Allowance terms = record.getTerms();
+      String expiry =
+          summary.timeMillis() > terms.expiresAtMillis()
+              ? "expired"
+              : formatTime(terms.expiresAtMillis());
+      table.addRow(
+          currency.formatAmount(record.getRemainingAmount()),
+          record.getRemainingSerialCount(),
+          record.spendable() ? expiry : "not on this phone",
+          formatTime(terms.uploadDeadlineMillis()));
+    }
+    return summary.allowances().isEmpty() ? "" : table.toString();
+  }
+
+  String formatStatement(List<StatementEntry> entries) {
+    TextTable table =
+        new TextTable("TIME", "TYPE", "BALANCE CHANGE", "ESCROW CHANGE", "PARTY", "REFERENCE");
+    for (StatementEntry entry : entries) {
+      table.addRow(
+          formatTime(entry.timeMillis()),
+          ApiJson.formatEnum(entry.type()),
+          currency.formatAmount(entry.balanceChange()),
+          currency.formatAmount(entry.escrowChange()),
+          Objects.toString(entry.counterparty(), ""),
+          entry.reference());
+    }
+    return table.toString();
+  }
+
+  private String formatAmount(PaymentRecord record) {
+    return currency.formatAmount(record.getPayment().amount());
+  }
+
+  private static String formatParty(PaymentRecord record) {
+    Payment payment = record.getPayment();
+    return record.direction() == Direction.SENT
+        ? "to " + formatPayee(record.payeeName(), payment.payee())
+        : "from " + payment.payer();
+  }
+
+  private static String formatPayee(String displayName, PayeeAddress address) {
+    return displayName.isEmpty() ? address.wallet().toString() : displayName;
+  }
+
+  private static String formatState(PaymentRecord record) {
+    Verdict verdict = record.verdict();
+    String state = ApiJson.formatEnum(record.state());
+    return verdict == null || verdict.isReceipt()
+        ? state
+        : state + " (" + ApiJson.formatEnum(verdict.outcome()) + ")";
+  }
+}
