@@ -4,14 +4,17 @@ import java.util.Objects;
 import org.offpay.cli.audit.AuditCommand;
 import org.offpay.cli.bank.BankCommand;
 import org.offpay.cli.bench.BenchCommand;
+import org.offpay.cli.cluster.BackupCommand;
 import org.offpay.cli.cluster.ClusterCommand;
 import org.offpay.cli.cluster.InitCommand;
+import org.offpay.cli.cluster.OverrideRecoveryCommand;
 import org.offpay.cli.cluster.StatusCommand;
 import org.offpay.cli.cluster.TlsCommand;
 import org.offpay.cli.cluster.TopologyCommand;
 import org.offpay.cli.demo.DemoCommand;
 import org.offpay.cli.keys.KeysCommand;
 import org.offpay.cli.server.GatewayCommand;
+import org.offpay.cli.server.NodeCommand;
 import org.offpay.cli.wallet.WalletCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -34,11 +37,14 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       ClusterCommand.class,
       InitCommand.class,
+      NodeCommand.class,
       GatewayCommand.class,
       StatusCommand.class,
       TopologyCommand.class,
       KeysCommand.class,
       TlsCommand.class,
+      BackupCommand.class,
+      OverrideRecoveryCommand.class,
       BankCommand.class,
       AuditCommand.class,
       BenchCommand.class,

@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.offpay.protocol.crypto.PortableCryptoProvider;
 import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.keys.Curve25519Key;
 import org.offpay.rpc.config.ConfigCodec;
+import org.offpay.rpc.config.DurableFiles;
 import org.offpay.rpc.config.FileNames;
 import org.offpay.rpc.tls.Identity;
 
@@ -53,6 +55,14 @@ public final class KeyFiles {
   public static OfflineKeys readOfflineKeys(Path offlineDirectory) {
     return OfflineKeys.importKeys(
         readSecret(offlineDirectory.resolve(ROOT_KEY)), readWrappingKey(offlineDirectory));
+  }
+
+  public static void copyOfflineKeys(Path sourceDirectory, Path targetDirectory)
+      throws IOException {
+    for (String name : List.of(ROOT_KEY, WRAPPING_KEY)) {
+      DurableFiles.write(
+          targetDirectory.resolve(name), Files.readAllBytes(sourceDirectory.resolve(name)));
+    }
   }
 
   public static SecretBytes readWrappingKey(Path directory) {

@@ -7,8 +7,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.apache.commons.io.FileUtils;
 import org.offpay.consensus.RaftHost;
+import org.offpay.launcher.admin.ClusterAdmin;
 import org.offpay.launcher.admin.ReadinessProbe;
 import org.offpay.launcher.process.MachineCapacity;
 import org.offpay.launcher.process.ServerProcess;
@@ -54,6 +56,19 @@ public final class LocalServers {
       startServer(server, List.of());
     }
     servers.forEach(this::waitUntilReady);
+  }
+
+  /** Restarts one server at a time, each only while the cluster is healthy. */
+  public void restartAll(ClusterAdmin admin, Consumer<ServerId> restartListener)
+      throws IOException {
+    admin.waitUntilHealthy(READY_TIMEOUT);
+    for (ServerId server : directory.listServers()) {
+      getProcess(server).stop();
+      startServer(server, List.of());
+      waitUntilReady(server);
+      admin.waitUntilHealthy(READY_TIMEOUT);
+      restartListener.accept(server);
+    }
   }
 
   /** Waits for the server's {@code /ready} endpoint. Fails at once if any server has crashed. */

@@ -6,12 +6,10 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.time.Duration;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.offpay.launcher.ClusterDirectory;
 import org.offpay.launcher.LocalClusterOptions;
 import org.offpay.launcher.LocalServers;
-import org.offpay.launcher.ServerId;
 import org.offpay.launcher.admin.ClusterAdmin;
 import org.offpay.launcher.network.PortAllocator;
 import org.offpay.launcher.process.MachineCapacity;
@@ -88,16 +86,9 @@ public final class ClusterCommand {
   @Command(name = "restart", description = "Restart the servers one at a time, without downtime.")
   void restartCluster(@Mixin DirectoryOption directoryOption) throws IOException {
     ClusterDirectory directory = directoryOption.getDirectory();
-    LocalServers servers = attachServers(directory);
     try (ClusterAdmin admin = ClusterAdmin.connect(directory)) {
-      admin.waitUntilHealthy(HEALTH_TIMEOUT);
-      for (ServerId server : directory.listServers()) {
-        servers.getProcess(server).stop();
-        servers.startServer(server, List.of());
-        servers.waitUntilReady(server);
-        admin.waitUntilHealthy(HEALTH_TIMEOUT);
-        getOutput().println("Restarted " + server);
-      }
+      attachServers(directory)
+          .restartAll(admin, server -> getOutput().println("Restarted " + server));
     }
   }
 

@@ -35,7 +35,12 @@ public final class KeyOperations {
 
   /** Reads the current key ring from shard 0. */
   public KeyRing fetchRing() {
-    return watcher.refresh().join().value().decodeRing();
+    return fetchDocument().decodeRing();
+  }
+
+  /** Reads the current key ring from shard 0, in its signed form. */
+  public KeyRingDocument fetchDocument() {
+    return watcher.refresh().join().value();
   }
 
   /**

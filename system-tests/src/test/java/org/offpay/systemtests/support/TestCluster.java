@@ -96,6 +96,12 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
     return bank;
   }
 
+  /** Makes {@link #getBank} adopt changed TLS credentials and gateways. */
+  public void reconnectBank() throws IOException {
+    bank.close();
+    bank = new SampleBank(cluster.getDirectory());
+  }
+
   /** Runs an {@code offpay} command against this cluster, and returns its standard output. */
   public String runCommand(String... arguments) throws IOException {
     return tryCommand(arguments).requireSuccess();
