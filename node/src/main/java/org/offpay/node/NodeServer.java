@@ -10,6 +10,7 @@ import org.offpay.consensus.HostOptions;
 import org.offpay.consensus.RaftHost;
 import org.offpay.node.replica.ReplicaResources;
 import org.offpay.node.replica.ShardReplica;
+import org.offpay.node.warmup.WarmUp;
 import org.offpay.rpc.admin.NodeAdminClient;
 import org.offpay.rpc.config.NodeConfig;
 import org.offpay.rpc.config.Topology;

@@ -1,4 +1,4 @@
-package org.offpay.node;
+package org.offpay.node.warmup;
 
 import java.nio.ByteBuffer;
 import org.offpay.ledger.api.Decision;
@@ -14,23 +14,23 @@ import org.offpay.protocol.WalletId;
  * A funded wallet with one allowance, whose payments are unsigned. A shard accepts them because
  * only gateways verify signatures. For ledgers that hold no real money.
  */
-record SyntheticPayer(WalletId wallet) {
-  static final long CEILING = 1_000_000;
+public record SyntheticPayer(WalletId wallet) {
+  public static final long CEILING = 1_000_000;
 
-  static RegisterWallet createRegistration(String externalReference, int shard) {
+  public static RegisterWallet createRegistration(String externalReference, int shard) {
     return new RegisterWallet(externalReference, shard, "", new byte[Limits.PUBLIC_KEY_LENGTH]);
   }
 
-  Deposit createDeposit() {
+  public Deposit createDeposit() {
     return new Deposit(wallet, CEILING, "synthetic");
   }
 
   /** The upload deadline is {@code lifetimeMillis} after the issue. */
-  IssueAllowance createAllowanceRequest(
+  public IssueAllowance createAllowanceRequest(
       int serialCount, long lifetimeMillis, long retentionMillis) {
     return new IssueAllowance(
         wallet,
-        new WalletAuthorization(1, 1, new byte[Limits.DIGEST_LENGTH], Long.MAX_VALUE),
+        new WalletAuthorization(0, 1, new byte[Limits.DIGEST_LENGTH], Long.MAX_VALUE),
         new IssueAllowance.Parameters(
             new byte[Limits.ALLOWANCE_ID_LENGTH],
             new byte[Limits.PUBLIC_KEY_LENGTH],
@@ -45,7 +45,7 @@ record SyntheticPayer(WalletId wallet) {
   }
 
   /** Appends a payment of one minor unit to {@code batch}, whose remaining bytes are zero. */
-  void appendPayment(ByteBuffer batch, long serial, WalletId payee) {
+  public void appendPayment(ByteBuffer batch, long serial, WalletId payee) {
     int offset = batch.position();
     batch
         .putLong(offset + PaymentLayout.PAYER_OFFSET, wallet.value())

@@ -1,4 +1,4 @@
-package org.offpay.node;
+package org.offpay.node.warmup;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -26,7 +26,7 @@ import org.offpay.storage.engine.Directories;
  * Settles payments on a throwaway ledger, so that the JIT has compiled the apply and flush paths
  * before the node reports ready. It also fails the start of a node whose disk is not writable.
  */
-final class WarmUp {
+public final class WarmUp {
   private static final int PAYER_COUNT = 2_000;
   private static final int SERIAL_COUNT = 50;
   private static final int SERIALS_PER_SNAPSHOT = 25;
@@ -35,7 +35,8 @@ final class WarmUp {
   private WarmUp() {}
 
   /** Uses and deletes {@code directory}, and returns the number of settled payments. */
-  static long settlePayments(DatabaseEnvironment environment, Path directory) throws IOException {
+  public static long settlePayments(DatabaseEnvironment environment, Path directory)
+      throws IOException {
     try (ShardStore store = ShardStore.createEmpty(environment, StoreLimits.DEFAULT, directory)) {
       Ledger ledger = Ledger.open(0, 1, store.getRows(), store.getArchive());
       List<SyntheticPayer> payers = createPayers(ledger);

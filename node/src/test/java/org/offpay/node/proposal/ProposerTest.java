@@ -1,0 +1,134 @@
+package org.offpay.node.proposal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.offpay.consensus.RaftGroup;
+import org.offpay.consensus.ReplicaUnavailableException;
+import org.offpay.ledger.EntryResult;
+import org.offpay.ledger.api.Decision;
+import org.offpay.node.warmup.SyntheticPayer;
+import org.offpay.protocol.WalletId;
+
+@Timeout(60)
+class ProposerTest {
+  private final BlockingQueue<ProposedEntry> proposed = new LinkedBlockingQueue<>();
+  private final Proposer proposer = new Proposer();
+
+  @AfterEach
+  void closeProposer() {
+    proposer.close();
+  }
+
+  @Test
+  void submitPayments_allHaveStoredDecisions_needsNoEntry() {
+    assertThat(proposer.submitPayments(encodePayments(1, 0, 1), new long[] {7, 8}).getNow(null))
+        .containsExactly(7, 8);
+  }
+
+  @Test
+  void submitPayments_copiesInSameAndLaterBatch_shareOneProposal() throws InterruptedException {
+    CompletableFuture<long[]> first = submitPayments(1, 0, 1, 0);
+    startProposer();
+    ProposedEntry firstEntry = proposed.take();
+    CompletableFuture<long[]> second = submitPayments(1, 2, 1);
+    ProposedEntry secondEntry = proposed.take();
+
+    completeEntry(firstEntry, 10, 11);
+    assertThat(second).isNotDone();
+    completeEntry(secondEntry, 12);
+
+    assertThat(first.join()).containsExactly(10, 11, 10);
+    assertThat(second.join()).containsExactly(12, 11);
+  }
+
+  @Test
+  void submitPayments_sameSerialWithOtherBody_proposesBoth() throws InterruptedException {
+    CompletableFuture<long[]> first = submitPayments(1, 0);
+    CompletableFuture<long[]> conflicting = submitPayments(2, 0);
+    startProposer();
+
+    completeEntry(proposed.take(), 10, 11);
+
+    assertThat(first.join()).containsExactly(10);
+    assertThat(conflicting.join()).containsExactly(11);
+  }
+
+  @Test
+  void submitPayments_sharedEntryFails_failsCopyAndProposesRetryAgain()
+      throws InterruptedException {
+    startProposer();
+    submitPayments(1, 0);
+    ProposedEntry failing = proposed.take();
+    CompletableFuture<long[]> copy = submitPayments(1, 0, 1);
+    completeEntry(proposed.take(), 11);
+
+    failing.fail(
+        new ReplicaUnavailableException(
+            ReplicaUnavailableException.Reason.NOT_LEADER, "lost leadership"));
+    CompletableFuture<long[]> retry = submitPayments(1, 0);
+    completeEntry(proposed.take(), 10);
+
+    assertThatThrownBy(copy::join).hasCauseInstanceOf(ReplicaUnavailableException.class);
+    assertThat(retry.join()).containsExactly(10);
+  }
+
+  @Test
+  void submitPayments_partialEntriesInFlight_laterCallersShareNextEntry()
+      throws InterruptedException {
+    startProposer();
+    submitPayments(1, 0);
+    ProposedEntry first = proposed.take();
+    submitPayments(1, 1);
+    proposed.take();
+    LongStream.range(2, 100).forEach(serial -> submitPayments(1, serial));
+
+    completeEntry(first, 10);
+
+    assertThat(proposed.take().getPaymentCount()).isEqualTo(98);
+  }
+
+  @SuppressWarnings("unchecked")
+  private void startProposer() {
+    proposer.start(
+        "proposer",
+        (RaftGroup<ProposedEntry>)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {RaftGroup.class},
+                (group, method, arguments) ->
+                    switch (method.getName()) {
+                      case "getMajorityTimeMillis" -> 1L;
+                      case "proposeEntry" -> proposed.add((ProposedEntry) arguments[1]);
+                      default -> throw new UnsupportedOperationException(method.getName());
+                    }));
+  }
+
+  private CompletableFuture<long[]> submitPayments(long payee, long... serials) {
+    return proposer.submitPayments(encodePayments(payee, serials), new long[serials.length]);
+  }
+
+  private static byte[] encodePayments(long payee, long... serials) {
+    byte[] payments = new byte[serials.length * Decision.PAYMENT_LENGTH];
+    ByteBuffer batch = ByteBuffer.wrap(payments);
+    for (long serial : serials) {
+      new SyntheticPayer(new WalletId(9)).appendPayment(batch, serial, new WalletId(payee));
+    }
+    return payments;
+  }
+
+  private static void completeEntry(ProposedEntry entry, long... decisions) {
+    assertThat(entry.getPaymentCount()).isEqualTo(decisions.length);
+    entry.complete(new EntryResult(List.of(), decisions));
+  }
+}

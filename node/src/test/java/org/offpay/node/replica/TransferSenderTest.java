@@ -1,0 +1,244 @@
+package org.offpay.node.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.offpay.ledger.EntryResult;
+import org.offpay.ledger.LogEntry;
+import org.offpay.ledger.api.Reply;
+import org.offpay.ledger.api.ShardCodec;
+import org.offpay.ledger.api.ShardRequest;
+import org.offpay.ledger.api.command.AcknowledgeTransfer;
+import org.offpay.ledger.api.command.ApplyTransfer;
+import org.offpay.ledger.api.command.Command;
+import org.offpay.ledger.api.command.SealOutbox;
+import org.offpay.ledger.api.query.PendingCredits;
+import org.offpay.ledger.api.query.Query;
+import org.offpay.ledger.api.query.ReadPendingCredits;
+import org.offpay.ledger.api.query.ReadWallet;
+import org.offpay.ledger.api.query.WalletState;
+import org.offpay.node.proposal.Proposer;
+import org.offpay.node.warmup.SyntheticPayer;
+import org.offpay.protocol.WalletId;
+import org.offpay.storage.engine.DatabaseEnvironment;
+
+/**
+ * Runs the sender between two ledgers on real stores. A crash keeps only the snapshot and the log.
+ */
+class TransferSenderTest {
+  private static final int SOURCE = 0;
+  private static final int DESTINATION = 1;
+
+  @TempDir Path directory;
+  private final DatabaseEnvironment environment = new DatabaseEnvironment();
+  private final List<DurableShard> shards = new ArrayList<>();
+  private SyntheticPayer payer;
+  private WalletId hotPayee;
+  private int paymentCount;
+
+  @BeforeEach
+  void createShards() throws IOException {
+    shards.add(new DurableShard(SOURCE));
+    shards.add(new DurableShard(DESTINATION));
+    hotPayee =
+        commitCommand(DESTINATION, SyntheticPayer.createRegistration("payee", DESTINATION))
+            .join()
+            .wallet();
+    payer =
+        new SyntheticPayer(
+            commitCommand(SOURCE, SyntheticPayer.createRegistration("payer", SOURCE))
+                .join()
+                .wallet());
+    commitCommand(SOURCE, payer.createDeposit());
+    commitCommand(SOURCE, payer.createAllowanceRequest(100, 1_000, 0));
+  }
+
+  @AfterEach
+  void closeShards() {
+    shards.forEach(shard -> shard.stateMachine.close());
+    environment.close();
+  }
+
+  static Stream<Arguments> listCrashPoints() {
+    return Stream.of(SealOutbox.class, ApplyTransfer.class, AcknowledgeTransfer.class)
+        .flatMap(
+            step ->
+                Stream.of(
+                    Arguments.of(step, false, false),
+                    Arguments.of(step, true, false),
+                    Arguments.of(step, true, true)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCrashPoints")
+  void flushOutbox_bothShardsCrashAtStep_creditsHotPayeeOnce(
+      Class<?> step, boolean isCommitted, boolean isInSnapshot) throws IOException {
+    settlePayments(30);
+    TransferSender crashingSender =
+        createSender(
+            (shard, command) -> {
+              if (step.isInstance(command)) {
+                if (isCommitted) {
+                  commitCommand(shard, command);
+                }
+                throw new IllegalStateException("crash");
+              }
+            },
+            Runnable::run);
+    assertThatThrownBy(crashingSender.flushOutbox(DESTINATION)::join).hasRootCauseMessage("crash");
+
+    for (DurableShard shard : shards) {
+      shard.restartFromDisk(isInSnapshot);
+    }
+    assertThat(readPayee().computeBalance(List.of(readPendingCredits()))).isEqualTo(30);
+    settlePayments(5);
+    createSender((shard, command) -> {}, Runnable::run).flushPendingOutboxes();
+
+    assertThat(readPayee().homeBalance()).isEqualTo(35);
+    assertThat(readPendingCredits().credits()).isEmpty();
+  }
+
+  @Test
+  void flushPendingOutboxes_destinationDown_keepsNettingInOpenBatch() {
+    TransferSender sender =
+        createSender(
+            (shard, command) -> {
+              if (shard == DESTINATION) {
+                throw new IllegalStateException("unreachable");
+              }
+            },
+            Runnable::run);
+
+    for (int round = 0; round < 10; round++) {
+      settlePayments(2);
+      sender.flushPendingOutboxes();
+    }
+
+    assertThat(readPendingCredits().credits())
+        .containsExactly(new PendingCredits.Credit(1, 2), new PendingCredits.Credit(2, 18));
+  }
+
+  @Test
+  void flushOutbox_calledAfterRunningRoundHasSealed_waitsForOneSharedLaterBatch() {
+    Queue<Runnable> tasks = new ArrayDeque<>();
+    TransferSender sender = createSender((shard, command) -> {}, tasks::add);
+    settlePayments(1);
+    sender.flushOutbox(DESTINATION);
+    while (readPayee().homeBalance() == 0) {
+      tasks.remove().run();
+    }
+
+    List<CompletableFuture<Long>> balances = new ArrayList<>();
+    for (int caller = 0; caller < 9; caller++) {
+      settlePayments(1);
+      balances.add(sender.flushOutbox(DESTINATION).thenApply(done -> readPayee().homeBalance()));
+    }
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+
+    assertThat(balances).allSatisfy(balance -> assertThat(balance).isCompletedWithValue(10L));
+    assertThat(readPayee().appliedSequences()[SOURCE]).isEqualTo(2);
+  }
+
+  private TransferSender createSender(
+      BiConsumer<Integer, Command<?>> faultInjector, Executor executor) {
+    TransferSender.CommandExecutor commands =
+        new TransferSender.CommandExecutor() {
+          @Override
+          public <R> CompletableFuture<R> executeCommand(int shard, Command<R> command) {
+            faultInjector.accept(shard, command);
+            return commitCommand(shard, command);
+          }
+        };
+    return new TransferSender(
+        SOURCE, shards.get(SOURCE).stateMachine::getLedger, commands, executor);
+  }
+
+  private <R> CompletableFuture<R> commitCommand(int shard, Command<R> command) {
+    EntryResult result =
+        shards
+            .get(shard)
+            .commitEntry(
+                LogEntry.allocate(1, false, List.of(ShardCodec.encodeRequest(command)), 0).flip());
+    return CompletableFuture.completedFuture(decodeReply(command, result.replies().get(0)));
+  }
+
+  private void settlePayments(int count) {
+    ByteBuffer entry = LogEntry.allocate(1, false, List.of(), count);
+    while (entry.hasRemaining()) {
+      payer.appendPayment(entry, paymentCount++, hotPayee);
+    }
+    shards.get(SOURCE).commitEntry(entry.flip());
+  }
+
+  private WalletState readPayee() {
+    return queryShard(DESTINATION, new ReadWallet(hotPayee));
+  }
+
+  private PendingCredits readPendingCredits() {
+    return queryShard(SOURCE, new ReadPendingCredits(hotPayee));
+  }
+
+  private <R> R queryShard(int shard, Query<R> query) {
+    return decodeReply(query, shards.get(shard).stateMachine.getLedger().query(query));
+  }
+
+  private static <R> R decodeReply(ShardRequest<R> request, Reply reply) {
+    return ShardCodec.decodeReply(request, ShardCodec.encodeReply(reply));
+  }
+
+  private final class DurableShard {
+    final int shard;
+    final List<ByteBuffer> log = new ArrayList<>();
+    LedgerStateMachine stateMachine;
+
+    DurableShard(int shard) throws IOException {
+      this.shard = shard;
+      stateMachine = createStateMachine();
+    }
+
+    EntryResult commitEntry(ByteBuffer entry) {
+      log.add(entry);
+      return stateMachine.getLedger().apply(entry);
+    }
+
+    void restartFromDisk(boolean hasSnapshot) throws IOException {
+      Path snapshot = Files.createDirectory(directory.resolve("snapshot-" + shard));
+      stateMachine.saveSnapshot(snapshot).join();
+      stateMachine.close();
+      stateMachine = createStateMachine();
+      if (hasSnapshot) {
+        stateMachine.loadSnapshot(snapshot);
+      } else {
+        for (int index = 0; index < log.size(); index++) {
+          stateMachine.applyEntry(index + 1L, log.get(index), null);
+        }
+      }
+    }
+
+    private LedgerStateMachine createStateMachine() throws IOException {
+      return new LedgerStateMachine(
+          shard, 2, environment, directory.resolve("store-" + shard), new Proposer());
+    }
+  }
+}
