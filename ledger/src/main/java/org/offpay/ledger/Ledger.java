@@ -1,6 +1,7 @@
 package org.offpay.ledger;
 
 import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
@@ -124,6 +125,14 @@ public final class Ledger {
           shard.flush();
           return capture.get();
         });
+  }
+
+  /**
+   * Deletes cluster documents outside the log. Only a restore may call this, on every replica's
+   * copy of the backup, so that the new cluster does not adopt the old one's hosts.
+   */
+  public static void deleteDocuments(RowStore rows, Collection<String> names) {
+    names.forEach(name -> rows.delete(Table.DOCUMENT.createKey(name)));
   }
 
   /** Returns the shard's clocks and counters. */
