@@ -142,18 +142,19 @@ public final class Listeners implements AutoCloseable {
     TlsFiles files = fileReader.get();
     // Vert.x shares one free port among the servers that ask for the same negative number.
     int port = address.port() == 0 ? -1 - listeners.size() : address.port();
-    Deployable server =
-        context ->
-            vertx
-                .createHttpServer(createOptions(files))
-                .connectionHandler(listener::acceptConnection)
-                .exceptionHandler(Listeners::logConnectionError)
-                .requestHandler(handlers.get())
-                .listen(port, address.host())
-                .onSuccess(listener.servers::add);
+    Supplier<Deployable> servers =
+        () ->
+            context ->
+                vertx
+                    .createHttpServer(createOptions(files))
+                    .connectionHandler(listener::acceptConnection)
+                    .exceptionHandler(Listeners::logConnectionError)
+                    .requestHandler(handlers.get())
+                    .listen(port, address.host())
+                    .onSuccess(listener.servers::add);
     try {
       vertx
-          .deployVerticle(() -> server, new DeploymentOptions().setInstances(eventLoopCount))
+          .deployVerticle(servers, new DeploymentOptions().setInstances(eventLoopCount))
           .toCompletionStage()
           .toCompletableFuture()
           .join();
