@@ -9,6 +9,7 @@ import java.util.Optional;
 import org.offpay.consensus.HostOptions;
 import org.offpay.consensus.RaftHost;
 import org.offpay.node.replica.ReplicaResources;
+import org.offpay.node.replica.ReplicaRestore;
 import org.offpay.node.replica.ShardReplica;
 import org.offpay.node.warmup.WarmUp;
 import org.offpay.rpc.admin.NodeAdminClient;
@@ -63,7 +64,7 @@ public final class NodeServer implements AutoCloseable {
       Path directory, Path dataDirectory, int shard, Path filesDirectory) throws IOException {
     Topology topology = DocumentType.TOPOLOGY.readInitialValue(directory);
     try (DataDirectory locked = new DataDirectory(dataDirectory, NodeConfig.read(directory))) {
-      ShardReplica.restoreBackup(
+      ReplicaRestore.restoreBackup(
           topology.getShard(shard), locked.getReplicaDirectory(shard), filesDirectory);
     }
   }

@@ -3,7 +3,6 @@ package org.offpay.node.replica;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +36,6 @@ import org.offpay.node.proposal.AdmissionLimit;
 import org.offpay.node.proposal.ProposedEntry;
 import org.offpay.node.proposal.Proposer;
 import org.offpay.rpc.Futures;
-import org.offpay.rpc.config.DurableFiles;
 import org.offpay.rpc.config.Topology;
 import org.offpay.rpc.shard.NotLeaderException;
 import org.offpay.rpc.shard.ReplicaStatus;
@@ -111,15 +109,6 @@ public final class ShardReplica implements AutoCloseable {
         new TransferSender(shard, stateMachine::getLedger, this::executeTransferStep, scheduler);
     scheduler.scheduleWithFixedDelay(
         this::runLeaderTasks, TICK_INTERVAL_MILLIS, TICK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-  }
-
-  /** Creates the files of a replica whose state is the backup in {@code filesDirectory}. */
-  public static void restoreBackup(
-      Topology.Shard placement, ReplicaDirectory directory, Path filesDirectory)
-      throws IOException {
-    DurableFiles.createDirectories(directory.path());
-    RaftHost.restoreReplica(
-        directory.getRaftDirectory(), createMembership(placement), filesDirectory);
   }
 
   /** See {@link ShardHandler#decidePayments}. Copies of recorded payments do not reach the log. */
@@ -284,7 +273,7 @@ public final class ShardReplica implements AutoCloseable {
     }
   }
 
-  private static Membership createMembership(Topology.Shard placement) {
+  static Membership createMembership(Topology.Shard placement) {
     return new Membership(
         Stream.concat(Stream.of(placement.preferredLeader()), placement.replicas().stream())
             .distinct()

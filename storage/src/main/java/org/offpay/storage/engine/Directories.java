@@ -3,9 +3,9 @@ package org.offpay.storage.engine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 
 /** Directory operations that {@link Files} lacks. */
 public final class Directories {
@@ -20,12 +20,6 @@ public final class Directories {
 
   /** Deletes {@code directory} and its contents, if it exists. */
   public static void deleteRecursively(Path directory) throws IOException {
-    if (Files.exists(directory)) {
-      try (Stream<Path> files = Files.walk(directory)) {
-        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(file);
-        }
-      }
-    }
+    FileUtils.deleteDirectory(directory.toFile());
   }
 }
