@@ -1,0 +1,114 @@
+package org.offpay.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.offpay.launcher.LocalClusterOptions;
+import org.offpay.systemtests.support.CommandResult;
+import org.offpay.systemtests.support.TestCluster;
+
+/** People at separate terminals use {@code offpay wallet} against a real cluster. */
+class WalletCommandTest {
+  @RegisterExtension final TestCluster test = new TestCluster(new LocalClusterOptions(3, 2));
+
+  @TempDir Path home;
+
+  /** One person's wallet directory. */
+  private record Terminal(Path directory) {
+    CommandResult tryCommand(String... arguments) throws IOException {
+      List<String> command = new ArrayList<>(List.of(arguments));
+      command.add(0, "wallet");
+      command.add("--directory=" + directory);
+      return CommandResult.runOffpay(command.toArray(String[]::new));
+    }
+
+    String runCommand(String... arguments) throws IOException {
+      return tryCommand(arguments).requireSuccess();
+    }
+
+    JsonNode readJson(String subcommand) throws IOException {
+      return new ObjectMapper().readTree(runCommand(subcommand, "--json"));
+    }
+  }
+
+  @Test
+  void wallet_saleThenRefund_agreesWithTheBank() throws IOException {
+    Terminal payer = enrolWallet("Payer");
+    Terminal stall = enrolWallet("Stall");
+    assertThat(payer.tryCommand("load", "101").requireFailure()).contains("insufficient_funds");
+    assertThat(payer.runCommand("load", "50 eur")).contains("Loaded 50.00 EUR");
+
+    String request = stall.runCommand("request", "12,5");
+    assertThat(payer.tryCommand("pay", request).requireFailure())
+        .contains("--yes", "12.50 EUR to Stall");
+    String reply = payer.runCommand("pay", "--yes", request);
+    assertThat(payer.runCommand("pay", request)).isEqualTo(reply);
+    stall.runCommand("limit", "10");
+    assertThat(stall.tryCommand("accept", reply).requireFailure()).contains("declined", "limit");
+    stall.runCommand("limit", "none");
+    assertThat(payer.runCommand("confirm", stall.runCommand("accept", reply)))
+        .contains("12.50 EUR to Stall: accepted");
+
+    assertThat(stall.runCommand("sync")).contains("settled");
+
+    assertThat(stall.runCommand("refund", "1", "2")).contains("2.00 EUR of 12.50 EUR");
+    String paymentId = stall.readJson("list").at("/0/payment_id").asText();
+    assertThat(stall.tryCommand("refund", paymentId).requireFailure()).contains("exceed");
+    assertThat(stall.runCommand("refund", paymentId, ".50")).contains("2.50 EUR of 12.50 EUR");
+    assertMoney(payer, 5_250, 3_750);
+    assertMoney(stall, 11_000, 0);
+    test.assertLedgerConsistent();
+  }
+
+  private Terminal enrolWallet(String name) throws IOException {
+    JsonNode registration =
+        new ObjectMapper()
+            .readTree(test.runCommand("bank", "register", name, "--name", name, "--json"));
+    test.runCommand(
+        "bank",
+        "deposit",
+        registration.get("wallet").asText(),
+        "100",
+        "--reference",
+        "deposit-" + name);
+    Terminal terminal = new Terminal(home.resolve(name));
+    test.runCommand(
+        "wallet",
+        "enrol",
+        registration.get("code").asText(),
+        "--directory=" + terminal.directory());
+    return terminal;
+  }
+
+  private static void assertMoney(Terminal terminal, long balance, long escrow) throws IOException {
+    JsonNode result = terminal.readJson("balance");
+    assertThat(
+            Stream.of("/bank/balance", "/bank/escrow", "/spendable")
+                .map(pointer -> result.requiredAt(pointer).asLong()))
+        .containsExactly(balance, escrow, escrow);
+    assertThat(
+            terminal.readJson("statement").findValues("balance_change").stream()
+                .mapToLong(JsonNode::asLong)
+                .sum())
+        .isEqualTo(balance);
+    try (Stream<Path> files = Files.walk(terminal.directory())) {
+      assertThat(files)
+          .allSatisfy(
+              file ->
+                  assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                      .as("%s", file)
+                      .endsWith("------"));
+    }
+  }
+}
