@@ -22,6 +22,9 @@ final class CopyStorm {
   private static final int PACKETS_PER_REQUEST = 50;
   private static final int THREAD_COUNT = 16;
 
+  /** Shuffling all copies at once would settle every payment long before the fault. */
+  private static final int SHUFFLED_PAYMENT_COUNT = 25;
+
   /** Runs while the second half of the uploads is in progress. */
   interface Fault {
     void inject() throws IOException;
@@ -74,7 +77,11 @@ final class CopyStorm {
     for (int index = 0; index < payments.size(); index++) {
       paymentIndexes.addAll(Collections.nCopies(COPIES_PER_PAYMENT, index));
     }
-    Collections.shuffle(paymentIndexes);
+    int windowSize = SHUFFLED_PAYMENT_COUNT * COPIES_PER_PAYMENT;
+    for (int start = 0; start < paymentIndexes.size(); start += windowSize) {
+      Collections.shuffle(
+          paymentIndexes.subList(start, Math.min(start + windowSize, paymentIndexes.size())));
+    }
     return paymentIndexes;
   }
 
