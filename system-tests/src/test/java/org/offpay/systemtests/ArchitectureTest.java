@@ -32,6 +32,7 @@ class ArchitectureTest {
   private static final Map<String, String> ALLOWED_DEPENDENCIES =
       Map.ofEntries(
           entry("protocol", ""),
+          entry("testsupport", ""),
           entry("nativecrypto", "protocol"),
           entry("ledger", "protocol"),
           entry("storage", "protocol ledger"),

@@ -1,0 +1,101 @@
+package org.offpay.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.time.Duration;
+import java.util.List;
+import mockwebserver3.MockResponse;
+import mockwebserver3.MockWebServer;
+import okio.Buffer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.offpay.api.ApiJson;
+import org.offpay.api.ErrorCode;
+import org.offpay.api.Problem;
+import org.offpay.api.policy.Policy;
+import org.offpay.api.policy.VersionedPolicy;
+import org.offpay.protocol.upload.UploadCodec;
+
+class ApiClientTest {
+  private static final VersionedPolicy POLICY = new VersionedPolicy(3, Policy.DEFAULT);
+  private static final Problem UNAVAILABLE = Problem.of(ErrorCode.UNAVAILABLE, "shard 1");
+
+  private final MockWebServer gateway = new MockWebServer();
+  private ApiClient client;
+
+  @BeforeEach
+  void startGateway() throws IOException {
+    gateway.start(InetAddress.getLoopbackAddress(), 0);
+    client = new ApiClient(List.of(gateway.url("/").uri()), ClientTls.trustPlatform());
+  }
+
+  @AfterEach
+  void stopGateway() {
+    client.close();
+    gateway.close();
+  }
+
+  @Test
+  void execute_oneGatewayFails_usesTheOtherAndStays() throws IOException {
+    try (MockWebServer failing = new MockWebServer()) {
+      failing.start(InetAddress.getLoopbackAddress(), 0);
+      enqueueJson(failing, 503, UNAVAILABLE);
+      // A client starts at a random gateway.
+      while (failing.getRequestCount() == 0) {
+        try (ApiClient both =
+            new ApiClient(
+                List.of(failing.url("/").uri(), gateway.url("/").uri()),
+                ClientTls.trustPlatform())) {
+          for (int call = 0; call < 3; call++) {
+            enqueueJson(gateway, 200, POLICY);
+            assertThat(both.execute(BankCalls.getPolicy())).isEqualTo(POLICY);
+          }
+        }
+      }
+      assertThat(failing.getRequestCount()).isOne();
+    }
+  }
+
+  @Test
+  void execute_withRetryTimeout_retriesUnknownOutcomesButNotRefusals() {
+    enqueueJson(gateway, 503, UNAVAILABLE);
+    enqueueJson(gateway, 429, Problem.of(ErrorCode.OVERLOADED, "busy"));
+    enqueueJson(gateway, 403, Problem.of(ErrorCode.FORBIDDEN, "wrong role"));
+    assertThatThrownBy(
+            () -> client.withRetryTimeout(Duration.ofMinutes(1)).execute(BankCalls.getPolicy()))
+        .hasMessage("forbidden: wrong role");
+    assertThat(gateway.getRequestCount()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200,<html>", "403,<html>", "403,{}", "403,'{\"status\":403}'", "302,''"})
+  void execute_responseNotFromGateway_isNoRefusal(int status, String body) {
+    gateway.enqueue(new MockResponse.Builder().code(status).body(body).build());
+    assertThatThrownBy(() -> client.execute(PublicCalls.getKeys())).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void uploadPackets_fewerResultsThanPackets_fails() {
+    gateway.enqueue(
+        new MockResponse.Builder()
+            .body(new Buffer().write(UploadCodec.encodeResponse(List.of())))
+            .build());
+    assertThatThrownBy(() -> client.execute(PublicCalls.uploadPackets(List.of(new byte[1]))))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("result count");
+  }
+
+  private static void enqueueJson(MockWebServer server, int status, Object body) {
+    server.enqueue(
+        new MockResponse.Builder()
+            .code(status)
+            .body(new Buffer().write(ApiJson.write(body)))
+            .build());
+  }
+}
