@@ -135,7 +135,10 @@ class EveryEndpointTest {
     List<Object> finalState = readState();
     connectToGateway(1, endpoint).execute(call);
     assertThat(readState()).as("state after a replay").isEqualTo(finalState);
-    boolean isWrite = !endpoint.method().equals("GET") && endpoint.access() != Access.AUDITOR;
+    boolean isWrite =
+        !endpoint.method().equals("GET")
+            && endpoint.access() != Access.AUDITOR
+            && !endpoint.equals(BankEndpoints.CREATE_ENROLMENT_CODE);
     assertThat(!finalState.equals(initialState)).as("whether the state changed").isEqualTo(isWrite);
   }
 
