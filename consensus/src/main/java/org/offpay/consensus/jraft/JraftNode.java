@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.storage.LogManager;
@@ -91,6 +92,22 @@ public final class JraftNode extends NodeImpl {
       }
     }
     return lastKnownLeaderId;
+  }
+
+  /** Runs {@code action} if the lock is free and this node follows a leader; else returns false. */
+  public boolean tryRunAsFollower(Runnable action) {
+    if (!writeLock.tryLock()) {
+      return false;
+    }
+    try {
+      boolean isFollowing = getNodeState() == State.STATE_FOLLOWER && getLeaderId() != null;
+      if (isFollowing) {
+        action.run();
+      }
+      return isFollowing;
+    } finally {
+      writeLock.unlock();
+    }
   }
 
   /** Ends {@code term}, which discards the acknowledgements counted for uncommitted entries. */

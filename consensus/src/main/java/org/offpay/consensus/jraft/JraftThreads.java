@@ -20,7 +20,19 @@ final class JraftThreads {
           1,
           TimeUnit.MINUTES,
           new SynchronousQueue<>(),
-          new NamedThreadFactory("raft-callback-", true));
+          new NamedThreadFactory("raft-callback-", true)) {
+        /**
+         * The thread that appends proposals also sends them, instead of waking one per follower.
+         */
+        @Override
+        public void execute(Runnable task) {
+          if (Thread.currentThread().getName().startsWith("JRaft-NodeImpl-Disruptor")) {
+            task.run();
+          } else {
+            super.execute(task);
+          }
+        }
+      };
 
   static {
     // By default the pool that sends heartbeats keeps one thread for each core.

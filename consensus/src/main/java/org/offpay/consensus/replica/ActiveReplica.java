@@ -64,7 +64,8 @@ final class ActiveReplica<P extends Proposal> {
   /** The library uses {@code initialMembers} only until the log holds a configuration. */
   void start(Members initialMembers, Membership desired) throws IOException {
     members = initialMembers;
-    MessageSender sender = new OutboundMessages(context, electionFilter, followers);
+    MessageSender sender =
+        new OutboundMessages(context, electionFilter, followers, storage.getLogStorage());
     JraftOptions options = new JraftOptions(sender, context.messageThread());
     options.setServiceFactory(storage);
     options.setFsm(driver);

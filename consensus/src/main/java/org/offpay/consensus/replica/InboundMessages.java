@@ -16,6 +16,7 @@ import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.jraft.JraftNode;
@@ -29,6 +30,7 @@ final class InboundMessages {
   private final ReplicaStorage storage;
   private final ElectionFilter electionFilter;
   private final CatchUpTracker catchUp;
+  private final AtomicInteger queuedAppendCount = new AtomicInteger();
 
   InboundMessages(
       ReplicaContext context,
@@ -79,10 +81,28 @@ final class InboundMessages {
       catchUp.recordLeaderCommit(request.getCommittedIndex());
     }
     Runnable append = () -> reply.runHandler(() -> node.handleAppendEntriesRequest(request, reply));
+    if (!isRoutineAppend(request) || !node.tryRunAsFollower(append)) {
+      queueAppend(append, body);
+    }
+  }
+
+  /** Such an append overtakes none and touches no file, so it need not leave the network thread. */
+  private boolean isRoutineAppend(AppendEntriesRequest request) {
+    return queuedAppendCount.get() == 0
+        && request.getTerm() == storage.getVotes().getTerm()
+        && storage.getLogStorage().isInMemory(request.getPrevLogIndex());
+  }
+
+  private void queueAppend(Runnable append, ByteBuf body) {
+    queuedAppendCount.incrementAndGet();
     body.retain();
     CompletableFuture.completedFuture(body)
         .thenRunAsync(append, context.messageThread())
-        .whenComplete((unused, error) -> body.release());
+        .whenComplete(
+            (unused, error) -> {
+              body.release();
+              queuedAppendCount.decrementAndGet();
+            });
   }
 
   private Message handleVote(RequestVoteRequest request) {

@@ -10,10 +10,12 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.Message;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.jraft.MessageSender;
 import org.offpay.consensus.leader.FollowerProgress;
 import org.offpay.consensus.leader.Followers;
+import org.offpay.consensus.log.JraftLogStorage;
 import org.offpay.consensus.network.MessageType;
 import org.offpay.rpc.transport.RpcException;
 
@@ -22,9 +24,15 @@ final class OutboundMessages implements MessageSender {
   private final ReplicaContext context;
   private final ElectionFilter electionFilter;
   private final Followers followers;
+  private final JraftLogStorage log;
 
-  OutboundMessages(ReplicaContext context, ElectionFilter electionFilter, Followers followers) {
+  OutboundMessages(
+      ReplicaContext context,
+      ElectionFilter electionFilter,
+      Followers followers,
+      JraftLogStorage log) {
     this.context = context;
+    this.log = log;
     this.electionFilter = electionFilter;
     this.followers = followers;
   }
@@ -32,8 +40,29 @@ final class OutboundMessages implements MessageSender {
   @Override
   public void sendMessage(
       int peerId, Message request, InvokeCallback callback, long timeoutMillis) {
+    AtomicBoolean hasReturned = new AtomicBoolean();
     sendRequest(peerId, request, timeoutMillis)
-        .whenCompleteAsync(callback::complete, context.messageThread());
+        .whenComplete(
+            (response, error) -> {
+              if (hasReturned.get() && isRoutineAcknowledgement(request, response)) {
+                callback.complete(response, null);
+              } else {
+                context.messageThread().execute(() -> callback.complete(response, error));
+              }
+            });
+    hasReturned.set(true);
+  }
+
+  /** The library handles these without disk access, so they need not leave the network thread. */
+  private boolean isRoutineAcknowledgement(Message request, @Nullable Message response) {
+    return request instanceof AppendEntriesRequest append
+        && response instanceof AppendEntriesResponse result
+        && result.getSuccess()
+        && log.isInMemory(getLastIndex(append));
+  }
+
+  private static long getLastIndex(AppendEntriesRequest request) {
+    return request.getPrevLogIndex() + request.getEntriesCount();
   }
 
   private CompletableFuture<Message> sendRequest(int peerId, Message request, long timeoutMillis) {
@@ -72,7 +101,7 @@ final class OutboundMessages implements MessageSender {
           new FollowerProgress(
               peerId,
               append.getTerm(),
-              append.getPrevLogIndex() + append.getEntriesCount(),
+              getLastIndex(append),
               response.appliedIndex(),
               response.acceptsLeadership(),
               System.nanoTime()));
