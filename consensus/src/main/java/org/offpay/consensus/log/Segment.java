@@ -31,13 +31,6 @@ final class Segment implements Closeable {
   private static final int HEADER_BYTES = Encoding.ENVELOPE_BYTES + Long.BYTES + Integer.BYTES;
   private static final Pattern FILE_NAME = Pattern.compile("\\d{19}\\.log");
 
-  /** A sync that extends the file also commits the file system's journal, and takes 3x as long. */
-  private static final ByteBuffer ZERO_PADDING =
-      ByteBuffer.allocateDirect(512 << 10).asReadOnlyBuffer();
-
-  /** Padding writes each byte twice, so it is for writes whose cost is the sync, not the bytes. */
-  private static final int MAX_PADDED_WRITE_BYTES = 32 << 10;
-
   private record Header(long firstIndex, int salt) {
     static Header readFrom(DataInput input) throws IOException {
       return new Header(input.readLong(), input.readInt());
@@ -57,14 +50,10 @@ final class Segment implements Closeable {
   private int[] offsets = {HEADER_BYTES};
   private int entryCount;
 
-  // Confined to the writing thread.
-  private long fileBytes;
-
   private Segment(Path file, Header header) throws IOException {
     this.file = file;
     this.channel = FileIo.openOrCreate(file);
     this.header = header;
-    this.fileBytes = channel.size();
   }
 
   /** Starts an empty segment, reusing the allocated blocks of {@code obsolete} if there is one. */
@@ -142,12 +131,7 @@ final class Segment implements Closeable {
       offset = bufferBytes(record.header(), writeBuffer, offset);
       offset = bufferBytes(record.payload(), writeBuffer, offset);
     }
-    long endOffset = FileIo.writeFully(channel, offset, writeBuffer.flip());
-    if (endOffset > fileBytes) {
-      boolean isSmall = endOffset - getSizeBytes() <= MAX_PADDED_WRITE_BYTES;
-      fileBytes =
-          isSmall ? FileIo.writeFully(channel, endOffset, ZERO_PADDING.duplicate()) : endOffset;
-    }
+    FileIo.writeFully(channel, offset, writeBuffer.flip());
     disk.syncData(channel);
     for (int recordSize : recordSizes) {
       addRecord(recordSize);
@@ -159,8 +143,7 @@ final class Segment implements Closeable {
     synchronized (this) {
       entryCount = Math.toIntExact(lastIndex + 1 - header.firstIndex());
     }
-    fileBytes = getSizeBytes();
-    channel.truncate(fileBytes);
+    channel.truncate(getSizeBytes());
     channel.force(true);
   }
 
