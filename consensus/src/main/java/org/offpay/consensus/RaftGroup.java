@@ -44,7 +44,8 @@ public interface RaftGroup<P extends Proposal> extends AutoCloseable {
 
   /**
    * Sets the desired membership. Call it on every replica: whichever leads converges to it, one
-   * member at a time.
+   * member at a time. It must keep at least one current member, through which the new ones find the
+   * group.
    */
   void setDesiredMembership(Membership membership);
 

@@ -21,7 +21,7 @@ public interface ReplicatedStateMachine<P extends Proposal> {
    *
    * @param index the log index; it increases, with gaps
    * @param data an array-backed buffer whose bytes must not be modified
-   * @param proposal the attachment if this replica proposed the entry and still leads, else null
+   * @param proposal the attachment if this replica proposed the entry and has not failed it
    */
   void applyEntry(long index, ByteBuffer data, @Nullable P proposal);
 

@@ -12,4 +12,17 @@ public record FollowerProgress(
     long matchIndex,
     long appliedIndex,
     boolean acceptsLeadership,
-    long receivedNanos) {}
+    long receivedNanos) {
+
+  /** Keeps the highest match of a term: a heartbeat names index 0 during a snapshot transfer. */
+  FollowerProgress mergeLater(FollowerProgress later) {
+    long highestMatch = Math.max(later.matchIndex, term == later.term ? matchIndex : 0);
+    return new FollowerProgress(
+        nodeId,
+        later.term,
+        highestMatch,
+        later.appliedIndex,
+        later.acceptsLeadership,
+        later.receivedNanos);
+  }
+}

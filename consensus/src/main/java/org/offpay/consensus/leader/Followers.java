@@ -15,14 +15,8 @@ public final class Followers {
   private final Map<Integer, FollowerProgress> progressByNodeId = new ConcurrentHashMap<>();
 
   public void recordProgress(FollowerProgress progress) {
-    // A heartbeat can name an earlier index than an append that was acknowledged before it.
-    progressByNodeId.merge(
-        progress.nodeId(),
-        progress,
-        (known, latest) ->
-            known.term() == latest.term() && known.matchIndex() > latest.matchIndex()
-                ? known
-                : latest);
+
+    progressByNodeId.merge(progress.nodeId(), progress, FollowerProgress::mergeLater);
   }
 
   /** Forgets a follower whose log ends at {@code lastIndex}, if it has acknowledged more. */

@@ -50,6 +50,11 @@ public final class RecoveryRecord implements Closeable {
     writeRecord();
   }
 
+  /** Sets the state that the next write includes. The record is not written: it may be ahead. */
+  synchronized void initializeVoterState(VoterState state) {
+    voterState = state;
+  }
+
   synchronized void setVoterState(VoterState state) throws IOException {
     voterState = state;
     writeRecord();

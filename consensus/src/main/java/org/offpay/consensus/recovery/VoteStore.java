@@ -30,6 +30,7 @@ public final class VoteStore implements RaftMetaStorage, Closeable {
     this.record = record;
     this.disk = disk;
     this.failureHandler = failureHandler;
+    record.initializeVoterState(state);
     // The previous process may have stopped between a write and its sync.
     channel.force(true);
     FileIo.syncParent(file);
