@@ -1,0 +1,247 @@
+package org.offpay.relay;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.offpay.protocol.Protocol;
+import org.offpay.protocol.encoding.FixedBytes;
+import org.offpay.protocol.encoding.MalformedMessageException;
+import org.offpay.protocol.keys.BankKeys;
+import org.offpay.relay.link.Fragmenter;
+import org.offpay.relay.link.FrameEndpoint;
+import org.offpay.relay.link.Reassembler;
+import org.offpay.relay.wire.ContactCodec;
+import org.offpay.relay.wire.ContactMessage;
+import org.offpay.relay.wire.ContactMessage.Certificate;
+import org.offpay.relay.wire.ContactMessage.EndOfTurn;
+import org.offpay.relay.wire.ContactMessage.Hello;
+import org.offpay.relay.wire.ContactMessage.Ids;
+import org.offpay.relay.wire.ContactMessage.PacketCopy;
+import org.offpay.relay.wire.ContactMessage.Revocation;
+import org.offpay.relay.wire.ContactMessage.Symbols;
+import org.offpay.relay.wire.ContactMessage.VerdictCopy;
+import org.offpay.relay.wire.ItemIds;
+import org.offpay.relay.wire.Reconciliation;
+
+/**
+ * One side of an exchange with another relay. The sides take turns: they find the difference
+ * between their stores, then send verdicts and packets. Each item takes effect when its last byte
+ * arrives, so a contact may be cut anywhere. {@link #close} makes the effects durable.
+ *
+ * <p>One thread at a time may use a contact; a relay may have several contacts at once.
+ */
+public final class Contact implements FrameEndpoint, AutoCloseable {
+  /** Under a second of Bluetooth LE, so that a short contact serves both directions. */
+  private static final int MAX_ITEMS_PER_TURN = 32;
+
+  /** Above what two full stores exchange. It ends a contact with a peer that never stops. */
+  private static final int MAX_MESSAGE_COUNT = 4 * ContactMessage.MAX_ITEM_COUNT;
+
+  /** A sketch doubles at most 12 times before a list is shorter. */
+  private static final int MAX_RECONCILIATION_TURN_COUNT = 16;
+
+  private final RelayState state;
+  private final String peerId;
+  private final boolean isInitiator;
+  private final Fragmenter fragmenter;
+  private final Reassembler reassembler = new Reassembler();
+  private final Queue<ContactMessage> controlMessages = new ArrayDeque<>();
+  private @Nullable Inventory inventory;
+  private @Nullable Hello peerHello;
+  private boolean isLocalTurn;
+  private boolean hasMore = true;
+  private boolean peerHasMore = true;
+  private boolean maySendPackets;
+  private int turnItemCount;
+  private int reconciliationTurnCount;
+  private int receivedMessageCount;
+  private int sentPacketCount;
+  private int sentVerdictCount;
+  private int receivedPacketCount;
+  private int receivedVerdictCount;
+
+  Contact(RelayState state, String peerId, int mtu, boolean isInitiator) {
+    this.state = state;
+    this.peerId = peerId;
+    this.isInitiator = isInitiator;
+    fragmenter = new Fragmenter(mtu);
+    isLocalTurn = isInitiator;
+    if (isInitiator) {
+      synchronized (state) {
+        queueHello(state.getOptions().random().nextLong());
+      }
+    }
+  }
+
+  @Override
+  public byte @Nullable [] pollFrame() {
+    synchronized (state) {
+      return fragmenter.pollFrame(
+          () -> isLocalTurn ? ContactCodec.encodeMessage(takeMessage()) : null);
+    }
+  }
+
+  @Override
+  public void acceptFrame(byte[] frame) throws IOException {
+    try {
+      Protocol.requireRange("frame length", frame.length, 1, Fragmenter.MAX_MTU);
+      synchronized (state) {
+        for (byte[] message : reassembler.acceptFrame(frame)) {
+          acceptMessage(ContactCodec.decodeMessage(message));
+        }
+      }
+    } catch (MalformedMessageException e) {
+      throw new IOException("contact with peer " + peerId + " failed: " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public boolean isFinished() {
+    return !hasMore && !peerHasMore && !fragmenter.hasPendingBytes();
+  }
+
+  public ContactSummary getSummary() {
+    return new ContactSummary(
+        sentPacketCount, sentVerdictCount, receivedPacketCount, receivedVerdictCount);
+  }
+
+  /** Saves what was transferred, whether or not the contact finished. */
+  @Override
+  public void close() {
+    synchronized (state) {
+      state.saveChanges();
+    }
+  }
+
+  private ContactMessage takeMessage() {
+    if (!controlMessages.isEmpty()) {
+      return controlMessages.remove();
+    }
+    Inventory items = requireNonNull(inventory);
+    ContactMessage item = turnItemCount++ < MAX_ITEMS_PER_TURN ? pollItem(items) : null;
+    if (item != null) {
+      return item;
+    }
+    isLocalTurn = false;
+    hasMore = !items.getReconciliation().isComplete() || items.hasQueuedItems();
+    return new EndOfTurn(hasMore);
+  }
+
+  private @Nullable ContactMessage pollItem(Inventory items) {
+    VerdictCopy verdict = items.pollVerdict();
+    if (verdict != null) {
+      sentVerdictCount++;
+      return verdict;
+    }
+    PacketCopy packet = maySendPackets ? items.pollPacket() : null;
+    if (packet != null) {
+      sentPacketCount++;
+    }
+    return packet;
+  }
+
+  private void acceptMessage(ContactMessage message) {
+    Protocol.requireRange("message count", ++receivedMessageCount, 1, MAX_MESSAGE_COUNT);
+    if (isLocalTurn || (peerHello == null) != (message instanceof Hello)) {
+      throw new MalformedMessageException(
+          "message " + message.getClass().getSimpleName() + " is out of order");
+    }
+    if (message instanceof Hello hello) {
+      acceptHello(hello);
+    } else if (message instanceof Certificate statement) {
+      state.addKeys(List.of(statement.certificate()), List.of());
+    } else if (message instanceof Revocation statement) {
+      state.addKeys(List.of(), List.of(statement.revocation()));
+    } else if (message instanceof Symbols symbols) {
+      requireNonNull(inventory).getReconciliation().acceptSymbols(symbols);
+    } else if (message instanceof Ids ids) {
+      requireNonNull(inventory).getReconciliation().acceptIds(ids);
+    } else if (message instanceof PacketCopy copy) {
+      receivedPacketCount += state.addPeerPacket(copy.packet(), peerId, copy.copyBudget()) ? 1 : 0;
+    } else if (message instanceof VerdictCopy copy) {
+      long ageMillis = TimeUnit.MINUTES.toMillis(copy.ageMinutes());
+      receivedVerdictCount += state.addVerdict(copy.verdict(), ageMillis) ? 1 : 0;
+    } else {
+      peerHasMore = ((EndOfTurn) message).hasMore();
+      if (hasMore || peerHasMore) {
+        startTurn(requireNonNull(inventory), requireNonNull(peerHello));
+      }
+    }
+  }
+
+  private void acceptHello(Hello hello) {
+    BankKeys keys = state.getKeys();
+    if (hello.bankTag() != getBankTag(keys)) {
+      throw new MalformedMessageException(
+          "the peer relays for a bank other than " + keys.getBankId());
+    }
+    peerHello = hello;
+    if (!isInitiator) {
+      queueHello(hello.salt());
+    }
+    if (hello.keysChecksum() != computeKeysChecksum(keys)) {
+      keys.getRevocations().forEach(revocation -> controlMessages.add(new Revocation(revocation)));
+      keys.getCertificates()
+          .forEach(certificate -> controlMessages.add(new Certificate(certificate)));
+    }
+  }
+
+  private void queueHello(long salt) {
+    inventory = new Inventory(state, new ItemIds(salt));
+    Reconciliation reconciliation = inventory.getReconciliation();
+    controlMessages.add(
+        new Hello(
+            getBankTag(state.getKeys()),
+            computeKeysChecksum(state.getKeys()),
+            salt,
+            inventory.getCoverageScore(),
+            state.computeAvailableCount(peerId),
+            reconciliation.getItemCount(),
+            isInitiator ? reconciliation.sampleIds() : new long[0]));
+  }
+
+  private void startTurn(Inventory items, Hello peer) {
+    isLocalTurn = true;
+    turnItemCount = 0;
+    Reconciliation reconciliation = items.getReconciliation();
+    // The initiator's packets wait one turn, for the verdicts that the responder has on them.
+    maySendPackets = !isInitiator || reconciliation.isComplete();
+    if (reconciliation.isComplete()) {
+      return;
+    }
+    Protocol.requireRange(
+        "reconciliation turn count", ++reconciliationTurnCount, 1, MAX_RECONCILIATION_TURN_COUNT);
+    if (isInitiator) {
+      reconciliation.advanceInitiator(controlMessages::add);
+    } else {
+      reconciliation.advanceResponder(peer, controlMessages::add);
+    }
+    if (reconciliation.isComplete()) {
+      items.planTransfer(peer);
+    }
+  }
+
+  private static int getBankTag(BankKeys keys) {
+    return readPrefix(keys.getBankId());
+  }
+
+  /** A sum, because two relays may have learned the same statements in different orders. */
+  private static int computeKeysChecksum(BankKeys keys) {
+    return keys.getCertificates().stream()
+            .mapToInt(statement -> readPrefix(statement.signature()))
+            .sum()
+        + keys.getRevocations().stream()
+            .mapToInt(statement -> readPrefix(statement.signature()))
+            .sum();
+  }
+
+  private static int readPrefix(FixedBytes value) {
+    return ByteBuffer.wrap(value.toBytes()).getInt();
+  }
+}

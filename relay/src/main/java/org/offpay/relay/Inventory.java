@@ -1,0 +1,168 @@
+package org.offpay.relay;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.offpay.protocol.PacketDigest;
+import org.offpay.protocol.PaymentId;
+import org.offpay.relay.routing.Forwarding;
+import org.offpay.relay.store.StoredPacket;
+import org.offpay.relay.store.StoredVerdict;
+import org.offpay.relay.wire.ContactMessage;
+import org.offpay.relay.wire.ContactMessage.PacketCopy;
+import org.offpay.relay.wire.ContactMessage.VerdictCopy;
+import org.offpay.relay.wire.ItemIds;
+import org.offpay.relay.wire.Reconciliation;
+
+/** What a relay held when a contact began, and the queue of the items that the peer gets. */
+final class Inventory {
+  private static final int MAX_AGE_MINUTES = 0xffff;
+
+  private final RelayState state;
+  private final ItemIds ids;
+  private final List<PacketTable.Row> packets;
+  private final List<VerdictTable.Row> gossipVerdicts;
+  private final Reconciliation reconciliation;
+  private final Queue<StoredVerdict> verdictQueue = new ArrayDeque<>();
+  private final Queue<PacketDigest> packetQueue = new ArrayDeque<>();
+  private final int localScore;
+  private int peerScore;
+
+  Inventory(RelayState state, ItemIds ids) {
+    this.state = state;
+    this.ids = ids;
+    state.runMaintenanceIfDue();
+    localScore = state.getCoverage().computeScore(state.getTimeMillis());
+    packets = new ArrayList<>(state.getPackets().getRows());
+    long gossipMillis = state.getOptions().routing().gossipDuration().toMillis();
+    gossipVerdicts =
+        gossipMillis == 0
+            ? List.of()
+            : state
+                .getVerdicts()
+                .listRows(
+                    row ->
+                        row.stored().verdict().subject() instanceof PaymentId
+                            && state.computeAgeMillis(row.stored().issuedAtMillis())
+                                < gossipMillis);
+    long[] itemIds = new long[packets.size() + gossipVerdicts.size()];
+    int index = 0;
+    for (PacketTable.Row row : packets) {
+      itemIds[index++] = row.computeId(ids);
+    }
+    for (VerdictTable.Row row : gossipVerdicts) {
+      itemIds[index++] = ids.computeVerdictId(row.subjectPrefix());
+    }
+    reconciliation = new Reconciliation(itemIds);
+  }
+
+  Reconciliation getReconciliation() {
+    return reconciliation;
+  }
+
+  int getCoverageScore() {
+    return localScore;
+  }
+
+  /** Fills the queues, once the reconciliation is complete. */
+  void planTransfer(ContactMessage.Hello peer) {
+    peerScore = peer.coverageScore();
+    queueVerdicts();
+    queuePackets(peer.acceptedPacketCount());
+  }
+
+  boolean hasQueuedItems() {
+    return !verdictQueue.isEmpty() || !packetQueue.isEmpty();
+  }
+
+  @Nullable VerdictCopy pollVerdict() {
+    StoredVerdict stored = verdictQueue.poll();
+    if (stored == null) {
+      return null;
+    }
+    // Rounded up, so that a verdict cannot stay young by changing hands.
+    long ageMinutes =
+        TimeUnit.MILLISECONDS.toMinutes(state.computeAgeMillis(stored.issuedAtMillis())) + 1;
+    return new VerdictCopy((int) Math.min(MAX_AGE_MINUTES, ageMinutes), stored.verdict());
+  }
+
+  /** Spends copy budget only now, so that a cut contact costs none for the packets still queued. */
+  @Nullable PacketCopy pollPacket() {
+    for (PacketDigest digest = packetQueue.poll(); digest != null; digest = packetQueue.poll()) {
+      StoredPacket packet = state.getPackets().findPacket(digest);
+      if (packet == null) {
+        continue;
+      }
+      int grant = computeGrant(packet);
+      if (grant > 0) {
+        state.commitRecord(
+            packet.withCopyBudget(packet.copyBudget() - grant, packet.storedAtMillis()));
+      }
+      if (grant != Forwarding.NOT_FORWARDED) {
+        return new PacketCopy(grant, packet.bytes());
+      }
+    }
+    return null;
+  }
+
+  /** Queues the verdicts on the peer's packets, then the recent verdicts that it lacks. */
+  private void queueVerdicts() {
+    Set<Integer> peerHashes = new HashSet<>();
+    for (long id : reconciliation.listPeerOnlyIds()) {
+      if (ItemIds.isPacket(id)) {
+        peerHashes.add(ItemIds.getSubjectHash(id));
+        peerHashes.add(ItemIds.getDigestHash(id));
+      }
+    }
+    Predicate<VerdictTable.Row> decidesPeerPacket =
+        row -> peerHashes.contains(ids.computeHash(row.subjectPrefix()));
+    if (!peerHashes.isEmpty()) {
+      state
+          .getVerdicts()
+          .listRows(decidesPeerPacket)
+          .forEach(row -> verdictQueue.add(row.stored()));
+    }
+    for (VerdictTable.Row row : gossipVerdicts) {
+      if (reconciliation.isMissingAtPeer(ids.computeVerdictId(row.subjectPrefix()))
+          && !decidesPeerPacket.test(row)) {
+        verdictQueue.add(row.stored());
+      }
+    }
+  }
+
+  /** Queues own packets, then one from each source in turn, so that no source fills a contact. */
+  private void queuePackets(int maxPacketCount) {
+    record RankedPacket(int rank, PacketDigest digest) {}
+    Map<String, Integer> countsByPeer = new HashMap<>();
+    List<RankedPacket> candidates = new ArrayList<>();
+    for (PacketTable.Row row : packets) {
+      StoredPacket packet = row.packet();
+      if (computeGrant(packet) != Forwarding.NOT_FORWARDED
+          && reconciliation.isMissingAtPeer(row.computeId(ids))) {
+        int rank = packet.isOwn() ? 0 : countsByPeer.merge(packet.peerId(), 1, Integer::sum);
+        candidates.add(new RankedPacket(rank, packet.digest()));
+      }
+    }
+    candidates.sort(Comparator.comparingInt(RankedPacket::rank));
+    candidates
+        .subList(0, Math.min(maxPacketCount, candidates.size()))
+        .forEach(candidate -> packetQueue.add(candidate.digest()));
+  }
+
+  private int computeGrant(StoredPacket packet) {
+    return state
+        .getOptions()
+        .routing()
+        .forwarding()
+        .computeGrant(packet.copyBudget(), localScore, peerScore);
+  }
+}

@@ -1,0 +1,56 @@
+package org.offpay.relay;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.offpay.relay.store.RelayRecord;
+import org.offpay.relay.store.RelayStore;
+
+/** Batches a relay's changes into writes to its store, and compacts the store. */
+final class RecordLog {
+  private static final int MIN_COMPACTION_RECORD_COUNT = 1024;
+
+  private final RelayStore store;
+  private List<RelayRecord> unsavedRecords = new ArrayList<>();
+  private int storedRecordCount;
+  private boolean hasFailedWrite;
+
+  RecordLog(RelayStore store) {
+    this.store = store;
+  }
+
+  List<RelayRecord> readRecords() throws IOException {
+    List<RelayRecord> records = store.readRecords();
+    storedRecordCount = records.size();
+    return records;
+  }
+
+  void addRecord(RelayRecord record) {
+    unsavedRecords.add(record);
+  }
+
+  /** Appends the added records or, if over half of the log is obsolete, writes the live ones. */
+  void saveRecords(int liveRecordCount, Supplier<List<RelayRecord>> liveRecords) {
+    if (unsavedRecords.isEmpty() && !hasFailedWrite) {
+      return;
+    }
+    List<RelayRecord> records = unsavedRecords;
+    unsavedRecords = new ArrayList<>();
+    storedRecordCount += records.size();
+    try {
+      // A failed append may have left a torn record, which would hide all later ones.
+      if (hasFailedWrite || storedRecordCount > 2 * liveRecordCount + MIN_COMPACTION_RECORD_COUNT) {
+        store.replaceRecords(liveRecords.get());
+        storedRecordCount = liveRecordCount;
+      } else {
+        store.appendRecords(records);
+      }
+      hasFailedWrite = false;
+    } catch (IOException e) {
+      hasFailedWrite = true;
+      throw new UncheckedIOException("cannot write the relay store: " + e.getMessage(), e);
+    }
+  }
+}

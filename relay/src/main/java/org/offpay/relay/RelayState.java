@@ -1,0 +1,231 @@
+package org.offpay.relay;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.offpay.protocol.Verdict;
+import org.offpay.protocol.keys.BankKeys;
+import org.offpay.protocol.keys.KeyCertificate;
+import org.offpay.protocol.keys.KeyPurpose;
+import org.offpay.protocol.keys.KeyRevocation;
+import org.offpay.relay.routing.CoverageHistory;
+import org.offpay.relay.store.RelayRecord;
+import org.offpay.relay.store.RelayStore;
+import org.offpay.relay.store.StoredPacket;
+import org.offpay.relay.store.StoredVerdict;
+import org.offpay.relay.store.StoredVerdict.Relevance;
+
+/**
+ * What a relay holds, and the rules by which that changes. A carried packet leaves only by a
+ * verified verdict or by the relay's own clock, never on a peer's word. Callers hold this object's
+ * monitor.
+ */
+final class RelayState {
+  private static final long MAINTENANCE_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(30);
+
+  private final RelayOptions options;
+  private final RecordLog log;
+  private final PacketQuota quota;
+  private final PacketTable packets;
+  private final VerdictTable verdicts;
+  private final CoverageHistory coverage = new CoverageHistory();
+  private BankKeys keys;
+  private long maintainedAtMillis;
+
+  RelayState(RelayStore store, BankKeys trustedKeys, RelayOptions options) throws IOException {
+    this.options = options;
+    log = new RecordLog(store);
+    quota = new PacketQuota(options.limits(), options.clock().millis());
+    packets = new PacketTable(quota);
+    verdicts = new VerdictTable(options.limits().maxVerdictCount());
+    keys = trustedKeys;
+    List<RelayRecord> records = log.readRecords();
+    records.forEach(this::applyRecord);
+    if (records.isEmpty()) {
+      log.addRecord(new RelayRecord.Keys(keys));
+    }
+    removeRevokedVerdicts();
+    runMaintenance();
+  }
+
+  RelayOptions getOptions() {
+    return options;
+  }
+
+  BankKeys getKeys() {
+    return keys;
+  }
+
+  PacketTable getPackets() {
+    return packets;
+  }
+
+  VerdictTable getVerdicts() {
+    return verdicts;
+  }
+
+  CoverageHistory getCoverage() {
+    return coverage;
+  }
+
+  long getTimeMillis() {
+    return options.clock().millis();
+  }
+
+  /** The absolute value keeps a clock that was set back from suspending expiry. */
+  long computeAgeMillis(long timeMillis) {
+    return Math.abs(getTimeMillis() - timeMillis);
+  }
+
+  int computeAvailableCount(String peerId) {
+    return quota.computeAvailableCount(peerId, getTimeMillis());
+  }
+
+  void addKeys(Collection<KeyCertificate> certificates, Collection<KeyRevocation> revocations) {
+    BankKeys merged = keys.addKeys(options.crypto(), certificates, revocations);
+    if (!merged.equals(keys)) {
+      keys = merged;
+      log.addRecord(new RelayRecord.Keys(merged));
+      removeRevokedVerdicts();
+    }
+  }
+
+  void addOwnPacket(byte[] bytes) {
+    StoredPacket packet =
+        StoredPacket.tryCreate(bytes, null, getTimeMillis(), options.routing().copyBudget());
+    if (packet == null) {
+      throw new IllegalArgumentException(
+          "own packet of " + bytes.length + " bytes has an unsupported length or version");
+    }
+    StoredVerdict known = verdicts.findVerdict(packet);
+    StoredPacket held = packets.findPacket(packet.digest());
+    if (known != null) {
+      commitRecord(new StoredVerdict(known.verdict(), Relevance.OWN, known.issuedAtMillis()));
+    } else if (held == null || !held.isOwn()) {
+      commitRecord(packet);
+    }
+  }
+
+  /** Returns whether the packet was new, undecided and within the quota of {@code peerId}. */
+  boolean addPeerPacket(byte[] bytes, String peerId, int copyBudget) {
+    int maxCopyBudget = options.routing().copyBudget() / 2;
+    StoredPacket packet =
+        StoredPacket.tryCreate(bytes, peerId, getTimeMillis(), Math.min(copyBudget, maxCopyBudget));
+    if (packet == null
+        || isExpired(packet)
+        || computeAvailableCount(peerId) == 0
+        || packets.findPacket(packet.digest()) != null
+        || verdicts.findVerdict(packet) != null) {
+      return false;
+    }
+    commitRecord(packet);
+    return true;
+  }
+
+  /** Returns whether the verdict was new and signed by the bank. */
+  boolean addVerdict(Verdict verdict, long ageMillis) {
+    if (verdicts.findVerdict(verdict.subject()) != null
+        || !keys.verifySignature(options.crypto(), verdict)) {
+      return false;
+    }
+    List<StoredPacket> decided = packets.removePackets(verdict.subject());
+    Relevance relevance = decided.isEmpty() ? Relevance.OTHER : classifyCarried(verdict);
+    if (decided.stream().anyMatch(StoredPacket::isOwn)) {
+      relevance = Relevance.OWN;
+    }
+    commitRecord(new StoredVerdict(verdict, relevance, getTimeMillis() - ageMillis));
+    return true;
+  }
+
+  void markDelivered(StoredVerdict own) {
+    if (own.equals(verdicts.findVerdict(own.verdict().subject()))) {
+      commitRecord(
+          new StoredVerdict(own.verdict(), classifyCarried(own.verdict()), own.issuedAtMillis()));
+    }
+  }
+
+  /** Applies a change now; {@link #saveChanges} makes it durable. */
+  void commitRecord(RelayRecord record) {
+    applyRecord(record);
+    log.addRecord(record);
+  }
+
+  void saveChanges() {
+    log.saveRecords(
+        1 + packets.getRows().size() + verdicts.getVerdictCount(), this::listLiveRecords);
+  }
+
+  void runMaintenanceIfDue() {
+    if (computeAgeMillis(maintainedAtMillis) >= MAINTENANCE_INTERVAL_MILLIS) {
+      runMaintenance();
+    }
+  }
+
+  /** Its changes follow from the clock, so they need no records. */
+  private void runMaintenance() {
+    maintainedAtMillis = getTimeMillis();
+    packets.listPackets(this::isExpired).forEach(packets::removePacket);
+    long renewalMillis = options.routing().renewalInterval().toMillis();
+    for (StoredPacket packet : packets.listPackets(StoredPacket::isOwn)) {
+      if (computeAgeMillis(packet.storedAtMillis()) >= renewalMillis) {
+        packets.putPacket(
+            packet.withCopyBudget(options.routing().copyBudget(), maintainedAtMillis));
+      }
+    }
+    long retentionMillis = options.limits().verdictRetention().toMillis();
+    verdicts.removeVerdicts(
+        stored ->
+            stored.relevance() != Relevance.OWN
+                && computeAgeMillis(stored.issuedAtMillis()) >= retentionMillis);
+  }
+
+  private boolean isExpired(StoredPacket packet) {
+    return !packet.isOwn()
+        && (getTimeMillis() >= packet.header().getDropAtMillis()
+            || computeAgeMillis(packet.storedAtMillis())
+                >= options.limits().packetRetention().toMillis());
+  }
+
+  private void applyRecord(RelayRecord record) {
+    if (record instanceof StoredPacket packet) {
+      // On replay: a verdict that precedes its packet had expired or been revoked by then.
+      verdicts.removeVerdict(packet.header().paymentId());
+      verdicts.removeVerdict(packet.digest());
+      packets.putPacket(packet);
+    } else if (record instanceof StoredVerdict stored) {
+      packets.removePackets(stored.verdict().subject());
+      verdicts.putVerdict(stored);
+    } else if (record instanceof RelayRecord.PacketRemoval removal) {
+      packets.removePackets(removal.digest());
+    } else {
+      mergeStoredKeys(((RelayRecord.Keys) record).keys());
+    }
+  }
+
+  private void mergeStoredKeys(BankKeys stored) {
+    if (!stored.getBankId().equals(keys.getBankId())) {
+      throw new IllegalArgumentException(
+          "the relay store is for bank " + stored.getBankId() + ", expected " + keys.getBankId());
+    }
+    keys = stored.addKeys(options.crypto(), keys.getCertificates(), keys.getRevocations());
+  }
+
+  private void removeRevokedVerdicts() {
+    verdicts.removeVerdicts(
+        stored -> keys.isRevoked(KeyPurpose.SIGNING, stored.verdict().signingKeyId()));
+  }
+
+  private List<RelayRecord> listLiveRecords() {
+    List<RelayRecord> records = new ArrayList<>();
+    records.add(new RelayRecord.Keys(keys));
+    records.addAll(packets.listPackets(packet -> true));
+    verdicts.listRows(row -> true).forEach(row -> records.add(row.stored()));
+    return records;
+  }
+
+  private static Relevance classifyCarried(Verdict verdict) {
+    return verdict.isReceipt() ? Relevance.CARRIED : Relevance.OTHER;
+  }
+}

@@ -1,0 +1,35 @@
+package org.offpay.relay.routing;
+
+/** The rule for giving a packet to a peer that lacks it. The sender always keeps its own copy. */
+public enum Forwarding {
+  /** Never: only payer and payee upload the packet. */
+  DIRECT,
+  /** Always. */
+  EPIDEMIC,
+  /** While the copy budget is above one; the peer gets half of it. */
+  SPRAY_AND_WAIT,
+  /**
+   * As {@link #SPRAY_AND_WAIT}, but only to peers that have coverage at least as often as the
+   * sender. A peer that is online gets every packet, outside the budget.
+   */
+  GRADIENT;
+
+  /** The result of {@link #computeGrant} for a packet that is not sent. */
+  public static final int NOT_FORWARDED = -1;
+
+  /** Returns the part of {@code copyBudget} that goes with the copy, or {@link #NOT_FORWARDED}. */
+  public int computeGrant(int copyBudget, int localCoverageScore, int peerCoverageScore) {
+    int half = copyBudget > 1 ? copyBudget / 2 : NOT_FORWARDED;
+    return switch (this) {
+      case DIRECT -> NOT_FORWARDED;
+      case EPIDEMIC -> 0;
+      case SPRAY_AND_WAIT -> half;
+      case GRADIENT -> {
+        if (peerCoverageScore == CoverageHistory.ONLINE_SCORE) {
+          yield 0;
+        }
+        yield peerCoverageScore >= localCoverageScore ? half : NOT_FORWARDED;
+      }
+    };
+  }
+}

@@ -1,0 +1,2 @@
+/** Uploads a relay's packets to the bank's gateways. */
+package org.offpay.relay.upload;
