@@ -52,6 +52,12 @@ public final class ShardReplica implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
   private static final long TICK_INTERVAL_MILLIS = 1_000;
 
+  /**
+   * Bounds the time of a restart. Log size alone does not: a command is smaller than a payment, and
+   * slower.
+   */
+  private static final long MAX_REPLAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final int shard;
   private final ReplicaResources resources;
   private final ShardClient shardClient;
@@ -108,7 +114,7 @@ public final class ShardReplica implements AutoCloseable {
     transferSender =
         new TransferSender(shard, stateMachine::getLedger, this::executeTransferStep, scheduler);
     scheduler.scheduleWithFixedDelay(
-        this::runLeaderTasks, TICK_INTERVAL_MILLIS, TICK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        this::runPeriodicTasks, TICK_INTERVAL_MILLIS, TICK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** See {@link ShardHandler#decidePayments}. Copies of recorded payments do not reach the log. */
@@ -255,15 +261,18 @@ public final class ShardReplica implements AutoCloseable {
             });
   }
 
-  private void runLeaderTasks() {
+  private void runPeriodicTasks() {
     try {
+      if (stateMachine.getReplayNanos() > MAX_REPLAY_NANOS) {
+        group.takeSnapshot();
+      }
       if (group.isLeader()) {
         proposer.requestTick();
         transferSender.flushPendingOutboxes();
       }
     } catch (RuntimeException e) {
       // An exception would cancel the schedule.
-      LOGGER.warn("Cannot start the transfers of shard {}", shard, e);
+      LOGGER.warn("Cannot run the periodic tasks of shard {}", shard, e);
     }
   }
 

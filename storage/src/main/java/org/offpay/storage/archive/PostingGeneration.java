@@ -1,6 +1,5 @@
 package org.offpay.storage.archive;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 import org.offpay.storage.engine.SortedFileWriter;
@@ -46,20 +45,17 @@ final class PostingGeneration {
   /** Keys each row by its last position, so that a seek finds the row that holds a position. */
   void writeSorted(SortedFileWriter writer) {
     Entries entries = getEntries();
-    long[] sortedWallets = Arrays.copyOf(entries.wallets, entries.count);
-    long[] sortedPositions = Arrays.copyOf(entries.positions, entries.count);
-    LongArrays.radixSort(sortedWallets, sortedPositions);
-    int start = 0;
-    for (int end = 1; end <= entries.count; end++) {
-      if (end == entries.count
-          || sortedWallets[end] != sortedWallets[start]
-          || end - start == MAX_POSITIONS_PER_ROW) {
-        writer.writeRow(
-            IndexCodec.encodeKey(sortedWallets[start], sortedPositions[end - 1]),
-            IndexCodec.encodePositions(sortedPositions, start, end));
-        start = end;
-      }
-    }
+    WalletGroups groups = new WalletGroups(entries.wallets, entries.count);
+    long[] sortedPositions = groups.arrangeColumn(entries.positions);
+    groups.visitGroups(
+        (wallet, fromIndex, toIndex) -> {
+          for (int start = fromIndex; start < toIndex; start += MAX_POSITIONS_PER_ROW) {
+            int end = Math.min(toIndex, start + MAX_POSITIONS_PER_ROW);
+            writer.writeRow(
+                IndexCodec.encodeKey(wallet, sortedPositions[end - 1]),
+                IndexCodec.encodePositions(sortedPositions, start, end));
+          }
+        });
   }
 
   private synchronized Entries getEntries() {

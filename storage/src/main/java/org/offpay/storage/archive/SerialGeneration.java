@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.offpay.ledger.store.Archive;
 import org.offpay.storage.engine.SortedFileWriter;
 
@@ -75,13 +74,18 @@ final class SerialGeneration {
 
   void writeSorted(SortedFileWriter writer) {
     Entries entries = getEntries();
-    int[] order = IntStream.range(0, entries.count).toArray();
-    LongArrays.radixSortIndirect(order, entries.payers, entries.serials, 0, entries.count, false);
-    for (int index : order) {
-      writer.writeRow(
-          IndexCodec.encodeKey(entries.payers[index], entries.serials[index]),
-          IndexCodec.encodePositions(entries.positions, index, index + 1));
-    }
+    WalletGroups groups = new WalletGroups(entries.payers, entries.count);
+    long[] sortedSerials = groups.arrangeColumn(entries.serials);
+    long[] sortedPositions = groups.arrangeColumn(entries.positions);
+    groups.visitGroups(
+        (payer, fromIndex, toIndex) -> {
+          LongArrays.quickSort(sortedSerials, sortedPositions, fromIndex, toIndex);
+          for (int index = fromIndex; index < toIndex; index++) {
+            writer.writeRow(
+                IndexCodec.encodeKey(payer, sortedSerials[index]),
+                IndexCodec.encodePositions(sortedPositions, index, index + 1));
+          }
+        });
   }
 
   private synchronized Entries getEntries() {
