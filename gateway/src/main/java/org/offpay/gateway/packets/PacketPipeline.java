@@ -17,6 +17,7 @@ import org.offpay.protocol.upload.UploadResult;
 import org.offpay.protocol.upload.UploadResult.Decided;
 import org.offpay.protocol.upload.UploadResult.Undecided;
 import org.offpay.rpc.Futures;
+import org.offpay.rpc.cache.VerdictTable;
 
 /**
  * The entry to the packet path. It answers copies from the cache, joins concurrent copies, refuses
@@ -39,7 +40,7 @@ public final class PacketPipeline {
   private final Cluster cluster;
   private final CryptoWorkers workers;
   private final Spool spool;
-  private final VerdictCache cache;
+  private final VerdictTable cache;
   private final PacketDeferrer deferrer;
   private final PacketMetrics metrics;
   private final PacketProcessor processor;
@@ -54,7 +55,7 @@ public final class PacketPipeline {
     this.cluster = cluster;
     this.workers = workers;
     this.spool = spool;
-    cache = new VerdictCache(cacheCapacity);
+    cache = new VerdictTable(cacheCapacity);
     deferrer = new PacketDeferrer(spool);
     metrics = new PacketMetrics(registry);
     processor = new PacketProcessor(cluster, workers, cache, deferrer, metrics);

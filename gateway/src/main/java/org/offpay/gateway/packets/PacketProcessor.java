@@ -22,6 +22,7 @@ import org.offpay.protocol.encoding.ByteWriter;
 import org.offpay.protocol.upload.PacketCheck;
 import org.offpay.protocol.upload.UploadResult.Decided;
 import org.offpay.protocol.upload.UploadResult.Undecided;
+import org.offpay.rpc.cache.VerdictTable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,14 +43,14 @@ final class PacketProcessor {
 
   private final Cluster cluster;
   private final CryptoWorkers workers;
-  private final VerdictCache cache;
+  private final VerdictTable cache;
   private final PacketDeferrer deferrer;
   private final PacketMetrics metrics;
 
   PacketProcessor(
       Cluster cluster,
       CryptoWorkers workers,
-      VerdictCache cache,
+      VerdictTable cache,
       PacketDeferrer deferrer,
       PacketMetrics metrics) {
     this.cluster = cluster;
