@@ -1,16 +1,21 @@
 package org.offpay.gateway;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.offpay.gateway.packets.Cluster;
 import org.offpay.keyring.KeyFiles;
 import org.offpay.keyring.KeyRingDocument;
 import org.offpay.keyring.KeyRingOpener;
 import org.offpay.keyring.OnlineKeys;
 import org.offpay.nativecrypto.NativeCryptoProvider;
+import org.offpay.protocol.PacketDigest;
+import org.offpay.rpc.config.Topology;
 import org.offpay.rpc.document.DocumentType;
 import org.offpay.rpc.document.DocumentWatcher;
 import org.offpay.rpc.ledger.LedgerClient;
+import org.offpay.rpc.transport.Service;
 
 /** The packet path's view of the real cluster. */
 final class LedgerCluster implements Cluster {
@@ -44,6 +49,18 @@ final class LedgerCluster implements Cluster {
   @Override
   public CompletableFuture<?> confirmDocuments() {
     return CompletableFuture.allOf(keyWatcher.refresh(), ledger.getTopologyWatcher().refresh());
+  }
+
+  @Override
+  public int selectCacheNode(PacketDigest digest) {
+    List<Topology.Node> nodes = ledger.getTopology().nodes();
+    return nodes.get(Math.floorMod(digest.hashCode(), nodes.size())).id();
+  }
+
+  @Override
+  public CompletableFuture<byte[]> callCacheNode(
+      int nodeId, Supplier<byte[]> request, long timeoutMillis) {
+    return ledger.getShardClient().callNode(nodeId, Service.VERDICT_CACHE, request, timeoutMillis);
   }
 
   @Override

@@ -18,7 +18,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.offpay.api.PublicEndpoints;
 import org.offpay.gateway.http.Listeners;
@@ -33,9 +35,11 @@ import org.offpay.ledger.api.Decision;
 import org.offpay.nativecrypto.NativeCryptoProvider;
 import org.offpay.nativecrypto.SyntheticPayer;
 import org.offpay.protocol.Outcome;
+import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.keys.KeyPurpose;
 import org.offpay.protocol.upload.UploadCodec;
+import org.offpay.rpc.cache.VerdictCacheService;
 import org.offpay.rpc.config.Address;
 import org.offpay.rpc.monitoring.MonitoringServer;
 import org.slf4j.Logger;
@@ -60,7 +64,8 @@ final class WarmUp {
   private static final int CACHE_CAPACITY = PACKET_COUNT / 4;
 
   /** Settles every payment at once. */
-  private record LoopbackCluster(OnlineKeys getKeys) implements Cluster {
+  private record LoopbackCluster(
+      OnlineKeys getKeys, VerdictCacheService cache, Executor cacheThread) implements Cluster {
     @Override
     public boolean hasShard(int shard) {
       return true;
@@ -69,6 +74,17 @@ final class WarmUp {
     @Override
     public CompletableFuture<?> confirmDocuments() {
       return CompletableFuture.completedFuture(true);
+    }
+
+    @Override
+    public int selectCacheNode(PacketDigest digest) {
+      return 0;
+    }
+
+    @Override
+    public CompletableFuture<byte[]> callCacheNode(
+        int nodeId, Supplier<byte[]> request, long timeoutMillis) {
+      return CompletableFuture.supplyAsync(() -> cache.answerRequest(request.get()), cacheThread);
     }
 
     @Override
@@ -88,7 +104,15 @@ final class WarmUp {
     MeterRegistry registry = MonitoringServer.createRegistry();
     try (Spool spool = new Spool(spoolDirectory, 0, registry)) {
       PacketPipeline pipeline =
-          new PacketPipeline(new LoopbackCluster(keys), workers, spool, CACHE_CAPACITY, registry);
+          new PacketPipeline(
+              new LoopbackCluster(
+                  keys,
+                  new VerdictCacheService(CACHE_CAPACITY),
+                  task -> listeners.getVertx().runOnContext(unused -> task.run())),
+              workers,
+              spool,
+              CACHE_CAPACITY,
+              registry);
       try (Listener listener =
           listeners.startPublicListener(
               new Address(HOST, 0),

@@ -13,6 +13,7 @@ import org.offpay.node.replica.ReplicaRestore;
 import org.offpay.node.replica.ShardReplica;
 import org.offpay.node.warmup.WarmUp;
 import org.offpay.rpc.admin.NodeAdminClient;
+import org.offpay.rpc.cache.VerdictCacheService;
 import org.offpay.rpc.config.NodeConfig;
 import org.offpay.rpc.config.Topology;
 import org.offpay.rpc.document.DocumentType;
@@ -104,6 +105,8 @@ public final class NodeServer implements AutoCloseable {
         addComponent(new HostedReplicas(nodeId, dataDirectory, topology::getValue, replicaFactory));
     ShardServer.registerServices(
         server, new ReplicaRouter(nodeId, replicas, () -> topology.getCurrent().version()));
+    server.register(
+        Service.VERDICT_CACHE, new VerdictCacheService(VerdictCacheService.NODE_CAPACITY));
     server.register(Service.ADMINISTRATION, addComponent(new AdminService(replicas)));
 
     PrometheusMeterRegistry registry = MonitoringServer.createRegistry();

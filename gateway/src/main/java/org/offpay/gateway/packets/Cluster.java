@@ -1,8 +1,10 @@
 package org.offpay.gateway.packets;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.offpay.keyring.OnlineKeys;
 import org.offpay.ledger.api.Decision;
+import org.offpay.protocol.PacketDigest;
 
 /** What the packet path needs from the rest of the cluster. No method blocks. */
 public interface Cluster {
@@ -23,4 +25,10 @@ public interface Cluster {
    */
   CompletableFuture<long[]> decidePayments(
       int shard, byte[] payments, boolean isSpooled, long timeoutMillis);
+
+  /** Returns the id of the node that caches the verdict of {@code digest}. */
+  int selectCacheNode(PacketDigest digest);
+
+  /** Calls a node's verdict cache. {@code request} runs when the call is about to be written. */
+  CompletableFuture<byte[]> callCacheNode(int nodeId, Supplier<byte[]> request, long timeoutMillis);
 }

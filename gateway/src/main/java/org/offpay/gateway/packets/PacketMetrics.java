@@ -13,10 +13,12 @@ import org.offpay.protocol.Outcome;
 final class PacketMetrics {
   /** How an uploaded packet was handled. */
   enum Handling {
-    /** Answered from the verdict cache. */
-    CACHED,
+    /** Answered from this gateway's verdict cache. */
+    LOCAL_CACHE,
+    /** Answered with another gateway's verdict. */
+    SHARED_CACHE,
     /** Joined the computation of a concurrent copy. */
-    SHARED,
+    JOINED,
     /** Opened and verified. */
     PROCESSED,
     /** A copy of it is already in the spool. */
@@ -35,8 +37,8 @@ final class PacketMetrics {
         registerCounters(registry, "offpay.gateway.verdicts", "outcome", Outcome.class);
   }
 
-  void countUpload(Handling handling) {
-    requireNonNull(uploadCounters.get(handling)).increment();
+  void countUploads(Handling handling, int count) {
+    requireNonNull(uploadCounters.get(handling)).increment(count);
   }
 
   void countVerdict(Outcome outcome) {

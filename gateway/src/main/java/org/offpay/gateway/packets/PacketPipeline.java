@@ -24,8 +24,6 @@ import org.offpay.rpc.cache.VerdictTable;
  * overload before any public-key operation, and hands the rest on in batches. Thread-safe.
  */
 public final class PacketPipeline {
-  /** About 4 ms of work, so that a large request spreads over the processors. */
-  private static final int MAX_BATCH_SIZE = 32;
 
   /** Bounds memory while shards are slow. Each shard's share is bounded by its client. */
   private static final int MAX_ACTIVE_PACKETS = 250_000;
@@ -44,6 +42,7 @@ public final class PacketPipeline {
   private final PacketDeferrer deferrer;
   private final PacketMetrics metrics;
   private final PacketProcessor processor;
+  private final SharedCache sharedCache;
 
   /** Creates the pipeline and starts to replay {@code spool} through it. */
   public PacketPipeline(
@@ -58,7 +57,8 @@ public final class PacketPipeline {
     cache = new VerdictTable(cacheCapacity);
     deferrer = new PacketDeferrer(spool);
     metrics = new PacketMetrics(registry);
-    processor = new PacketProcessor(cluster, workers, cache, deferrer, metrics);
+    processor = new PacketProcessor(cluster, workers, this::storeVerdict, deferrer, metrics);
+    sharedCache = new SharedCache(cluster, cache, this::processUploads, metrics);
     Gauge.builder("offpay.gateway.packets.queued", workers::getQueuedPacketCount)
         .register(registry);
     Gauge.builder("offpay.gateway.packets.active", activeResults::size).register(registry);
@@ -82,6 +82,16 @@ public final class PacketPipeline {
     return Futures.collectResults(List.copyOf(activeResults.values()));
   }
 
+  private void processUploads(List<PacketTask> tasks) {
+    metrics.countUploads(Handling.PROCESSED, tasks.size());
+    processor.processTasks(tasks);
+  }
+
+  private void storeVerdict(PacketDigest digest, int generation, byte[] verdict) {
+    cache.storeVerdict(digest, generation, verdict);
+    sharedCache.storeVerdict(digest, generation, verdict);
+  }
+
   private CompletableFuture<List<byte[]>> replayPackets(Partition partition, List<byte[]> packets) {
     return new Submission(partition)
         .submitPackets(packets)
@@ -102,7 +112,7 @@ public final class PacketPipeline {
     private final int cacheGeneration = PacketProcessor.getCacheGeneration(cluster.getKeys());
     private final boolean isOverloaded =
         workers.isOverloaded() || activeResults.size() >= MAX_ACTIVE_PACKETS;
-    private List<PacketTask> batch = new ArrayList<>();
+    private final List<PacketTask> newTasks = new ArrayList<>();
 
     Submission(@Nullable Partition source) {
       this.source = source;
@@ -113,7 +123,11 @@ public final class PacketPipeline {
       for (byte[] packet : packets) {
         results.add(submitPacket(packet));
       }
-      flushBatch();
+      if (source == null) {
+        sharedCache.resolveTasks(newTasks);
+      } else {
+        processor.processTasks(newTasks);
+      }
       return Futures.collectResults(results);
     }
 
@@ -127,7 +141,7 @@ public final class PacketPipeline {
       byte[] verdict = cache.findVerdict(digest, cacheGeneration);
       if (verdict != null) {
         return countUpload(
-            Handling.CACHED, CompletableFuture.completedFuture(new Decided(verdict)));
+            Handling.LOCAL_CACHE, CompletableFuture.completedFuture(new Decided(verdict)));
       }
 
       if (isWaiting(digest)) {
@@ -146,17 +160,14 @@ public final class PacketPipeline {
         return joinTask(active);
       }
       result.thenRun(() -> activeResults.remove(digest));
-      batch.add(new PacketTask(packet, digest, source, receivedAtNanos, result));
-      if (batch.size() == MAX_BATCH_SIZE) {
-        flushBatch();
-      }
-      return countUpload(Handling.PROCESSED, result);
+      newTasks.add(new PacketTask(packet, digest, source, receivedAtNanos, result));
+      return result;
     }
 
     /** Another task's "pending" may refer to the very file that a replay is about to delete. */
     private CompletableFuture<UploadResult> joinTask(CompletableFuture<UploadResult> active) {
       return source == null
-          ? countUpload(Handling.SHARED, active)
+          ? countUpload(Handling.JOINED, active)
           : active.thenApply(result -> result instanceof Decided ? result : Undecided.RETRY);
     }
 
@@ -164,17 +175,10 @@ public final class PacketPipeline {
       return source == null && deferrer.isWaiting(digest);
     }
 
-    private void flushBatch() {
-      if (!batch.isEmpty()) {
-        processor.processBatch(batch);
-        batch = new ArrayList<>();
-      }
-    }
-
     private CompletableFuture<UploadResult> countUpload(
         Handling handling, CompletableFuture<UploadResult> result) {
       if (source == null) {
-        metrics.countUpload(handling);
+        metrics.countUploads(handling, 1);
       }
       return result;
     }

@@ -14,6 +14,7 @@ import org.offpay.keyring.OnlineKeys;
 import org.offpay.ledger.api.Decision;
 import org.offpay.protocol.BankSigner;
 import org.offpay.protocol.Outcome;
+import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.Protocol;
 import org.offpay.protocol.Verdict;
@@ -22,13 +23,12 @@ import org.offpay.protocol.encoding.ByteWriter;
 import org.offpay.protocol.upload.PacketCheck;
 import org.offpay.protocol.upload.UploadResult.Decided;
 import org.offpay.protocol.upload.UploadResult.Undecided;
-import org.offpay.rpc.cache.VerdictTable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes batches of new packets through verification, their shards' decisions and signing. The tasks
- * of a batch come from one request or one replay. Every task's result completes, normally.
+ * Takes batches of new packets through verification, their shards' decisions and signing. Every
+ * task's result completes, normally.
  */
 final class PacketProcessor {
   private static final Logger logger = LoggerFactory.getLogger(PacketProcessor.class);
@@ -39,18 +39,26 @@ final class PacketProcessor {
   /** Time lost in this process must not count as a failure of a shard. */
   private static final long MIN_CALL_TIMEOUT_MILLIS = 1_000;
 
+  /** About 4 ms of work, so that a large request spreads over the processors. */
+  private static final int MAX_BATCH_SIZE = 32;
+
+  /** Receives each verdict before its task completes. */
+  interface VerdictSink {
+    void storeVerdict(PacketDigest digest, int generation, byte[] verdict);
+  }
+
   private record VerifiedTask(PacketTask task, PacketCheck.Verified payment) {}
 
   private final Cluster cluster;
   private final CryptoWorkers workers;
-  private final VerdictTable cache;
+  private final VerdictSink cache;
   private final PacketDeferrer deferrer;
   private final PacketMetrics metrics;
 
   PacketProcessor(
       Cluster cluster,
       CryptoWorkers workers,
-      VerdictTable cache,
+      VerdictSink cache,
       PacketDeferrer deferrer,
       PacketMetrics metrics) {
     this.cluster = cluster;
@@ -65,8 +73,13 @@ final class PacketProcessor {
     return keys.getPublicKeys().getRevocations().size();
   }
 
-  void processBatch(List<PacketTask> tasks) {
-    queueVerification(tasks, /* isConfirmed= */ false);
+  /** Queues {@code tasks}, which must all have the same source. */
+  void processTasks(List<PacketTask> tasks) {
+    for (int start = 0; start < tasks.size(); start += MAX_BATCH_SIZE) {
+      queueVerification(
+          tasks.subList(start, Math.min(tasks.size(), start + MAX_BATCH_SIZE)),
+          /* isConfirmed= */ false);
+    }
   }
 
   private void queueVerification(List<PacketTask> tasks, boolean isConfirmed) {

@@ -9,8 +9,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.offpay.keyring.KeyFiles;
@@ -24,10 +26,13 @@ import org.offpay.ledger.api.Decision;
 import org.offpay.nativecrypto.NativeCryptoProvider;
 import org.offpay.nativecrypto.SyntheticPayer;
 import org.offpay.protocol.Outcome;
+import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.keys.KeyPurpose;
+import org.offpay.rpc.cache.VerdictCacheService;
 import org.offpay.rpc.shard.ShardUnavailableException;
+import org.offpay.rpc.transport.RpcException;
 
 /** Shards that settle every payment once, and a key ring that a gateway may not have seen yet. */
 public final class FakeCluster implements Cluster {
@@ -40,6 +45,10 @@ public final class FakeCluster implements Cluster {
   public volatile CompletableFuture<Void> commitGate = CompletableFuture.completedFuture(null);
 
   volatile int shardCount = 2;
+  volatile boolean isCacheUp;
+  final VerdictCacheService cacheService = new VerdictCacheService(1 << 14);
+  final AtomicInteger cacheCallCount = new AtomicInteger();
+  final AtomicInteger answeredCacheCallCount = new AtomicInteger();
 
   private final Path gatewayDirectory;
   private final OfflineKeys offlineKeys;
@@ -99,6 +108,29 @@ public final class FakeCluster implements Cluster {
     knownKeys = currentKeys;
     knownShardCount = shardCount;
     return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public int selectCacheNode(PacketDigest digest) {
+    return 0;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> callCacheNode(
+      int nodeId, Supplier<byte[]> request, long timeoutMillis) {
+    if (!isCacheUp) {
+      return CompletableFuture.failedFuture(
+          new RpcException(RpcException.Reason.UNREACHABLE, "it is down"));
+    }
+    cacheCallCount.incrementAndGet();
+    CompletableFuture<byte[]> response = new CompletableFuture<>();
+    CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS, Runnable::run)
+        .execute(
+            () -> {
+              response.complete(cacheService.answerRequest(request.get()));
+              answeredCacheCallCount.incrementAndGet();
+            });
+    return response;
   }
 
   @Override

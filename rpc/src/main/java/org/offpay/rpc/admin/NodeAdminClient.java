@@ -60,6 +60,6 @@ public final class NodeAdminClient {
 
   private CompletableFuture<byte[]> call(AdminRequest request) {
     return client.callNode(
-        nodeId, Service.ADMINISTRATION, AdminRequest.encode(request), TIMEOUT_MILLIS);
+        nodeId, Service.ADMINISTRATION, () -> AdminRequest.encode(request), TIMEOUT_MILLIS);
   }
 }

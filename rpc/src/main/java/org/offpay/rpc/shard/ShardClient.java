@@ -8,8 +8,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.offpay.ledger.api.Cbor;
+import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.ShardRequest;
 import org.offpay.rpc.config.Address;
@@ -42,7 +43,7 @@ public final class ShardClient implements AutoCloseable {
   private final NodeLinks links;
   private final Map<Integer, ShardRoute> routes = new ConcurrentHashMap<>();
   private final Dispatcher dispatcher;
-  private final AtomicLong queuedNodeCallBytes = new AtomicLong();
+
   private volatile Topology topology;
   private volatile boolean isClosed;
 
@@ -116,27 +117,20 @@ public final class ShardClient implements AutoCloseable {
             response -> ShardMessages.decodeReply(request, ShardMessages.readAnswer(response)));
   }
 
-  /** Calls another service of a node once, in the same socket write as the shard traffic. */
+  /**
+   * Calls another service of a node once, in the same socket write as the shard traffic. {@code
+   * request} runs on the I/O thread just before that write, so a caller can add to it until then.
+   * The caller bounds its queued calls.
+   */
   public CompletableFuture<byte[]> callNode(
-      int nodeId, Service service, byte[] request, long timeoutMillis) {
+      int nodeId, Service service, Supplier<byte[]> request, long timeoutMillis) {
     if (isClosed) {
       return CompletableFuture.failedFuture(createClosedError());
     }
-    if (queuedNodeCallBytes.get() > ShardQueue.MAX_QUEUED_BYTES) {
-      return CompletableFuture.failedFuture(
-          new RpcException(
-              Reason.OVERLOADED,
-              "queued node calls exceed " + ShardQueue.MAX_QUEUED_BYTES + " bytes"));
-    }
-    queuedNodeCallBytes.addAndGet(request.length);
-    CompletableFuture<byte[]> dispatched = new CompletableFuture<>();
+    CompletableFuture<Integer> dispatched = new CompletableFuture<>();
     CompletableFuture<byte[]> response =
-        dispatched.thenCompose(
-            payload -> {
-              queuedNodeCallBytes.addAndGet(-payload.length);
-              return links.call(nodeId, service, payload, timeoutMillis);
-            });
-    dispatcher.addNodeCall(new Dispatcher.NodeCall(nodeId, () -> dispatched.complete(request)));
+        dispatched.thenCompose(id -> links.call(id, service, request.get(), timeoutMillis));
+    dispatcher.addNodeCall(new Dispatcher.NodeCall(nodeId, () -> dispatched.complete(nodeId)));
     return response;
   }
 

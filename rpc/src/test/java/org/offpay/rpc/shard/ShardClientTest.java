@@ -192,7 +192,7 @@ class ShardClientTest {
                 new byte[ShardMessages.REQUEST_HEADER_BYTES], createPayments(1, 1)));
     assertThat(
             awaitFailure(
-                client.callNode(0, Service.PAYMENTS, misrouted, TIMEOUT_MILLIS),
+                client.callNode(0, Service.PAYMENTS, () -> misrouted, TIMEOUT_MILLIS),
                 RpcException.class))
         .hasMessageContaining("belongs to shard 1");
     assertThat(cluster.batches).isEmpty();

@@ -1,0 +1,98 @@
+package org.offpay.gateway.packets;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.offpay.gateway.packets.PipelineFixture.waitUntil;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.offpay.keyring.KeyKind;
+import org.offpay.protocol.PacketDigest;
+import org.offpay.protocol.Protocol;
+import org.offpay.protocol.upload.UploadResult;
+import org.offpay.rpc.cache.CacheRequest;
+
+class SharedCacheTest {
+  private FakeCluster cluster;
+  private PipelineFixture first;
+  private PipelineFixture second;
+
+  @BeforeEach
+  void startGateways(@TempDir Path directory) throws IOException {
+    cluster = new FakeCluster(directory);
+    cluster.isCacheUp = true;
+    first = new PipelineFixture(cluster, directory.resolve("first"), 1 << 20);
+    second = new PipelineFixture(cluster, directory.resolve("second"), 1 << 20);
+  }
+
+  @AfterEach
+  void stopGateways() throws IOException {
+    first.close();
+    second.close();
+  }
+
+  @Test
+  void uploadPackets_copyOnOtherGateway_reusesVerdict() {
+    List<byte[]> packets = cluster.createPackets(0, 1);
+    List<UploadResult> results = first.uploadPackets(packets);
+    waitUntil(() -> cluster.answeredCacheCallCount.get() == 2);
+    assertThat(second.uploadPackets(packets)).usingRecursiveComparison().isEqualTo(results);
+    assertThat(cluster.submittedPaymentCount).hasValue(1);
+  }
+
+  @Test
+  void uploadPackets_claimantNeverFinishes_pollsThenComputesVerdict() {
+    List<byte[]> packets = cluster.createPackets(0, 1);
+    cluster.cacheService.answerRequest(
+        new CacheRequest(0, List.of(), List.of(PacketDigest.compute(packets.get(0)))).encode());
+    assertThat(second.uploadPackets(packets))
+        .singleElement()
+        .isInstanceOf(UploadResult.Decided.class);
+    assertThat(cluster.submittedPaymentCount).hasValue(1);
+  }
+
+  @Test
+  void uploadPackets_afterRevocation_ignoresSharedVerdictOfRevokedKey() {
+    List<byte[]> packets = cluster.createPackets(0, 1);
+    first.uploadPackets(packets);
+    waitUntil(() -> cluster.answeredCacheCallCount.get() == 2);
+    cluster.rotateKey(KeyKind.SIGNING);
+    cluster.editRing(editor -> editor.revokeKey(KeyKind.SIGNING, 1));
+    cluster.confirmDocuments();
+    assertThat(
+            ((UploadResult.Decided) second.uploadPackets(packets).get(0))
+                .decodeVerdict()
+                .signingKeyId())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void uploadPackets_noCopiesThenCopies_stopsAndResumesSharing() {
+    first.uploadPackets(createGarbage(0, true));
+    int callCount = cluster.cacheCallCount.get();
+    first.uploadPackets(createGarbage(1, false));
+    assertThat(cluster.cacheCallCount).hasValue(callCount);
+
+    List<byte[]> copies = createGarbage(2, true);
+    second.uploadPackets(copies);
+    first.uploadPackets(copies);
+    waitUntil(() -> cluster.answeredCacheCallCount.get() == cluster.cacheCallCount.get());
+    callCount = cluster.cacheCallCount.get();
+    first.uploadPackets(createGarbage(3, false));
+    assertThat(cluster.cacheCallCount).hasValueGreaterThan(callCount);
+  }
+
+  private static List<byte[]> createGarbage(int series, boolean isSampled) {
+    return IntStream.iterate(0, number -> number + 1)
+        .mapToObj(
+            number -> Protocol.startMessage(0).writeInt32(series).writeInt32(number).toBytes())
+        .filter(packet -> HitRateEstimator.isSampled(PacketDigest.compute(packet)) == isSampled)
+        .limit(50)
+        .toList();
+  }
+}

@@ -1,0 +1,49 @@
+package org.offpay.rpc.cache;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.offpay.protocol.PacketDigest;
+import org.offpay.rpc.tls.Identity;
+import org.offpay.rpc.transport.ServiceHandler;
+
+/** A node's share of the gateways' shared verdict cache. It is in memory and not replicated. */
+public final class VerdictCacheService implements ServiceHandler {
+  /** 72 MiB once it is in use. */
+  public static final int NODE_CAPACITY = 1 << 19;
+
+  private final VerdictTable table;
+
+  public VerdictCacheService(int capacity) {
+    table = new VerdictTable(capacity);
+  }
+
+  @Override
+  public CompletableFuture<byte[]> handleCall(Identity caller, ByteBuf payload) {
+    return CompletableFuture.completedFuture(answerRequest(ByteBufUtil.getBytes(payload)));
+  }
+
+  /** Executes an encoded {@link CacheRequest}. */
+  public byte[] answerRequest(byte[] encoded) {
+    CacheRequest request = CacheRequest.decode(encoded);
+    request
+        .stores()
+        .forEach(
+            store -> table.storeVerdict(store.digest(), request.generation(), store.verdict()));
+    List<CacheAnswer> answers = new ArrayList<>(request.lookups().size());
+    for (PacketDigest digest : request.lookups()) {
+      answers.add(lookUpDigest(digest, request.generation()));
+    }
+    return CacheRequest.encodeAnswers(answers);
+  }
+
+  private CacheAnswer lookUpDigest(PacketDigest digest, int generation) {
+    byte[] verdict = table.findVerdict(digest, generation);
+    if (verdict != null) {
+      return new CacheAnswer.Hit(verdict);
+    }
+    return table.claimDigest(digest, generation) ? CacheAnswer.Miss.CLAIMED : CacheAnswer.Miss.BUSY;
+  }
+}
