@@ -1,10 +1,5 @@
 package org.offpay.systemtests;
 
-import org.offpay.launcher.sample.SampleBank;
-import org.offpay.launcher.sample.SamplePayer;
-import org.offpay.launcher.sample.SamplePayment;
-import org.offpay.launcher.sample.SampleWallet;
-import org.offpay.systemtests.support.TestCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -18,8 +13,13 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.launcher.LocalClusterOptions;
 import org.offpay.launcher.ServerId;
+import org.offpay.launcher.sample.SampleBank;
+import org.offpay.launcher.sample.SamplePayer;
+import org.offpay.launcher.sample.SamplePayment;
+import org.offpay.launcher.sample.SampleWallet;
 import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.Verdict;
+import org.offpay.systemtests.support.TestCluster;
 
 class KeyRotationTest {
   @RegisterExtension final TestCluster test = new TestCluster(new LocalClusterOptions(3, 2));

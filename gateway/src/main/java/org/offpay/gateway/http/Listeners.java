@@ -117,9 +117,9 @@ public final class Listeners implements AutoCloseable {
   }
 
   /** Starts the listener that requires a client certificate. */
-  public void startBankListener(Address address, Handler<HttpServerRequest> handler)
+  public Listener startBankListener(Address address, Handler<HttpServerRequest> handler)
       throws IOException {
-    startListener(
+    return startListener(
         address,
         () -> handler,
         () ->

@@ -1,0 +1,137 @@
+package org.offpay.gateway.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.core.net.PemTrustOptions;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.offpay.rpc.config.Address;
+import org.offpay.rpc.config.DurableFiles;
+import org.offpay.rpc.config.FileNames;
+import org.offpay.rpc.tls.Identity;
+import org.offpay.rpc.tls.TlsCredentials;
+import org.offpay.testsupport.TestAuthority;
+
+class ListenersTest {
+  private static final Address FREE_PORT = new Address("127.0.0.1", 0);
+  private static final int EVENT_LOOP_COUNT = 3;
+
+  private final TestAuthority authority = new TestAuthority();
+  private final Set<Thread> handlerThreads = ConcurrentHashMap.newKeySet();
+  @TempDir Path directory;
+  @TempDir Path otherDirectory;
+  private Listeners listeners;
+
+  @BeforeEach
+  void startListeners() {
+    authority.writeCredentials(directory, Identity.ofGateway(0).toSubject());
+    new TestAuthority().writeCredentials(otherDirectory, Identity.ofGateway(0).toSubject());
+    listeners = new Listeners(TlsCredentials.load(directory), EVENT_LOOP_COUNT);
+  }
+
+  @AfterEach
+  void stopListeners() {
+    listeners.close();
+  }
+
+  @Test
+  void startPublicListener_manyConnections_usesEveryEventLoop() throws IOException {
+    int port = startPublicListener(FREE_PORT);
+    sendToEachEventLoop(port, directory);
+    assertThat(handlerThreads).hasSize(EVENT_LOOP_COUNT);
+  }
+
+  @Test
+  void startPublicListener_portInUse_namesAddress() throws IOException {
+    try (ServerSocket occupant = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Address address = new Address(FREE_PORT.host(), occupant.getLocalPort());
+      assertThatThrownBy(() -> startPublicListener(address))
+          .hasMessageContaining("cannot listen on " + address);
+    }
+  }
+
+  @Test
+  void publicListener_publicIdentityAdded_presentsItWithoutRestart() throws IOException {
+    int port = startPublicListener(FREE_PORT);
+    assertThatThrownBy(() -> sendRequest(port, otherDirectory, null))
+        .hasCauseInstanceOf(SSLException.class);
+    DurableFiles.write(
+        directory.resolve("public-tls-identity.pem"),
+        Files.readAllBytes(otherDirectory.resolve(FileNames.TLS_IDENTITY)));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptions()
+        .untilAsserted(() -> sendToEachEventLoop(port, otherDirectory));
+  }
+
+  @Test
+  void bankListener_missingOrForeignClientCertificate_refusesConnection() throws IOException {
+    int port = listeners.startBankListener(FREE_PORT, this::handleRequest).getPort();
+    assertThatThrownBy(() -> sendRequest(port, directory, null))
+        .isInstanceOf(CompletionException.class);
+    assertThatThrownBy(() -> sendRequest(port, directory, otherDirectory))
+        .isInstanceOf(CompletionException.class);
+    assertThat(handlerThreads).isEmpty();
+    assertThat(sendRequest(port, directory, directory)).isEqualTo(200);
+  }
+
+  private int startPublicListener(Address address) throws IOException {
+    return listeners.startPublicListener(address, () -> this::handleRequest).getPort();
+  }
+
+  private void handleRequest(HttpServerRequest request) {
+    handlerThreads.add(Thread.currentThread());
+    request.response().end();
+  }
+
+  private void sendToEachEventLoop(int port, Path trustDirectory) {
+    for (int count = 0; count < EVENT_LOOP_COUNT; count++) {
+      assertThat(sendRequest(port, trustDirectory, null)).isEqualTo(200);
+    }
+  }
+
+  private int sendRequest(int port, Path trustDirectory, Path identityDirectory) {
+    HttpClientOptions options =
+        new HttpClientOptions()
+            .setSsl(true)
+            .setTrustOptions(
+                new PemTrustOptions()
+                    .addCertPath(trustDirectory.resolve(FileNames.TLS_AUTHORITIES).toString()));
+    if (identityDirectory != null) {
+      String file = identityDirectory.resolve(FileNames.TLS_IDENTITY).toString();
+      options.setKeyCertOptions(new PemKeyCertOptions().setKeyPath(file).setCertPath(file));
+    }
+    HttpClient client = listeners.getVertx().createHttpClient(options);
+    try {
+      return client
+          .request(HttpMethod.GET, port, FREE_PORT.host(), "/")
+          .compose(request -> request.send())
+          .map(HttpClientResponse::statusCode)
+          .toCompletionStage()
+          .toCompletableFuture()
+          .join();
+    } finally {
+      client.close();
+    }
+  }
+}
