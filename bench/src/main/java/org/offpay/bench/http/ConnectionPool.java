@@ -15,14 +15,20 @@ import java.util.concurrent.TimeUnit;
 import org.offpay.rpc.config.Address;
 
 /**
- * The connections of one event loop to one gateway, at one speed. A request opens a connection if
- * none is idle, as another phone would, and waits only at the connection limit.
+ * The connections of one event loop to one gateway, at one speed. If none is idle, a request opens
+ * another, as a further phone would, and takes whichever becomes ready first.
  */
 final class ConnectionPool {
   private static final int MAX_RESPONSE_BYTES = 16 << 20;
 
   /** An upper bound on the HTTP headers and TLS framing of one exchange. */
   private static final int OVERHEAD_BYTES = 2048;
+
+  /**
+   * Without a limit, one slow response starts a handshake for every request behind it, and those
+   * handshakes delay the next responses (journal/load-generator.md).
+   */
+  private static final int MAX_PERSISTENT_HANDSHAKES = 2;
 
   /** A gateway's listener, resolved once so that no event loop blocks on DNS. */
   record Target(Address address, InetSocketAddress socketAddress, SslContext sslContext) {}
@@ -38,6 +44,7 @@ final class ConnectionPool {
   private final Deque<Exchange> waitingExchanges = new ArrayDeque<>();
 
   private int connectionCount;
+  private int connectingCount;
 
   ConnectionPool(
       EventLoop eventLoop,
@@ -55,23 +62,38 @@ final class ConnectionPool {
   void startExchange(Exchange exchange) {
     if (!idleConnections.isEmpty()) {
       idleConnections.pop().sendRequest(exchange);
-    } else if (connectionCount < maxConnectionCount) {
-      openConnection(exchange);
-    } else {
-      waitingExchanges.add(exchange);
-      exchange.setTimer(
-          eventLoop,
-          computeTimeoutMicros(0),
-          () -> {
-            waitingExchanges.remove(exchange);
-            exchange.finish(null, "timeout at the generator's connection limit");
-          });
+      return;
+    }
+    waitingExchanges.add(exchange);
+    exchange.setTimer(
+        eventLoop,
+        computeTimeoutMicros(0),
+        () -> {
+          waitingExchanges.remove(exchange);
+          exchange.finish(null, "timeout while waiting for a connection");
+        });
+    openMissingConnections();
+  }
+
+  void handleConnected(HttpConnection connection) {
+    connectingCount--;
+    handleIdle(connection);
+    openMissingConnections();
+  }
+
+  void handleConnectFailure(String reason) {
+    connectingCount--;
+    if (!waitingExchanges.isEmpty()) {
+      waitingExchanges.remove().finish(null, reason);
     }
   }
 
   void handleIdle(HttpConnection connection) {
-    idleConnections.push(connection);
-    startWaitingExchange();
+    if (waitingExchanges.isEmpty()) {
+      idleConnections.push(connection);
+    } else {
+      connection.sendRequest(waitingExchanges.remove());
+    }
   }
 
   void handleClosed(HttpConnection connection) {
@@ -80,7 +102,7 @@ final class ConnectionPool {
     eventLoop.execute(
         () -> {
           connectionCount--;
-          startWaitingExchange();
+          openMissingConnections();
         });
   }
 
@@ -99,20 +121,25 @@ final class ConnectionPool {
     return timeoutMicros + (isSlow ? byteMicros / profile.uplink().slowBytesPerSecond() : 0);
   }
 
-  private void startWaitingExchange() {
-    if (!waitingExchanges.isEmpty()) {
-      startExchange(waitingExchanges.remove());
+  private void openMissingConnections() {
+    int maxConnectingCount =
+        profile.isPersistent() ? MAX_PERSISTENT_HANDSHAKES : maxConnectionCount;
+    while (connectingCount < Math.min(waitingExchanges.size(), maxConnectingCount)
+        && connectionCount < maxConnectionCount
+        && !eventLoop.isShuttingDown()) {
+      openConnection();
     }
   }
 
-  private void openConnection(Exchange exchange) {
+  private void openConnection() {
+    connectingCount++;
     connectionCount++;
     Channel channel = Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
     if (isSlow) {
       int bytesPerSecond = profile.uplink().slowBytesPerSecond();
       channel.pipeline().addLast(new SlowLinkHandler(channel, bytesPerSecond));
     }
-    HttpConnection connection = new HttpConnection(this, channel, exchange);
+    HttpConnection connection = new HttpConnection(this, channel);
     Address address = target.address();
     channel
         .pipeline()
@@ -121,8 +148,6 @@ final class ConnectionPool {
             new HttpClientCodec(),
             new HttpObjectAggregator(MAX_RESPONSE_BYTES),
             connection);
-    exchange.setTimer(
-        eventLoop, computeTimeoutMicros(0), () -> connection.close("connect timeout"));
     eventLoop.register(channel).addListener(registration -> connect(channel, connection));
   }
 

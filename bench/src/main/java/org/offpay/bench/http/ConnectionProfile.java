@@ -30,4 +30,9 @@ public record ConnectionProfile(
         workload.uplink(),
         TIMED_RESPONSE_TIMEOUT);
   }
+
+  /** Returns whether a steady load needs no new connections. */
+  boolean isPersistent() {
+    return requestsPerConnection == 0 && uplink.hangupFraction() == 0;
+  }
 }

@@ -25,13 +25,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse>
   private final Channel channel;
   private @Nullable Exchange exchange;
   private int requestCount;
+  private boolean isConnected;
   private boolean isClosed;
 
-  /** Creates a connection that sends {@code firstExchange} once the TLS handshake is complete. */
-  HttpConnection(ConnectionPool pool, Channel channel, Exchange firstExchange) {
+  HttpConnection(ConnectionPool pool, Channel channel) {
     this.pool = pool;
     this.channel = channel;
-    this.exchange = firstExchange;
   }
 
   void sendRequest(Exchange next) {
@@ -56,12 +55,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse>
       exchange.finish(null, reason);
       exchange = null;
     }
+    if (!isConnected) {
+      pool.handleConnectFailure(reason);
+    }
     pool.handleClosed(this);
   }
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (!(event instanceof SslHandshakeCompletionEvent handshake) || exchange == null) {
+    if (!(event instanceof SslHandshakeCompletionEvent handshake) || isClosed) {
       return;
     }
     if (!handshake.isSuccess()) {
@@ -72,7 +74,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse>
     if (slowLink != null) {
       slowLink.startThrottling(channel);
     }
-    sendRequest(exchange);
+    isConnected = true;
+    pool.handleConnected(this);
   }
 
   @Override
