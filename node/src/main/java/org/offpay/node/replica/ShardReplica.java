@@ -51,6 +51,8 @@ import org.slf4j.LoggerFactory;
 public final class ShardReplica implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
   private static final long TICK_INTERVAL_MILLIS = 1_000;
+  private static final long CUT_POLL_INTERVAL_MILLIS = 20;
+  private static final int MAX_CUT_POLLS = 150;
 
   /**
    * Bounds the time of a restart. Log size alone does not: a command is smaller than a payment, and
@@ -143,10 +145,7 @@ public final class ShardReplica implements AutoCloseable {
       return serveCall(commandLimit, encoded.length, () -> submitCommand(command, encoded));
     }
     if (request instanceof SnapshotQuery<?> query) {
-      return serveCall(
-          scanLimit,
-          encoded.length,
-          () -> readLedger(ledger -> ledger.query(query), resources.auditExecutor));
+      return serveCall(scanLimit, encoded.length, () -> queryCut(query, MAX_CUT_POLLS));
     }
     if (request instanceof ScanQuery<?> query) {
       return serveCall(
@@ -232,6 +231,18 @@ public final class ShardReplica implements AutoCloseable {
   private CompletableFuture<Reply> flushOutbox(FlushOutbox request) {
     requireLeader();
     return transferSender.flushOutbox(request.destinationShard()).thenApply(Reply.Success::new);
+  }
+
+  /** Waits briefly for the epoch, since a follower cuts it after the leader has confirmed it. */
+  private CompletableFuture<Reply> queryCut(SnapshotQuery<?> query, int remainingPolls) {
+    if (getState().snapshotEpoch() >= query.epoch() || remainingPolls == 0) {
+      return readLedger(ledger -> ledger.query(query), resources.auditExecutor);
+    }
+    Executor delayed =
+        CompletableFuture.delayedExecutor(
+            CUT_POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, Runnable::run);
+    return CompletableFuture.completedFuture(remainingPolls - 1)
+        .thenComposeAsync(polls -> queryCut(query, polls), delayed);
   }
 
   private CompletableFuture<Reply> queryLinearizably(Query<?> query, Executor executor) {
