@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -15,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.launcher.LocalClusterOptions;
+import org.offpay.launcher.process.Distribution;
 import org.offpay.systemtests.support.CommandResult;
 import org.offpay.systemtests.support.TestCluster;
 
@@ -43,9 +46,10 @@ class WalletCommandTest {
   }
 
   @Test
-  void wallet_saleThenRefund_agreesWithTheBank() throws IOException {
+  void wallet_saleRelayedThenRefunded_agreesWithTheBank() throws Exception {
     Terminal payer = enrolWallet("Payer");
     Terminal stall = enrolWallet("Stall");
+    Terminal carrier = enrolWallet("Carrier");
     assertThat(payer.tryCommand("load", "101").requireFailure()).contains("insufficient_funds");
     assertThat(payer.runCommand("load", "50 eur")).contains("Loaded 50.00 EUR");
 
@@ -60,7 +64,10 @@ class WalletCommandTest {
     assertThat(payer.runCommand("confirm", stall.runCommand("accept", reply)))
         .contains("12.50 EUR to Stall: accepted");
 
-    assertThat(stall.runCommand("sync")).contains("settled");
+    carrier.runCommand("relay", "import", stall.runCommand("relay", "export"));
+    assertThat(carrier.runCommand("sync")).contains("Packets uploaded: 1");
+    assertThat(runContact(carrier, stall)).contains("12.50 EUR", "settled");
+    assertThat(payer.runCommand("sync")).contains("12.50 EUR to Stall: settled");
 
     assertThat(stall.runCommand("refund", "1", "2")).contains("2.00 EUR of 12.50 EUR");
     String paymentId = stall.readJson("list").at("/0/payment_id").asText();
@@ -69,6 +76,28 @@ class WalletCommandTest {
     assertMoney(payer, 5_250, 3_750);
     assertMoney(stall, 11_000, 0);
     test.assertLedgerConsistent();
+  }
+
+  /** Returns the output of the side that connects. */
+  private static String runContact(Terminal listener, Terminal initiator) throws Exception {
+    String address;
+    try (ServerSocket probe = new ServerSocket(0)) {
+      address = "127.0.0.1:" + probe.getLocalPort();
+    }
+    Process process =
+        Distribution.createProcessBuilder(
+                List.of(
+                    "wallet", "relay", "listen", address, "--directory=" + listener.directory()))
+            .start();
+    try (BufferedReader notices = process.errorReader()) {
+      assertThat(notices.lines().filter(line -> line.startsWith("Listening")).findFirst())
+          .isPresent();
+      String output = initiator.runCommand("relay", "connect", address);
+      assertThat(process.waitFor()).isZero();
+      return output;
+    } finally {
+      process.destroyForcibly();
+    }
   }
 
   private Terminal enrolWallet(String name) throws IOException {
@@ -102,7 +131,8 @@ class WalletCommandTest {
                 .mapToLong(JsonNode::asLong)
                 .sum())
         .isEqualTo(balance);
-    try (Stream<Path> files = Files.walk(terminal.directory())) {
+    // An owner-only subdirectory protects the files below it.
+    try (Stream<Path> files = Files.walk(terminal.directory(), 1)) {
       assertThat(files)
           .allSatisfy(
               file ->

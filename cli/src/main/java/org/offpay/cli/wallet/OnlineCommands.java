@@ -16,8 +16,12 @@ import org.offpay.api.wallet.RefundRequest;
 import org.offpay.api.wallet.RefundResult;
 import org.offpay.protocol.Allowance;
 import org.offpay.protocol.PaymentId;
+import org.offpay.relay.Relay;
+import org.offpay.relay.upload.GatewayUplink;
+import org.offpay.relay.upload.Uploader;
 import org.offpay.wallet.Direction;
 import org.offpay.wallet.OnlineWallet;
+import org.offpay.wallet.PaymentRecord;
 import org.offpay.wallet.SyncResult;
 import org.offpay.wallet.Wallet;
 import picocli.CommandLine.Command;
@@ -80,19 +84,35 @@ final class OnlineCommands {
     @Override
     void runCommand(WalletDirectory directory) throws IOException {
       Wallet wallet = directory.openWallet();
+      List<PaymentRecord> decided = new ArrayList<>();
+      int uploadedCount;
+      try (RelaySession session = directory.openRelaySession()) {
+        Relay relay = session.loadRelay();
+        uploadedCount = relay.getPacketCount();
+        try {
+          new Uploader(relay, new GatewayUplink(directory.getClient())).uploadPackets();
+        } finally {
+          decided.addAll(session.updateWallet(relay));
+        }
+      }
       SyncResult result = directory.connectWallet().synchronize();
+      decided.addAll(result.decidedPayments());
       int pendingCount = wallet.listPendingPayments().size();
       String resumedWrite = ApiJson.formatEnum(result.resumedWrite());
 
-      record Result(List<PaymentView> decidedPayments, int pendingCount, String resumedWrite) {}
+      record Result(
+          int uploadedCount,
+          List<PaymentView> decidedPayments,
+          int pendingCount,
+          String resumedWrite) {}
       output.printResult(
-          new Result(PaymentView.ofAll(result.decidedPayments()), pendingCount, resumedWrite),
-          new WalletText(wallet.getCurrency()).describePayments(result.decidedPayments())
+          new Result(uploadedCount, PaymentView.ofAll(decided), pendingCount, resumedWrite),
+          new WalletText(wallet.getCurrency()).describePayments(decided)
               + (result.resumedWrite() == SyncResult.ResumedWrite.NONE
                   ? ""
                   : "Interrupted load or refund: " + resumedWrite + "\n")
-              + "Own payments pending: "
-              + pendingCount);
+              + "Packets uploaded: %d. Own payments pending: %d."
+                  .formatted(uploadedCount, pendingCount));
     }
   }
 

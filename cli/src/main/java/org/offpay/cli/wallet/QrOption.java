@@ -9,7 +9,7 @@ import picocli.CommandLine.Option;
 /** The {@code --qr} option: a message as a QR code that a phone scans from the terminal. */
 final class QrOption {
   /** Indexed by the upper module (1) plus the lower module (2). */
-  static final String HALF_BLOCKS = " ▀▄█";
+  private static final String HALF_BLOCKS = " ▀▄█";
 
   private static final String BLACK_ON_WHITE = "\033[30;107m";
   private static final String RESET_COLORS = "\033[0m";

@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
       ExchangeCommands.Accept.class,
       ExchangeCommands.Confirm.class,
       ExchangeCommands.Limit.class,
+      RelayCommand.class,
       OnlineCommands.Sync.class,
       ListCommand.class,
       BalanceCommand.class,

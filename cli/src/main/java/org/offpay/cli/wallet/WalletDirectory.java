@@ -11,6 +11,7 @@ import org.offpay.api.ApiJson;
 import org.offpay.client.ApiClient;
 import org.offpay.protocol.crypto.PortableCryptoProvider;
 import org.offpay.protocol.crypto.SecretBytes;
+import org.offpay.relay.store.FileRelayStore;
 import org.offpay.rpc.config.DurableFiles;
 import org.offpay.wallet.Device;
 import org.offpay.wallet.OnlineWallet;
@@ -22,6 +23,7 @@ final class WalletDirectory implements Closeable {
   private static final String KEY_FILE = "wallet.key";
   private static final String STORE_FILE = "wallet.db";
   private static final String GATEWAYS_FILE = "gateways.json";
+  private static final String RELAY_DIRECTORY = "relay";
 
   private final Path path;
   private final SqliteWalletStore store;
@@ -65,6 +67,12 @@ final class WalletDirectory implements Closeable {
 
   OnlineWallet connectWallet() throws IOException {
     return new OnlineWallet(openWallet(), getClient());
+  }
+
+  RelaySession openRelaySession() throws IOException {
+    Path relayDirectory = path.resolve(RELAY_DIRECTORY);
+    DurableFiles.createDirectories(relayDirectory);
+    return new RelaySession(openWallet(), new FileRelayStore(relayDirectory.resolve("records")));
   }
 
   ApiClient getClient() throws IOException {

@@ -31,6 +31,9 @@ public final class PeerText {
   public static PeerMessage parseMessage(String text) {
     Protocol.requireRange("message text length", text.length(), 0, MAX_LENGTH);
     String compact = WHITESPACE.matcher(text).replaceAll("").toUpperCase(Locale.ROOT);
+    if (compact.isEmpty()) {
+      throw new MalformedMessageException("message text is empty");
+    }
     if (!compact.startsWith(PREFIX)) {
       throw new MalformedMessageException("message text must start with " + PREFIX);
     }

@@ -109,7 +109,8 @@ class PeerMessageTest {
 
   @ParameterizedTest
   @CsvSource({
-    "'', must start with OFFPAY:",
+    "'', is empty",
+    "AEAQ, must start with OFFPAY:",
     "OFFPAY:AE0B, at index 9",
     "OFFPAY:AEAQ, truncated",
     "OFFPAY:AEEQ, unknown type 9"
