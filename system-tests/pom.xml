@@ -49,6 +49,11 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <!-- These servers live for seconds, and the optimizing compiler would take most of their CPU. -->
+          <environmentVariables>
+            <OFFPAY_NODE_JAVA_OPTS>-XX:TieredStopAtLevel=1</OFFPAY_NODE_JAVA_OPTS>
+            <OFFPAY_GATEWAY_JAVA_OPTS>-XX:TieredStopAtLevel=1</OFFPAY_GATEWAY_JAVA_OPTS>
+          </environmentVariables>
           <systemPropertyVariables>
             <offpay.home>${project.basedir}/../cli/target/offpay</offpay.home>
             <junit.jupiter.execution.timeout.default>15 m</junit.jupiter.execution.timeout.default>

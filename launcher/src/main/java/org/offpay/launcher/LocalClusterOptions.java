@@ -38,6 +38,14 @@ public record LocalClusterOptions(
     return new LocalClusterOptions(nodeCount, gatewayCount, pinned, partitionable);
   }
 
+  /** Sizes the servers' thread pools for at most {@code cpuCount} CPUs, without pinning them. */
+  public LocalClusterOptions withMaxCpuCount(int cpuCount) {
+    MachineCapacity limited =
+        new MachineCapacity(
+            Math.min(cpuCount, capacity.cpuCount()), capacity.memoryMib(), capacity.pinnedCpus());
+    return new LocalClusterOptions(nodeCount, gatewayCount, limited, partitionable);
+  }
+
   public LocalClusterOptions withPartitionSupport() {
     return new LocalClusterOptions(nodeCount, gatewayCount, capacity, true);
   }

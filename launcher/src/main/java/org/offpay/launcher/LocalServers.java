@@ -2,12 +2,15 @@ package org.offpay.launcher;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.offpay.consensus.RaftHost;
 import org.offpay.launcher.admin.ClusterAdmin;
@@ -21,20 +24,28 @@ public final class LocalServers {
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
 
   private final ClusterDirectory directory;
+  private final String clusterId;
   private final MachineCapacity capacity;
   private final Map<ServerId, ServerProcess> processes = new TreeMap<>();
 
-  public LocalServers(ClusterDirectory directory, MachineCapacity capacity) {
+  /** Attaches to every running server of {@code directory}, also one removed from the topology. */
+  public LocalServers(ClusterDirectory directory, MachineCapacity capacity) throws IOException {
     this.directory = directory;
     this.capacity = capacity;
-    directory.listServers().forEach(this::getProcess);
+    clusterId = directory.readConfig().clusterId();
+    try (Stream<Path> entries = Files.list(directory.getPath())) {
+      entries
+          .filter(ServerProcess::hasEverStarted)
+          .map(entry -> ServerId.parse(entry.getFileName().toString()))
+          .forEach(this::getProcess);
+    }
   }
 
   public synchronized ServerProcess getProcess(ServerId server) {
     return processes.computeIfAbsent(server, this::attachProcess);
   }
 
-  /** Returns every server that has belonged to the cluster since this object was created. */
+  /** Returns every server that has been started on this machine. */
   public synchronized List<ServerId> listServers() {
     return List.copyOf(processes.keySet());
   }
@@ -101,7 +112,7 @@ public final class LocalServers {
     for (ServerProcess process : listProcesses()) {
       process.kill();
     }
-    RaftHost.deleteRecoveryRecords(directory.readConfig().clusterId());
+    RaftHost.deleteRecoveryRecords(clusterId);
     FileUtils.deleteDirectory(directory.getPath().toFile());
   }
 

@@ -56,6 +56,7 @@ public final class BackupCommand {
             + describeContent(restorer.getManifest())
             + "\n\n"
             + LayoutOptions.describeDeployment(directory, directory.listServers())
+            + "\nEach node's data is in node-N/data; move it if you use --data-directory."
             + "\nStop the old cluster first: both would settle the same payments.");
   }
 

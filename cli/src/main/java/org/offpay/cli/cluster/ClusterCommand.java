@@ -74,11 +74,17 @@ public final class ClusterCommand {
           boolean delete)
       throws IOException {
     ClusterDirectory directory = directoryOption.getDirectory();
+    LocalServers servers = attachServers(directory);
+    // The directory of a cluster on other hosts may hold the only copy of a bank's root key.
+    if (servers.listServers().isEmpty()) {
+      throw new IllegalArgumentException(
+          "'offpay cluster up' never started the cluster in " + directory.getPath());
+    }
     if (delete) {
-      attachServers(directory).deleteCluster();
+      servers.deleteCluster();
       getOutput().println("Stopped the cluster and deleted its keys and data.");
     } else {
-      attachServers(directory).stopAll();
+      servers.stopAll();
       getOutput().println("Stopped the cluster. Its data remains in " + directory.getPath());
     }
   }
@@ -92,7 +98,7 @@ public final class ClusterCommand {
     }
   }
 
-  private static LocalServers attachServers(ClusterDirectory directory) {
+  private static LocalServers attachServers(ClusterDirectory directory) throws IOException {
     return new LocalServers(directory, MachineCapacity.detect());
   }
 

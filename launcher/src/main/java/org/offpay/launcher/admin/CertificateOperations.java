@@ -14,6 +14,8 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLSocket;
 import org.offpay.client.ClientTls;
+import org.offpay.keyring.KeyFiles;
+import org.offpay.keyring.KeyRingDocument;
 import org.offpay.launcher.ClusterDirectory;
 import org.offpay.launcher.GatewayClients;
 import org.offpay.launcher.Polling;
@@ -90,6 +92,10 @@ public final class CertificateOperations {
     Path clientDirectory = directory.getPath().resolve(name);
     ClusterProvisioner.requireEmpty(clientDirectory);
     authority.issueCertificate(new Identity(role, name), List.of());
+    if (role == Role.OPERATOR) {
+      KeyFiles.writeInitialRing(
+          clientDirectory, KeyRingDocument.TYPE.readInitialValue(directory.getOperatorDirectory()));
+    }
     return clientDirectory;
   }
 

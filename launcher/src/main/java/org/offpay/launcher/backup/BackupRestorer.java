@@ -2,6 +2,7 @@ package org.offpay.launcher.backup;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.apache.commons.io.FileUtils;
 import org.offpay.keyring.KeyFiles;
 import org.offpay.keyring.KeyRing;
 import org.offpay.keyring.OfflineKeys;
@@ -63,6 +64,16 @@ public final class BackupRestorer {
           return KeyFiles.restoreBank(offlineKeys, ring, gatewayDirectories);
         },
         manifest.foundingShardCount());
+    try {
+      installReplicas(directory);
+    } catch (IOException | RuntimeException e) {
+      // A shard without its data would start as an empty ledger that signs for the bank.
+      FileUtils.cleanDirectory(directory.getPath().toFile());
+      throw e;
+    }
+  }
+
+  private void installReplicas(ClusterDirectory directory) throws IOException {
     for (Topology.Shard shard : directory.readTopology().shards()) {
       for (int nodeId : shard.replicas()) {
         Path nodeDirectory = directory.getServerDirectory(ServerId.ofNode(nodeId));

@@ -22,6 +22,7 @@ import org.offpay.launcher.ServerId;
  * that an earlier one started. Thread-safe.
  */
 public final class ServerProcess {
+  private static final String LOG_FILE_NAME = "server.log";
   private static final int STOP_TIMEOUT_SECONDS = 30;
   private static final int LOG_TAIL_LINE_COUNT = 5;
 
@@ -45,6 +46,11 @@ public final class ServerProcess {
       long pid = Long.parseLong(Files.readString(pidFile).strip());
       process = ProcessHandle.of(pid).filter(this::isThisServer).orElse(null);
     }
+  }
+
+  /** Returns whether this class has started a server from {@code directory}. */
+  public static boolean hasEverStarted(Path directory) {
+    return Files.exists(directory.resolve(LOG_FILE_NAME));
   }
 
   /** Starts the server unless it is running. */
@@ -123,7 +129,7 @@ public final class ServerProcess {
   }
 
   public Path getLogFile() {
-    return directory.resolve("server.log");
+    return directory.resolve(LOG_FILE_NAME);
   }
 
   private synchronized void sampleUsage() {

@@ -46,13 +46,15 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
   /** The deposit and the allowance of a payer from {@link #createPayer}. */
   public static final long ESCROW_AMOUNT = 100_000;
 
+  private static final int CPUS_PER_FORK = 4;
+
   private final LocalClusterOptions options;
   private final AtomicInteger walletCount = new AtomicInteger();
   private LocalCluster cluster;
   private SampleBank bank;
 
   public TestCluster(LocalClusterOptions options) {
-    this.options = options;
+    this.options = options.withMaxCpuCount(CPUS_PER_FORK);
   }
 
   /** Repeats {@code assertion} until it passes, for at most {@link #TIMEOUT}. */

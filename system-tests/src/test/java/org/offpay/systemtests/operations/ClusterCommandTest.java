@@ -1,0 +1,56 @@
+package org.offpay.systemtests.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.offpay.api.wallet.AllowanceRequest;
+import org.offpay.launcher.ClusterDirectory;
+import org.offpay.launcher.sample.SampleBank;
+import org.offpay.launcher.sample.SampleWallet;
+import org.offpay.systemtests.support.CommandResult;
+
+class ClusterCommandTest {
+  @TempDir private Path root;
+
+  @Test
+  void cluster_upRestartDownAndUpAgain_keepsTheLedger() throws IOException {
+    ClusterDirectory directory = ClusterDirectory.of(root.resolve("my cluster"));
+    String option = "--directory=" + directory.getPath();
+    try {
+      assertThat(
+              CommandResult.runOffpay("cluster", "up", option, "--nodes=1", "--gateways=1")
+                  .requireSuccess())
+          .contains("The cluster is healthy.");
+      try (SampleBank bank = new SampleBank(directory)) {
+        SampleWallet wallet =
+            bank.createPayer(bank.createWallet("Alice"), 500, AllowanceRequest.of(200)).wallet();
+
+        CommandResult.runOffpay("cluster", "restart", option).requireSuccess();
+        CommandResult.runOffpay("cluster", "down", option).requireSuccess();
+        assertThat(CommandResult.runOffpay("status", "--cluster=" + directory.getPath()).output())
+            .contains("node-0: no response", "gateway-0: no response");
+        assertThat(CommandResult.runOffpay("cluster", "up", option, "--nodes=3").requireFailure())
+            .contains("the existing cluster has 1");
+        CommandResult.runOffpay("cluster", "up", option).requireSuccess();
+
+        assertThat(bank.readBalance(wallet).balance()).isEqualTo(300);
+      }
+    } finally {
+      CommandResult.runOffpay("cluster", "down", option, "--delete");
+    }
+    assertThat(directory.getPath()).doesNotExist();
+  }
+
+  @Test
+  void clusterDown_directoryOfAClusterOnOtherHosts_deletesNothing() throws IOException {
+    String option = "--directory=" + root;
+    CommandResult.runOffpay("init", option, "--nodes=a,b,c", "--gateways=d").requireSuccess();
+
+    assertThat(CommandResult.runOffpay("cluster", "down", option, "--delete").requireFailure())
+        .contains("never started");
+    assertThat(root.resolve("offline")).isNotEmptyDirectory();
+  }
+}
