@@ -1,94 +1,126 @@
 package org.offpay.gateway.packets;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The threads for public-key cryptography. Verification, which is 90% of it, waits in a queue whose
- * length and delay define overload. Signing has its own threads, so work that is nearly done never
- * waits behind work that has not started.
+ * The threads for public-key cryptography, with one queue for each priority. The length and delay
+ * of the queues define overload.
+ *
+ * <p>Waking a thread costs as much as several signatures, so a sleeping thread is woken only when
+ * those that run have fallen behind. A general executor wakes one for each task.
  */
 public final class CryptoWorkers implements AutoCloseable {
-  private static final long MAX_QUEUE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  /** Kinds of work, the most urgent first, with their approximate cost for one packet. */
+  enum Stage {
+    /** Work that is nearly done never waits behind work that has not started. */
+    SIGN(12),
+    /** Spooled packets were delivered before any that is uploaded now. */
+    VERIFY_SPOOLED(110),
+    VERIFY_UPLOADED(110);
 
-  /** About half a second of work for one processor. */
-  private static final int MAX_QUEUED_PACKETS_PER_THREAD = 4096;
+    private final int packetCostMicros;
 
-  private static final int MAX_QUEUED_PACKETS = 32_768;
-
-  private record Batch(Runnable work, int packetCount, long queuedAtNanos) {}
-
-  private final Queue<Batch> uploadedBatches = new ConcurrentLinkedQueue<>();
-  private final Queue<Batch> spooledBatches = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger queuedPacketCount = new AtomicInteger();
-  private final int maxQueuedPacketCount;
-  private final ForkJoinPool verificationThreads;
-  private final ForkJoinPool signingThreads;
-
-  public CryptoWorkers(int threadCount) {
-    maxQueuedPacketCount =
-        Math.min(MAX_QUEUED_PACKETS, threadCount * MAX_QUEUED_PACKETS_PER_THREAD);
-    verificationThreads = createPool("verify", threadCount);
-    signingThreads = createPool("sign", threadCount);
+    Stage(int packetCostMicros) {
+      this.packetCostMicros = packetCostMicros;
+    }
   }
 
-  /** Returns the executor for signing. The limit on active packets bounds its queue. */
-  Executor getSigningExecutor() {
-    return signingThreads;
+  private static final long WAKE_BACKLOG_MICROS_PER_THREAD = 4_000;
+  private static final long MAX_BACKLOG_MICROS_PER_THREAD = 500_000;
+  private static final long MAX_QUEUE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private record Batch(Runnable work, long costMicros, long queuedAtNanos) {}
+
+  private final int threadCount;
+
+  // Guarded by this.
+  private final Map<Stage, Queue<Batch>> queues = new EnumMap<>(Stage.class);
+
+  /** A stack, so that the thread with the warmest caches is woken first. */
+  private final Deque<Semaphore> sleepingThreads = new ArrayDeque<>();
+
+  private long backlogMicros;
+  private volatile boolean isClosed;
+
+  public CryptoWorkers(int threadCount) {
+    this.threadCount = threadCount;
+    ThreadFactory threads = new DefaultThreadFactory("crypto", true);
+    for (int index = 0; index < threadCount; index++) {
+      threads.newThread(this::runUntilClosed).start();
+    }
   }
 
   /** The delay limit applies when other processes take some of the processors. */
-  boolean isOverloaded() {
-    Batch oldest = uploadedBatches.peek();
-    return queuedPacketCount.get() >= maxQueuedPacketCount
+  synchronized boolean isOverloaded() {
+    Batch oldest = getQueue(Stage.VERIFY_UPLOADED).peek();
+    return backlogMicros >= threadCount * MAX_BACKLOG_MICROS_PER_THREAD
         || (oldest != null && System.nanoTime() - oldest.queuedAtNanos() > MAX_QUEUE_DELAY_NANOS);
   }
 
-  int getQueuedPacketCount() {
-    return queuedPacketCount.get();
+  /** Returns the estimated time in which all threads would finish the queued work. */
+  synchronized double getBacklogSeconds() {
+    return backlogMicros / 1e6 / threadCount;
   }
 
-  /**
-   * Queues the verification of a batch. Spooled packets were delivered first, so they run first.
-   */
-  void queueVerification(int packetCount, boolean isSpooled, Runnable work) {
-    queuedPacketCount.addAndGet(packetCount);
-    (isSpooled ? spooledBatches : uploadedBatches)
-        .add(new Batch(work, packetCount, System.nanoTime()));
-    verificationThreads.execute(this::runNextBatch);
+  /** Queues {@code work}, which must neither block nor throw. The caller bounds what it admits. */
+  void queueBatch(Stage stage, int packetCount, Runnable work) {
+    Batch batch = new Batch(work, (long) packetCount * stage.packetCostMicros, System.nanoTime());
+    Semaphore wakeSignal;
+    synchronized (this) {
+      getQueue(stage).add(batch);
+      backlogMicros += batch.costMicros();
+      int runningCount = threadCount - sleepingThreads.size();
+      wakeSignal =
+          backlogMicros >= runningCount * WAKE_BACKLOG_MICROS_PER_THREAD
+              ? sleepingThreads.poll()
+              : null;
+    }
+    if (wakeSignal != null) {
+      wakeSignal.release();
+    }
   }
 
   @Override
-  public void close() {
-    verificationThreads.shutdownNow();
-    signingThreads.shutdownNow();
+  public synchronized void close() {
+    isClosed = true;
+    sleepingThreads.forEach(Semaphore::release);
   }
 
-  private void runNextBatch() {
-    Batch batch = takeBatch();
-    queuedPacketCount.addAndGet(-batch.packetCount());
-    batch.work().run();
+  private void runUntilClosed() {
+    Semaphore wakeSignal = new Semaphore(0);
+    while (!isClosed) {
+      Batch batch = takeBatch(wakeSignal);
+      if (batch != null) {
+        batch.work().run();
+      } else if (!isClosed) {
+        wakeSignal.acquireUninterruptibly();
+      }
+    }
   }
 
-  private synchronized Batch takeBatch() {
-    Batch batch = spooledBatches.poll();
-    return batch != null ? batch : uploadedBatches.remove();
+  /** Returns the most urgent batch, or registers the calling thread as sleeping. */
+  private synchronized @Nullable Batch takeBatch(Semaphore wakeSignal) {
+    for (Queue<Batch> queue : queues.values()) {
+      Batch batch = queue.poll();
+      if (batch != null) {
+        backlogMicros -= batch.costMicros();
+        return batch;
+      }
+    }
+    sleepingThreads.push(wakeSignal);
+    return null;
   }
 
-  /** This pool starts threads on demand and wakes the one that ran last, whose caches are warm. */
-  private static ForkJoinPool createPool(String name, int threadCount) {
-    return new ForkJoinPool(
-        threadCount,
-        pool -> {
-          var thread = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(pool);
-          thread.setName(name);
-          return thread;
-        },
-        null,
-        /* asyncMode= */ true);
+  private Queue<Batch> getQueue(Stage stage) {
+    return queues.computeIfAbsent(stage, unused -> new ArrayDeque<>());
   }
 }

@@ -59,7 +59,8 @@ public final class PacketPipeline {
     metrics = new PacketMetrics(registry);
     processor = new PacketProcessor(cluster, workers, this::storeVerdict, deferrer, metrics);
     sharedCache = new SharedCache(cluster, cache, this::processUploads, metrics);
-    Gauge.builder("offpay.gateway.packets.queued", workers::getQueuedPacketCount)
+    Gauge.builder("offpay.gateway.crypto.backlog", workers::getBacklogSeconds)
+        .baseUnit("seconds")
         .register(registry);
     Gauge.builder("offpay.gateway.packets.active", activeResults::size).register(registry);
     spool.startReplay(this::replayPackets);

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import org.offpay.gateway.packets.CryptoWorkers.Stage;
 import org.offpay.gateway.spool.Partition;
 import org.offpay.keyring.OnlineKeys;
 import org.offpay.ledger.api.Decision;
@@ -83,10 +84,10 @@ final class PacketProcessor {
   }
 
   private void queueVerification(List<PacketTask> tasks, boolean isConfirmed) {
-    workers.queueVerification(
-        tasks.size(),
-        tasks.get(0).source() != null,
-        () -> runStep(tasks, () -> verifyBatch(tasks, isConfirmed)));
+    queueStep(
+        tasks.get(0).source() == null ? Stage.VERIFY_UPLOADED : Stage.VERIFY_SPOOLED,
+        tasks,
+        () -> verifyBatch(tasks, isConfirmed));
   }
 
   /** With {@code isConfirmed}, the key ring and topology were read after the packets arrived. */
@@ -194,9 +195,10 @@ final class PacketProcessor {
     }
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - first.receivedAtNanos());
     call.apply(Math.max(MIN_CALL_TIMEOUT_MILLIS, DECISION_TIMEOUT_MILLIS - elapsedMillis))
-        .whenCompleteAsync(
+        .whenComplete(
             (answer, error) ->
-                runStep(
+                queueStep(
+                    Stage.SIGN,
                     tasks,
                     () -> {
                       if (error == null) {
@@ -206,8 +208,11 @@ final class PacketProcessor {
                         deferrer.recordFailure(partition, error);
                         deferrer.deferPackets(partition, tasks);
                       }
-                    }),
-            workers.getSigningExecutor());
+                    }));
+  }
+
+  private void queueStep(Stage stage, List<PacketTask> tasks, Runnable step) {
+    workers.queueBatch(stage, tasks.size(), () -> runStep(tasks, step));
   }
 
   /** An unexpected exception must not leave a request, or later copies of a packet, waiting. */

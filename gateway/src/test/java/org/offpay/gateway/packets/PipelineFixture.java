@@ -33,8 +33,8 @@ public final class PipelineFixture implements AutoCloseable {
     CompletableFuture<Void> gate = new CompletableFuture<>();
     Semaphore release = new Semaphore(0);
     gate.thenRun(release::release);
-    workers.queueVerification(1, false, release::acquireUninterruptibly);
-    workers.queueVerification(1_000_000, false, () -> {});
+    workers.queueBatch(CryptoWorkers.Stage.SIGN, 1, release::acquireUninterruptibly);
+    workers.queueBatch(CryptoWorkers.Stage.SIGN, 1_000_000, () -> {});
     return gate;
   }
 
