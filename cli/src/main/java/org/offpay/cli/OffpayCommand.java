@@ -15,6 +15,7 @@ import org.offpay.cli.demo.DemoCommand;
 import org.offpay.cli.keys.KeysCommand;
 import org.offpay.cli.server.GatewayCommand;
 import org.offpay.cli.server.NodeCommand;
+import org.offpay.cli.simulate.SimulateCommand;
 import org.offpay.cli.wallet.WalletCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -49,6 +50,7 @@ import picocli.CommandLine.ScopeType;
       AuditCommand.class,
       BenchCommand.class,
       WalletCommand.class,
+      SimulateCommand.class,
       HelpCommand.class,
     })
 public final class OffpayCommand {

@@ -15,6 +15,7 @@ import org.offpay.api.policy.Guarantee;
 import org.offpay.api.policy.Policy;
 import org.offpay.api.policy.Range;
 import org.offpay.api.policy.VersionedPolicy;
+import org.offpay.cli.common.DurationText;
 import org.offpay.cli.common.TextTable;
 import org.offpay.client.BankCalls;
 import picocli.CommandLine.ArgGroup;

@@ -15,6 +15,7 @@ import org.offpay.api.wallet.AllowancePage.AllowanceUsage;
 import org.offpay.api.wallet.Balance;
 import org.offpay.api.wallet.Consistency;
 import org.offpay.api.wallet.IssuedAllowance;
+import org.offpay.cli.common.DurationText;
 import org.offpay.cli.common.TextTable;
 import org.offpay.client.BankCalls;
 import org.offpay.protocol.WalletId;

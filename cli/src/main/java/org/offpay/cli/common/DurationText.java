@@ -1,4 +1,4 @@
-package org.offpay.cli.bank;
+package org.offpay.cli.common;
 
 import java.util.List;
 import java.util.regex.Matcher;
@@ -7,7 +7,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Converts between milliseconds and durations such as {@code 90s} or {@code 7d}. */
-final class DurationText implements ITypeConverter<Long> {
+public final class DurationText implements ITypeConverter<Long> {
   private static final Pattern SYNTAX = Pattern.compile("([0-9]{1,9}) ?([a-z]+)");
   private static final List<Unit> UNITS =
       List.of(
@@ -32,7 +32,7 @@ final class DurationText implements ITypeConverter<Long> {
   }
 
   /** Returns {@code millis} in the largest unit that divides it. */
-  static String formatMillis(long millis) {
+  public static String formatMillis(long millis) {
     Unit unit =
         UNITS.stream()
             .filter(candidate -> millis % candidate.millis() == 0)

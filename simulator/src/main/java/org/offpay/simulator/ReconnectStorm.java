@@ -1,0 +1,104 @@
+package org.offpay.simulator;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.offpay.protocol.upload.UploadResult;
+import org.offpay.relay.upload.Uploader;
+import org.offpay.simulator.concurrent.Pacer;
+import org.offpay.simulator.concurrent.TaskWindow;
+import org.offpay.simulator.phone.ObservedUplink;
+import org.offpay.simulator.phone.Phone;
+import org.offpay.simulator.result.StormRecorder;
+import org.offpay.simulator.result.StormResult;
+
+/** Coverage returns: every phone uploads, with the relay's backoff, until it holds no packet. */
+final class ReconnectStorm {
+  private static final Duration PHONE_TIMEOUT = Duration.ofMinutes(5);
+
+  private final BankConnection bank;
+  private final double packetsPerSecond;
+  private final StormRecorder recorder = new StormRecorder();
+
+  /** With an infinite {@code packetsPerSecond}, phones start as fast as threads become free. */
+  ReconnectStorm(BankConnection bank, double packetsPerSecond) {
+    this.bank = bank;
+    this.packetsPerSecond = packetsPerSecond;
+  }
+
+  StormResult drainPhones(List<Phone> phones, Progress progress) {
+    List<Phone> senders =
+        new ArrayList<>(phones.stream().filter(phone -> phone.getPacketCount() > 0).toList());
+    Collections.shuffle(senders, new Random(phones.get(0).getIndex()));
+    TaskWindow window = new TaskWindow(Math.max(1, senders.size()));
+    AtomicInteger finishedCount = new AtomicInteger();
+    Pacer pacer = new Pacer(packetsPerSecond);
+    long startedPacketCount = 0;
+    for (Phone phone : senders) {
+      PhoneUpload upload = new PhoneUpload(phone, pacer.waitUntilDue(startedPacketCount));
+      startedPacketCount += phone.getPacketCount();
+      window.addTask(
+          upload
+              .startAttempt(bank.getPool())
+              .thenRun(
+                  () -> {
+                    int count = finishedCount.incrementAndGet();
+                    progress.reportPeriodically(
+                        () -> count + " of " + senders.size() + " phones have uploaded");
+                  }));
+    }
+    window.awaitTasks();
+    return recorder.createResult();
+  }
+
+  /** The attempts of one phone. A latency includes all failed attempts since the last answer. */
+  private final class PhoneUpload {
+    private final Phone phone;
+    private final Uploader uploader;
+    private long dueNanos;
+    private long deadlineNanos;
+    private boolean hasStarted;
+
+    PhoneUpload(Phone phone, long dueNanos) {
+      this.phone = phone;
+      this.dueNanos = dueNanos;
+      uploader =
+          phone.createUploader(
+              new ObservedUplink(bank.getUplink(phone.getIndex()), this::recordAnswer));
+    }
+
+    CompletableFuture<Void> startAttempt(Executor executor) {
+      return CompletableFuture.runAsync(this::uploadPackets, executor)
+          .thenCompose(
+              unused ->
+                  phone.getPacketCount() == 0 || System.nanoTime() - deadlineNanos > 0
+                      ? CompletableFuture.allOf()
+                      : startAttempt(
+                          CompletableFuture.delayedExecutor(
+                              uploader.drawRetryDelay().toMillis(),
+                              TimeUnit.MILLISECONDS,
+                              bank.getPool())));
+    }
+
+    private void uploadPackets() {
+      if (!hasStarted) {
+        hasStarted = true;
+        deadlineNanos = System.nanoTime() + PHONE_TIMEOUT.toNanos();
+        // At a given rate the wait for a thread counts; without one, nothing was due earlier.
+        dueNanos = Double.isInfinite(packetsPerSecond) ? System.nanoTime() : dueNanos;
+      }
+      phone.uploadPackets(uploader);
+    }
+
+    private void recordAnswer(List<UploadResult> results) {
+      recorder.recordAnswer(dueNanos, results.size());
+      dueNanos = System.nanoTime();
+    }
+  }
+}

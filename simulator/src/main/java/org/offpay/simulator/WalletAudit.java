@@ -1,0 +1,123 @@
+package org.offpay.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.offpay.api.snapshot.Snapshot;
+import org.offpay.api.wallet.Balance;
+import org.offpay.api.wallet.Consistency;
+import org.offpay.client.BankCalls;
+import org.offpay.protocol.WalletId;
+import org.offpay.simulator.phone.Phone;
+import org.offpay.simulator.phone.PhoneContext;
+import org.offpay.simulator.result.Counter;
+import org.offpay.simulator.result.Metrics;
+import org.offpay.simulator.schedule.Role;
+import org.offpay.wallet.Direction;
+import org.offpay.wallet.PaymentRecord;
+import org.offpay.wallet.PaymentState;
+import org.offpay.wallet.Wallet;
+
+/** Compares each wallet's own records with the bank's, and adds the findings to the counters. */
+record WalletAudit(
+    PhoneContext context, BankConnection bank, long depositAmount, Progress progress) {
+  private static final int MAX_REPORTED_MISMATCH_COUNT = 20;
+
+  void auditPhone(Phone phone) throws IOException {
+    List<Wallet> wallets = phone.listWallets();
+    long sentAmount = 0;
+    for (Wallet wallet : wallets) {
+      wallet
+          .listPayments(Long.MAX_VALUE, Integer.MAX_VALUE)
+          .forEach(record -> countPayment(phone, record));
+      sentAmount += wallet.getSummary().sent().settled();
+    }
+    context.metrics().addToCounter(Counter.UNDECIDED_PACKETS, phone.getPacketCount());
+    WalletId walletId = wallets.get(0).getId();
+    long receivedAmount = wallets.get(0).getSummary().received().settled();
+    switch (context.scenario().schedule().getRole(phone.getIndex())) {
+      case VISITOR ->
+          compareFunds(
+              walletId,
+              0,
+              depositAmount - sentAmount,
+              Counter.AUDITED_PAYERS,
+              Counter.MISMATCHED_PAYERS);
+      case STALL ->
+          compareFunds(
+              walletId, receivedAmount, 0, Counter.AUDITED_STALLS, Counter.MISMATCHED_STALLS);
+      case TRANSIT_GATE -> {
+        context.metrics().addToCounter(Counter.TRANSIT_AMOUNT_AT_GATES, receivedAmount);
+        if (isFirstGate(phone.getIndex())) {
+          context
+              .metrics()
+              .addToCounter(Counter.TRANSIT_AMOUNT_AT_BANK, readFunds(walletId).balance());
+        }
+      }
+    }
+  }
+
+  /** One partition of a run does this. */
+  void auditSnapshot() throws IOException {
+    Snapshot snapshot = bank.getBankApi().execute(BankCalls.takeSnapshot());
+    context
+        .metrics()
+        .addToCounter(Counter.SNAPSHOT_FUNDS, snapshot.balanceTotal() + snapshot.escrowTotal());
+    context
+        .metrics()
+        .addToCounter(
+            Counter.SNAPSHOT_NET_DEPOSITS, snapshot.depositTotal() - snapshot.withdrawalTotal());
+  }
+
+  private void countPayment(Phone phone, PaymentRecord record) {
+    Metrics metrics = context.metrics();
+    boolean isReceived = record.direction() == Direction.RECEIVED;
+    boolean isSettled = record.state() == PaymentState.SETTLED;
+    if (isSettled) {
+      metrics.incrementCounter(isReceived ? Counter.SELLER_RECEIPTS : Counter.PAYER_RECEIPTS);
+      metrics.addToCounter(
+          isReceived ? Counter.SELLER_RECEIPT_CHECKSUM : Counter.PAYER_RECEIPT_CHECKSUM,
+          Metrics.hashVerdict(requireNonNull(record.verdict())));
+    }
+    if (isReceived) {
+      metrics.incrementCounter(Counter.SELLER_RECORDS);
+      metrics.addToCounter(
+          Counter.REJECTED_PAYMENTS, record.state() == PaymentState.REJECTED ? 1 : 0);
+      if (!phone.isClonedPayer(record.getPayment().payer())) {
+        metrics.incrementCounter(Counter.HONEST_PAYMENTS);
+        metrics.addToCounter(Counter.HONEST_SETTLED_PAYMENTS, isSettled ? 1 : 0);
+      }
+    }
+  }
+
+  private void compareFunds(
+      WalletId wallet,
+      long expectedBalance,
+      long expectedEscrow,
+      Counter audited,
+      Counter mismatched)
+      throws IOException {
+    Balance funds = readFunds(wallet);
+    context.metrics().incrementCounter(audited);
+    if (funds.balance() != expectedBalance || funds.escrow() != expectedEscrow) {
+      context.metrics().incrementCounter(mismatched);
+      if (context.metrics().getCounter(mismatched) <= MAX_REPORTED_MISMATCH_COUNT) {
+        progress.reportPhase(
+            "wallet %s has balance %s and escrow %s, expected %s and %s"
+                .formatted(
+                    wallet, funds.balance(), funds.escrow(), expectedBalance, expectedEscrow));
+      }
+    }
+  }
+
+  private Balance readFunds(WalletId wallet) throws IOException {
+    return bank.getBankApi().execute(BankCalls.getWallet(wallet, Consistency.STRONG)).funds();
+  }
+
+  private boolean isFirstGate(int gate) {
+    return IntStream.range(0, gate)
+        .noneMatch(phone -> context.scenario().schedule().getRole(phone) == Role.TRANSIT_GATE);
+  }
+}

@@ -1,0 +1,2 @@
+/** Thread pools and pacing. */
+package org.offpay.simulator.concurrent;
