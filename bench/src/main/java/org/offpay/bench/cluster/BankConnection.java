@@ -1,18 +1,26 @@
 package org.offpay.bench.cluster;
 
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.util.ReferenceCountUtil;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
+import javax.net.ssl.X509ExtendedTrustManager;
 import org.offpay.api.wallet.BankInfo;
+import org.offpay.bench.http.CachingTrustManager;
 import org.offpay.bench.http.ConnectionProfile;
 import org.offpay.bench.http.GatewayClient;
 import org.offpay.bench.http.GatewayClient.Reply;
 import org.offpay.client.ApiCall;
+import org.offpay.client.ClientTls;
 import org.offpay.client.PublicCalls;
 import org.offpay.launcher.ClusterDirectory;
 import org.offpay.launcher.GatewayClients;
@@ -39,13 +47,12 @@ public final class BankConnection implements AutoCloseable {
     bankId = GatewayClients.load(directory.configFile()).bankId();
     File authorities = directory.getOperatorDirectory().resolve(FileNames.TLS_AUTHORITIES).toFile();
     File identity = directory.getOperatorDirectory().resolve(FileNames.TLS_IDENTITY).toFile();
-    SslContextBuilder tls = SslContextBuilder.forClient().trustManager(authorities);
-    phoneTls = tls.build();
-    if (phoneTls.sessionContext() instanceof OpenSslSessionContext sessions) {
-      // Each connection stands for another phone, which has no session to resume.
-      sessions.setSessionCacheEnabled(false);
-    }
-    SslContext operatorTls = tls.keyManager(identity, identity).build();
+    phoneTls = createPhoneTls(authorities);
+    SslContext operatorTls =
+        SslContextBuilder.forClient()
+            .trustManager(authorities)
+            .keyManager(identity, identity)
+            .build();
     admin = connectAdmin(directory);
     topology = admin.getLedger().getTopology();
     publicClient = createPublicClient(ConnectionProfile.UNTIMED);
@@ -100,10 +107,28 @@ public final class BankConnection implements AutoCloseable {
     publicClient.close();
     bankClient.close();
     admin.close();
+    ReferenceCountUtil.release(phoneTls);
   }
 
   private List<Address> listAddresses(Function<Topology.Gateway, Address> listener) {
     return topology.gateways().stream().map(listener).toList();
+  }
+
+  private static SslContext createPhoneTls(File authorities) throws IOException {
+    ClientTls trust = ClientTls.trustAuthorities(Files.readAllBytes(authorities.toPath()));
+    SslContext context =
+        SslContextBuilder.forClient()
+            // Reference counting spares the garbage collector one finalizer for each connection.
+            .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK)
+            .option(OpenSslContextOption.USE_TASKS, false)
+            .option(OpenSslContextOption.GROUPS, new String[] {"X25519"})
+            .trustManager(new CachingTrustManager((X509ExtendedTrustManager) trust.trustManager()))
+            .build();
+    if (context.sessionContext() instanceof OpenSslSessionContext sessions) {
+      // Each connection stands for another phone, which has no session to resume.
+      sessions.setSessionCacheEnabled(false);
+    }
+    return context;
   }
 
   private static ClusterAdmin connectAdmin(ClusterDirectory directory) {

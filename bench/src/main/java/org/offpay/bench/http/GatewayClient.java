@@ -21,7 +21,8 @@ import org.offpay.rpc.config.Address;
 
 /** Sends operations to one listener of a cluster's gateways without blocking. Thread-safe. */
 public final class GatewayClient implements AutoCloseable {
-  private static final int MAX_THREAD_COUNT = 8;
+  private static final int PERSISTENT_THREAD_COUNT = 8;
+  private static final int HANDSHAKING_THREAD_COUNT = 16;
 
   /** Fast and slow connections together stay below the ephemeral ports of one address. */
   private static final int MAX_CONNECTIONS_PER_SPEED = 12_000;
@@ -34,7 +35,10 @@ public final class GatewayClient implements AutoCloseable {
   private final GatewayActivity activity;
 
   public GatewayClient(List<Address> gateways, SslContext sslContext, ConnectionProfile profile) {
-    int threadCount = Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
+    int threadCount =
+        Math.min(
+            profile.isPersistent() ? PERSISTENT_THREAD_COUNT : HANDSHAKING_THREAD_COUNT,
+            Runtime.getRuntime().availableProcessors());
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             threadCount,

@@ -88,7 +88,8 @@ public record Report(
     if (!hasPassed()) {
       return "FAILED " + workload.name() + "\n  " + String.join("\n  ", violations) + "\n";
     }
-    double microsPerCpuSecond = 1e6 / Math.max(1, traffic.newPaymentCount());
+    double microsPerCpuSecond =
+        traffic.newPaymentCount() == 0 ? Double.NaN : 1e6 / traffic.newPaymentCount();
     return String.format(
         Locale.ROOT,
         """
