@@ -73,6 +73,29 @@ class SnapshotTest extends ClusterTestBase {
   }
 
   @Test
+  void installSnapshot_followerRestartsHalfway_keepsTheCompleteFiles() {
+    cluster.startNodes(3);
+    node3.kill();
+    cluster.commitValues(10 * ValueListStateMachine.VALUES_PER_FILE - 1);
+    discardLog(node1);
+    TestNetwork network = cluster.network;
+    network.dropRequests(
+        type -> type == MessageType.READ_CHUNK && network.getRequestCount(type) == 6);
+    node3.start();
+    cluster.waitUntil(
+        () ->
+            network.getRequestCount(MessageType.READ_MANIFEST) > 1
+                && network.getRequestCount(MessageType.READ_CHUNK) == 6);
+
+    node3.kill();
+    network.healLinks();
+    node3.start();
+
+    cluster.waitUntilConverged();
+    assertThat(network.getRequestCount(MessageType.READ_CHUNK)).isEqualTo(10);
+  }
+
+  @Test
   void installSnapshot_leadersFileIsDamaged_stopsTheLeaderAndUsesAnother() throws IOException {
     cluster.startNodes(3);
     node3.kill();
