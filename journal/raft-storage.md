@@ -42,6 +42,8 @@ first invalid record, and if the cut removes an acknowledged entry, the log is b
 reboot the replica recovers in any case. The file is truncated, not only logically cut, because an intact record behind a torn one
 would otherwise come back when an entry of the same length is written before it.
 
-## Not solved
+## Verification at start
 
-Every start verifies the whole snapshot, so start time grows with the payment archive.
+At first every start read the whole snapshot, so restart time grew with the payment archive. Archive segments and RocksDB
+tables checksum each read, so a plain process restart now reads only the newest 256 MiB. A start after a reboot or a failure
+still reads everything.

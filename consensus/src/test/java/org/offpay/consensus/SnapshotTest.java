@@ -108,8 +108,11 @@ class SnapshotTest extends ClusterTestBase {
     cluster.waitUntil(() -> node1.hasRole(Role.FAILED));
     cluster.waitUntil(() -> node3.getValues().containsAll(cluster.acknowledgedValues));
     node1.kill();
+    Path failureMarker = cluster.recordDirectory.resolve("node-1-group-7.failed");
+    assertThat(failureMarker).exists();
     node1.start();
     cluster.waitUntilConverged();
+    assertThat(failureMarker).doesNotExist();
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.offpay.consensus.recovery;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.format.CorruptStorageException;
@@ -20,6 +21,7 @@ public final class RecoveryRecord implements Closeable {
 
   private final @Nullable VoterState stateAtStart;
   private final @Nullable FileChannel channel;
+  private final @Nullable Path failureMarker;
 
   // Guarded by this.
   private VoterState voterState = VoterState.INITIAL;
@@ -31,8 +33,26 @@ public final class RecoveryRecord implements Closeable {
       throws IOException {
     this.stateAtStart = file == null ? null : readState(file);
     this.channel = file == null ? null : FileIo.openOrCreate(file);
+    this.failureMarker = file == null ? null : Path.of(file + ".failed");
     this.logTail = logTail;
     this.snapshotTail = snapshotTail;
+  }
+
+  /** Returns whether the replica has failed since its files were last verified completely. */
+  public boolean hasFailureMarker() {
+    return failureMarker != null && Files.exists(failureMarker);
+  }
+
+  /** The marker is in tmpfs because the disk of a failed replica may refuse writes. */
+  public void setFailureMarker(boolean hasFailed) throws IOException {
+    if (failureMarker == null) {
+      return;
+    }
+    if (hasFailed) {
+      Files.write(failureMarker, new byte[0]);
+    } else {
+      Files.deleteIfExists(failureMarker);
+    }
   }
 
   /** Returns the last entry that is durable in the log or in a snapshot. */

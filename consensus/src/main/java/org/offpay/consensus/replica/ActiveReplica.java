@@ -97,7 +97,7 @@ final class ActiveReplica<P extends Proposal> {
     }
     long snapshotIndex = storage.getSnapshots().getLastEntryId().index();
     snapshots.checkTriggers(
-        driver.getBytesSinceSnapshot(),
+        driver.getReplayCost(context.options().snapshotLogBytes()),
         followers.listResponsive().stream().anyMatch(peer -> peer.matchIndex() < snapshotIndex));
   }
 

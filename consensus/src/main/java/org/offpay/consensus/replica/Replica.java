@@ -238,6 +238,9 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
     try {
       ActiveReplica<P> replica = active;
       if (replica != null) {
+        if (stop.role() == Role.FAILED) {
+          context.failureHandler().runOrFail(startup.getStorage()::markFailed);
+        }
         replica.stop();
       }
       context.stopExecutors();

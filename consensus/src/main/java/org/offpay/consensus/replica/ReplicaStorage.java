@@ -74,6 +74,12 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
     opened.add(record);
     votes = new VoteStore(directory.resolve("vote"), record, disk, failureHandler);
     logStorage = new JraftLogStorage(log, configurations, record::setLogTail, failureHandler);
+    opened.add(votes);
+    // A snapshot may hold months of history, so a plain process restart does not read all of it.
+    if (record.hasFailureMarker() || votes.findRecoveryCause().isPresent()) {
+      snapshots.verifyRemainingFiles();
+      record.setFailureMarker(false);
+    }
   }
 
   /** Opens and verifies the files. Corrupt ones are set aside, which leaves an empty replica. */
@@ -118,6 +124,11 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
 
   JraftLogStorage getLogStorage() {
     return logStorage;
+  }
+
+  /** Makes the next start verify every file. */
+  void markFailed() throws IOException {
+    record.setFailureMarker(true);
   }
 
   EntryId getDurableTail() {

@@ -12,9 +12,9 @@ import org.offpay.consensus.GroupOptions;
 import org.offpay.consensus.ReplicaUnavailableException;
 import org.offpay.consensus.jraft.JraftNode;
 
-/** Starts snapshots, which compact the log, by log bytes, by time and on request. */
+/** Starts snapshots, which compact the log, by replay cost, by time and on request. */
 final class SnapshotScheduler {
-  /** Up to this multiple of the byte trigger, a leader keeps the log for a lagging follower. */
+  /** Up to this multiple of the replay cost, a leader keeps the log for a lagging follower. */
   private static final int MAX_DEFERRAL_FACTOR = 4;
 
   private final ReplicaContext context;
@@ -44,14 +44,13 @@ final class SnapshotScheduler {
    * @param isLogNeeded whether a snapshot would discard entries that a responsive follower lacks,
    *     which would then need one snapshot after another
    */
-  void checkTriggers(long bytesSinceSnapshot, boolean isLogNeeded) {
+  void checkTriggers(double replayCost, boolean isLogNeeded) {
     GroupOptions options = context.options();
-    long chargedBytes = bytesSinceSnapshot / (isLogNeeded ? MAX_DEFERRAL_FACTOR : 1);
+    boolean isDue = replayCost >= (isLogNeeded ? MAX_DEFERRAL_FACTOR : 1);
     boolean isIntervalOver =
-        bytesSinceSnapshot > 0
+        replayCost > 0
             && System.nanoTime() - lastStartNanos >= options.snapshotInterval().toNanos();
-    if (!isSaving
-        && (chargedBytes >= options.snapshotLogBytes() || isIntervalOver || !requests.isEmpty())) {
+    if (!isSaving && (isDue || isIntervalOver || !requests.isEmpty())) {
       isSaving = true;
       lastStartNanos = System.nanoTime();
       List<CompletableFuture<Void>> served = drainRequests();

@@ -26,11 +26,15 @@ final class StateMachineDriver<P extends Proposal> extends StateMachineAdapter {
   /** Counted for each entry, so that many small entries also trigger a snapshot. */
   private static final int ENTRY_OVERHEAD_BYTES = 64;
 
+  /** A snapshot is also due after this much apply time, which a restart would spend again. */
+  private static final double MAX_REPLAY_NANOS = 5e9;
+
   private final int groupId;
   private final ReplicatedStateMachine<P> stateMachine;
   private final PendingProposals<P> proposals;
   private final FailureHandler failureHandler;
   private final AtomicLong bytesSinceSnapshot = new AtomicLong();
+  private final AtomicLong nanosSinceSnapshot = new AtomicLong();
   private volatile long lastDataIndex;
   private volatile long leaderTerm;
 
@@ -54,8 +58,11 @@ final class StateMachineDriver<P extends Proposal> extends StateMachineAdapter {
     return lastDataIndex;
   }
 
-  long getBytesSinceSnapshot() {
-    return bytesSinceSnapshot.get();
+  /** Returns the work applied since the last snapshot, where 1 means that the next one is due. */
+  double getReplayCost(long snapshotLogBytes) {
+    return Math.max(
+        bytesSinceSnapshot.doubleValue() / snapshotLogBytes,
+        nanosSinceSnapshot.doubleValue() / MAX_REPLAY_NANOS);
   }
 
   @Override
@@ -68,8 +75,12 @@ final class StateMachineDriver<P extends Proposal> extends StateMachineAdapter {
   private void applyEntries(Iterator entries) {
     for (; entries.hasNext(); entries.next()) {
       ByteBuffer data = entries.getData().slice();
-      bytesSinceSnapshot.addAndGet(data.remaining() + (long) ENTRY_OVERHEAD_BYTES);
+      int entryBytes = data.remaining() + ENTRY_OVERHEAD_BYTES;
+      long startNanos = System.nanoTime();
       stateMachine.applyEntry(entries.getIndex(), data, proposals.takeProposal(entries.done()));
+      long applyNanos = System.nanoTime() - startNanos;
+      bytesSinceSnapshot.addAndGet(entryBytes);
+      nanosSinceSnapshot.addAndGet(applyNanos);
       lastDataIndex = entries.getIndex();
     }
     stateMachine.finishBatch();
@@ -77,7 +88,7 @@ final class StateMachineDriver<P extends Proposal> extends StateMachineAdapter {
 
   @Override
   public void onSnapshotSave(SnapshotWriter writer, Closure done) {
-    bytesSinceSnapshot.set(0);
+    resetReplayCost();
     CompletableFuture.completedFuture(Path.of(writer.getPath()))
         .thenCompose(stateMachine::saveSnapshot)
         .whenComplete(
@@ -91,7 +102,7 @@ final class StateMachineDriver<P extends Proposal> extends StateMachineAdapter {
 
   @Override
   public boolean onSnapshotLoad(SnapshotReader reader) {
-    bytesSinceSnapshot.set(0);
+    resetReplayCost();
     return failureHandler.runOrFail(() -> stateMachine.loadSnapshot(Path.of(reader.getPath())));
   }
 
@@ -115,6 +126,11 @@ final class StateMachineDriver<P extends Proposal> extends StateMachineAdapter {
   @Override
   public void onError(RaftException error) {
     failureHandler.failReplica(error);
+  }
+
+  private void resetReplayCost() {
+    bytesSinceSnapshot.set(0);
+    nanosSinceSnapshot.set(0);
   }
 
   private static Status createError() {

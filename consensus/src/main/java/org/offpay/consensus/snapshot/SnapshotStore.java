@@ -32,7 +32,10 @@ import org.offpay.rpc.config.DurableFiles;
 public final class SnapshotStore {
   private static final Pattern SNAPSHOT_NAME = Pattern.compile("\\d{19}");
 
+  private static final long QUICK_VERIFICATION_BYTES = 256 << 20;
+
   private final Path directory;
+  private List<String> uncheckedNames = List.of();
   private final Executor workers;
   private final FailureHandler failureHandler;
 
@@ -59,7 +62,7 @@ public final class SnapshotStore {
     store.finishSave(filesDirectory, new EntryId(1, 1), members);
   }
 
-  /** Verifies the latest snapshot and deletes the others. A partial download is kept. */
+  /** Opens the latest snapshot, verifies its newest files, and deletes older snapshots. */
   public void load() throws IOException {
     DurableFiles.createDirectories(directory);
     List<Path> snapshots =
@@ -70,10 +73,17 @@ public final class SnapshotStore {
       return;
     }
     StoredSnapshot snapshot = StoredSnapshot.open(snapshots.get(snapshots.size() - 1));
-    snapshot.verifyFiles();
+    uncheckedNames = snapshot.verifyNewestFiles(QUICK_VERIFICATION_BYTES);
     setLatest(snapshot);
     for (Path older : snapshots.subList(0, snapshots.size() - 1)) {
       FileIo.deleteTreeIfExists(older);
+    }
+  }
+
+  /** Verifies the content of the files of which {@link #load} has checked only the size. */
+  public void verifyRemainingFiles() throws IOException {
+    for (String name : uncheckedNames) {
+      requireNonNull(latest).verifyFile(name);
     }
   }
 

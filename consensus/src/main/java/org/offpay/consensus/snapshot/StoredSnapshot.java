@@ -1,10 +1,14 @@
 package org.offpay.consensus.snapshot;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.format.CorruptStorageException;
 import org.offpay.consensus.format.Encoding;
@@ -28,11 +32,26 @@ public record StoredSnapshot(Path directory, Manifest manifest) {
     return directory.resolve(FILES_NAME);
   }
 
-  /** Reads every file and compares it with the manifest. */
-  void verifyFiles() throws IOException {
-    for (String name : manifest.files().keySet()) {
-      verifyFile(name);
+  /**
+   * Checks the size of every file and the content of the newest ones, until at least {@code
+   * budgetBytes} have been read. Returns the names of the files whose content was not checked.
+   */
+  List<String> verifyNewestFiles(long budgetBytes) throws IOException {
+    List<SnapshotFile> files = new ArrayList<>(manifest.files().values());
+    files.sort(Comparator.comparingLong(file -> -locateFile(file).lastModified()));
+    List<String> uncheckedNames = new ArrayList<>();
+    long readBytes = 0;
+    for (SnapshotFile file : files) {
+      if (readBytes < budgetBytes
+          || file.sizeBytes() == 0
+          || locateFile(file).length() != file.sizeBytes()) {
+        verifyFile(file.name());
+        readBytes += file.sizeBytes();
+      } else {
+        uncheckedNames.add(file.name());
+      }
     }
+    return uncheckedNames;
   }
 
   void verifyFile(String name) throws IOException {
@@ -53,6 +72,10 @@ public record StoredSnapshot(Path directory, Manifest manifest) {
   @Nullable SnapshotFile findLinkedFile(String name, Path path) throws IOException {
     SnapshotFile file = manifest.files().get(name);
     return file != null && Files.isSameFile(path, getFilesDirectory().resolve(name)) ? file : null;
+  }
+
+  private File locateFile(SnapshotFile file) {
+    return getFilesDirectory().resolve(file.name()).toFile();
   }
 
   private SnapshotFile getFile(String name) {

@@ -1,0 +1,50 @@
+package org.offpay.consensus.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.offpay.consensus.format.CorruptStorageException;
+import org.offpay.consensus.format.FileIo;
+import org.offpay.consensus.format.Members;
+
+class StoredSnapshotTest {
+  private StoredSnapshot snapshot;
+
+  @BeforeEach
+  void createSnapshot(@TempDir Path source, @TempDir Path directory) throws IOException {
+    Files.writeString(source.resolve("old"), "1234");
+    Files.writeString(source.resolve("recent"), "5678");
+    SnapshotStore.importSnapshot(directory, Members.of(List.of(1)), source);
+    snapshot = StoredSnapshot.open(FileIo.listDirectory(directory).get(0));
+    writeOldFile("1234");
+  }
+
+  @Test
+  void verifyNewestFiles_budgetCoversOneFile_leavesTheOlderOneForLater() throws IOException {
+    writeOldFile("0000");
+
+    assertThat(snapshot.verifyNewestFiles(4)).containsExactly("old");
+    assertThatThrownBy(() -> snapshot.verifyFile("old"))
+        .isInstanceOf(CorruptStorageException.class);
+  }
+
+  @Test
+  void verifyNewestFiles_olderFileTruncated_isCorruptionBeyondTheBudget() throws IOException {
+    writeOldFile("12");
+
+    assertThatThrownBy(() -> snapshot.verifyNewestFiles(4)).hasMessageContaining("old is corrupt");
+  }
+
+  private void writeOldFile(String content) throws IOException {
+    Path file = Files.writeString(snapshot.getFilesDirectory().resolve("old"), content);
+    Files.setLastModifiedTime(file, FileTime.fromMillis(1000));
+  }
+}
