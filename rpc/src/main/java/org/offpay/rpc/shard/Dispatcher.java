@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 
 /**
  * Sends the queued work of all shards in one pass on one event loop, so that everything for a node
@@ -18,8 +19,8 @@ import java.util.function.IntFunction;
 final class Dispatcher {
   private static final long CHECK_INTERVAL_MILLIS = 100;
 
-  /** A call to a node rather than to a shard. */
-  record NodeCall(int nodeId, Runnable sender) {}
+  /** A call to a node rather than to a shard. {@code sender} returns its item count. */
+  record NodeCall(int nodeId, IntSupplier sender) {}
 
   private final EventLoop eventLoop;
   private final Collection<ShardRoute> routes;
@@ -61,19 +62,22 @@ final class Dispatcher {
     }
     isDispatchRequested.set(false);
     Set<Integer> writtenNodeIds = new HashSet<>();
+    int itemCount = 0;
     for (NodeCall call = nodeCalls.poll(); call != null; call = nodeCalls.poll()) {
-      call.sender().run();
+      itemCount += call.sender().getAsInt();
       writtenNodeIds.add(call.nodeId());
     }
     for (ShardRoute route : routes) {
       for (ShardQueue queue : route.getQueues()) {
-        if (queue.dispatch(nowNanos)) {
+        int sentCount = queue.dispatch(nowNanos);
+        if (sentCount > 0) {
+          itemCount += sentCount;
           writtenNodeIds.add(route.getLeader().getTargetId());
         }
         scheduleRetry(queue.getBackoffNanos(nowNanos));
       }
     }
-    pacer.recordDispatch(nowNanos, writtenNodeIds.size());
+    pacer.recordDispatch(nowNanos, writtenNodeIds.size(), itemCount);
     scheduleCheck();
   }
 

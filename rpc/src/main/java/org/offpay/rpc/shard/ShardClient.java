@@ -13,6 +13,7 @@ import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.ShardRequest;
+import org.offpay.protocol.PacketDigest;
 import org.offpay.rpc.config.Address;
 import org.offpay.rpc.config.Topology;
 import org.offpay.rpc.transport.NodeLinks;
@@ -127,10 +128,18 @@ public final class ShardClient implements AutoCloseable {
     if (isClosed) {
       return CompletableFuture.failedFuture(createClosedError());
     }
-    CompletableFuture<Integer> dispatched = new CompletableFuture<>();
+    CompletableFuture<byte[]> dispatched = new CompletableFuture<>();
     CompletableFuture<byte[]> response =
-        dispatched.thenCompose(id -> links.call(id, service, request.get(), timeoutMillis));
-    dispatcher.addNodeCall(new Dispatcher.NodeCall(nodeId, () -> dispatched.complete(nodeId)));
+        dispatched.thenCompose(payload -> links.call(nodeId, service, payload, timeoutMillis));
+    dispatcher.addNodeCall(
+        new Dispatcher.NodeCall(
+            nodeId,
+            () -> {
+              byte[] payload = request.get();
+              dispatched.complete(payload);
+              // Node calls are mostly cache lookups, of one digest each.
+              return payload.length / PacketDigest.LENGTH;
+            }));
     return response;
   }
 

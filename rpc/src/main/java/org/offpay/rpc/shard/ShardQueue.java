@@ -105,16 +105,18 @@ final class ShardQueue {
     return selectSource().isEmpty() ? 0 : Math.max(0, resumeNanos - nowNanos);
   }
 
-  /** Sends as much as the window allows, and returns whether that was anything. */
-  boolean dispatch(long nowNanos) {
-    boolean hasSent = false;
+  /** Sends as much as the window allows, and returns the number of payments or requests. */
+  int dispatch(long nowNanos) {
+    int sentCount = 0;
     while (nowNanos - resumeNanos >= 0
         && inFlightBytes < windowBytes
         && !selectSource().isEmpty()) {
-      sendAttempt(takeBatch());
-      hasSent = true;
+      Attempt attempt = takeBatch();
+      sendAttempt(attempt);
+      sentCount +=
+          trafficClass == TrafficClass.REQUESTS ? 1 : attempt.bodyBytes / Decision.PAYMENT_LENGTH;
     }
-    return hasSent;
+    return sentCount;
   }
 
   private Queue<Operation<?>> selectSource() {

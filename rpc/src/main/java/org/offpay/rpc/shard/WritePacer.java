@@ -4,28 +4,48 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Limits a client's socket writes with a token bucket, because a write costs far more CPU than the
- * payments in it. Below the limit nothing waits. Above it, work accumulates between dispatches, so
- * frames grow with the load. See journal/transport.md.
+ * payments in it. Below the limit nothing waits. Above it, work accumulates between dispatches. The
+ * limit falls as the load rises: a quiet client gets low latency and a busy one large frames. See
+ * journal/transport.md and journal/gateway-batching.md.
  */
 final class WritePacer {
-  static final long WRITE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
-  static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final long MIN_WRITE_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+  private static final long MAX_WRITE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** The interval is proportional to the load, up to this many items a second. */
+  private static final double FULL_LOAD_ITEMS_PER_SECOND = 8_000;
+
+  private static final long LOAD_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private long nextDispatchNanos;
+  private long lastDispatchNanos;
+  private double itemsPerSecond;
 
   WritePacer(long nowNanos) {
     nextDispatchNanos = nowNanos - BURST_NANOS;
+    lastDispatchNanos = nowNanos;
   }
 
   long getDelayNanos(long nowNanos) {
     return Math.max(0, nextDispatchNanos - nowNanos);
   }
 
-  /** Records a dispatch that wrote to {@code nodeCount} nodes. */
-  void recordDispatch(long nowNanos, int nodeCount) {
+  /**
+   * Records a dispatch of {@code itemCount} payments, requests or lookups to {@code nodeCount}
+   * nodes.
+   */
+  void recordDispatch(long nowNanos, int nodeCount, int itemCount) {
+    itemsPerSecond =
+        itemsPerSecond * Math.exp((double) (lastDispatchNanos - nowNanos) / LOAD_WINDOW_NANOS)
+            + itemCount * 1e9 / LOAD_WINDOW_NANOS;
+    lastDispatchNanos = nowNanos;
+    double load = Math.min(1, itemsPerSecond / FULL_LOAD_ITEMS_PER_SECOND);
+    long intervalNanos =
+        Math.max(MIN_WRITE_INTERVAL_NANOS, (long) (load * MAX_WRITE_INTERVAL_NANOS));
     long creditNanos = Math.min(BURST_NANOS, nowNanos - nextDispatchNanos);
     nextDispatchNanos =
-        nowNanos - creditNanos + Math.min(MAX_DELAY_NANOS, nodeCount * WRITE_INTERVAL_NANOS);
+        nowNanos - creditNanos + Math.min(MAX_DELAY_NANOS, nodeCount * intervalNanos);
   }
 }

@@ -2,7 +2,6 @@ package org.offpay.rpc.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -16,21 +15,25 @@ class WritePacerTest {
       @ForAll long startNanos, @ForAll @IntRange(min = 1, max = 48) int nodeCount) {
     WritePacer pacer = new WritePacer(startNanos);
     for (long index = 0; index < 1_000; index++) {
-      long nowNanos = startNanos + index * nodeCount * WritePacer.WRITE_INTERVAL_NANOS;
+      long nowNanos = startNanos + index * nodeCount * TimeUnit.MILLISECONDS.toNanos(2);
       assertThat(pacer.getDelayNanos(nowNanos)).isZero();
-      pacer.recordDispatch(nowNanos, nodeCount);
+      pacer.recordDispatch(nowNanos, nodeCount, nodeCount);
     }
   }
 
   @ParameterizedTest
-  @CsvSource({"1,4", "3,12", "12,40", "48,40"})
-  void getDelayNanos_saturated_growsWithNodeCountUpToCap(int nodeCount, long expectedMillis) {
+  @CsvSource({"3,800,3", "3,4000,15", "1,60000,10", "3,60000,30", "12,4000,40", "48,60000,40"})
+  void getDelayNanos_saturated_growsWithLoadAndNodeCountUpToCap(
+      int nodeCount, long itemsPerSecond, long expectedMillis) {
     WritePacer pacer = new WritePacer(0);
-    long nowNanos = TimeUnit.HOURS.toNanos(1);
-    for (int index = 0; index < 100; index++) {
+    long nowNanos = 0;
+    long sentCount = 0;
+    for (int index = 0; index < 5_000; index++) {
       nowNanos += pacer.getDelayNanos(nowNanos);
-      pacer.recordDispatch(nowNanos, nodeCount);
+      int itemCount = (int) (nowNanos * itemsPerSecond / 1_000_000_000 - sentCount);
+      pacer.recordDispatch(nowNanos, nodeCount, itemCount);
+      sentCount += itemCount;
     }
-    assertThat(Duration.ofNanos(pacer.getDelayNanos(nowNanos))).hasMillis(expectedMillis);
+    assertThat(Math.round(pacer.getDelayNanos(nowNanos) / 1e6)).isEqualTo(expectedMillis);
   }
 }
