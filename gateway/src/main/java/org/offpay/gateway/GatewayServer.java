@@ -29,8 +29,10 @@ import org.slf4j.LoggerFactory;
 public final class GatewayServer implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(GatewayServer.class);
   private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
+
+  /** Sized for TLS handshakes, which run on the event loops. */
   private static final int EVENT_LOOP_COUNT =
-      Math.min(PROCESSOR_COUNT, Math.max(2, PROCESSOR_COUNT / 4));
+      Math.min(PROCESSOR_COUNT, Math.max(2, PROCESSOR_COUNT / 2));
 
   /** 100,000 packets a processor, which it replays in about 12 s. */
   private static final long MAX_PARTITION_BYTES = Math.min(PROCESSOR_COUNT, 8) * (32L << 20);

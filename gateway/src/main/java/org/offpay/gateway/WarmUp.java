@@ -6,6 +6,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpResponseExpectation;
 import io.vertx.core.net.OpenSSLEngineOptions;
@@ -152,7 +153,8 @@ final class WarmUp {
       List<Future<Buffer>> responses = new ArrayList<>();
       for (int index = 0; index < REQUESTS_PER_ROUND; index++) {
         int count = 1 + random.nextInt(MAX_PACKETS_PER_REQUEST);
-        responses.add(sendRequest(client, packets.subList(first, first + count)));
+        responses.add(
+            sendRequest(client, packets.subList(first, first + count), /* keepAlive= */ index > 0));
         // Consecutive requests overlap, which makes copies.
         first = (first + count / 2) % (PACKET_COUNT - MAX_PACKETS_PER_REQUEST);
       }
@@ -164,13 +166,17 @@ final class WarmUp {
     }
   }
 
-  private static Future<Buffer> sendRequest(HttpClient client, List<byte[]> packets) {
+  private static Future<Buffer> sendRequest(
+      HttpClient client, List<byte[]> packets, boolean keepAlive) {
     Buffer body = Buffer.buffer(UploadCodec.encodeRequest(packets));
     return client
         .request(HttpMethod.POST, PublicEndpoints.PACKETS_PATH)
         .compose(
             request ->
                 request
+                    .putHeader(
+                        HttpHeaders.CONNECTION,
+                        keepAlive ? HttpHeaders.KEEP_ALIVE : HttpHeaders.CLOSE)
                     .send(body)
                     .expecting(HttpResponseExpectation.SC_OK)
                     .compose(HttpClientResponse::body));

@@ -7,31 +7,24 @@ import io.vertx.core.Future;
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.ClientAuth;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.net.OpenSSLEngineOptions;
-import io.vertx.core.net.PemKeyCertOptions;
-import io.vertx.core.net.PemTrustOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.offpay.rpc.Futures;
 import org.offpay.rpc.config.Address;
-import org.offpay.rpc.config.ConfigCodec;
 import org.offpay.rpc.tls.TlsCredentials;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,9 +73,6 @@ public final class Listeners implements AutoCloseable {
     }
   }
 
-  /** PEM contents. With {@code authorities}, clients must present a certificate. */
-  private record TlsFiles(Buffer identity, @Nullable Buffer authorities) {}
-
   private final TlsCredentials credentials;
   private final int eventLoopCount;
   private final Vertx vertx;
@@ -109,11 +99,9 @@ public final class Listeners implements AutoCloseable {
     return startListener(
         address,
         handlers,
-        () ->
-            new TlsFiles(
-                readFile(
-                    Files.exists(publicIdentity) ? publicIdentity : credentials.getIdentityFile()),
-                null));
+        new ListenerTls(
+            () -> Files.exists(publicIdentity) ? publicIdentity : credentials.getIdentityFile(),
+            Optional.empty()));
   }
 
   /** Starts the listener that requires a client certificate. */
@@ -122,10 +110,8 @@ public final class Listeners implements AutoCloseable {
     return startListener(
         address,
         () -> handler,
-        () ->
-            new TlsFiles(
-                readFile(credentials.getIdentityFile()),
-                readFile(credentials.getAuthoritiesFile())));
+        new ListenerTls(
+            credentials::getIdentityFile, Optional.of(credentials.getAuthoritiesFile())));
   }
 
   @Override
@@ -136,17 +122,17 @@ public final class Listeners implements AutoCloseable {
   }
 
   private Listener startListener(
-      Address address, Supplier<Handler<HttpServerRequest>> handlers, Supplier<TlsFiles> fileReader)
+      Address address, Supplier<Handler<HttpServerRequest>> handlers, ListenerTls tls)
       throws IOException {
     Listener listener = new Listener();
-    TlsFiles files = fileReader.get();
+
     // Vert.x shares one free port among the servers that ask for the same negative number.
     int port = address.port() == 0 ? -1 - listeners.size() : address.port();
     Supplier<Deployable> servers =
         () ->
             context ->
                 vertx
-                    .createHttpServer(createOptions(files))
+                    .createHttpServer(createOptions(tls))
                     .connectionHandler(listener::acceptConnection)
                     .exceptionHandler(Listeners::logConnectionError)
                     .requestHandler(handlers.get())
@@ -163,23 +149,22 @@ public final class Listeners implements AutoCloseable {
           "cannot listen on " + address + ": " + Futures.unwrapError(e).getMessage(), e);
     }
     listeners.add(listener);
-    AtomicReference<TlsFiles> currentFiles = new AtomicReference<>(files);
+
     reloadThread.scheduleWithFixedDelay(
-        () -> reloadFiles(listener, fileReader, currentFiles),
+        () -> reloadFiles(listener, tls),
         RELOAD_INTERVAL_MILLIS,
         RELOAD_INTERVAL_MILLIS,
         TimeUnit.MILLISECONDS);
     return listener;
   }
 
-  private static void reloadFiles(
-      Listener listener, Supplier<TlsFiles> fileReader, AtomicReference<TlsFiles> currentFiles) {
+  private static void reloadFiles(Listener listener, ListenerTls tls) {
     try {
-      TlsFiles files = fileReader.get();
-      if (!files.equals(currentFiles.getAndSet(files))) {
+
+      if (tls.reloadFiles()) {
         for (HttpServer server : listener.servers) {
           server
-              .updateSSLOptions(createOptions(files).getSslOptions(), /* force= */ true)
+              .updateSSLOptions(createOptions(tls).getSslOptions(), /* force= */ true)
               .toCompletionStage()
               .toCompletableFuture()
               .join();
@@ -191,34 +176,15 @@ public final class Listeners implements AutoCloseable {
     }
   }
 
-  private static HttpServerOptions createOptions(TlsFiles files) {
-    HttpServerOptions options =
-        new HttpServerOptions()
-            .setSsl(true)
-            .setKeyCertOptions(
-                new PemKeyCertOptions()
-                    .setKeyValue(files.identity())
-                    .setCertValue(files.identity()))
-            .setSslHandshakeTimeout(HANDSHAKE_TIMEOUT_SECONDS)
-            .setIdleTimeout(IDLE_TIMEOUT_SECONDS)
-            .setAcceptBacklog(ACCEPT_BACKLOG)
-            .setMaxChunkSize(MAX_CHUNK_BYTES)
-            .setHandle100ContinueAutomatically(true)
-            .setPerFrameWebSocketCompressionSupported(false)
-            .setPerMessageWebSocketCompressionSupported(false);
-    if (OpenSSLEngineOptions.isAvailable()) {
-      options.setSslEngineOptions(new OpenSSLEngineOptions());
-    }
-    if (files.authorities() != null) {
-      options
-          .setClientAuth(ClientAuth.REQUIRED)
-          .setTrustOptions(new PemTrustOptions().addCertValue(files.authorities()));
-    }
-    return options;
-  }
-
-  private static Buffer readFile(Path file) {
-    return Buffer.buffer(ConfigCodec.readBytes(file));
+  private static HttpServerOptions createOptions(ListenerTls tls) {
+    return tls.applyTo(new HttpServerOptions())
+        .setSslHandshakeTimeout(HANDSHAKE_TIMEOUT_SECONDS)
+        .setIdleTimeout(IDLE_TIMEOUT_SECONDS)
+        .setAcceptBacklog(ACCEPT_BACKLOG)
+        .setMaxChunkSize(MAX_CHUNK_BYTES)
+        .setHandle100ContinueAutomatically(true)
+        .setPerFrameWebSocketCompressionSupported(false)
+        .setPerMessageWebSocketCompressionSupported(false);
   }
 
   /** Phones lose their connections all the time. */

@@ -15,10 +15,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Netty accepts a key with another key's certificate, and then fails every handshake. */
-final class KeyPairCheck {
+public final class KeyPairCheck {
   private KeyPairCheck() {}
 
-  static void requireMatchingKey(byte[] identityPem) throws GeneralSecurityException {
+  public static void requireMatchingKey(byte[] identityPem) throws GeneralSecurityException {
     PublicKey publicKey =
         CertificateFactory.getInstance("X.509")
             .generateCertificate(new ByteArrayInputStream(decodeBlock(identityPem, "CERTIFICATE")))
