@@ -13,9 +13,9 @@ import org.offpay.consensus.ReplicaUnavailableException;
 
 /**
  * The work that waits for a log entry, and the rule for when it gets one. An entry costs far more
- * CPU than a payment in it, so concurrent callers wait briefly to share one. A lone caller and a
- * full entry never wait. Callers are admitted through {@link AdmissionLimit}, which bounds the
- * queue.
+ * CPU than a payment in it, so the more an entry holds, the longer the next one collects work. A
+ * lone payment and a full entry never wait. Callers are admitted through {@link AdmissionLimit},
+ * which bounds the queue.
  */
 final class SubmissionQueue {
   static final int FULL_ENTRY_PAYMENTS = 4096;
@@ -23,7 +23,10 @@ final class SubmissionQueue {
   static final int MAX_PARTIAL_ENTRIES_IN_FLIGHT = 2;
   static final int MAX_ENTRIES_IN_FLIGHT = 8;
   private static final int FULL_ENTRY_COMMAND_BYTES = 256 << 10;
-  private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+  /** Above one item in this interval, each wait makes the next one longer, up to the maximum. */
+  private static final long LINGER_NANOS_PER_ITEM = TimeUnit.MILLISECONDS.toNanos(4);
 
   /** The contents of one entry. A tick is proposed even if it has none. */
   record Batch(
@@ -112,9 +115,9 @@ final class SubmissionQueue {
     paymentCount -= batchPaymentCount;
     isTickRequested = false;
     entriesInFlight++;
-    boolean hasConcurrentCallers =
-        batchCommands.size() + batchPayments.size() > 1 || entriesInFlight > 1;
-    lingerEndNanos = System.nanoTime() + (hasConcurrentCallers ? LINGER_NANOS : 0);
+    int extraItemCount = batchCommands.size() + batchPaymentCount - 1;
+    lingerEndNanos =
+        System.nanoTime() + Math.min(MAX_LINGER_NANOS, extraItemCount * LINGER_NANOS_PER_ITEM);
     return batch;
   }
 
