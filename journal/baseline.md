@@ -1,0 +1,27 @@
+# The baseline
+
+The tag `baseline` is commit `58fc71d80914`, the first that settled the default workload end to end. Later versions are
+timed against it.
+
+One run each on a dedicated 32-core machine, with 3 nodes, 2 gateways, 6 million wallets and the load generator on the same
+machine. Every run passed every check. The crypto roofline was 114 to 118 us.
+
+| Workload, 30 s | Uploads/s | New payments/s | p50 ms | p99 ms | Gateway CPU s | Node CPU s | Server CPU per new payment |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| default | 60,000 | 2,861 | 15 | 31 | 77.5 | 92.7 | 1,981 us |
+| default | **120,000** | 5,730 | 15 | **150** | 113.2 | 93.6 | **1,203 us** |
+| default | 200,000 | 9,545 | 16 | 1,397 | 166.4 | 93.7 | 908 us |
+| default | 300,000 | 14,308 | 20 | 1,779 | 252.1 | 109.8 | 843 us |
+| all first copies | 60,000 | 59,541 | 25 | 612 | 357.4 | 117.2 | 265 us |
+| settlement tier, 12 cores | | 681,152 | 46 | 163 | | 290.4 | 14.2 us |
+
+Of the rates tried, 120,000 uploads/s is the highest with p99 at most 250 ms.
+
+What these runs showed:
+
+- Every p99 above 250 ms comes from the first one to three seconds. At 300,000 uploads/s each second from the fifth on has
+  a p99 under 100 ms. The start is the problem, not the capacity.
+- The nodes use 93 s of CPU whether they settle 86,000 payments or 286,000. At the settlement tier's 14 us a payment, the
+  payments explain 1 to 4 s of that. The rest is a fixed cost.
+- First copies cost 2.3 times the roofline: 200 us on the gateways and 65 us on the nodes.
+- Set-up takes 86 to 106 s, and most of the 1,800 to 2,700 s of CPU in a run.
