@@ -7,6 +7,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import org.offpay.rpc.config.ConfigException;
 import picocli.CommandLine;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.IExecutionExceptionHandler;
@@ -68,7 +69,9 @@ final class ErrorReporter implements IExecutionExceptionHandler, IParameterExcep
       return causeDescription;
     }
     boolean isSelfContained =
-        failure instanceof IllegalArgumentException || message.contains(causeDescription);
+        failure instanceof IllegalArgumentException
+            || failure instanceof ConfigException
+            || message.contains(causeDescription);
     return isSelfContained ? message : message + ": " + causeDescription;
   }
 }

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.offpay.ledger.api.Limits;
 import org.offpay.rpc.config.Address;
+import org.offpay.rpc.config.ClusterConfig;
 import org.offpay.rpc.config.Topology;
 import org.offpay.rpc.config.Topology.Gateway;
 import org.offpay.rpc.config.Topology.Node;
@@ -34,9 +35,7 @@ public record ClusterLayout(
               .formatted(nodeSpecs.size(), gatewaySpecs.size()));
     }
     Limits.requireRange("shard count", shardCount, 1, Limits.MAX_SHARD_COUNT);
-    if (replicaCount != 3 && replicaCount != 5) {
-      throw new IllegalArgumentException("replica count must be 3 or 5, got " + replicaCount);
-    }
+    ClusterConfig.checkReplicaCount(replicaCount);
   }
 
   Topology createTopology(int foundingShardCount) {

@@ -3,6 +3,7 @@ package org.offpay.launcher.provision;
 import static java.util.Comparator.comparingLong;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +48,7 @@ public final class ShardPlacement {
     while (placement.replicaSets.size() < shardCount) {
       placement.addShard();
     }
-    placement.replicaSets.forEach(placement::addMissingReplicas);
+    placement.replicaSets.forEach(placement::adjustReplicaCount);
     placement.optimize();
     List<Shard> shards = new ArrayList<>();
     for (List<Integer> replicas : placement.replicaSets) {
@@ -83,7 +84,13 @@ public final class ShardPlacement {
                 .toList()));
   }
 
-  private void addMissingReplicas(List<Integer> replicas) {
+  private void adjustReplicaCount(List<Integer> replicas) {
+    // An interrupted move leaves both the old and the new replica.
+    while (replicas.size() > replicaCount) {
+      replicas.remove(
+          Collections.max(
+              replicas.subList(1, replicas.size()), comparingLong(this::countReplicas)));
+    }
     while (replicas.size() < replicaCount) {
       replicas.add(findBestNode(replicas).orElseThrow());
     }

@@ -52,7 +52,8 @@ class ClusterProvisionerTest {
             "tls-ca.pem",
             "key-ring.json",
             "wrapping-key.json");
-    assertThat(listFiles("operator")).containsExactlyInAnyOrder("tls-identity.pem", "tls-ca.pem");
+    assertThat(listFiles("operator"))
+        .containsExactlyInAnyOrder("tls-identity.pem", "tls-ca.pem", "key-ring.json");
   }
 
   @Test

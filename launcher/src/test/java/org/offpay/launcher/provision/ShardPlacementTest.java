@@ -35,6 +35,18 @@ class ShardPlacementTest {
     assertThat(after).extracting(Shard::preferredLeader).doesNotHaveDuplicates();
   }
 
+  @Test
+  void placeShards_afterInterruptedMove_dropsTheExtraReplicaOfABusyNode() {
+    List<Shard> interrupted =
+        List.of(
+            new Shard(0, List.of(0, 1, 2, 3), 0, ShardState.ACTIVE),
+            new Shard(1, List.of(0, 1, 2), 1, ShardState.ACTIVE));
+
+    List<Shard> after = placeShards(createNodes(List.of(0, 1, 2, 3)), interrupted, 2, 3);
+
+    assertThat(after.get(0).replicas()).hasSize(3).contains(0, 3);
+  }
+
   @Property(seed = "1", tries = 60)
   void placeShards_oneShardPerNode_loadsAllNodesEqually(
       @ForAll @IntRange(min = 1, max = 48) int nodeCount) {

@@ -13,6 +13,16 @@ import java.nio.file.Path;
  */
 public record ClusterConfig(
     String clusterId, String rootPublicKey, int replicaCount, Topology topology) {
+  public ClusterConfig {
+    checkReplicaCount(replicaCount);
+  }
+
+  public static void checkReplicaCount(int replicaCount) {
+    if (replicaCount != 3 && replicaCount != 5) {
+      throw new IllegalArgumentException("replica count must be 3 or 5, got " + replicaCount);
+    }
+  }
+
   public static ClusterConfig read(Path file) {
     return ConfigCodec.read(file, ClusterConfig.class);
   }
