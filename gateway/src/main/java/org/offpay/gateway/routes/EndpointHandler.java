@@ -70,6 +70,6 @@ final class EndpointHandler<Q> {
     return context.statusCode() == ErrorCode.INTERNAL_ERROR.getHttpStatus()
         ? ErrorMapping.toProblem(context.failure())
         : Problem.of(
-            ErrorCode.INVALID_REQUEST, "cannot read the body; send it as application/json");
+            ErrorCode.INVALID_REQUEST, "the query's percent-encoding is invalid, or the body is incomplete");
   }
 }

@@ -1,5 +1,6 @@
 package org.offpay.gateway.routes;
 
+import io.vertx.core.http.HttpHeaders;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.vertx.core.http.HttpMethod;
@@ -83,10 +84,12 @@ final class RouteTable {
           };
       route.handler(roleCheck);
     }
-    route
-        .handler(
-            BodyHandler.create(false)
-                .setMergeFormAttributes(false)
+    // The server has answered Expect, and a body is never a form, whatever curl labels it.
+    SecurityPolicyHandler headerFilter = context -> {
+      context.request().headers().remove(HttpHeaders.EXPECT).remove(HttpHeaders.CONTENT_TYPE);
+      context.next();
+    };
+    route.handler(headerFilter).handler(BodyHandler.create(false)
                 .setBodyLimit(endpoint.getMaxBodyBytes()))
         .handler(handler::handleRequest)
         .failureHandler(handler::handleFailure);

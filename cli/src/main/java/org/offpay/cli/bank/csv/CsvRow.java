@@ -1,5 +1,6 @@
 package org.offpay.cli.bank.csv;
 
+import java.text.Normalizer;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -11,10 +12,10 @@ public record CsvRow(long lineNumber, List<String> cells, Map<String, Integer> i
   private static final Pattern FORMULA_ERROR = Pattern.compile("#(N/A|[A-Z/0]+[!?])");
   private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)((grand |sub-?)?totals?|sum):?");
 
-  /** Returns the text without surrounding spaces; empty if the file or the row lacks the column. */
+  /** Returns the trimmed text in NFC; empty if the file or the row lacks the column. */
   public String getCell(Column column) {
     Integer index = indexesByColumn.get(column.name());
-    return index == null || index >= cells.size() ? "" : stripSpaces(cells.get(index));
+    return index == null || index >= cells.size() ? "" : Normalizer.normalize(stripSpaces(cells.get(index)), Normalizer.Form.NFC);
   }
 
   /** Returns a cell that identifies something, unless a spreadsheet has evidently generated it. */

@@ -1,5 +1,6 @@
 package org.offpay.cli.bank.csv;
 
+import org.offpay.api.Validation;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -70,17 +71,14 @@ public final class CsvTable {
 
   /** Streams the rows. An {@code IllegalArgumentException} from {@code consumer} gains the line. */
   public void readRows(Consumer<CsvRow> consumer) throws IOException {
-    long lineNumber = 0;
+    long lineNumber = 0; boolean followsEmptyRow = false;
     try (CsvReader<CsvRecord> reader = openReader(file, separator)) {
       for (CsvRecord record : reader) {
         lineNumber = record.getStartingLineNumber();
         List<String> cells = record.getFields();
-        if (lineNumber > header.getStartingLineNumber()
-            && hasText(cells, 0)
-            && !cells.equals(header.getFields())) {
-          checkCells(cells);
-          consumer.accept(new CsvRow(lineNumber, cells, indexesByColumn));
-        }
+        if (lineNumber > header.getStartingLineNumber() && hasText(cells, 0) && !cells.equals(header.getFields())) { checkCells(cells, followsEmptyRow);
+ consumer.accept(new CsvRow(lineNumber, cells, indexesByColumn)); }
+ followsEmptyRow = !hasText(cells, 0);
       }
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(file + ", line " + lineNumber + ": " + e.getMessage(), e);
@@ -101,7 +99,10 @@ public final class CsvTable {
     }
   }
 
-  private void checkCells(List<String> cells) {
+  private void checkCells(List<String> cells, boolean followsEmptyRow) {
+    if (columnCount > 1 && !hasText(cells, 1) && (cells.size() == 1 || followsEmptyRow)) {
+      throw new IllegalArgumentException("'%s' may be a note or a row; remove it, or fill in the row".formatted(Validation.abbreviate(cells.get(0))));
+    }
     if (hasText(cells, columnCount)) {
       throw new IllegalArgumentException(
           "the row has more cells than the header's %d; quote values that contain '%s'"
@@ -138,7 +139,7 @@ public final class CsvTable {
   private static CsvReader<CsvRecord> openReader(Path file, char separator) throws IOException {
     return CsvReader.builder()
         .fieldSeparator(separator)
-        .detectBomHeader(true)
+        .detectBomHeader(true).skipEmptyLines(false)
         .trimWhitespacesAroundQuotes(true)
         .allowUnclosedQuote(false)
         .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
