@@ -1,14 +1,10 @@
 package org.offpay.gateway.banking;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.snapshot.ReplicaDigests;
@@ -18,7 +14,6 @@ import org.offpay.api.snapshot.Snapshot.ShardCut;
 import org.offpay.api.snapshot.SnapshotPage;
 import org.offpay.api.snapshot.SnapshotRow;
 import org.offpay.ledger.api.Limits;
-import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.query.ReadSnapshotDigest;
 import org.offpay.ledger.api.query.ReadSnapshotRows;
 import org.offpay.ledger.api.query.SnapshotSummary;
@@ -32,8 +27,6 @@ import org.offpay.rpc.ledger.Snapshots;
 /** Takes snapshots, exports their rows and compares their replicas. */
 public final class LedgerSnapshots {
   private static final long DIGEST_TIMEOUT_MILLIS = 300_000;
-  private static final long CUT_RETRY_DELAY_MILLIS = 100;
-  private static final int MAX_CUT_ATTEMPTS = 150;
   private static final int MAX_OPEN_EXPORTS = 16;
   private static final Duration EXPORT_IDLE_TIMEOUT = Duration.ofMinutes(1);
 
@@ -102,32 +95,14 @@ public final class LedgerSnapshots {
   }
 
   private CompletableFuture<ReplicaDigest> readDigest(long epoch, int shard, int node) {
-    return hashCut(epoch, shard, node, MAX_CUT_ATTEMPTS)
+    return bank.ledger()
+        .getShardClient()
+        .callReplica(node, shard, new ReadSnapshotDigest(epoch), DIGEST_TIMEOUT_MILLIS)
         .thenApply(result -> new ReplicaDigest(shard, node, result.digest(), null))
         .exceptionally(
             error ->
                 new ReplicaDigest(
                     shard, node, null, String.valueOf(Futures.unwrapError(error).getMessage())));
-  }
-
-  /** A follower cuts later than its leader, so a missing cut is asked for again. */
-  private CompletableFuture<ReadSnapshotDigest.Result> hashCut(
-      long epoch, int shard, int node, int attemptCount) {
-    CompletableFuture<ReadSnapshotDigest.Result> attempt =
-        bank.ledger()
-            .getShardClient()
-            .callReplica(node, shard, new ReadSnapshotDigest(epoch), DIGEST_TIMEOUT_MILLIS);
-    Executor delayed =
-        CompletableFuture.delayedExecutor(CUT_RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
-    return attemptCount == 1
-        ? attempt
-        : Futures.recoverRefusal(
-            attempt,
-            RefusalCode.SNAPSHOT_MISSING,
-            () ->
-                completedFuture(attemptCount - 1)
-                    .thenComposeAsync(
-                        remaining -> hashCut(epoch, shard, node, remaining), delayed));
   }
 
   private CompletableFuture<OpenExport> openExport(ExportKey key) {
