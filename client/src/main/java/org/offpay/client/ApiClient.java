@@ -62,6 +62,11 @@ public final class ApiClient implements Closeable {
         retryTimeout);
   }
 
+  /** Returns a client on the same connections that starts at a random gateway, to spread load. */
+  public ApiClient withRandomGateway() {
+    return new ApiClient(http, gateways, retryTimeout);
+  }
+
   /**
    * Sends {@code call} and returns its result.
    *

@@ -45,6 +45,9 @@ public record BankSession(GatewayClients gateways, ApiClient client, VersionedPo
     return client.execute(call);
   }
 
+  /** Executes one of many concurrent batches, which are spread over the gateways. */
+  <R> R executeBatch(ApiCall<R> call) throws IOException { return client.withRandomGateway().execute(call); }
+
   /** Executes a call that makes the nodes read all their rows. */
   public <R> R executeScan(ApiCall<R> call) throws IOException {
     return client.withResponseTimeout(SCAN_TIMEOUT).execute(call);

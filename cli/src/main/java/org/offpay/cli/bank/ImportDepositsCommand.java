@@ -63,7 +63,7 @@ final class ImportDepositsCommand extends ImportCommand<ImportDepositsCommand.De
   static void sendDeposits(BankSession bank, List<DepositRow> rows, ImportProgress progress)
       throws IOException {
     List<BatchItem<Transaction>> items =
-        bank.execute(BankCalls.depositBatch(rows.stream().map(DepositRow::request).toList()));
+        bank.executeBatch(BankCalls.depositBatch(rows.stream().map(DepositRow::request).toList()));
     for (int index = 0; index < rows.size(); index++) {
       progress.recordDeposit(rows.get(index).lineNumber(), items.get(index));
     }

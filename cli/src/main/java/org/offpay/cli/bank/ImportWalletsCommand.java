@@ -56,7 +56,7 @@ final class ImportWalletsCommand extends ImportCommand<ImportWalletsCommand.Wall
   void sendBatch(BankSession bank, List<WalletRow> rows, ImportProgress progress)
       throws IOException {
     List<BatchItem<RegisteredWallet>> items =
-        bank.execute(
+        bank.executeBatch(
             BankCalls.registerWallets(rows.stream().map(WalletRow::registration).toList()));
     List<ImportDepositsCommand.DepositRow> deposits = new ArrayList<>();
     for (int index = 0; index < rows.size(); index++) {
