@@ -35,11 +35,10 @@ public final class AuditCommand extends BankApiCommand {
   @Override
   protected void runCommand(BankSession bank) throws IOException {
     Violations violations = new Violations();
-    FullAudit fullAudit = isFull || baseline != null ? new FullAudit(bank, violations) : null;
+    FullAudit.Result fullAudit =
+        isFull || baseline != null ? new FullAudit(bank, violations).auditLedger(baseline) : null;
     Snapshot snapshot =
-        fullAudit == null
-            ? bank.executeScan(BankCalls.takeSnapshot())
-            : fullAudit.auditLedger(baseline);
+        fullAudit == null ? bank.executeScan(BankCalls.takeSnapshot()) : fullAudit.snapshot();
     violations.checkEqual(
         "balances plus escrow",
         snapshot.balanceTotal() + snapshot.escrowTotal(),
@@ -50,7 +49,7 @@ public final class AuditCommand extends BankApiCommand {
             violations.getCount(),
             violations.getDescriptions(),
             snapshot,
-            fullAudit == null ? null : fullAudit.getCoverage());
+            fullAudit == null ? null : fullAudit.coverage());
     output.printResult(report, report.formatText(bank.getCurrency()));
     if (!report.passed()) {
       throw new IllegalStateException("the audit failed; violations: " + report.violationCount());

@@ -27,7 +27,7 @@ final class FeedReplay {
   private final List<Long> nextPositions;
   private final AllowanceReplay allowances;
   private final RefundReplay refunds;
-  private final WalletDifferences balances = new WalletDifferences();
+  private final WalletDifferences balances;
   private final WalletDifferences escrows = new WalletDifferences();
   private final Set<String> compensatedPaymentIds = new HashSet<>();
   private final LongAdder signatureCount = new LongAdder();
@@ -37,8 +37,13 @@ final class FeedReplay {
   private long balanceTotal;
   private long escrowTotal;
 
-  FeedReplay(BankId bankId, Cursor oldestCursor, Violations violations) {
+  FeedReplay(
+      BankId bankId,
+      Cursor oldestCursor,
+      WalletDifferences openingBalances,
+      Violations violations) {
     this.bankId = bankId;
+    this.balances = openingBalances;
     this.violations = violations;
     nextPositions = new ArrayList<>(oldestCursor.positions());
     openingCursor = oldestCursor;
@@ -56,10 +61,6 @@ final class FeedReplay {
       }
     }
     openingCursor = cursor;
-  }
-
-  void addOpeningBalance(WalletId wallet, long balance) {
-    balances.addAmount(wallet, balance);
   }
 
   void addClosingRow(SnapshotRow row) {

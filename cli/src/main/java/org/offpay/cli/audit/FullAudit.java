@@ -23,47 +23,50 @@ import org.offpay.protocol.WalletId;
 final class FullAudit {
   private final BankSession bank;
   private final Violations violations;
-  private final Cursor oldestCursor;
-  private final FeedReplay replay;
-  private BalanceOrigin balanceOrigin = BalanceOrigin.EMPTY_LEDGER;
-  private int replicaCount;
+  private final WalletDifferences balances = new WalletDifferences();
 
-  FullAudit(BankSession bank, Violations violations) throws IOException {
+  record Result(Snapshot snapshot, Coverage coverage) {}
+
+  private record Opening(BalanceOrigin origin, Cursor cursor) {}
+
+  FullAudit(BankSession bank, Violations violations) {
     this.bank = bank;
     this.violations = violations;
-    oldestCursor = bank.execute(BankCalls.readFeed(null, null, 1)).oldestCursor();
-    replay = new FeedReplay(bank.gateways().bankId(), oldestCursor, violations);
   }
 
-  /** Audits a new snapshot and returns it. */
-  Snapshot auditLedger(@Nullable Path baseline) throws IOException {
-    if (baseline != null) {
-      loadBaseline(new ExportDirectory(baseline));
-    } else if (oldestCursor.positions().stream().anyMatch(position -> position > 0)) {
-      loadOpeningSnapshot();
-    }
-    // Nodes keep few snapshots, so this one is read before the feed, which takes longer.
+  /**
+   * Audits a new snapshot. Retention deletes the oldest events and nodes keep few snapshots, so
+   * each is read as soon as it has been chosen.
+   */
+  Result auditLedger(@Nullable Path baseline) throws IOException {
+    Snapshot initial = bank.executeScan(BankCalls.takeSnapshot());
+    Opening opening =
+        baseline == null ? loadOpeningRows(initial) : loadBaseline(new ExportDirectory(baseline));
+    EventPage firstPage = readPage(null, initial);
+    FeedReplay replay =
+        new FeedReplay(bank.gateways().bankId(), firstPage.oldestCursor(), balances, violations);
+    replay.setOpeningCursor(opening.cursor());
+    replay.applyEvents(firstPage.events());
+    replayFeed(replay, initial);
+
     Snapshot snapshot = bank.executeScan(BankCalls.takeSnapshot());
     List<ReplicaDigest> replicas =
         bank.executeScan(BankCalls.getReplicaDigests(snapshot.epoch())).replicas();
-    replicaCount = replicas.size();
     compareReplicas(replicas, violations);
     bank.readSnapshotRows(snapshot.epoch(), rows -> rows.forEach(replay::addClosingRow));
-    replayFeed(snapshot.feedCursor());
+    replayFeed(replay, snapshot);
     replay.compareWithSnapshot(snapshot);
     for (WalletId payer : replay.getRefunds().listRefundedPayers()) {
       replay.getRefunds().checkRefunds(payer, bank.readPaymentsById(payer));
     }
-    return snapshot;
-  }
-
-  Coverage getCoverage() {
-    return new Coverage(
-        replay.getEventCount(),
-        replay.getSignatureCount(),
-        replicaCount,
-        balanceOrigin,
-        replay.getOpeningCursor());
+    return new Result(
+        snapshot,
+        new Coverage(
+            replay.getEventCount(),
+            replay.getSignatureCount(),
+            replicas.size(),
+            opening.origin(),
+            opening.cursor()));
   }
 
   static void compareReplicas(List<ReplicaDigest> replicas, Violations violations) {
@@ -81,35 +84,37 @@ final class FullAudit {
     }
   }
 
-  private void loadBaseline(ExportDirectory export) throws IOException {
+  private Opening loadBaseline(ExportDirectory export) throws IOException {
     ExportDirectory.Manifest manifest = export.readManifest();
     String bankId = bank.gateways().bankId().toString();
     Validation.check(
         manifest.bankId().equals(bankId),
         "the baseline must be of bank " + bankId,
         manifest.bankId());
-    replay.setOpeningCursor(Cursor.parse(manifest.feedCursor()));
-    export.readBalances(manifest.currency(), replay::addOpeningBalance);
-    balanceOrigin = BalanceOrigin.BASELINE;
+    export.readBalances(manifest.currency(), balances::addAmount);
+    return new Opening(BalanceOrigin.BASELINE, Cursor.parse(manifest.feedCursor()));
   }
 
-  private void loadOpeningSnapshot() throws IOException {
-    Snapshot opening = bank.executeScan(BankCalls.takeSnapshot());
-    replay.setOpeningCursor(opening.feedCursor());
+  private Opening loadOpeningRows(Snapshot initial) throws IOException {
+    Cursor oldest = bank.execute(BankCalls.readFeed(null, null, 1)).oldestCursor();
+    if (oldest.positions().stream().allMatch(position -> position == 0)) {
+      return new Opening(BalanceOrigin.EMPTY_LEDGER, oldest);
+    }
     bank.readSnapshotRows(
-        opening.epoch(),
-        rows -> rows.forEach(row -> replay.addOpeningBalance(row.wallet(), row.balance())));
-    replayFeed(opening.feedCursor());
-    balanceOrigin = BalanceOrigin.AUDIT_START;
+        initial.epoch(),
+        rows -> rows.forEach(row -> balances.addAmount(row.wallet(), row.balance())));
+    return new Opening(BalanceOrigin.AUDIT_START, initial.feedCursor());
   }
 
-  private void replayFeed(Cursor until) throws IOException {
+  private void replayFeed(FeedReplay replay, Snapshot until) throws IOException {
     EventPage page;
     do {
-      page =
-          bank.execute(
-              BankCalls.readFeed(replay.getNextCursor(), until, Validation.MAX_BATCH_SIZE));
+      page = readPage(replay.getNextCursor(), until);
       replay.applyEvents(page.events());
     } while (page.hasMore());
+  }
+
+  private EventPage readPage(@Nullable Cursor cursor, Snapshot until) throws IOException {
+    return bank.execute(BankCalls.readFeed(cursor, until.feedCursor(), Validation.MAX_BATCH_SIZE));
   }
 }

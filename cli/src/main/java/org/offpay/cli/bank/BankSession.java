@@ -46,7 +46,9 @@ public record BankSession(GatewayClients gateways, ApiClient client, VersionedPo
   }
 
   /** Executes one of many concurrent batches, which are spread over the gateways. */
-  <R> R executeBatch(ApiCall<R> call) throws IOException { return client.withRandomGateway().execute(call); }
+  <R> R executeBatch(ApiCall<R> call) throws IOException {
+    return client.withRandomGateway().execute(call);
+  }
 
   /** Executes a call that makes the nodes read all their rows. */
   public <R> R executeScan(ApiCall<R> call) throws IOException {

@@ -13,7 +13,6 @@ import org.offpay.client.BankCalls;
 import org.offpay.protocol.WalletId;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -24,7 +23,9 @@ final class StatementCommand extends BankApiCommand {
   private String walletText;
 
   @ArgGroup private Extent extent = new Extent();
-  @Mixin private ApiOutput output;
+
+  @Option(names = "--json", description = "Print JSON Lines instead of CSV.")
+  private boolean isJson;
 
   private long balanceChange;
   private long escrowChange;
@@ -54,7 +55,7 @@ final class StatementCommand extends BankApiCommand {
             ? null
             : bank.executeScan(BankCalls.exportSnapshot(snapshot.epoch(), wallet, 1)).rows().get(0);
 
-    writeOutput(output.isJson() ? "" : StatementCsv.HEADER);
+    writeOutput(isJson ? "" : StatementCsv.HEADER);
     Cursor end =
         bank.readStatement(
             wallet,
@@ -74,7 +75,7 @@ final class StatementCommand extends BankApiCommand {
 
   private void printPage(StatementPage page, Currency currency) throws IOException {
     writeOutput(
-        output.isJson()
+        isJson
             ? ApiOutput.formatJsonLines(page.entries())
             : StatementCsv.formatRows(page.entries(), currency));
     isTruncated |= page.truncated();

@@ -44,6 +44,7 @@ class FeedReplayTest {
   private final Allowance allowance =
       new Allowance(PAYER, AllowanceId.generate(random), WalletKey.of(key), 100, 100, 0, 10, 5, 9);
   private final List<LedgerEvent> feed = new ArrayList<>();
+  private final WalletDifferences openingBalances = new WalletDifferences();
   private final Violations violations = new Violations();
 
   @BeforeEach
@@ -105,11 +106,11 @@ class FeedReplayTest {
   @CsvSource({"50,0", "51,1"})
   void compareWithSnapshot_truncatedFeed_startsFromOpeningBalances(
       long openingBalance, int violationCount) {
-    FeedReplay replay = new FeedReplay(BANK, Cursor.parse("1"), violations);
+    FeedReplay replay = new FeedReplay(BANK, Cursor.parse("1"), openingBalances, violations);
     assertThatThrownBy(() -> replay.setOpeningCursor(Cursor.parse("0")))
         .hasMessageContaining("newer export");
     replay.setOpeningCursor(Cursor.parse("2"));
-    replay.addOpeningBalance(PAYER, openingBalance);
+    openingBalances.addAmount(PAYER, openingBalance);
     feed.remove(0);
     auditRows(replay, 50, 70, 30);
     assertThat(violations.getCount()).isEqualTo(violationCount);
@@ -144,7 +145,10 @@ class FeedReplayTest {
 
   private String auditRows(long payerBalance, long escrow, long payeeBalance) {
     return auditRows(
-        new FeedReplay(BANK, Cursor.parse("0"), violations), payerBalance, escrow, payeeBalance);
+        new FeedReplay(BANK, Cursor.parse("0"), openingBalances, violations),
+        payerBalance,
+        escrow,
+        payeeBalance);
   }
 
   private String auditRows(FeedReplay replay, long payerBalance, long escrow, long payeeBalance) {

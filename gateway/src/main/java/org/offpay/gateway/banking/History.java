@@ -1,22 +1,23 @@
 package org.offpay.gateway.banking;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.offpay.api.history.EventPage;
 import org.offpay.api.history.StatementEntry;
 import org.offpay.api.history.StatementPage;
+import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.feed.FeedPage;
 import org.offpay.ledger.api.query.ReadFeed;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ReadStatement;
-import org.offpay.ledger.api.query.ShardState;
 import org.offpay.protocol.WalletId;
+import org.offpay.rpc.Futures;
 
 /** Reads the ledger feed and statements, which merge the archives of all shards under a cursor. */
 public final class History {
+  private static final int MAX_OLDEST_PAGE_ATTEMPTS = 5;
+
   private final BankContext bank;
 
   History(BankContext bank) {
@@ -27,10 +28,10 @@ public final class History {
     int shardLimit = Math.max(1, range.limit() / bank.ledger().getTopology().getActiveShardCount());
     return bank.mapShards(
             shard ->
-                findFeedStart(range, shard)
-                    .thenCompose(
-                        position ->
-                            bank.ledger().callShard(shard, new ReadFeed(position, shardLimit))))
+                range.cursor() == null
+                    ? readOldestPage(shard, shardLimit, MAX_OLDEST_PAGE_ATTEMPTS)
+                    : bank.ledger()
+                        .callShard(shard, new ReadFeed(range.getStartPosition(shard), shardLimit)))
         .thenApplyAsync(
             pages -> new PageMerge(range, pages).mergeEvents(/* orderAcrossPages= */ false),
             bank.workers());
@@ -46,10 +47,20 @@ public final class History {
         .thenApplyAsync(pages -> createStatement(wallet, range, pages), bank.workers());
   }
 
-  private CompletableFuture<Long> findFeedStart(PageRange range, int shard) {
-    return range.cursor() == null
-        ? bank.ledger().callShard(shard, new ReadShard()).thenApply(ShardState::feedStartPosition)
-        : completedFuture(range.getStartPosition(shard));
+  /** Retention can advance between the two reads, so a truncated page is read again. */
+  private CompletableFuture<FeedPage> readOldestPage(int shard, int limit, int attemptCount) {
+    CompletableFuture<FeedPage> attempt =
+        bank.ledger()
+            .callShard(shard, new ReadShard())
+            .thenCompose(
+                state ->
+                    bank.ledger().callShard(shard, new ReadFeed(state.feedStartPosition(), limit)));
+    return attemptCount == 1
+        ? attempt
+        : Futures.recoverRefusal(
+            attempt,
+            RefusalCode.FEED_TRUNCATED,
+            () -> readOldestPage(shard, limit, attemptCount - 1));
   }
 
   private static StatementPage createStatement(

@@ -70,6 +70,7 @@ final class EndpointHandler<Q> {
     return context.statusCode() == ErrorCode.INTERNAL_ERROR.getHttpStatus()
         ? ErrorMapping.toProblem(context.failure())
         : Problem.of(
-            ErrorCode.INVALID_REQUEST, "the query's percent-encoding is invalid, or the body is incomplete");
+            ErrorCode.INVALID_REQUEST,
+            "the query's percent-encoding is invalid, or the body is incomplete");
   }
 }

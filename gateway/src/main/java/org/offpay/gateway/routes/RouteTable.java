@@ -1,8 +1,8 @@
 package org.offpay.gateway.routes;
 
-import io.vertx.core.http.HttpHeaders;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.Route;
@@ -85,12 +85,14 @@ final class RouteTable {
       route.handler(roleCheck);
     }
     // The server has answered Expect, and a body is never a form, whatever curl labels it.
-    SecurityPolicyHandler headerFilter = context -> {
-      context.request().headers().remove(HttpHeaders.EXPECT).remove(HttpHeaders.CONTENT_TYPE);
-      context.next();
-    };
-    route.handler(headerFilter).handler(BodyHandler.create(false)
-                .setBodyLimit(endpoint.getMaxBodyBytes()))
+    SecurityPolicyHandler headerFilter =
+        context -> {
+          context.request().headers().remove(HttpHeaders.EXPECT).remove(HttpHeaders.CONTENT_TYPE);
+          context.next();
+        };
+    route
+        .handler(headerFilter)
+        .handler(BodyHandler.create(false).setBodyLimit(endpoint.getMaxBodyBytes()))
         .handler(handler::handleRequest)
         .failureHandler(handler::handleFailure);
   }

@@ -55,7 +55,10 @@ class FeedRetentionTest {
     assertThat(cluster.runOffpayJson("audit --full").at("/full/balance_origin").asText())
         .isEqualTo("audit_start");
     assertThat(
-            cluster.runOffpayJson("audit --baseline", baseline).at("/full/signature_count").asInt())
+            cluster
+                .runOffpayJson("audit", "--baseline", baseline)
+                .at("/full/signature_count")
+                .asInt())
         .isOne();
     assertThat(cluster.runOffpay("audit --baseline", outdatedExport).requireFailure())
         .contains("use a newer export");

@@ -15,7 +15,9 @@ public record CsvRow(long lineNumber, List<String> cells, Map<String, Integer> i
   /** Returns the trimmed text in NFC; empty if the file or the row lacks the column. */
   public String getCell(Column column) {
     Integer index = indexesByColumn.get(column.name());
-    return index == null || index >= cells.size() ? "" : Normalizer.normalize(stripSpaces(cells.get(index)), Normalizer.Form.NFC);
+    return index == null || index >= cells.size()
+        ? ""
+        : Normalizer.normalize(stripSpaces(cells.get(index)), Normalizer.Form.NFC);
   }
 
   /** Returns a cell that identifies something, unless a spreadsheet has evidently generated it. */

@@ -1,6 +1,5 @@
 package org.offpay.cli.bank.csv;
 
-import org.offpay.api.Validation;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.offpay.api.Validation;
 
 /**
  * A CSV file whose header and separator have been found: the header is the first row that names all
@@ -71,14 +71,19 @@ public final class CsvTable {
 
   /** Streams the rows. An {@code IllegalArgumentException} from {@code consumer} gains the line. */
   public void readRows(Consumer<CsvRow> consumer) throws IOException {
-    long lineNumber = 0; boolean followsEmptyRow = false;
+    long lineNumber = 0;
+    boolean followsEmptyRow = false;
     try (CsvReader<CsvRecord> reader = openReader(file, separator)) {
       for (CsvRecord record : reader) {
         lineNumber = record.getStartingLineNumber();
         List<String> cells = record.getFields();
-        if (lineNumber > header.getStartingLineNumber() && hasText(cells, 0) && !cells.equals(header.getFields())) { checkCells(cells, followsEmptyRow);
- consumer.accept(new CsvRow(lineNumber, cells, indexesByColumn)); }
- followsEmptyRow = !hasText(cells, 0);
+        if (lineNumber > header.getStartingLineNumber()
+            && hasText(cells, 0)
+            && !cells.equals(header.getFields())) {
+          checkCells(cells, followsEmptyRow);
+          consumer.accept(new CsvRow(lineNumber, cells, indexesByColumn));
+        }
+        followsEmptyRow = !hasText(cells, 0);
       }
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(file + ", line " + lineNumber + ": " + e.getMessage(), e);
@@ -101,7 +106,9 @@ public final class CsvTable {
 
   private void checkCells(List<String> cells, boolean followsEmptyRow) {
     if (columnCount > 1 && !hasText(cells, 1) && (cells.size() == 1 || followsEmptyRow)) {
-      throw new IllegalArgumentException("'%s' may be a note or a row; remove it, or fill in the row".formatted(Validation.abbreviate(cells.get(0))));
+      throw new IllegalArgumentException(
+          "'%s' may be a note or a row; remove it, or fill in the row"
+              .formatted(Validation.abbreviate(cells.get(0))));
     }
     if (hasText(cells, columnCount)) {
       throw new IllegalArgumentException(
@@ -139,7 +146,8 @@ public final class CsvTable {
   private static CsvReader<CsvRecord> openReader(Path file, char separator) throws IOException {
     return CsvReader.builder()
         .fieldSeparator(separator)
-        .detectBomHeader(true).skipEmptyLines(false)
+        .detectBomHeader(true)
+        .skipEmptyLines(false)
         .trimWhitespacesAroundQuotes(true)
         .allowUnclosedQuote(false)
         .missingFieldStrategy(FieldMismatchStrategy.IGNORE)

@@ -31,7 +31,8 @@ class CsvTableTest {
         "\ufeffExternal Reference;Name\r\n007;Zoë\r\nb;",
         "sep=;\nCustomers, May\n\n;;\n\"name\";\"external_reference\";\n\"Zoë\";\"007\";\n;;\n;b;\n",
         "\tEXTERNAL-REFERENCE \tname\r\t007\u00a0\t Zoë\r\tb\r",
-        "external_reference, name\n007, \"Zoë\"\nexternal_reference, name\nb,\n", "external_reference,name\n007,Zoe\u0308\nb,"
+        "external_reference, name\n007, \"Zoë\"\nexternal_reference, name\nb,\n",
+        "external_reference,name\n007,Zoe\u0308\nb,"
       })
   void readRows_spreadsheetVariant_givesSameRows(String content) throws IOException {
     assertThat(readRows(content.getBytes(UTF_8))).containsExactly("007=Zoë", "b=");
@@ -51,7 +52,8 @@ class CsvTableTest {
       value = {
         "b,Smith, J|more cells",
         "1.23457E+15,x|rounded",
-        "Total,x|row of totals", "Exported in May|may be a note",
+        "Total,x|row of totals",
+        "Exported in May|may be a note",
         "#REF!,x|formula error",
         ",x|external_reference must be",
         "b,\"x\"y|quote",
