@@ -3,6 +3,8 @@ package org.offpay.node.proposal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.offpay.consensus.RaftGroup;
 import org.offpay.consensus.ReplicaUnavailableException;
 import org.offpay.ledger.api.Decision;
@@ -21,11 +23,17 @@ public final class Proposer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Proposer.class);
   private static final long TIME_POLL_INTERVAL_MILLIS = 2;
 
+  private final Executor readExecutor;
   private final SubmissionQueue queue = new SubmissionQueue();
   private final ExpiryHold expiryHold = new ExpiryHold(System.nanoTime());
 
   /** The entries that may have been unapplied when a queued payment was found to be undecided. */
   private final List<ProposedEntry> recentEntries = new ArrayList<>();
+
+  /** {@code readExecutor} runs the reads of each entry together, as one task. */
+  public Proposer(Executor readExecutor) {
+    this.readExecutor = readExecutor;
+  }
 
   /** Starts the thread that proposes to {@code group}. */
   public void start(String threadName, RaftGroup<ProposedEntry> group) {
@@ -52,6 +60,18 @@ public final class Proposer implements AutoCloseable {
     }
     queue.addPayments(pending);
     return pending.getResult();
+  }
+
+  /**
+   * Runs {@code read} once this replica has applied every entry that was committed before this
+   * call. The commit of the next entry proves that without further messages; if no entry is needed,
+   * a read index does.
+   */
+  public <T> CompletableFuture<T> submitRead(Supplier<T> read) {
+    CompletableFuture<Void> barrier = new CompletableFuture<>();
+    CompletableFuture<T> result = barrier.thenApply(unused -> read.get());
+    queue.addReadBarrier(barrier);
+    return result;
   }
 
   /** Ensures that another entry is proposed, which advances time and runs one maintenance step. */
@@ -91,9 +111,15 @@ public final class Proposer implements AutoCloseable {
     if (entry.getPaymentCount() > 0) {
       recentEntries.add(entry);
     } else if (commands.isEmpty() && !batch.isTick()) {
-      queue.finishBatch();
+      CompletableFuture<?> readIndex =
+          batch.readBarriers().isEmpty()
+              ? CompletableFuture.completedFuture(null)
+              : group.awaitReadIndex();
+      releaseReadsAfter(readIndex, batch.readBarriers());
+      readIndex.whenComplete((index, error) -> queue.finishBatch());
       return;
     }
+    releaseReadsAfter(entry.getResult(), batch.readBarriers());
     entry
         .getResult()
         .whenComplete(
@@ -108,6 +134,19 @@ public final class Proposer implements AutoCloseable {
               }
             });
     group.proposeEntry(entry.getEncodedEntry(), entry);
+  }
+
+  private void releaseReadsAfter(
+      CompletableFuture<?> confirmation, List<CompletableFuture<Void>> barriers) {
+    if (!barriers.isEmpty()) {
+      confirmation
+          .thenRunAsync(() -> barriers.forEach(barrier -> barrier.complete(null)), readExecutor)
+          .exceptionally(
+              error -> {
+                barriers.forEach(barrier -> barrier.completeExceptionally(error));
+                return null;
+              });
+    }
   }
 
   /** Without this wait, a new leader could issue allowances with the time from before an outage. */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
@@ -18,27 +19,32 @@ import org.offpay.consensus.ReplicaUnavailableException;
  * which bounds the queue.
  */
 final class SubmissionQueue {
-  static final int FULL_ENTRY_PAYMENTS = 4096;
-  static final int FULL_ENTRY_COMMANDS = 512;
-  static final int MAX_PARTIAL_ENTRIES_IN_FLIGHT = 2;
-  static final int MAX_ENTRIES_IN_FLIGHT = 8;
+  private static final int FULL_ENTRY_PAYMENTS = 4096;
+  private static final int FULL_ENTRY_COMMANDS = 512;
+  private static final int MAX_PARTIAL_ENTRIES_IN_FLIGHT = 2;
+  private static final int MAX_ENTRIES_IN_FLIGHT = 8;
   private static final int FULL_ENTRY_COMMAND_BYTES = 256 << 10;
   private static final long MAX_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
   /** Above one item in this interval, each wait makes the next one longer, up to the maximum. */
   private static final long LINGER_NANOS_PER_ITEM = TimeUnit.MILLISECONDS.toNanos(4);
 
+  /** This many requests pay for an entry, and their callers may be waiting in a closed loop. */
+  private static final int MAX_LINGERING_REQUESTS = 64;
+
   /** The contents of one entry. A tick is proposed even if it has none. */
   record Batch(
       List<PendingCommand> commands,
       List<PendingPayments> payments,
       int paymentCount,
+      List<CompletableFuture<Void>> readBarriers,
       boolean isTick) {}
 
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition delayShortened = lock.newCondition();
   private final Deque<PendingCommand> commands = new ArrayDeque<>();
   private final Queue<PendingPayments> payments = new ArrayDeque<>();
+  private List<CompletableFuture<Void>> readBarriers = new ArrayList<>();
   private int paymentCount;
   private boolean isTickRequested;
   private int entriesInFlight;
@@ -65,6 +71,14 @@ final class SubmissionQueue {
           requireOpen();
           payments.add(submission);
           paymentCount += submission.getUndecidedCount();
+        });
+  }
+
+  void addReadBarrier(CompletableFuture<Void> barrier) {
+    updateState(
+        () -> {
+          requireOpen();
+          readBarriers.add(barrier);
         });
   }
 
@@ -111,11 +125,13 @@ final class SubmissionQueue {
       batchPaymentCount += payments.element().getUndecidedCount();
       batchPayments.add(payments.remove());
     }
-    Batch batch = new Batch(batchCommands, batchPayments, batchPaymentCount, isTickRequested);
+    Batch batch =
+        new Batch(batchCommands, batchPayments, batchPaymentCount, readBarriers, isTickRequested);
+    readBarriers = new ArrayList<>();
     paymentCount -= batchPaymentCount;
     isTickRequested = false;
     entriesInFlight++;
-    int extraItemCount = batchCommands.size() + batchPaymentCount - 1;
+    int extraItemCount = batchCommands.size() + batchPaymentCount + batch.readBarriers().size() - 1;
     lingerEndNanos =
         System.nanoTime() + Math.min(MAX_LINGER_NANOS, extraItemCount * LINGER_NANOS_PER_ITEM);
     return batch;
@@ -128,13 +144,16 @@ final class SubmissionQueue {
     if (paymentCount >= FULL_ENTRY_PAYMENTS || commands.size() >= FULL_ENTRY_COMMANDS) {
       return entriesInFlight < MAX_ENTRIES_IN_FLIGHT ? 0 : Long.MAX_VALUE;
     }
-    return hasWork() && entriesInFlight < MAX_PARTIAL_ENTRIES_IN_FLIGHT
-        ? lingerEndNanos - System.nanoTime()
-        : Long.MAX_VALUE;
+    if (!hasWork() || entriesInFlight >= MAX_PARTIAL_ENTRIES_IN_FLIGHT) {
+      return Long.MAX_VALUE;
+    }
+    return commands.size() + readBarriers.size() >= MAX_LINGERING_REQUESTS
+        ? 0
+        : lingerEndNanos - System.nanoTime();
   }
 
   private boolean hasWork() {
-    return isTickRequested || !commands.isEmpty() || !payments.isEmpty();
+    return isTickRequested || !commands.isEmpty() || !payments.isEmpty() || !readBarriers.isEmpty();
   }
 
   private void requireOpen() {

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.ReplicaUnavailableException;
 import org.offpay.consensus.ReplicatedStateMachine;
@@ -31,7 +30,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
   private volatile ShardStore store;
   private volatile Ledger ledger;
   private volatile ShardState state;
-  private final AtomicLong replayNanos = new AtomicLong();
+
   private boolean isLeader;
 
   LedgerStateMachine(
@@ -58,11 +57,6 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
     return store;
   }
 
-  /** Returns how long the entries since the last snapshot took to apply. */
-  long getReplayNanos() {
-    return replayNanos.get();
-  }
-
   /** Returns the state after the last run of entries, without waiting for the ledger's lock. */
   ShardState getState() {
     return state;
@@ -70,7 +64,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
 
   @Override
   public void applyEntry(long index, ByteBuffer data, @Nullable ProposedEntry proposal) {
-    long startNanos = System.nanoTime();
+
     EntryResult result;
     try {
       store.requireHealthy();
@@ -84,7 +78,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
       }
       throw e;
     }
-    replayNanos.addAndGet(System.nanoTime() - startNanos);
+
     if (proposal != null) {
       proposal.complete(result);
     }
@@ -100,7 +94,6 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
 
   @Override
   public CompletableFuture<Void> saveSnapshot(Path directory) {
-    replayNanos.set(0);
     return ledger.flush(() -> store.saveSnapshot(directory));
   }
 
@@ -129,7 +122,6 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
   }
 
   private void openLedger(ShardStore openedStore) {
-    replayNanos.set(0);
     store = openedStore;
     ledger = Ledger.open(shard, foundingShardCount, store.getRows(), store.getArchive());
     state = ledger.getState();

@@ -54,12 +54,6 @@ public final class ShardReplica implements AutoCloseable {
   private static final long CUT_POLL_INTERVAL_MILLIS = 20;
   private static final int MAX_CUT_POLLS = 150;
 
-  /**
-   * Bounds the time of a restart. Log size alone does not: a command is smaller than a payment, and
-   * slower.
-   */
-  private static final long MAX_REPLAY_NANOS = TimeUnit.SECONDS.toNanos(5);
-
   private final int shard;
   private final ReplicaResources resources;
   private final ShardClient shardClient;
@@ -67,7 +61,7 @@ public final class ShardReplica implements AutoCloseable {
   private final AdmissionLimit commandLimit;
   private final AdmissionLimit queryLimit;
   private final AdmissionLimit scanLimit;
-  private final Proposer proposer = new Proposer();
+  private final Proposer proposer;
   private final LedgerStateMachine stateMachine;
   private final RaftGroup<ProposedEntry> group;
   private final ScheduledExecutorService scheduler;
@@ -91,6 +85,7 @@ public final class ShardReplica implements AutoCloseable {
     queryLimit = new AdmissionLimit("the unanswered queries of shard " + shard, 16 << 20);
     scanLimit = new AdmissionLimit("the unanswered scans of shard " + shard, 256 << 10);
     Directories.deleteRecursively(directory.getBackupDirectory());
+    proposer = new Proposer(resources.queryExecutor);
     stateMachine =
         new LedgerStateMachine(
             shard,
@@ -148,12 +143,13 @@ public final class ShardReplica implements AutoCloseable {
       return serveCall(scanLimit, encoded.length, () -> queryCut(query, MAX_CUT_POLLS));
     }
     if (request instanceof ScanQuery<?> query) {
-      return serveCall(
-          scanLimit, encoded.length, () -> queryLinearizably(query, resources.scanExecutor));
+      return serveCall(scanLimit, encoded.length, () -> scanAfterReadIndex(query));
     }
     if (request instanceof Query<?> query) {
       return serveCall(
-          queryLimit, encoded.length, () -> queryLinearizably(query, resources.queryExecutor));
+          queryLimit,
+          encoded.length,
+          () -> proposer.submitRead(() -> stateMachine.getLedger().query(query)));
     }
     return serveCall(commandLimit, encoded.length, () -> flushOutbox((FlushOutbox) request));
   }
@@ -245,10 +241,10 @@ public final class ShardReplica implements AutoCloseable {
         .thenComposeAsync(polls -> queryCut(query, polls), delayed);
   }
 
-  private CompletableFuture<Reply> queryLinearizably(Query<?> query, Executor executor) {
+  private CompletableFuture<Reply> scanAfterReadIndex(ScanQuery<?> query) {
     return group
         .awaitReadIndex()
-        .thenCompose(index -> readLedger(ledger -> ledger.query(query), executor));
+        .thenCompose(index -> readLedger(ledger -> ledger.query(query), resources.scanExecutor));
   }
 
   private <T> CompletableFuture<T> readLedger(Function<Ledger, T> reader, Executor executor) {
@@ -274,9 +270,6 @@ public final class ShardReplica implements AutoCloseable {
 
   private void runPeriodicTasks() {
     try {
-      if (stateMachine.getReplayNanos() > MAX_REPLAY_NANOS) {
-        group.takeSnapshot();
-      }
       if (group.isLeader()) {
         proposer.requestTick();
         transferSender.flushPendingOutboxes();

@@ -23,7 +23,8 @@ import org.offpay.protocol.WalletId;
 @Timeout(60)
 class ProposerTest {
   private final BlockingQueue<ProposedEntry> proposed = new LinkedBlockingQueue<>();
-  private final Proposer proposer = new Proposer();
+  private final Proposer proposer = new Proposer(Runnable::run);
+  private final BlockingQueue<CompletableFuture<Long>> readIndexes = new LinkedBlockingQueue<>();
 
   @AfterEach
   void closeProposer() {
@@ -98,6 +99,33 @@ class ProposerTest {
     assertThat(proposed.take().getPaymentCount()).isEqualTo(98);
   }
 
+  @Test
+  void submitRead_queuedWithPayment_runsOnlyAfterThatEntry() throws InterruptedException {
+    submitPayments(1, 0);
+    CompletableFuture<String> read = proposer.submitRead(() -> "balance");
+    startProposer();
+    ProposedEntry entry = proposed.take();
+
+    assertThat(read).isNotDone();
+    completeEntry(entry, 10);
+
+    assertThat(read).isCompletedWithValue("balance");
+    assertThat(readIndexes).isEmpty();
+  }
+
+  @Test
+  void submitRead_afterEntryWasProposed_needsItsOwnConfirmation() throws InterruptedException {
+    startProposer();
+    submitPayments(1, 0);
+    ProposedEntry earlier = proposed.take();
+    CompletableFuture<String> read = proposer.submitRead(() -> "stale balance");
+
+    completeEntry(earlier, 10);
+    readIndexes.take().completeExceptionally(new IllegalStateException("lost leadership"));
+
+    assertThatThrownBy(read::join).hasRootCauseMessage("lost leadership");
+  }
+
   @SuppressWarnings("unchecked")
   private void startProposer() {
     proposer.start(
@@ -109,6 +137,11 @@ class ProposerTest {
                 (group, method, arguments) ->
                     switch (method.getName()) {
                       case "getMajorityTimeMillis" -> 1L;
+                      case "awaitReadIndex" -> {
+                        CompletableFuture<Long> readIndex = new CompletableFuture<>();
+                        readIndexes.add(readIndex);
+                        yield readIndex;
+                      }
                       case "proposeEntry" -> proposed.add((ProposedEntry) arguments[1]);
                       default -> throw new UnsupportedOperationException(method.getName());
                     }));

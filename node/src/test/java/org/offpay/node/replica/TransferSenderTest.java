@@ -238,7 +238,7 @@ class TransferSenderTest {
 
     private LedgerStateMachine createStateMachine() throws IOException {
       return new LedgerStateMachine(
-          shard, 2, environment, directory.resolve("store-" + shard), new Proposer());
+          shard, 2, environment, directory.resolve("store-" + shard), new Proposer(Runnable::run));
     }
   }
 }

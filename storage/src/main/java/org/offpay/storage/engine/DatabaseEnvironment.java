@@ -56,14 +56,18 @@ public final class DatabaseEnvironment implements AutoCloseable {
   }
 
   private ColumnFamilyOptions createTableOptions(Table table) {
-    // Partitioned indexes and filters live in the block cache, so memory does not grow with data.
-    BlockBasedTableConfig format =
-        new BlockBasedTableConfig()
-            .setBlockCache(blockCache)
-            .setCacheIndexAndFilterBlocks(true)
-            .setIndexType(IndexType.kTwoLevelIndexSearch);
+    BlockBasedTableConfig format = new BlockBasedTableConfig().setBlockCache(blockCache);
     if (table != Table.POSTINGS) {
-      format.setFilterPolicy(bloomFilter).setPartitionFilters(true);
+      format.setFilterPolicy(bloomFilter);
+    }
+    // The archive indexes grow with every payment, so their filters are paged through the cache.
+    // Those
+    // of the rows stay resident, because a registration looks up several absent keys.
+    if (table != Table.ROWS) {
+      format
+          .setCacheIndexAndFilterBlocks(true)
+          .setIndexType(IndexType.kTwoLevelIndexSearch)
+          .setPartitionFilters(true);
     }
     return new ColumnFamilyOptions()
         .setTableFormatConfig(format)
