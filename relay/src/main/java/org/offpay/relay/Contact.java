@@ -124,26 +124,16 @@ public final class Contact implements FrameEndpoint, AutoCloseable {
       return controlMessages.remove();
     }
     Inventory items = requireNonNull(inventory);
-    ContactMessage item = turnItemCount++ < MAX_ITEMS_PER_TURN ? pollItem(items) : null;
+    ContactMessage item =
+        turnItemCount++ < MAX_ITEMS_PER_TURN ? items.pollItem(maySendPackets) : null;
     if (item != null) {
+      sentPacketCount += item instanceof PacketCopy ? 1 : 0;
+      sentVerdictCount += item instanceof VerdictCopy ? 1 : 0;
       return item;
     }
     isLocalTurn = false;
     hasMore = !items.getReconciliation().isComplete() || items.hasQueuedItems();
     return new EndOfTurn(hasMore);
-  }
-
-  private @Nullable ContactMessage pollItem(Inventory items) {
-    VerdictCopy verdict = items.pollVerdict();
-    if (verdict != null) {
-      sentVerdictCount++;
-      return verdict;
-    }
-    PacketCopy packet = maySendPackets ? items.pollPacket() : null;
-    if (packet != null) {
-      sentPacketCount++;
-    }
-    return packet;
   }
 
   private void acceptMessage(ContactMessage message) {

@@ -12,8 +12,8 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PacketDigest;
-import org.offpay.protocol.PaymentId;
 import org.offpay.relay.routing.Forwarding;
 import org.offpay.relay.store.StoredPacket;
 import org.offpay.relay.store.StoredVerdict;
@@ -27,6 +27,13 @@ import org.offpay.relay.wire.Reconciliation;
 final class Inventory {
   private static final int MAX_AGE_MINUTES = 0xffff;
 
+  /** About 30 kB. It bounds what a dense crowd costs in each contact. */
+  private static final int MAX_GOSSIP_COUNT = 256;
+
+  /** Anyone can obtain these verdicts in any number, without a wallet, so they are not gossiped. */
+  private static final Set<Outcome> ANONYMOUS_OUTCOMES =
+      Set.of(Outcome.TAMPERED, Outcome.FORGED, Outcome.UNKNOWN_PAYEE);
+
   private final RelayState state;
   private final ItemIds ids;
   private final List<PacketTable.Row> packets;
@@ -34,6 +41,7 @@ final class Inventory {
   private final Reconciliation reconciliation;
   private final Queue<StoredVerdict> verdictQueue = new ArrayDeque<>();
   private final Queue<PacketDigest> packetQueue = new ArrayDeque<>();
+  private final Queue<StoredVerdict> gossipQueue = new ArrayDeque<>();
   private final int localScore;
   private int peerScore;
 
@@ -44,16 +52,14 @@ final class Inventory {
     localScore = state.getCoverage().computeScore(state.getTimeMillis());
     packets = new ArrayList<>(state.getPackets().getRows());
     long gossipMillis = state.getOptions().routing().gossipDuration().toMillis();
+    long nowMillis = state.getTimeMillis();
     gossipVerdicts =
-        gossipMillis == 0
-            ? List.of()
-            : state
-                .getVerdicts()
-                .listRows(
-                    row ->
-                        row.stored().verdict().subject() instanceof PaymentId
-                            && state.computeAgeMillis(row.stored().issuedAtMillis())
-                                < gossipMillis);
+        state
+            .getVerdicts()
+            .listRows(
+                row ->
+                    Math.abs(nowMillis - row.stored().issuedAtMillis()) < gossipMillis
+                        && !ANONYMOUS_OUTCOMES.contains(row.stored().verdict().outcome()));
     long[] itemIds = new long[packets.size() + gossipVerdicts.size()];
     int index = 0;
     for (PacketTable.Row row : packets) {
@@ -81,14 +87,22 @@ final class Inventory {
   }
 
   boolean hasQueuedItems() {
-    return !verdictQueue.isEmpty() || !packetQueue.isEmpty();
+    return !verdictQueue.isEmpty() || !packetQueue.isEmpty() || !gossipQueue.isEmpty();
   }
 
-  @Nullable VerdictCopy pollVerdict() {
-    StoredVerdict stored = verdictQueue.poll();
-    if (stored == null) {
+  /** Returns the verdicts on the peer's packets first, then packets, then gossip. */
+  @Nullable ContactMessage pollItem(boolean maySendPackets) {
+    if (!verdictQueue.isEmpty()) {
+      return createCopy(verdictQueue.remove());
+    }
+    if (!maySendPackets && !packetQueue.isEmpty()) {
       return null;
     }
+    PacketCopy packet = pollPacket();
+    return packet != null || gossipQueue.isEmpty() ? packet : createCopy(gossipQueue.remove());
+  }
+
+  private VerdictCopy createCopy(StoredVerdict stored) {
     // Rounded up, so that a verdict cannot stay young by changing hands.
     long ageMinutes =
         TimeUnit.MILLISECONDS.toMinutes(state.computeAgeMillis(stored.issuedAtMillis())) + 1;
@@ -96,7 +110,7 @@ final class Inventory {
   }
 
   /** Spends copy budget only now, so that a cut contact costs none for the packets still queued. */
-  @Nullable PacketCopy pollPacket() {
+  private @Nullable PacketCopy pollPacket() {
     for (PacketDigest digest = packetQueue.poll(); digest != null; digest = packetQueue.poll()) {
       StoredPacket packet = state.getPackets().findPacket(digest);
       if (packet == null) {
@@ -133,8 +147,9 @@ final class Inventory {
     }
     for (VerdictTable.Row row : gossipVerdicts) {
       if (reconciliation.isMissingAtPeer(ids.computeVerdictId(row.subjectPrefix()))
-          && !decidesPeerPacket.test(row)) {
-        verdictQueue.add(row.stored());
+          && !decidesPeerPacket.test(row)
+          && gossipQueue.size() < MAX_GOSSIP_COUNT) {
+        gossipQueue.add(row.stored());
       }
     }
   }

@@ -104,6 +104,17 @@ class ContactTest {
   }
 
   @Test
+  void contact_shortAndManyRecentVerdicts_sendsThePacketFirst() throws IOException {
+    Relay carrier = fixture.createRelay(fixture.createPackets(1));
+    carrier.addVerdicts(fixture.createPackets(100).stream().map(fixture::signReceipt).toList());
+    Relay receiver = fixture.createRelay(Routing.DEFAULT);
+
+    runContact(carrier, receiver, MTU, 2_000);
+
+    assertThat(receiver.getPacketCount()).isOne();
+  }
+
+  @Test
   void contact_verdictUnderRotatedKey_carriesTheCertificate() throws IOException {
     byte[] packet = fixture.createPacket();
     Relay seller = fixture.createRelay(List.of(packet));

@@ -117,7 +117,7 @@ final class ScenarioOptions {
       names = "--verdict-gossip",
       paramLabel = "DURATION",
       converter = DurationText.class,
-      description = "How long a verdict goes to every peer (default: 1d for epidemic, else 0s).")
+      description = "How long a verdict goes to every peer (default: 1d for epidemic, else 1h).")
   private @Nullable Long gossipMillis;
 
   Scenario createScenario() throws IOException {

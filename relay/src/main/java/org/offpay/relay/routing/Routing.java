@@ -16,7 +16,7 @@ import org.offpay.protocol.Protocol;
 public record Routing(
     Forwarding forwarding, int copyBudget, Duration renewalInterval, Duration gossipDuration) {
   public static final Routing DEFAULT =
-      new Routing(Forwarding.GRADIENT, 4, Duration.ofHours(2), Duration.ZERO);
+      new Routing(Forwarding.GRADIENT, 4, Duration.ofHours(2), Duration.ofHours(1));
 
   /** Every packet and verdict to every peer: the lowest delay, for groups of a few hundred. */
   public static final Routing EPIDEMIC =

@@ -31,6 +31,12 @@ final class ContactFile {
   private static final int SAMPLE_SECONDS = 20;
   private static final Pattern QUOTES = Pattern.compile("[\"']");
 
+  private static final Pattern QUOTED_COMMA =
+      Pattern.compile("\"\\d+,[\\d,.]+\",|,\"\\d+,[\\d,.]+\"");
+
+  /** A spreadsheet error such as #N/A is not a comment. */
+  private static final Pattern COMMENT = Pattern.compile("#(?!(n/a|[\\w/]+[!?])$)");
+
   /** In order of precedence: a comma beside another separator is a decimal comma. */
   private static final List<Pattern> SEPARATORS =
       Stream.of("\\h*[;|]\\h*", " *\\t *", "\\h*,\\h*", "\\h+").map(Pattern::compile).toList();
@@ -93,7 +99,7 @@ final class ContactFile {
   }
 
   private static void addContact(List<String> fields, List<ContactLine> contacts) {
-    if (fields.stream().allMatch(String::isEmpty) || fields.get(0).startsWith("#")) {
+    if (fields.stream().allMatch(String::isEmpty) || COMMENT.matcher(fields.get(0)).lookingAt()) {
       return;
     }
     if (contacts.isEmpty() && isHeading(fields)) {
@@ -111,7 +117,7 @@ final class ContactFile {
   /** Tells a title or header from a first data line with an invalid time, which is an error. */
   private static boolean isHeading(List<String> fields) {
     return !ContactLine.isTime(fields.get(0))
-        && fields.stream().limit(4).filter(ContactLine::isTime).count() < 2;
+        && fields.stream().limit(4).filter(field -> field.matches("\\d[\\d ,.]*")).count() < 2;
   }
 
   private static void requireTimeColumnFirst(List<String> header) {
@@ -122,6 +128,10 @@ final class ContactFile {
   }
 
   private static List<String> splitFields(String line) {
+    if (QUOTED_COMMA.matcher(line).find()) {
+      throw new IllegalArgumentException(
+          "a number in a comma-separated line must not contain a comma");
+    }
     String text =
         QUOTES.matcher(line).replaceAll("").replace('\u00a0', ' ').strip().toLowerCase(Locale.ROOT);
     List<String> fields = List.of();

@@ -29,11 +29,15 @@ record ContactLine(Kind kind, double timeSeconds, String first, String second) {
     if (fields.size() < 3) {
       throw new IllegalArgumentException("expected 't i j' or 'time CONN a b up|down'");
     }
+    String state = fields.size() < 5 ? "" : fields.get(4);
     if (!fields.get(1).equals("conn")) {
+      if (state.equals("up") || state.equals("down")) {
+        throw new IllegalArgumentException("the second field of an up or down line must be CONN");
+      }
       return create(Kind.SAMPLE, fields.get(0), fields.get(1), fields.get(2));
     }
     Kind kind =
-        switch (fields.size() < 5 ? "" : fields.get(4)) {
+        switch (state) {
           case "up" -> Kind.UP;
           case "down" -> Kind.DOWN;
           default -> throw new IllegalArgumentException("the fifth field must be 'up' or 'down'");

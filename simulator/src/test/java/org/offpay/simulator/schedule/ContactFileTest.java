@@ -61,6 +61,9 @@ class ContactFileTest {
         "i,j,t/1,2,100|first column",
         "80 CONN 1 2 open|fifth field",
         "80 CONN 1 2 up/100 1 2|mixes",
+        "80 LINK 1 2 up|must be CONN",
+        "#VALUE!,1,2|non-negative number",
+        "\"32,520\",1,2|contain a comma",
         "t i j|has no contacts"
       })
   void readIntervals_invalidFile_namesTheCause(String lines, String expectedMessage) {
