@@ -58,7 +58,7 @@ final class Inventory {
             .getVerdicts()
             .listRows(
                 row ->
-                    Math.abs(nowMillis - row.stored().issuedAtMillis()) < gossipMillis
+                    Math.abs(nowMillis - row.issuedAtMillis()) < gossipMillis
                         && !ANONYMOUS_OUTCOMES.contains(row.stored().verdict().outcome()));
     long[] itemIds = new long[packets.size() + gossipVerdicts.size()];
     int index = 0;

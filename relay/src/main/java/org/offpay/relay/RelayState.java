@@ -178,7 +178,7 @@ final class RelayState {
     verdicts.removeVerdicts(
         stored ->
             stored.relevance() != Relevance.OWN
-                && computeAgeMillis(stored.issuedAtMillis()) >= retentionMillis);
+                && Math.abs(maintainedAtMillis - stored.issuedAtMillis()) >= retentionMillis);
   }
 
   private boolean isExpired(StoredPacket packet) {

@@ -23,8 +23,8 @@ final class VerdictTable {
       new EnumMap<>(Relevance.class);
   private final int maxVerdictCount;
 
-  /** The prefix is cached because every contact hashes it. */
-  record Row(StoredVerdict stored, long subjectPrefix) {}
+  /** It repeats the two values that every contact scans. */
+  record Row(StoredVerdict stored, long subjectPrefix, long issuedAtMillis) {}
 
   VerdictTable(int maxVerdictCount) {
     this.maxVerdictCount = maxVerdictCount;
@@ -64,7 +64,8 @@ final class VerdictTable {
   void putVerdict(StoredVerdict stored) {
     VerdictSubject subject = stored.verdict().subject();
     removeVerdict(subject);
-    getRows(stored.relevance()).put(subject, new Row(stored, ItemIds.getPrefix(subject)));
+    getRows(stored.relevance())
+        .put(subject, new Row(stored, ItemIds.getPrefix(subject), stored.issuedAtMillis()));
     Map<VerdictSubject, Row> other = getRows(Relevance.OTHER);
     Map<VerdictSubject, Row> carried = getRows(Relevance.CARRIED);
     if (other.size() + carried.size() > maxVerdictCount) {

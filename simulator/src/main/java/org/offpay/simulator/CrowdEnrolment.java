@@ -18,7 +18,6 @@ import org.offpay.client.ApiClient;
 import org.offpay.client.BankCalls;
 import org.offpay.client.WalletCalls;
 import org.offpay.client.WalletClient;
-import org.offpay.nativecrypto.NativeCryptoProvider;
 import org.offpay.protocol.PayeeCertificate;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.WalletKey;
@@ -26,6 +25,7 @@ import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.crypto.Sha256;
 import org.offpay.protocol.crypto.SigningKey;
 import org.offpay.simulator.concurrent.TaskPool;
+import org.offpay.simulator.phone.CrowdCrypto;
 import org.offpay.simulator.phone.Phone;
 import org.offpay.simulator.phone.PhoneContext;
 import org.offpay.simulator.schedule.Encounter;
@@ -146,7 +146,7 @@ final class CrowdEnrolment {
 
   /** The gates of all partitions derive one key, so their registrations are repeats of one. */
   private SigningKey createKey(int phone) {
-    return NativeCryptoProvider.INSTANCE.importP256Key(
+    return CrowdCrypto.INSTANCE.importP256Key(
         isGate(phone)
             ? new SecretBytes(Sha256.computeDigest(runId.getBytes(UTF_8)))
             : SecretBytes.generate(random));

@@ -7,12 +7,12 @@ import java.util.Set;
 import org.offpay.api.wallet.BankInfo;
 import org.offpay.client.PublicCalls;
 import org.offpay.launcher.GatewayClients;
-import org.offpay.nativecrypto.NativeCryptoProvider;
 import org.offpay.protocol.keys.BankKeys;
 import org.offpay.simulator.concurrent.Pacer;
 import org.offpay.simulator.concurrent.TaskPool;
 import org.offpay.simulator.partition.Partition;
 import org.offpay.simulator.partition.PeerNetwork;
+import org.offpay.simulator.phone.CrowdCrypto;
 import org.offpay.simulator.phone.Phone;
 import org.offpay.simulator.phone.PhoneContext;
 import org.offpay.simulator.result.Counter;
@@ -54,7 +54,7 @@ public final class Simulation {
     try (PeerNetwork network = connectPeers();
         BankConnection bank = new BankConnection(gateways)) {
       BankInfo info = bank.getWalletApi(0).execute(PublicCalls.getKeys());
-      BankKeys keys = info.verifyKeys(NativeCryptoProvider.INSTANCE, gateways.bankId());
+      BankKeys keys = info.verifyKeys(CrowdCrypto.INSTANCE, gateways.bankId());
       PhoneContext context =
           new PhoneContext(scenario, keys, info.currency(), System.currentTimeMillis(), metrics);
 

@@ -11,7 +11,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.offpay.nativecrypto.NativeCryptoProvider;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.crypto.SigningKey;
@@ -68,7 +67,7 @@ public final class Phone {
         new RelayOptions(
             scenario.routing(),
             RelayLimits.DEFAULT,
-            NativeCryptoProvider.INSTANCE,
+            CrowdCrypto.INSTANCE,
             clock.withZone(ZoneOffset.UTC),
             random);
     relay = new Relay(RelayStore.VOLATILE, context.keys(), relayOptions);
