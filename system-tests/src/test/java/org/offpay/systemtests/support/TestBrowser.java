@@ -1,0 +1,117 @@
+package org.offpay.systemtests.support;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.microsoft.playwright.Browser;
+import com.microsoft.playwright.Browser.NewContextOptions;
+import com.microsoft.playwright.BrowserContext;
+import com.microsoft.playwright.BrowserType.LaunchOptions;
+import com.microsoft.playwright.ConsoleMessage;
+import com.microsoft.playwright.Page;
+import com.microsoft.playwright.Page.ScreenshotOptions;
+import com.microsoft.playwright.Playwright;
+import com.microsoft.playwright.Playwright.CreateOptions;
+import com.microsoft.playwright.assertions.PlaywrightAssertions;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.BeforeEachCallback;
+import org.junit.jupiter.api.extension.ConditionEvaluationResult;
+import org.junit.jupiter.api.extension.ExecutionCondition;
+import org.junit.jupiter.api.extension.ExtensionContext;
+
+/**
+ * Gives each test a headless Chromium. The test fails if a page throws or logs an error, such as a
+ * violation of its Content-Security-Policy. Without {@code chromium} and {@code node} on PATH the
+ * test is skipped, or fails if {@code OFFPAY_REQUIRE_BROWSER} is true.
+ *
+ * <pre>{@code
+ * @RegisterExtension final TestBrowser browser = new TestBrowser();
+ * }</pre>
+ */
+public final class TestBrowser
+    implements ExecutionCondition, BeforeEachCallback, AfterEachCallback {
+  private final List<String> pageErrors = new ArrayList<>();
+  private Playwright playwright;
+  private Browser browser;
+
+  /** Writes {@code target/screenshots/NAME.png}. */
+  public static void saveScreenshot(Page page, String name) {
+    page.screenshot(
+        new ScreenshotOptions()
+            .setFullPage(true)
+            .setPath(Path.of("target", "screenshots", name + ".png")));
+  }
+
+  @Override
+  public ConditionEvaluationResult evaluateExecutionCondition(ExtensionContext context) {
+    if (Boolean.parseBoolean(System.getenv("OFFPAY_REQUIRE_BROWSER"))
+        || (findProgram("chromium").isPresent() && findProgram("node").isPresent())) {
+      return ConditionEvaluationResult.enabled("a browser is required or present");
+    }
+    String reason = "browser tests need chromium and node on PATH";
+    System.err.println("SKIPPED " + context.getDisplayName() + ": " + reason);
+    return ConditionEvaluationResult.disabled(reason);
+  }
+
+  @Override
+  public void beforeEach(ExtensionContext context) {
+    Map<String, String> environment =
+        Map.ofEntries(
+            Map.entry("PLAYWRIGHT_NODEJS_PATH", requireProgram("node").toString()),
+            Map.entry("PLAYWRIGHT_SKIP_BROWSER_DOWNLOAD", "1"));
+    playwright = Playwright.create(new CreateOptions().setEnv(environment));
+    browser =
+        playwright
+            .chromium()
+            .launch(
+                new LaunchOptions()
+                    .setExecutablePath(requireProgram("chromium"))
+                    .setArgs(
+                        List.of(
+                            "--disable-gpu",
+                            "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE localhost, EXCLUDE 127.*")));
+  }
+
+  @Override
+  public void afterEach(ExtensionContext context) {
+    if (playwright != null) {
+      playwright.close();
+    }
+    assertThat(pageErrors).as("errors in pages").isEmpty();
+  }
+
+  /** Returns a browser profile with its own storage. */
+  public BrowserContext createContext(NewContextOptions options) {
+    BrowserContext context = browser.newContext(options.setLocale("en-US"));
+    context.setDefaultTimeout(TestCluster.TIMEOUT.toSeconds() * 1000.0);
+    PlaywrightAssertions.setDefaultAssertionTimeout(TestCluster.TIMEOUT.toSeconds() * 1000.0);
+    context.onWebError(error -> pageErrors.add(error.error()));
+    context.onConsoleMessage(this::recordError);
+    return context;
+  }
+
+  private void recordError(ConsoleMessage message) {
+    // Chromium logs every failed request, including those that the page handles.
+    if (message.type().equals("error") && !message.text().startsWith("Failed to load resource")) {
+      pageErrors.add(message.text());
+    }
+  }
+
+  private static Optional<Path> findProgram(String name) {
+    return Stream.of(System.getenv("PATH").split(File.pathSeparator))
+        .map(directory -> Path.of(directory, name))
+        .filter(Files::isExecutable)
+        .findFirst();
+  }
+
+  private static Path requireProgram(String name) {
+    return findProgram(name).orElseThrow(() -> new AssertionError(name + " is not on PATH"));
+  }
+}
