@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import org.offpay.bench.Progress;
 import org.offpay.bench.workload.Fault;
 import org.offpay.bench.workload.Workload;
 import org.offpay.launcher.ClusterDirectory;
@@ -46,6 +47,17 @@ public record TargetCluster(
           "faults need a cluster that the benchmark starts itself; omit --cluster");
     }
     return localCluster;
+  }
+
+  /** Reports a local server that has exited by itself, with the end of its log. */
+  public void reportCrash(Progress progress) {
+    try {
+      if (localCluster != null) {
+        localCluster.getServers().checkNoCrash();
+      }
+    } catch (IllegalStateException crash) {
+      progress.reportStep("warning: " + crash.getMessage());
+    }
   }
 
   @Override

@@ -75,6 +75,12 @@ final class ConnectionPool {
     openMissingConnections();
   }
 
+  void openConnections(int totalCount) {
+    while (connectionCount < Math.min(totalCount, maxConnectionCount)) {
+      openConnection();
+    }
+  }
+
   void handleConnected(HttpConnection connection) {
     connectingCount--;
     handleIdle(connection);

@@ -68,6 +68,11 @@ public final class GatewayClient implements AutoCloseable {
     return operation.reply;
   }
 
+  /** Starts to open about {@code count} fast connections, spread like the traffic. */
+  void openConnections(int count) {
+    retryLoops.forEach(loop -> loop.openConnections((double) count / retryLoops.size()));
+  }
+
   public GatewayActivity getActivity() {
     return activity;
   }

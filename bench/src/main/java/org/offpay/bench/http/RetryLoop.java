@@ -45,6 +45,16 @@ final class RetryLoop {
         () -> startAttempt(operation, gatewaySampler.drawIndex(random), operation.isSlow(), 0));
   }
 
+  void openConnections(double count) {
+    eventLoop.execute(
+        () -> {
+          for (int gateway = 0; gateway < fastPools.size(); gateway++) {
+            double share = gatewaySampler.getProbability(gateway);
+            fastPools.get(gateway).openConnections((int) Math.ceil(count * share));
+          }
+        });
+  }
+
   private void startAttempt(Operation operation, int gateway, boolean isSlow, int retryCount) {
     Exchange exchange =
         new Exchange(operation, gateway, attempt -> handleAttempt(operation, attempt, retryCount));

@@ -31,7 +31,7 @@ public final class UploadOperation implements Operation {
   private final IntArrayList unansweredUploads;
   private @Nullable ApiCall<List<UploadResult>> call;
 
-  private UploadOperation(History history, UploadLog log, int request) {
+  UploadOperation(History history, UploadLog log, int request) {
     this.history = history;
     this.log = log;
     this.schedule = log.getSchedule();

@@ -20,7 +20,7 @@ import org.offpay.bench.group.GeneratorGroup.SharedInstant;
 import org.offpay.bench.history.History;
 import org.offpay.bench.history.HistoryClock;
 import org.offpay.bench.history.UploadLog;
-import org.offpay.bench.http.ClosedLoop;
+import org.offpay.bench.http.ClientWarmUp;
 import org.offpay.bench.http.ConnectionProfile;
 import org.offpay.bench.http.GatewayClient;
 import org.offpay.bench.report.Report;
@@ -30,16 +30,12 @@ import org.offpay.bench.setup.RunPreparation;
 import org.offpay.bench.setup.Wallets;
 import org.offpay.bench.workload.Fault;
 import org.offpay.bench.workload.Workload;
-import org.offpay.client.PublicCalls;
 import org.offpay.rpc.shard.ReplicaStatus;
 
 /** Runs one plan on funded wallets: preparation, the timed load, then the audit. */
 public final class PlanRunner {
   /** Lets the threads of the load start before their first task is due. */
   private static final long START_DELAY_MICROS = MICROS_PER_SECOND;
-
-  private static final int WARM_UP_CALL_COUNT = 2_000;
-  private static final int WARM_UP_CALLS_IN_FLIGHT = 256;
 
   private final RunContext context;
   private final ClusterFixture fixture;
@@ -65,7 +61,7 @@ public final class PlanRunner {
     LoadResult load;
     try (GatewayClient client =
         connection.createPublicClient(ConnectionProfile.fromWorkload(workload))) {
-      warmUpClient(client);
+      ClientWarmUp.prepareConnections(client, workload);
       start = chooseStart(fixedStart);
       load = new TimedLoad(context, client, uploadLog, start.micros()).run(window, concurrentTask);
     }
@@ -96,6 +92,7 @@ public final class PlanRunner {
       context.reportStep("copying disks for rollback");
       FaultInjector.saveDiskCopies(fixture.getTarget().requireLocalCluster(), workload.faults());
     }
+    ClientWarmUp.compileUploadPath();
     // Otherwise the native key handles that signing left behind would be freed during the load.
     System.gc();
     if (workload.expiringAllowances().fraction() == 0) {
@@ -104,12 +101,6 @@ public final class PlanRunner {
     SharedInstant start = fixture.getGroup().agreeOnStart(preparation.estimateRemainingMicros());
     preparation.prepareExpiringPayers(computeExpiryMicros(start));
     return Optional.of(start);
-  }
-
-  /** Opens persistent connections and compiles the client's code, without uploading a packet. */
-  private static void warmUpClient(GatewayClient client) throws InterruptedException {
-    ClosedLoop.runTasks(
-        WARM_UP_CALL_COUNT, WARM_UP_CALLS_IN_FLIGHT, call -> client.sendCall(PublicCalls::getKeys));
   }
 
   private SharedInstant chooseStart(Optional<SharedInstant> fixedStart)

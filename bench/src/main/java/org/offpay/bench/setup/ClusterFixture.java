@@ -106,6 +106,7 @@ public final class ClusterFixture implements AutoCloseable {
 
   @Override
   public void close() {
+    target.reportCrash(progress);
     try (connection) {
       policyOverride.ifPresent(PolicyOverride::close);
     }
