@@ -1,0 +1,57 @@
+#!/usr/bin/env python3
+"""Checks a history of `offpay bench` against the promises. Exits with 1 on a violation."""
+
+import argparse
+import json
+import sys
+from collections import Counter
+from pathlib import Path
+
+from checks import find_violations
+from conditions import SECOND_US, Conditions, parse_conditions
+from history import History, parse_history
+
+MAX_PRINTED_VIOLATIONS = 10
+
+
+def print_coverage(history: History, conditions: Conditions) -> None:
+    outcome_counts = Counter(upload.outcome or "unread" for upload in history.uploads)
+    longest_us = max((upload.end_us - upload.start_us for upload in history.uploads), default=0)
+    outage_us = sum(end_us - start_us for start_us, end_us in conditions.outages)
+    print(
+        f"{len(history.uploads)} uploads, {len(history.settlements)} settlements,"
+        f" {len(history.reads)} reads, {len(history.snapshots)} snapshots"
+    )
+    print(", ".join(f"{count} {outcome}" for outcome, count in outcome_counts.most_common()))
+    print(f"longest upload {longest_us / SECOND_US:.1f} s, outages {outage_us / SECOND_US:.1f} s")
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("history", type=Path)
+    parser.add_argument(
+        "--report", type=Path, help="the run's report; needed with faults or expiring allowances"
+    )
+    arguments = parser.parse_args()
+    conditions = Conditions()
+    try:
+        if arguments.report:
+            conditions = parse_conditions(json.loads(arguments.report.read_text()))
+    except (OSError, KeyError, TypeError, ValueError) as error:
+        parser.error(f"cannot read report {arguments.report}: {error!r}")
+    try:
+        with arguments.history.open() as lines:
+            history = parse_history(lines)
+    except (OSError, ValueError) as error:
+        parser.error(f"cannot read history {arguments.history}: {error}")
+    print_coverage(history, conditions)
+    violations = find_violations(history, conditions)
+    for check_name, messages in violations.items():
+        print(f"{check_name}: {len(messages)} violations")
+        for message in messages[:MAX_PRINTED_VIOLATIONS]:
+            print(f"  {message}")
+    return 1 if any(violations.values()) else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,208 @@
+"""The checks of the promises in docs/promises.md. Each yields one message for each violation."""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from functools import cache
+
+from conditions import Conditions
+from history import Decision, History
+from ledger_model import Bounds, LedgerModel, Movement, group_by_wallet
+
+
+def check_completeness(history: History) -> Iterator[str]:
+    """An incomplete history could pass the other checks vacuously."""
+    if not history.settlements or not history.snapshots:
+        yield f"{len(history.settlements)} settlements and {len(history.snapshots)} snapshots"
+    owners = {allowance.allowance_id: allowance.wallet for allowance in history.allowances}
+    payment_ids = {payment.payment_id for payment in history.payments}
+    if len(owners) < len(history.allowances) or len(payment_ids) < len(history.payments):
+        yield "an allowance_id or a payment_id is listed twice"
+    for payment in history.payments:
+        if owners.get(payment.allowance_id) != payment.payer:
+            yield f"no allowance record for {payment}"
+    for upload in history.uploads:
+        if upload.intact and upload.payment_id not in payment_ids:
+            yield f"no payment record for {upload}"
+        if (upload.outcome is None) != (upload.verdict_sha256 is None):
+            yield f"only one of outcome and verdict_sha256 in {upload}"
+        if upload.end_us < upload.start_us:
+            yield f"end_us is before start_us in {upload}"
+    wallets = {deposit.wallet for deposit in history.deposits}.union(
+        owners.values(), (settlement.payment.payee for settlement in history.settlements)
+    )
+    for wallet in wallets - {read.wallet for read in history.final_reads}:
+        yield f"no final record for wallet {wallet}"
+
+
+def check_identical_receipts(model: LedgerModel) -> Iterator[str]:
+    """A recorded decision has one verdict, which belongs to no other payment."""
+    subjects: dict[str | None, str | None] = {}
+    for payment_id, copies in model.history.intact_copies.items():
+        digests = {c.verdict_sha256 for c in copies if c.outcome in ("settled", "overspend")}
+        if len(digests) > 1:
+            yield f"payment {payment_id} got different verdicts: {digests}"
+        for digest in digests:
+            if subjects.setdefault(digest, payment_id) != payment_id:
+                yield f"payments {subjects[digest]} and {payment_id} share verdict {digest}"
+
+
+def check_settlement_time(model: LedgerModel) -> Iterator[str]:
+    """Every copy that is answered is answered in time, and every payment is answered."""
+    for payment_id, copies in model.history.intact_copies.items():
+        if not any(copy.outcome for copy in copies):
+            yield f"no copy of payment {payment_id} got a verdict"
+    compute_deadline = cache(model.conditions.compute_settlement_deadline)
+    for upload in model.history.uploads:
+        if upload.outcome and upload.end_us > compute_deadline(upload.start_us):
+            yield f"the verdict took {upload.end_us - upload.start_us} us: {upload}"
+
+
+def check_hangups(model: LedgerModel) -> Iterator[str]:
+    """Reads reflect a payment 30 s after a hang-up delivered it, even with no receipt yet."""
+    conditions = model.conditions
+
+    def compute_latest_us(settlement: Decision) -> float:
+        deadlines = (
+            conditions.compute_settlement_deadline(copy.end_us)
+            for copy in model.history.intact_copies[settlement.payment.payment_id]
+            if copy.outcome is None and conditions.is_delivered(copy)
+        )
+        return min([settlement.first_verdict_us, *deadlines])
+
+    read_violations = set(check_reads(model))
+    for message in find_read_violations(model.history, model.generate_movements(compute_latest_us)):
+        if message not in read_violations:
+            yield message
+
+
+def check_stable_outcomes(model: LedgerModel) -> Iterator[str]:
+    for payment_id, copies in model.history.intact_copies.items():
+        outcomes = {copy.outcome for copy in copies if copy.outcome}
+        if len(outcomes) > 1:
+            yield f"payment {payment_id} got the outcomes {sorted(outcomes)}"
+
+
+def check_allowance_limits(model: LedgerModel) -> Iterator[str]:
+    for allowance_id, unspent_amount in model.unspent_amounts.items():
+        if unspent_amount < 0:
+            yield f"allowance {allowance_id} is debited {-unspent_amount} beyond its ceiling"
+    serial_counts = Counter((s.payment.payer, s.payment.serial) for s in model.history.settlements)
+    for (payer, serial), count in serial_counts.items():
+        if count > 1:
+            yield f"serial {serial} of wallet {payer} settled {count} times"
+
+
+def check_decisions(model: LedgerModel) -> Iterator[str]:
+    """Each outcome follows from the decision table and the allowance's other decisions."""
+    decisions_by_allowance = defaultdict(list)
+    for decision in model.history.decisions:
+        decisions_by_allowance[decision.payment.allowance_id].append(decision)
+    for decisions in decisions_by_allowance.values():
+        for decision in decisions:
+            if not is_outcome_justified(model, decision, decisions):
+                yield f"the decision table does not allow {decision}"
+
+
+def is_outcome_justified(model: LedgerModel, decision: Decision, peers: list[Decision]) -> bool:
+    """peers holds all decisions on the same allowance."""
+    payment = decision.payment
+    if payment.kind in ("expired", "forged", "tampered"):
+        return decision.outcome == payment.kind
+    possible_predecessors = (p for p in peers if p.first_sent_us <= decision.first_verdict_us)
+    match decision.outcome:
+        case "settled":
+            # The expiry time never decreases.
+            return not any(
+                peer.outcome == "expired"
+                and peer.payment.kind != "expired"
+                and peer.first_verdict_us < decision.first_sent_us
+                for peer in peers
+            )
+        case "expired":
+            return (
+                payment.allowance_id in model.released_allowances
+                and decision.first_verdict_us >= model.conditions.earliest_expiry_us
+            )
+        case "serial_conflict":
+            return any(
+                peer.payment.serial == payment.serial and peer.outcome in ("settled", "overspend")
+                for peer in possible_predecessors
+            )
+        case "overspend":
+            spent = sum(p.payment.amount for p in possible_predecessors if p.outcome == "settled")
+            return spent + payment.amount > model.ceilings[payment.allowance_id]
+        case _:
+            # This includes `retired`: no run lasts as long as the default retention.
+            return False
+
+
+def check_reads(model: LedgerModel) -> Iterator[str]:
+    return find_read_violations(model.history, model.generate_movements())
+
+
+def find_read_violations(history: History, movements: Iterable[Movement]) -> Iterator[str]:
+    movements_by_wallet = group_by_wallet(movements)
+
+    @cache
+    def get_bounds(wallet: str, quantity: str) -> Bounds:
+        return Bounds(movements_by_wallet[wallet], quantity)
+
+    for read in history.reads:
+        values = {"balance": read.balance, "escrow": read.escrow}
+        for quantity, value in {**values, "total": sum(values.values())}.items():
+            lower, upper = get_bounds(read.wallet, quantity).compute_range(
+                read.start_us, read.end_us
+            )
+            if not lower <= value <= upper:
+                yield f"{quantity} {value} is outside [{lower}, {upper}] in {read}"
+
+
+def check_snapshots(model: LedgerModel) -> Iterator[str]:
+    """Each snapshot conserves money. Bounding its escrow detects a stale one."""
+    deposit_total = sum(deposit.amount for deposit in model.history.deposits)
+    escrow_bounds = Bounds(model.generate_movements(), "escrow")
+    for snapshot in model.history.snapshots:
+        if snapshot.balance_total + snapshot.escrow_total != deposit_total:
+            yield f"{snapshot} does not sum to the deposits, {deposit_total}"
+        lower, upper = escrow_bounds.compute_range(snapshot.start_us, snapshot.end_us)
+        if not lower <= snapshot.escrow_total <= upper:
+            yield f"escrow_total is outside [{lower}, {upper}] in {snapshot}"
+
+
+def check_final_ledger(model: LedgerModel) -> Iterator[str]:
+    movements_by_wallet = group_by_wallet(model.generate_movements())
+    for read in model.history.final_reads:
+        balance = sum(movement.balance for movement in movements_by_wallet[read.wallet])
+        escrow = sum(movement.escrow for movement in movements_by_wallet[read.wallet])
+        if (read.balance, read.escrow) != (balance, escrow):
+            yield f"expected balance {balance} and escrow {escrow}, got {read}"
+
+
+def check_damaged_packets(model: LedgerModel) -> Iterator[str]:
+    """check_decisions shows that a damaged copy does not block the intact one."""
+    for upload in model.history.uploads:
+        expected = ("tampered", "forged") if upload.payment_id else ("tampered",)
+        if not upload.intact and upload.outcome and upload.outcome not in expected:
+            yield f"expected {' or '.join(expected)} for {upload}"
+
+
+CHECKS: dict[str, Callable[[LedgerModel], Iterator[str]]] = {
+    "P1 identical receipts": check_identical_receipts,
+    "P2 settlement time": check_settlement_time,
+    "P2 hang-ups": check_hangups,
+    "P3 stable outcomes": check_stable_outcomes,
+    "P3 allowance limits": check_allowance_limits,
+    "P3 decisions": check_decisions,
+    "P4 reads": check_reads,
+    "P5 snapshots": check_snapshots,
+    "P1/P7 final ledger": check_final_ledger,
+    "P3/P8 damaged packets": check_damaged_packets,
+}
+
+
+def find_violations(history: History, conditions: Conditions) -> dict[str, list[str]]:
+    """Returns the violations of each check. An incomplete history gets no other check."""
+    if omissions := list(check_completeness(history)):
+        return {"completeness": omissions}
+    model = LedgerModel(history, conditions)
+    return {name: list(check(model)) for name, check in CHECKS.items()}

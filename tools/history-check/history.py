@@ -1,0 +1,142 @@
+"""Parses the JSON Lines history that `offpay bench --history` writes."""
+
+import json
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any, NamedTuple
+
+
+class Deposit(NamedTuple):
+    wallet: str
+    amount: int
+
+
+class Allowance(NamedTuple):
+    wallet: str
+    allowance_id: str
+    ceiling: int
+    start_us: int
+    end_us: int
+
+
+class Payment(NamedTuple):
+    payment_id: str
+    payer: str
+    allowance_id: str
+    serial: int
+    payee: str
+    amount: int
+    kind: str
+
+
+class Upload(NamedTuple):
+    payment_id: str | None
+    intact: bool
+    gateway: int
+    start_us: int
+    end_us: int
+    outcome: str | None
+    verdict_sha256: str | None
+
+
+class Read(NamedTuple):
+    wallet: str
+    gateway: int
+    start_us: int
+    end_us: int
+    balance: int
+    escrow: int
+
+
+class Snapshot(NamedTuple):
+    start_us: int
+    end_us: int
+    balance_total: int
+    escrow_total: int
+
+
+class FinalRead(NamedTuple):
+    wallet: str
+    balance: int
+    escrow: int
+
+
+RECORD_TYPES: dict[str, Any] = {
+    "deposit": Deposit,
+    "allowance": Allowance,
+    "payment": Payment,
+    "upload": Upload,
+    "read": Read,
+    "snapshot": Snapshot,
+    "final": FinalRead,
+}
+
+
+class Decision(NamedTuple):
+    """A payment's first verdict. The bank decided between first_sent_us and first_verdict_us."""
+
+    payment: Payment
+    outcome: str
+    first_sent_us: int
+    first_verdict_us: int
+
+
+@dataclass(frozen=True)
+class History:
+    deposits: list[Deposit]
+    allowances: list[Allowance]
+    payments: list[Payment]
+    uploads: list[Upload]
+    reads: list[Read]
+    snapshots: list[Snapshot]
+    final_reads: list[FinalRead]
+
+    @cached_property
+    def intact_copies(self) -> dict[str | None, list[Upload]]:
+        """The undamaged uploads, by payment_id."""
+        copies = defaultdict(list)
+        for upload in self.uploads:
+            if upload.intact:
+                copies[upload.payment_id].append(upload)
+        return dict(copies)
+
+    @cached_property
+    def decisions(self) -> list[Decision]:
+        decisions = []
+        for payment in self.payments:
+            copies = self.intact_copies.get(payment.payment_id, [])
+            verdicts = [(copy.end_us, copy.outcome) for copy in copies if copy.outcome]
+            if verdicts:
+                first_verdict_us, outcome = min(verdicts)
+                first_sent_us = min(copy.start_us for copy in copies)
+                decisions.append(Decision(payment, outcome, first_sent_us, first_verdict_us))
+        return decisions
+
+    @cached_property
+    def settlements(self) -> list[Decision]:
+        return [decision for decision in self.decisions if decision.outcome == "settled"]
+
+
+def parse_history(lines: Iterable[str]) -> History:
+    """Raises ValueError for a malformed line. Ignores additional fields."""
+    records: dict[str, list[Any]] = {name: [] for name in RECORD_TYPES}
+    for line_number, line in enumerate(lines, start=1):
+        try:
+            if line.strip():
+                fields = json.loads(line)
+                records[fields["type"]].append(parse_record(fields))
+        except KeyError as error:
+            raise ValueError(f"line {line_number}: no such field or type: {error}") from error
+        except (TypeError, ValueError) as error:
+            raise ValueError(f"line {line_number}: {error}") from error
+    return History(*records.values())
+
+
+def parse_record(fields: dict[str, Any]) -> Any:
+    record_type = RECORD_TYPES[fields["type"]]
+    for name, field_type in record_type.__annotations__.items():
+        if not isinstance(fields[name], field_type):
+            raise TypeError(f"{name} must be {field_type}, got {fields[name]!r}")
+    return record_type._make(fields[name] for name in record_type._fields)

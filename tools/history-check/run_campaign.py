@@ -1,0 +1,85 @@
+#!/usr/bin/env python3
+"""Records benchmark histories under seeded faults, and checks each with check_history.py."""
+
+import argparse
+import json
+import subprocess
+import sys
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from workloads import generate_scenario
+
+TOOL_DIRECTORY = Path(__file__).resolve().parent
+OFFPAY = TOOL_DIRECTORY.parents[1] / "bin" / "offpay"
+
+
+def run_logged(command: list[str], log_file: Path) -> int:
+    """Runs command in the directory of log_file, and returns its exit status."""
+    with log_file.open("w") as log:
+        return subprocess.call(command, cwd=log_file.parent, stdout=log, stderr=log)
+
+
+def run_scenario(seed: int, output_directory: Path) -> bool:
+    """Returns whether the benchmark and the independent check both passed."""
+    scenario = generate_scenario(seed)
+    directory = output_directory / f"seed-{seed}"
+    directory.mkdir()
+    (directory / "workload.json").write_text(json.dumps(scenario.workload, indent=2))
+    bench_command = [
+        str(OFFPAY),
+        "bench",
+        "--workload=workload.json",
+        "--report=report.json",
+        "--history=history.jsonl",
+        f"--nodes={scenario.node_count}",
+        f"--gateways={scenario.gateway_count}",
+    ]
+    bench_status = run_logged(bench_command, directory / "bench.log")
+    check_command = [
+        sys.executable,
+        str(TOOL_DIRECTORY / "check_history.py"),
+        "history.jsonl",
+        "--report=report.json",
+    ]
+    check_status = run_logged(check_command, directory / "check.log")
+    print(f"{directory}: exit status {bench_status} (bench), {check_status} (check)", flush=True)
+    return bench_status == check_status == 0
+
+
+def print_fault_counts(output_directory: Path) -> None:
+    """Counts the faults that the reports list as injected."""
+    fault_counts = Counter(
+        f"{fault['target']} {fault['action']}"
+        for report_file in output_directory.glob("seed-*/report.json")
+        for fault in json.loads(report_file.read_text())["faults"]
+    )
+    for kind, count in sorted(fault_counts.items()):
+        print(f"{count:5} {kind}")
+    print(f"{fault_counts.total():5} faults")
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_directory", type=Path, help="must not exist; 100 MB for each run")
+    parser.add_argument("--first-seed", type=int, default=1, help="default: %(default)s")
+    parser.add_argument("--runs", type=int, default=12, help="default: %(default)s")
+    parser.add_argument("--jobs", type=int, default=2, help="clusters at once; default: 2")
+    arguments = parser.parse_args()
+    if min(arguments.runs, arguments.jobs) < 1:
+        parser.error(f"--runs {arguments.runs} and --jobs {arguments.jobs} must be at least 1")
+    if arguments.output_directory.exists():
+        parser.error(f"output_directory {arguments.output_directory} already exists")
+    arguments.output_directory.mkdir(parents=True)
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.runs)
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        results = executor.map(lambda seed: run_scenario(seed, arguments.output_directory), seeds)
+        passed_count = sum(results)
+    print_fault_counts(arguments.output_directory)
+    print(f"{passed_count} of {len(seeds)} runs passed")
+    return 0 if passed_count == len(seeds) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,226 @@
+"""Each test changes a correct history so that it breaks one promise, or stays just within it."""
+
+import json
+import unittest
+from typing import Any
+
+from checks import find_violations
+from conditions import Conditions, Fault, convert_run_time
+from history import parse_history
+
+Record = dict[str, Any]
+
+
+def create_fault(server: str, action: str, start_s: float, end_s: float) -> Fault:
+    return Fault(server, action, convert_run_time(start_s), convert_run_time(end_s))
+
+
+class ChecksTest(unittest.TestCase):
+    def setUp(self) -> None:
+        """The payer deposits 1,000, escrows 500, and pays 300 between seconds 1 and 2."""
+        self.records: list[Record] = []
+        self.conditions = Conditions()
+        self.add_record("deposit", wallet="payer", amount=1000)
+        self.add_record("allowance", -2, -1, wallet="payer", allowance_id="a", ceiling=500)
+        self.upload = self.add_payment("first", 0, 300, "settled", 1)
+        self.snapshot = self.add_record("snapshot", 3, 4, balance_total=800, escrow_total=200)
+        self.payer = self.add_record("final", wallet="payer", balance=500, escrow=200)
+        self.payee = self.add_record("final", wallet="payee", balance=300, escrow=0)
+
+    def add_record(self, name: str, start_s: float = 0, end_s: float = 0, **fields: Any) -> Record:
+        start_us, end_us = int(convert_run_time(start_s)), int(convert_run_time(end_s))
+        self.records.append({"type": name, "start_us": start_us, "end_us": end_us, **fields})
+        return self.records[-1]
+
+    def add_payment(
+        self,
+        payment_id: str,
+        serial: int,
+        amount: int,
+        outcome: str,
+        at_s: int,
+        kind: str = "valid",
+    ) -> Record:
+        terms: Record = {"payer": "payer", "payee": "payee", "allowance_id": "a", "kind": kind}
+        self.add_record("payment", payment_id=payment_id, serial=serial, amount=amount, **terms)
+        return self.add_upload(payment_id, outcome, at_s)
+
+    def add_upload(self, payment_id: str | None, outcome: str | None, at_s: int) -> Record:
+        verdict: Record = {"outcome": outcome, "verdict_sha256": outcome and f"{payment_id}-digest"}
+        return self.add_record(
+            "upload", at_s, at_s + 1, payment_id=payment_id, intact=True, gateway=0, **verdict
+        )
+
+    def add_read(self, wallet: str, at_s: float, balance: int, escrow: int = 0) -> None:
+        self.add_record(
+            "read", at_s, at_s + 0.1, wallet=wallet, gateway=0, balance=balance, escrow=escrow
+        )
+
+    def release_escrow(self) -> None:
+        self.conditions = Conditions(earliest_expiry_us=convert_run_time(10))
+        self.payer.update(balance=700, escrow=0)
+
+    def drop_hangup(self) -> None:
+        """A payment hangs up at second 5, and settles only when uploaded again at second 50."""
+        self.add_upload("second", None, 5)
+        self.add_read("payee", 40, 300)
+        self.add_settlement("second", 1, 100, 50)
+
+    def add_settlement(self, payment_id: str, serial: int, amount: int, at_s: int) -> None:
+        self.add_payment(payment_id, serial, amount, "settled", at_s)
+        self.payer["escrow"] -= amount
+        self.payee["balance"] += amount
+
+    def assert_violations(self, *expected_checks: str) -> None:
+        history = parse_history(map(json.dumps, self.records))
+        violations = find_violations(history, self.conditions)
+        failed_checks = [name for name, messages in violations.items() if messages]
+        self.assertCountEqual(failed_checks, expected_checks, violations)
+
+    def test_correct_history_passes(self) -> None:
+        self.add_upload("first", "settled", 50)
+        self.add_payment("conflict", 0, 10, "serial_conflict", 5)
+        self.add_payment("overspend", 1, 201, "overspend", 5)
+        self.add_payment("late", 2, 10, "expired", 5, kind="expired")
+        self.add_upload("first", "forged", 0)["intact"] = False
+        self.add_upload(None, "tampered", 0)["intact"] = False
+        self.assert_violations()
+
+    def test_p1_different_receipt_fails(self) -> None:
+        self.add_upload("first", "settled", 5)["verdict_sha256"] = "other"
+        self.assert_violations("P1 identical receipts")
+
+    def test_p1_receipt_of_another_payment_fails(self) -> None:
+        self.add_settlement("second", 1, 100, 5)
+        self.records[-1]["verdict_sha256"] = self.upload["verdict_sha256"]
+        self.assert_violations("P1 identical receipts")
+
+    def test_p1_lost_payment_fails(self) -> None:
+        self.payer["escrow"], self.payee["balance"] = 500, 0
+        self.assert_violations("P1/P7 final ledger")
+
+    def test_p2_verdict_after_31_seconds_fails(self) -> None:
+        self.upload["end_us"] = int(convert_run_time(32))
+        self.assert_violations("P2 settlement time")
+
+    def test_p2_only_an_outage_extends_the_deadline(self) -> None:
+        self.upload["end_us"] = int(convert_run_time(35))
+        first_fault = create_fault("node-0", "kill", 0, 60)
+        self.conditions = Conditions((first_fault, create_fault("node-1", "pause", 10, 15)))
+        self.assert_violations()
+        self.conditions = Conditions((first_fault, create_fault("node-1", "pause", 10, 13)))
+        self.assert_violations("P2 settlement time")
+
+    def test_p2_payment_without_verdict_fails(self) -> None:
+        self.add_payment("second", 1, 10, "settled", 5).update(outcome=None, verdict_sha256=None)
+        self.assert_violations("P2 settlement time")
+
+    def test_p2_dropped_hangup_fails(self) -> None:
+        self.drop_hangup()
+        self.assert_violations("P2 hang-ups")
+
+    def test_p2_hangup_may_be_lost_only_before_it_is_spooled(self) -> None:
+        self.drop_hangup()
+        self.conditions = Conditions((create_fault("gateway-0", "kill", 7, 20),))
+        self.assert_violations()
+        self.conditions = Conditions((create_fault("gateway-0", "kill", 10, 20),))
+        self.assert_violations("P2 hang-ups")
+
+    def test_p3_receipt_and_rejection_fails(self) -> None:
+        self.add_upload("first", "expired", 5)
+        self.assert_violations("P3 stable outcomes")
+
+    def test_p3_debit_beyond_ceiling_fails(self) -> None:
+        self.add_settlement("second", 1, 201, 5)
+        self.assert_violations("P3 allowance limits")
+
+    def test_p3_serial_settled_twice_fails(self) -> None:
+        self.add_settlement("second", 0, 10, 5)
+        self.assert_violations("P3 allowance limits")
+
+    def test_p3_overspend_within_ceiling_fails(self) -> None:
+        self.add_payment("second", 1, 200, "overspend", 5)
+        self.assert_violations("P3 decisions")
+
+    def test_p3_conflict_before_the_other_payment_was_sent_fails(self) -> None:
+        self.add_payment("second", 0, 10, "serial_conflict", -1)
+        self.assert_violations("P3 decisions")
+
+    def test_p3_wrong_rejection_fails(self) -> None:
+        self.add_payment("second", 1, 201, "overspend", 5, kind="expired")
+        self.assert_violations("P3 decisions")
+
+    def test_p3_expiry_is_allowed_only_after_the_deadline(self) -> None:
+        self.release_escrow()
+        self.add_payment("late", 1, 10, "expired", 20)
+        self.assert_violations()
+        self.add_payment("early", 2, 10, "expired", 5)
+        self.assert_violations("P3 decisions")
+
+    def test_p3_settlement_after_expiry_fails(self) -> None:
+        self.add_payment("late", 1, 10, "expired", 20)
+        self.add_settlement("later", 2, 10, 30)
+        self.release_escrow()
+        self.payer["balance"] -= 10
+        self.assert_violations("P3 decisions")
+
+    def test_p3_escrow_released_twice_fails(self) -> None:
+        self.release_escrow()
+        self.payer["balance"] += 200
+        self.assert_violations("P1/P7 final ledger")
+
+    def test_p4_concurrent_read_may_return_either_value(self) -> None:
+        self.add_read("payee", 1.5, 0)
+        self.add_read("payee", 1.5, 300)
+        self.assert_violations()
+
+    def test_p4_stale_payee_read_fails(self) -> None:
+        self.add_read("payee", 2.1, 0)
+        self.assert_violations("P4 reads")
+
+    def test_p4_stale_payer_read_fails(self) -> None:
+        self.add_read("payer", 2.1, 500, 500)
+        self.assert_violations("P4 reads")
+
+    def test_p4_read_of_unsent_payment_fails(self) -> None:
+        self.add_read("payee", 0.5, 300)
+        self.assert_violations("P4 reads")
+
+    def test_p5_snapshot_without_credit_in_transit_fails(self) -> None:
+        self.snapshot["balance_total"] = 500
+        self.assert_violations("P5 snapshots")
+
+    def test_p5_stale_snapshot_fails(self) -> None:
+        self.snapshot.update(balance_total=500, escrow_total=500)
+        self.assert_violations("P5 snapshots")
+
+    def test_p6_decision_deleted_before_retention_ends_fails(self) -> None:
+        self.add_upload("first", "retired", 50)
+        self.assert_violations("P3 stable outcomes")
+
+    def test_p7_lost_or_doubled_credit_fails(self) -> None:
+        for balance in (0, 600):
+            self.payee["balance"] = balance
+            self.assert_violations("P1/P7 final ledger")
+
+    def test_p8_settled_damaged_packet_fails(self) -> None:
+        self.add_upload("first", "settled", 5)["intact"] = False
+        self.assert_violations("P3/P8 damaged packets")
+
+    def test_p8_damaged_copy_blocking_the_intact_one_fails(self) -> None:
+        self.add_upload("second", "tampered", 5)["intact"] = False
+        self.add_payment("second", 1, 10, "tampered", 7)
+        self.assert_violations("P3 decisions")
+
+    def test_missing_final_record_fails(self) -> None:
+        self.records.remove(self.payee)
+        self.assert_violations("completeness")
+
+    def test_empty_history_fails(self) -> None:
+        self.records.clear()
+        self.assert_violations("completeness")
+
+    def test_malformed_line_error_names_line_and_field(self) -> None:
+        self.records[0]["amount"] = "1000"
+        with self.assertRaisesRegex(ValueError, "line 1: amount .* got '1000'"):
+            self.assert_violations()
