@@ -33,17 +33,18 @@ def main() -> int:
         "--report", type=Path, help="the run's report; needed with faults or expiring allowances"
     )
     arguments = parser.parse_args()
-    conditions = Conditions()
-    try:
-        if arguments.report:
-            conditions = parse_conditions(json.loads(arguments.report.read_text()))
-    except (OSError, KeyError, TypeError, ValueError) as error:
-        parser.error(f"cannot read report {arguments.report}: {error!r}")
     try:
         with arguments.history.open() as lines:
             history = parse_history(lines)
     except (OSError, ValueError) as error:
         parser.error(f"cannot read history {arguments.history}: {error}")
+    conditions = Conditions()
+    try:
+        if arguments.report:
+            gateway_count = len({upload.gateway for upload in history.uploads})
+            conditions = parse_conditions(json.loads(arguments.report.read_text()), gateway_count)
+    except (OSError, KeyError, TypeError, ValueError) as error:
+        parser.error(f"cannot read report {arguments.report}: {error!r}")
     print_coverage(history, conditions)
     violations = find_violations(history, conditions)
     for check_name, messages in violations.items():

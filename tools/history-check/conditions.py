@@ -33,17 +33,19 @@ class Conditions:
 
     faults: tuple[Fault, ...] = ()
     earliest_expiry_us: float = math.inf
+    gateway_count: int = 2
 
     @cached_property
     def outages(self) -> list[tuple[float, float]]:
-        """The intervals, in order, in which a shard of 3 replicas may have had no majority."""
-        node_faults = [fault for fault in self.faults if fault.server.startswith("node-")]
-        times = sorted({time for fault in node_faults for time in (fault.start_us, fault.end_us)})
+        """The intervals, in order, with no gateway or with no majority for some shard."""
+        times = sorted({time for fault in self.faults for time in (fault.start_us, fault.end_us)})
+        return [interval for interval in pairwise(times) if self._is_outage(interval[0])]
 
-        def count_faulted_nodes(time_us: float) -> int:
-            return len({f.server for f in node_faults if f.start_us <= time_us < f.end_us})
-
-        return [interval for interval in pairwise(times) if count_faulted_nodes(interval[0]) > 1]
+    def _is_outage(self, time_us: float) -> bool:
+        servers = {f.server for f in self.faults if f.start_us <= time_us < f.end_us}
+        node_count = sum(server.startswith("node-") for server in servers)
+        # On up to 5 nodes, any two hold a majority of some shard's 3 replicas.
+        return node_count >= 2 or len(servers) - node_count >= self.gateway_count
 
     def compute_settlement_deadline(self, sent_us: float) -> float:
         """Returns when 30 s have passed since sent_us, not counting outages."""
@@ -67,7 +69,7 @@ class Conditions:
         return True
 
 
-def parse_conditions(report: dict[str, Any]) -> Conditions:
+def parse_conditions(report: dict[str, Any], gateway_count: int) -> Conditions:
     """Raises ValueError if the report does not list every fault of its workload."""
     workload = report["workload"]
 
@@ -92,9 +94,8 @@ def parse_conditions(report: dict[str, Any]) -> Conditions:
         for server in actual["servers"]
     )
     expiry = workload["expiring_allowances"]
-    if expiry["fraction"] == 0:
-        return Conditions(faults)
-    return Conditions(faults, convert_run_time(expiry["at_s"]) - DEADLINE_TOLERANCE_US)
+    deadline_us = convert_run_time(expiry["at_s"]) if expiry["fraction"] else math.inf
+    return Conditions(faults, deadline_us - DEADLINE_TOLERANCE_US, gateway_count)
 
 
 def convert_run_time(seconds: float) -> float:

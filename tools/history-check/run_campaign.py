@@ -2,32 +2,28 @@
 """Records benchmark histories under seeded faults, and checks each with check_history.py."""
 
 import argparse
+import contextlib
 import json
+import os
 import subprocess
 import sys
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from workloads import generate_scenario
+from workloads import Scenario, generate_scenario
 
 TOOL_DIRECTORY = Path(__file__).resolve().parent
 OFFPAY = TOOL_DIRECTORY.parents[1] / "bin" / "offpay"
+# Thread pools sized for the whole machine would make up to 16 servers compete for it.
+SERVER_JAVA_OPTIONS = "-XX:ActiveProcessorCount=4"
 
 
-def run_logged(command: list[str], log_file: Path) -> int:
-    """Runs command in the directory of log_file, and returns its exit status."""
-    with log_file.open("w") as log:
-        return subprocess.call(command, cwd=log_file.parent, stdout=log, stderr=log)
-
-
-def run_scenario(seed: int, output_directory: Path) -> bool:
-    """Returns whether the benchmark and the independent check both passed."""
-    scenario = generate_scenario(seed)
-    directory = output_directory / f"seed-{seed}"
-    directory.mkdir()
+def record_history(scenario: Scenario, directory: Path) -> int:
+    """Runs the benchmark in directory, and returns its exit status."""
     (directory / "workload.json").write_text(json.dumps(scenario.workload, indent=2))
-    bench_command = [
+    command = [
         str(OFFPAY),
         "bench",
         "--workload=workload.json",
@@ -36,14 +32,39 @@ def run_scenario(seed: int, output_directory: Path) -> bool:
         f"--nodes={scenario.node_count}",
         f"--gateways={scenario.gateway_count}",
     ]
-    bench_status = run_logged(bench_command, directory / "bench.log")
-    check_command = [
-        sys.executable,
-        str(TOOL_DIRECTORY / "check_history.py"),
-        "history.jsonl",
-        "--report=report.json",
-    ]
-    check_status = run_logged(check_command, directory / "check.log")
+    environment = {
+        "OFFPAY_NODE_JAVA_OPTS": SERVER_JAVA_OPTIONS,
+        "OFFPAY_GATEWAY_JAVA_OPTS": SERVER_JAVA_OPTIONS,
+        **os.environ,
+        "OFFPAY_JAVA_OPTS": f"-Djava.io.tmpdir={directory.resolve()}",
+    }
+    with (
+        (directory / "bench.log").open("w") as log,
+        subprocess.Popen(command, cwd=directory, env=environment, stdout=log, stderr=log) as bench,
+    ):
+        while bench.poll() is None:
+            link_server_logs(directory)
+            time.sleep(1)
+    return bench.returncode
+
+
+def link_server_logs(directory: Path) -> None:
+    """Hard links keep the logs after the benchmark has deleted its cluster."""
+    with contextlib.suppress(FileNotFoundError):
+        for log_file in directory.glob("offpay-*/*/server.log"):
+            link = directory / f"{log_file.parent.name}.log"
+            if not link.exists():
+                link.hardlink_to(log_file)
+
+
+def run_scenario(seed: int, output_directory: Path) -> bool:
+    """Returns whether the benchmark and the independent check both passed."""
+    directory = output_directory / f"seed-{seed}"
+    directory.mkdir()
+    bench_status = record_history(generate_scenario(seed), directory)
+    command = [str(TOOL_DIRECTORY / "check_history.py"), "history.jsonl", "--report=report.json"]
+    with (directory / "check.log").open("w") as log:
+        check_status = subprocess.call(command, cwd=directory, stdout=log, stderr=log)
     print(f"{directory}: exit status {bench_status} (bench), {check_status} (check)", flush=True)
     return bench_status == check_status == 0
 
@@ -62,9 +83,9 @@ def print_fault_counts(output_directory: Path) -> None:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("output_directory", type=Path, help="must not exist; 100 MB for each run")
+    parser.add_argument("output_directory", type=Path, help="must not exist; 150 MB for each run")
     parser.add_argument("--first-seed", type=int, default=1, help="default: %(default)s")
-    parser.add_argument("--runs", type=int, default=12, help="default: %(default)s")
+    parser.add_argument("--runs", type=int, default=8, help="default: %(default)s")
     parser.add_argument("--jobs", type=int, default=2, help="clusters at once; default: 2")
     arguments = parser.parse_args()
     if min(arguments.runs, arguments.jobs) < 1:

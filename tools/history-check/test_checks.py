@@ -111,6 +111,14 @@ class ChecksTest(unittest.TestCase):
         self.conditions = Conditions((first_fault, create_fault("node-1", "pause", 10, 13)))
         self.assert_violations("P2 settlement time")
 
+    def test_p2_gateway_faults_extend_the_deadline_only_if_none_is_left(self) -> None:
+        self.upload["end_us"] = int(convert_run_time(35))
+        faults = tuple(create_fault(f"gateway-{index}", "kill", 0, 10) for index in range(2))
+        self.conditions = Conditions(faults, gateway_count=2)
+        self.assert_violations()
+        self.conditions = Conditions(faults, gateway_count=3)
+        self.assert_violations("P2 settlement time")
+
     def test_p2_payment_without_verdict_fails(self) -> None:
         self.add_payment("second", 1, 10, "settled", 5).update(outcome=None, verdict_sha256=None)
         self.assert_violations("P2 settlement time")

@@ -4,7 +4,7 @@ import itertools
 import unittest
 
 from conditions import convert_run_time, parse_conditions
-from workloads import ACTIONS, generate_scenario
+from workloads import RESTART_ACTIONS, STALL_ACTIONS, generate_scenario
 
 
 class WorkloadsTest(unittest.TestCase):
@@ -17,7 +17,7 @@ class WorkloadsTest(unittest.TestCase):
             faults = generate_scenario(seed).workload["faults"]
             self.assertEqual(
                 {(fault["action"], fault["target"]) for fault in faults},
-                set(itertools.product(ACTIONS, ["node", "gateway"])),
+                set(itertools.product(RESTART_ACTIONS + STALL_ACTIONS, ["node", "gateway"])),
             )
 
     def test_parse_conditions_overlap_with_recovery_is_an_outage(self) -> None:
@@ -32,4 +32,4 @@ class WorkloadsTest(unittest.TestCase):
             ],
         }
         expected = [(convert_run_time(5), convert_run_time(7))]
-        self.assertEqual(parse_conditions(report).outages, expected)
+        self.assertEqual(parse_conditions(report, gateway_count=2).outages, expected)

@@ -1,14 +1,17 @@
 """Generates the benchmark workloads of a fault campaign from seeds."""
 
-import itertools
 import random
 from dataclasses import dataclass
 from typing import Any
 
-ACTIONS = ("kill", "pause", "partition", "wipe", "rollback")
-DURATION_S = 80
+RESTART_ACTIONS = ("kill", "wipe", "rollback")
+STALL_ACTIONS = ("pause", "partition")
+DURATION_S = 120
+# A server takes 20 s or more to start on a busy machine. More frequent restarts keep it down.
+RESTART_INTERVAL_S = 30
+FAULT_DURATIONS_S = (1, 2, 3, 6)
 GATEWAY_COUNT = 3
-FAULT_COUNTS = {"node": 12, "gateway": 7}
+FAULT_COUNTS = {"node": 17, "gateway": 11}
 
 
 @dataclass(frozen=True)
@@ -63,24 +66,26 @@ def generate_faults(
     generator: random.Random, target: str, server_count: int
 ) -> list[dict[str, Any]]:
     """Draws faults of every action. They may overlap, on up to server_count servers at once."""
-    actions = itertools.cycle(generator.sample(ACTIONS, len(ACTIONS)))
     faulted_counts = [0] * DURATION_S
     faults: list[dict[str, Any]] = []
-    while len(faults) < FAULT_COUNTS[target]:
-        duration_s = generator.choice([1, 2, 3, 6])
-        at_s = generator.randrange(1, DURATION_S - duration_s)
-        count = generator.choice([1, 1, 1, 1, 2])
+
+    def try_add_fault(action: str, at_s: int) -> None:
+        # A shard that loses a majority of its disks waits for an operator, by design.
+        is_disk_loss = target == "node" and action in ("wipe", "rollback")
+        count = 1 if is_disk_loss else generator.choice([1, 1, 2])
+        duration_s = generator.choice(FAULT_DURATIONS_S)
         seconds = range(at_s, at_s + duration_s)
         if all(faulted_counts[second] + count <= server_count for second in seconds):
             for second in seconds:
                 faulted_counts[second] += count
-            faults.append(
-                {
-                    "at_s": at_s,
-                    "action": next(actions),
-                    "target": target,
-                    "count": count,
-                    "duration_s": duration_s,
-                }
-            )
+            timing = {"at_s": at_s, "duration_s": duration_s}
+            faults.append({**timing, "action": action, "target": target, "count": count})
+
+    restart_actions = [*RESTART_ACTIONS, generator.choice(RESTART_ACTIONS)]
+    generator.shuffle(restart_actions)
+    for index, action in enumerate(restart_actions):
+        try_add_fault(action, index * RESTART_INTERVAL_S + generator.randint(3, 8))
+    while len(faults) < FAULT_COUNTS[target]:
+        at_s = generator.randrange(1, DURATION_S - max(FAULT_DURATIONS_S))
+        try_add_fault(STALL_ACTIONS[len(faults) % len(STALL_ACTIONS)], at_s)
     return sorted(faults, key=lambda fault: fault["at_s"])
