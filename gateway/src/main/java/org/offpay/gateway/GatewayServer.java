@@ -4,6 +4,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.vertx.ext.web.Router;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
@@ -12,14 +13,22 @@ import org.offpay.gateway.http.Listeners;
 import org.offpay.gateway.http.UploadHandler;
 import org.offpay.gateway.packets.Cluster;
 import org.offpay.gateway.packets.CryptoWorkers;
+import org.offpay.gateway.packets.LedgerCluster;
 import org.offpay.gateway.packets.PacketPipeline;
 import org.offpay.gateway.routes.JsonApi;
 import org.offpay.gateway.spool.Spool;
+import org.offpay.gateway.warmup.WarmUp;
+import org.offpay.keyring.KeyFiles;
+import org.offpay.keyring.KeyRingDocument;
+import org.offpay.keyring.KeyRingOpener;
+import org.offpay.keyring.OnlineKeys;
 import org.offpay.nativecrypto.NativeCryptoProvider;
 import org.offpay.rpc.config.GatewayConfig;
 import org.offpay.rpc.document.DocumentType;
+import org.offpay.rpc.document.DocumentWatcher;
 import org.offpay.rpc.ledger.LedgerClient;
 import org.offpay.rpc.monitoring.MonitoringServer;
+import org.offpay.rpc.tls.Identity;
 import org.offpay.rpc.tls.TlsCredentials;
 import org.offpay.rpc.transport.Transport;
 import org.slf4j.Logger;
@@ -39,6 +48,10 @@ public final class GatewayServer implements AutoCloseable {
 
   /** What a processor can verify in 16 s. */
   private static final int CACHE_CAPACITY = Math.min(PROCESSOR_COUNT, 8) << 17;
+
+  /** Set and explained in {@code gateway.options}. */
+  private static final Duration MAX_WARM_UP_DURATION =
+      Duration.ofSeconds(Long.getLong("offpay.warmUp.maxSeconds", 0));
 
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
@@ -78,7 +91,7 @@ public final class GatewayServer implements AutoCloseable {
                 DocumentType.TOPOLOGY.readInitialValue(directory),
                 config.peerAddresses(),
                 dataDirectory));
-    Cluster cluster = new LedgerCluster(ledger, directory);
+    Cluster cluster = new LedgerCluster(ledger, watchKeys(ledger, directory));
     KeyMetrics.registerGauges(registry, () -> cluster.getKeys().getRing());
 
     CryptoWorkers workers = addResource(new CryptoWorkers(PROCESSOR_COUNT));
@@ -92,8 +105,16 @@ public final class GatewayServer implements AutoCloseable {
         addResource(
             new JsonApi(ledger, cluster::getKeys, NativeCryptoProvider.INSTANCE, credentials));
     Listeners listeners = addResource(new Listeners(credentials, EVENT_LOOP_COUNT));
-    readinessProblem = Optional.of("warming up");
-    WarmUp.warmUpPacketPath(listeners, workers, dataDirectory.resolve("warm-up"));
+
+    runWarmUp(
+        new WarmUp(
+            listeners,
+            workers,
+            directory,
+            Identity.ofGateway(config.gatewayId()),
+            dataDirectory.resolve("warm-up")));
+    // Opens the links to the nodes that are up, so that no upload waits for a handshake.
+    ledger.getTopology().nodes().forEach(node -> ledger.getShardClient().getNodeStatus(node.id()));
     Router publicRouter = Router.router(listeners.getVertx());
     Router bankRouter = Router.router(listeners.getVertx());
     api.mountPublicRoutes(publicRouter);
@@ -107,6 +128,26 @@ public final class GatewayServer implements AutoCloseable {
         config.gatewayId(),
         config.publicListenAddress(),
         config.bankListenAddress());
+  }
+
+  private static DocumentWatcher<OnlineKeys> watchKeys(LedgerClient ledger, Path directory) {
+    KeyRingOpener opener =
+        new KeyRingOpener(NativeCryptoProvider.INSTANCE, KeyFiles.readWrappingKey(directory));
+    DocumentType<OnlineKeys> type = KeyRingDocument.createOpenedType(opener::openRing);
+    return ledger.getDocuments().watchDocument(type, type.readInitialValue(directory));
+  }
+
+  /** A failure only costs speed, so it is logged. */
+  private void runWarmUp(WarmUp warmUp) {
+    if (MAX_WARM_UP_DURATION.isZero()) {
+      return;
+    }
+    readinessProblem = Optional.of("warming up");
+    try {
+      logger.info("Completed {}% of the warm-up", warmUp.sendRequests(MAX_WARM_UP_DURATION));
+    } catch (IOException | RuntimeException e) {
+      logger.warn("Warm-up failed, so the first requests will be slow", e);
+    }
   }
 
   private <T extends AutoCloseable> T addResource(T resource) {

@@ -1,5 +1,6 @@
 package org.offpay.keyring;
 
+import java.util.function.Function;
 import org.offpay.protocol.crypto.PortableCryptoProvider;
 import org.offpay.rpc.document.DocumentType;
 
@@ -10,6 +11,17 @@ public record KeyRingDocument(byte[] signedRing) {
 
   public static final DocumentType<KeyRingDocument> TYPE =
       DocumentType.ofJson(NAME, KeyRingDocument.class);
+
+  /** Returns the read-only type under which a gateway watches the document. */
+  public static DocumentType<OnlineKeys> createOpenedType(
+      Function<KeyRingDocument, OnlineKeys> opener) {
+    return new DocumentType<>(
+        NAME,
+        TYPE.decoder().andThen(opener),
+        keys -> {
+          throw new UnsupportedOperationException("a gateway cannot sign a key ring");
+        });
+  }
 
   /** Decodes the ring and verifies its root signature. */
   public KeyRing decodeRing() {

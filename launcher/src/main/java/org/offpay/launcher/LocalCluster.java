@@ -57,7 +57,7 @@ public final class LocalCluster implements Closeable {
             ? Optional.of(ClusterNetwork.installProxies(directory, ports))
             : Optional.empty();
     network.ifPresent(resources::push);
-    servers = new LocalServers(directory, options.capacity());
+    servers = new LocalServers(directory, options.capacity(), options.warmedUp());
     resources.push(servers::deleteCluster);
     servers.startAll();
     admin = ClusterAdmin.connect(directory);

@@ -18,7 +18,11 @@ import org.offpay.ledger.api.Limits;
  * @param partitionable whether servers connect through proxies, which partitions need
  */
 public record LocalClusterOptions(
-    int nodeCount, int gatewayCount, MachineCapacity capacity, boolean partitionable) {
+    int nodeCount,
+    int gatewayCount,
+    MachineCapacity capacity,
+    boolean partitionable,
+    boolean warmedUp) {
   private static final int MAX_SERVER_COUNT = 64;
 
   public LocalClusterOptions {
@@ -27,7 +31,7 @@ public record LocalClusterOptions(
   }
 
   public LocalClusterOptions(int nodeCount, int gatewayCount) {
-    this(nodeCount, gatewayCount, MachineCapacity.detect(), false);
+    this(nodeCount, gatewayCount, MachineCapacity.detect(), false, false);
   }
 
   /** Pins the servers to CPUs given as for {@code taskset --cpu-list}. */
@@ -35,7 +39,7 @@ public record LocalClusterOptions(
     CpuList cpus = CpuList.parse(cpuList);
     MachineCapacity pinned =
         new MachineCapacity(cpus.cpuCount(), capacity.memoryMib(), Optional.of(cpus));
-    return new LocalClusterOptions(nodeCount, gatewayCount, pinned, partitionable);
+    return new LocalClusterOptions(nodeCount, gatewayCount, pinned, partitionable, warmedUp);
   }
 
   /** Sizes the servers' thread pools for at most {@code cpuCount} CPUs, without pinning them. */
@@ -43,11 +47,16 @@ public record LocalClusterOptions(
     MachineCapacity limited =
         new MachineCapacity(
             Math.min(cpuCount, capacity.cpuCount()), capacity.memoryMib(), capacity.pinnedCpus());
-    return new LocalClusterOptions(nodeCount, gatewayCount, limited, partitionable);
+    return new LocalClusterOptions(nodeCount, gatewayCount, limited, partitionable, warmedUp);
   }
 
   public LocalClusterOptions withPartitionSupport() {
-    return new LocalClusterOptions(nodeCount, gatewayCount, capacity, true);
+    return new LocalClusterOptions(nodeCount, gatewayCount, capacity, true, warmedUp);
+  }
+
+  /** Lets the gateways warm up as in production, which takes about 30 s of CPU each. */
+  public LocalClusterOptions withWarmUp() {
+    return new LocalClusterOptions(nodeCount, gatewayCount, capacity, partitionable, true);
   }
 
   /** Returns a layout on free loopback ports, with one shard for each node. */

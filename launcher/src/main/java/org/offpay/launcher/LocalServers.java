@@ -26,12 +26,15 @@ public final class LocalServers {
   private final ClusterDirectory directory;
   private final String clusterId;
   private final MachineCapacity capacity;
+  private final boolean warmedUp;
   private final Map<ServerId, ServerProcess> processes = new TreeMap<>();
 
   /** Attaches to every running server of {@code directory}, also one removed from the topology. */
-  public LocalServers(ClusterDirectory directory, MachineCapacity capacity) throws IOException {
+  public LocalServers(ClusterDirectory directory, MachineCapacity capacity, boolean warmedUp)
+      throws IOException {
     this.directory = directory;
     this.capacity = capacity;
+    this.warmedUp = warmedUp;
     clusterId = directory.readConfig().clusterId();
     try (Stream<Path> entries = Files.list(directory.getPath())) {
       entries
@@ -56,6 +59,9 @@ public final class LocalServers {
         directory.listServers().stream().filter(other -> other.kind() == server.kind()).count();
     List<String> options =
         new ArrayList<>(capacity.getJavaOptions(server.kind(), (int) sameKindCount));
+    if (!warmedUp) {
+      options.add("-Doffpay.warmUp.maxSeconds=0");
+    }
     options.addAll(extraJavaOptions);
     getProcess(server).start(options, capacity.pinnedCpus());
   }

@@ -139,7 +139,7 @@ public final class BenchCommand implements Callable<Integer> {
     if (clusterPath != null) {
       return run.runOn(TargetCluster.attach(ClusterOption.resolveConfigFile(clusterPath)));
     }
-    LocalClusterOptions options = new LocalClusterOptions(nodeCount, gatewayCount);
+    LocalClusterOptions options = new LocalClusterOptions(nodeCount, gatewayCount).withWarmUp();
     progress.reportStep("starting " + nodeCount + " nodes and " + gatewayCount + " gateways");
     try (TargetCluster target =
         TargetCluster.start(cpuList == null ? options : options.withCpus(cpuList), workload)) {

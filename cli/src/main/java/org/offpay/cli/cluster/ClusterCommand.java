@@ -99,7 +99,7 @@ public final class ClusterCommand {
   }
 
   private static LocalServers attachServers(ClusterDirectory directory) throws IOException {
-    return new LocalServers(directory, MachineCapacity.detect());
+    return new LocalServers(directory, MachineCapacity.detect(), /* warmedUp= */ true);
   }
 
   private static void checkCount(String option, @Nullable Integer requestedCount, int actualCount) {

@@ -59,6 +59,10 @@ public final class CryptoWorkers implements AutoCloseable {
     }
   }
 
+  int getThreadCount() {
+    return threadCount;
+  }
+
   /** The delay limit applies when other processes take some of the processors. */
   synchronized boolean isOverloaded() {
     Batch oldest = getQueue(Stage.VERIFY_UPLOADED).peek();

@@ -26,7 +26,7 @@ import org.offpay.rpc.cache.VerdictTable;
 public final class PacketPipeline {
 
   /** Bounds memory while shards are slow. Each shard's share is bounded by its client. */
-  private static final int MAX_ACTIVE_PACKETS = 250_000;
+  private static final int MAX_ACTIVE_PACKETS_PER_THREAD = 25_000;
 
   private static final CompletableFuture<UploadResult> PENDING =
       CompletableFuture.completedFuture(Undecided.PENDING);
@@ -112,7 +112,8 @@ public final class PacketPipeline {
     private final long receivedAtNanos = System.nanoTime();
     private final int cacheGeneration = PacketProcessor.getCacheGeneration(cluster.getKeys());
     private final boolean isOverloaded =
-        workers.isOverloaded() || activeResults.size() >= MAX_ACTIVE_PACKETS;
+        workers.isOverloaded()
+            || activeResults.size() >= MAX_ACTIVE_PACKETS_PER_THREAD * workers.getThreadCount();
     private final List<PacketTask> newTasks = new ArrayList<>();
 
     Submission(@Nullable Partition source) {

@@ -71,9 +71,9 @@ public final class NodeLink implements AutoCloseable {
   private boolean isTickScheduled;
   private boolean isClosed;
 
-  NodeLink(Transport transport, int nodeId, Address address, EventLoop eventLoop) {
+  NodeLink(Transport transport, Identity node, Address address, EventLoop eventLoop) {
     this.transport = transport;
-    this.node = Identity.ofNode(nodeId);
+    this.node = node;
     this.address = address;
     this.eventLoop = eventLoop;
   }

@@ -47,7 +47,7 @@ public final class NodeLinks implements AutoCloseable {
       if (link != null && link.getAddress().equals(address)) {
         obsoleteLinks.remove(node.id());
       } else {
-        links.put(node.id(), new NodeLink(transport, node.id(), address, eventLoops.get()));
+        links.put(node.id(), transport.createLink(node.id(), address, eventLoops.get()));
       }
     }
     obsoleteLinks.forEach(links::remove);

@@ -29,8 +29,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.offpay.rpc.config.Address;
+import org.offpay.rpc.tls.Identity;
 import org.offpay.rpc.tls.TlsCredentials;
 
 /**
@@ -46,6 +48,7 @@ public final class Transport implements AutoCloseable {
   private static final int RELOAD_INTERVAL_MILLIS = 1_000;
 
   private final TlsCredentials credentials;
+  private final IntFunction<Identity> nodeIdentities;
   private final EventLoopGroup eventLoops;
   private final ChannelGroup channels;
   private final Set<Connection> clientConnections = ConcurrentHashMap.newKeySet();
@@ -67,6 +70,12 @@ public final class Transport implements AutoCloseable {
   }
 
   public Transport(TlsCredentials credentials, int threadCount) {
+    this(credentials, threadCount, Identity::ofNode);
+  }
+
+  private Transport(
+      TlsCredentials credentials, int threadCount, IntFunction<Identity> nodeIdentities) {
+    this.nodeIdentities = nodeIdentities;
     this.credentials = credentials;
     eventLoops =
         new MultiThreadIoEventLoopGroup(
@@ -82,6 +91,13 @@ public final class Transport implements AutoCloseable {
                         .pipeline()
                         .fireUserEventTriggered(Connection.Event.CREDENTIALS_CHANGED)));
     blockingExecutor.execute(this::reloadCredentialsUntilClosed);
+  }
+
+  /**
+   * Returns a transport for warm-up, whose links accept only {@code self} and never a real node.
+   */
+  public static Transport createLoopback(TlsCredentials credentials, Identity self) {
+    return new Transport(credentials, 1, nodeId -> self);
   }
 
   public TlsCredentials getCredentials() {
@@ -100,7 +116,7 @@ public final class Transport implements AutoCloseable {
 
   /** Returns a new link that runs, and completes its calls, on {@code eventLoop}. */
   public NodeLink createLink(int nodeId, Address address, EventLoop eventLoop) {
-    return new NodeLink(this, nodeId, address, eventLoop);
+    return new NodeLink(this, nodeIdentities.apply(nodeId), address, eventLoop);
   }
 
   /** Returns the next I/O thread in round-robin order. */

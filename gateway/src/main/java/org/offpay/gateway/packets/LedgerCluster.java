@@ -1,39 +1,28 @@
-package org.offpay.gateway;
+package org.offpay.gateway.packets;
 
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.offpay.gateway.packets.Cluster;
-import org.offpay.keyring.KeyFiles;
-import org.offpay.keyring.KeyRingDocument;
-import org.offpay.keyring.KeyRingOpener;
 import org.offpay.keyring.OnlineKeys;
-import org.offpay.nativecrypto.NativeCryptoProvider;
 import org.offpay.protocol.PacketDigest;
 import org.offpay.rpc.config.Topology;
-import org.offpay.rpc.document.DocumentType;
 import org.offpay.rpc.document.DocumentWatcher;
 import org.offpay.rpc.ledger.LedgerClient;
 import org.offpay.rpc.transport.Service;
 
 /** The packet path's view of the real cluster. */
-final class LedgerCluster implements Cluster {
+public final class LedgerCluster implements Cluster {
+  /** A lookup costs far less than the message that carries it, so few nodes hold the cache. */
+  private static final int NODES_PER_CACHE_NODE = 4;
+
+  private static final int MIN_CACHE_NODE_COUNT = 3;
+
   private final LedgerClient ledger;
   private final DocumentWatcher<OnlineKeys> keyWatcher;
 
-  LedgerCluster(LedgerClient ledger, Path directory) {
+  public LedgerCluster(LedgerClient ledger, DocumentWatcher<OnlineKeys> keyWatcher) {
     this.ledger = ledger;
-    KeyRingOpener opener =
-        new KeyRingOpener(NativeCryptoProvider.INSTANCE, KeyFiles.readWrappingKey(directory));
-    DocumentType<OnlineKeys> type =
-        new DocumentType<>(
-            KeyRingDocument.NAME,
-            content -> opener.openRing(KeyRingDocument.TYPE.decoder().apply(content)),
-            keys -> {
-              throw new UnsupportedOperationException("a gateway cannot sign a key ring");
-            });
-    keyWatcher = ledger.getDocuments().watchDocument(type, type.readInitialValue(directory));
+    this.keyWatcher = keyWatcher;
   }
 
   @Override
@@ -54,7 +43,9 @@ final class LedgerCluster implements Cluster {
   @Override
   public int selectCacheNode(PacketDigest digest) {
     List<Topology.Node> nodes = ledger.getTopology().nodes();
-    return nodes.get(Math.floorMod(digest.hashCode(), nodes.size())).id();
+    int cacheNodeCount =
+        Math.max(Math.min(MIN_CACHE_NODE_COUNT, nodes.size()), nodes.size() / NODES_PER_CACHE_NODE);
+    return nodes.get(Math.floorMod(digest.hashCode(), cacheNodeCount)).id();
   }
 
   @Override
