@@ -107,9 +107,12 @@ public final class LocalServers {
 
   /** Stops the gateways first, so that the nodes can still decide their uploads. */
   public void stopAll() throws IOException {
-    List<ServerProcess> nodesThenGateways = listProcesses();
-    for (int index = nodesThenGateways.size() - 1; index >= 0; index--) {
-      nodesThenGateways.get(index).stop();
+    for (ServerId.Kind kind : List.of(ServerId.Kind.GATEWAY, ServerId.Kind.NODE)) {
+      ServerProcess.stopAll(
+          listServers().stream()
+              .filter(server -> server.kind() == kind)
+              .map(this::getProcess)
+              .toList());
     }
   }
 

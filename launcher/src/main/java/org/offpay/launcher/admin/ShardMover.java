@@ -3,9 +3,12 @@ package org.offpay.launcher.admin;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.offpay.launcher.ServerId;
@@ -16,6 +19,7 @@ import org.offpay.rpc.config.Topology;
 import org.offpay.rpc.config.Topology.Node;
 import org.offpay.rpc.config.Topology.Shard;
 import org.offpay.rpc.config.Topology.ShardState;
+import org.offpay.rpc.document.ClusterDocuments;
 import org.offpay.rpc.shard.NodeStatus;
 
 /**
@@ -105,7 +109,17 @@ public final class ShardMover {
             target.replicas().stream().anyMatch(nodeId -> Objects.equals(nodeId, status.leaderId()))
                 ? Optional.empty()
                 : Optional.of("shard " + target.id() + " has no leader in " + target.replicas()));
+    if (target.id() == 0 && !addedNodeIds.isEmpty()) {
+      waitForTopologyPolls();
+    }
     applyStep(target);
+  }
+
+  /** Servers can learn of shard 0's new replicas only from its old ones. */
+  private static void waitForTopologyPolls() {
+    new CompletableFuture<Boolean>()
+        .completeOnTimeout(true, 2 * ClusterDocuments.POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
+        .join();
   }
 
   /** Publishes the placement of one shard, and waits until its Raft group has those members. */
@@ -138,6 +152,12 @@ public final class ShardMover {
   }
 
   private static Topology replaceShard(Topology topology, Shard shard) {
+    // Nodes without a current member among them would found a second, empty Raft group.
+    if (shard.id() < topology.shards().size()
+        && Collections.disjoint(topology.getShard(shard.id()).replicas(), shard.replicas())) {
+      throw new IllegalStateException(
+          "another command has moved shard " + shard.id() + ": repeat this one");
+    }
     List<Shard> shards = new ArrayList<>(topology.shards());
     shards.removeIf(other -> other.id() == shard.id());
     shards.add(shard.id(), shard);

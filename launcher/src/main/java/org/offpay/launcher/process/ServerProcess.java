@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.input.ReversedLinesFileReader;
 import org.jspecify.annotations.Nullable;
@@ -69,16 +70,30 @@ public final class ServerProcess {
     Files.writeString(pidFile, process.pid() + "\n");
   }
 
-  /** Sends SIGTERM, then SIGKILL after a timeout, and waits for the exit. */
+  /** Stops this server as {@link #stopAll} does. */
   public void stop() throws IOException {
-    Optional<ProcessHandle> running = findRunningProcess();
-    if (running.isPresent()) {
-      setPaused(false);
-      sampleUsage();
-      running.get().destroy();
-      running.get().onExit().completeOnTimeout(running.get(), STOP_TIMEOUT_SECONDS, SECONDS).join();
+    stopAll(List.of(this));
+  }
+
+  /**
+   * Sends SIGTERM to all servers, SIGKILL to any that exceeds a timeout, and waits for the exits.
+   */
+  public static void stopAll(List<ServerProcess> servers) throws IOException {
+    List<CompletableFuture<?>> exits = new ArrayList<>();
+    for (ServerProcess server : servers) {
+      Optional<ProcessHandle> running = server.findRunningProcess();
+      if (running.isPresent()) {
+        server.setPaused(false);
+        server.sampleUsage();
+        running.get().destroy();
+        exits.add(
+            running.get().onExit().completeOnTimeout(running.get(), STOP_TIMEOUT_SECONDS, SECONDS));
+      }
     }
-    kill();
+    exits.forEach(CompletableFuture::join);
+    for (ServerProcess server : servers) {
+      server.kill();
+    }
   }
 
   /** Sends SIGKILL and waits for the exit. */

@@ -8,6 +8,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.launcher.ClusterDirectory;
+import org.offpay.launcher.network.PortAllocator;
+import org.offpay.launcher.provision.ClusterLayout;
 import org.offpay.launcher.sample.SampleBank;
 import org.offpay.launcher.sample.SampleWallet;
 import org.offpay.systemtests.support.CommandResult;
@@ -16,7 +18,7 @@ class ClusterCommandTest {
   @TempDir private Path root;
 
   @Test
-  void cluster_upRestartDownAndUpAgain_keepsTheLedger() throws IOException {
+  void cluster_onlyNodeReplacedThenRestartedAndStopped_keepsTheLedger() throws IOException {
     ClusterDirectory directory = ClusterDirectory.of(root.resolve("my cluster"));
     String option = "--directory=" + directory.getPath();
     try {
@@ -28,10 +30,12 @@ class ClusterCommandTest {
         SampleWallet wallet =
             bank.createPayer(bank.createWallet("Alice"), 500, AllowanceRequest.of(200)).wallet();
 
+        replaceOnlyNode(directory);
+        assertThat(bank.readBalance(wallet).balance()).isEqualTo(300);
         CommandResult.runOffpay("cluster", "restart", option).requireSuccess();
         CommandResult.runOffpay("cluster", "down", option).requireSuccess();
         assertThat(CommandResult.runOffpay("status", "--cluster=" + directory.getPath()).output())
-            .contains("node-0: no response", "gateway-0: no response");
+            .contains("node-1: no response", "gateway-0: no response");
         assertThat(CommandResult.runOffpay("cluster", "up", option, "--nodes=3").requireFailure())
             .contains("the existing cluster has 1");
         CommandResult.runOffpay("cluster", "up", option).requireSuccess();
@@ -52,5 +56,17 @@ class ClusterCommandTest {
     assertThat(CommandResult.runOffpay("cluster", "down", option, "--delete").requireFailure())
         .contains("never started");
     assertThat(root.resolve("offline")).isNotEmptyDirectory();
+  }
+
+  /** The old and the new replica set have no member in common. */
+  private static void replaceOnlyNode(ClusterDirectory directory) throws IOException {
+    String option = "--cluster=" + directory.getPath();
+    try (PortAllocator ports = new PortAllocator()) {
+      String address = ports.allocatePorts(ClusterLayout.NODE_PORT_COUNT).toString();
+      CommandResult.runOffpay("topology", "add-node", address, option).requireSuccess();
+      CommandResult.runOffpay("cluster", "up", "--directory=" + directory.getPath())
+          .requireSuccess();
+    }
+    CommandResult.runOffpay("topology", "remove", "node-0", option).requireSuccess();
   }
 }
