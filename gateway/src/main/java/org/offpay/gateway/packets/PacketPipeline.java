@@ -57,7 +57,7 @@ public final class PacketPipeline {
     cache = new VerdictTable(cacheCapacity);
     deferrer = new PacketDeferrer(spool);
     metrics = new PacketMetrics(registry);
-    processor = new PacketProcessor(cluster, workers, this::storeVerdict, deferrer, metrics);
+    processor = new PacketProcessor(cluster, workers, cache, deferrer, metrics);
     sharedCache = new SharedCache(cluster, cache, this::processUploads, metrics);
     Gauge.builder("offpay.gateway.crypto.backlog", workers::getBacklogSeconds)
         .baseUnit("seconds")
@@ -86,11 +86,6 @@ public final class PacketPipeline {
   private void processUploads(List<PacketTask> tasks) {
     metrics.countUploads(Handling.PROCESSED, tasks.size());
     processor.processTasks(tasks);
-  }
-
-  private void storeVerdict(PacketDigest digest, int generation, byte[] verdict) {
-    cache.storeVerdict(digest, generation, verdict);
-    sharedCache.storeVerdict(digest, generation, verdict);
   }
 
   private CompletableFuture<List<byte[]>> replayPackets(Partition partition, List<byte[]> packets) {

@@ -15,7 +15,6 @@ import org.offpay.keyring.OnlineKeys;
 import org.offpay.ledger.api.Decision;
 import org.offpay.protocol.BankSigner;
 import org.offpay.protocol.Outcome;
-import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.Protocol;
 import org.offpay.protocol.Verdict;
@@ -24,6 +23,7 @@ import org.offpay.protocol.encoding.ByteWriter;
 import org.offpay.protocol.upload.PacketCheck;
 import org.offpay.protocol.upload.UploadResult.Decided;
 import org.offpay.protocol.upload.UploadResult.Undecided;
+import org.offpay.rpc.cache.VerdictTable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,23 +43,18 @@ final class PacketProcessor {
   /** About 4 ms of work, so that a large request spreads over the processors. */
   private static final int MAX_BATCH_SIZE = 32;
 
-  /** Receives each verdict before its task completes. */
-  interface VerdictSink {
-    void storeVerdict(PacketDigest digest, int generation, byte[] verdict);
-  }
-
   private record VerifiedTask(PacketTask task, PacketCheck.Verified payment) {}
 
   private final Cluster cluster;
   private final CryptoWorkers workers;
-  private final VerdictSink cache;
+  private final VerdictTable cache;
   private final PacketDeferrer deferrer;
   private final PacketMetrics metrics;
 
   PacketProcessor(
       Cluster cluster,
       CryptoWorkers workers,
-      VerdictSink cache,
+      VerdictTable cache,
       PacketDeferrer deferrer,
       PacketMetrics metrics) {
     this.cluster = cluster;

@@ -72,12 +72,6 @@ final class SharedCache {
     missHandler.accept(misses);
   }
 
-  void storeVerdict(PacketDigest digest, int generation, byte[] verdict) {
-    if (estimator.isSharingWorthwhile() || HitRateEstimator.isSampled(digest)) {
-      selectQueue(digest).offerStore(new QueuedStore(new Store(digest, verdict), generation));
-    }
-  }
-
   private NodeQueue selectQueue(PacketDigest digest) {
     return queuesByNodeId.computeIfAbsent(cluster.selectCacheNode(digest), NodeQueue::new);
   }
@@ -164,11 +158,26 @@ final class SharedCache {
             && HitRateEstimator.isSampled(lookup.task().digest())) {
           estimator.recordSample(answers.get(index) != Miss.CLAIMED);
         }
+        if (answers.get(index) == Miss.CLAIMED) {
+          storeWhenDecided(lookup.task());
+        }
         if (lookup.kind() != LookupKind.PROBE && !applyAnswer(lookup.task(), answers.get(index))) {
           misses.add(lookup.task());
         }
       }
       return misses;
+    }
+
+    private void storeWhenDecided(PacketTask task) {
+      task.result()
+          .thenAccept(
+              result -> {
+                if (result instanceof Decided decided) {
+                  queue.offerStore(
+                      new QueuedStore(
+                          new Store(task.digest(), decided.encodedVerdict()), generation));
+                }
+              });
     }
 
     /** Returns whether {@code task} is now complete or is polling. */

@@ -47,7 +47,7 @@ public final class FakeCluster implements Cluster {
   volatile int shardCount = 2;
   volatile boolean isCacheUp;
   final VerdictCacheService cacheService = new VerdictCacheService(1 << 14);
-  final AtomicInteger cacheCallCount = new AtomicInteger();
+
   final AtomicInteger answeredCacheCallCount = new AtomicInteger();
 
   private final Path gatewayDirectory;
@@ -122,7 +122,7 @@ public final class FakeCluster implements Cluster {
       return CompletableFuture.failedFuture(
           new RpcException(RpcException.Reason.UNREACHABLE, "it is down"));
     }
-    cacheCallCount.incrementAndGet();
+
     CompletableFuture<byte[]> response = new CompletableFuture<>();
     CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS, Runnable::run)
         .execute(

@@ -6,7 +6,9 @@ import static org.offpay.gateway.packets.PipelineFixture.waitUntil;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -15,6 +17,7 @@ import org.offpay.keyring.KeyKind;
 import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.Protocol;
 import org.offpay.protocol.upload.UploadResult;
+import org.offpay.rpc.cache.CacheAnswer;
 import org.offpay.rpc.cache.CacheRequest;
 
 class SharedCacheTest {
@@ -74,17 +77,36 @@ class SharedCacheTest {
   @Test
   void uploadPackets_noCopiesThenCopies_stopsAndResumesSharing() {
     first.uploadPackets(createGarbage(0, true));
-    int callCount = cluster.cacheCallCount.get();
-    first.uploadPackets(createGarbage(1, false));
-    assertThat(cluster.cacheCallCount).hasValue(callCount);
+    assertThat(isLookedUp(createGarbage(1, false))).isFalse();
 
     List<byte[]> copies = createGarbage(2, true);
     second.uploadPackets(copies);
     first.uploadPackets(copies);
-    waitUntil(() -> cluster.answeredCacheCallCount.get() == cluster.cacheCallCount.get());
-    callCount = cluster.cacheCallCount.get();
-    first.uploadPackets(createGarbage(3, false));
-    assertThat(cluster.cacheCallCount).hasValueGreaterThan(callCount);
+    AtomicInteger series = new AtomicInteger(3);
+    waitUntil(() -> isLookedUp(createGarbage(series.getAndIncrement(), false)));
+  }
+
+  /** Uploads new packets to the first gateway, and returns whether the cache then knows them. */
+  private boolean isLookedUp(List<byte[]> packets) {
+    first.uploadPackets(packets);
+    byte[] lookup =
+        new CacheRequest(0, List.of(), List.of(PacketDigest.compute(packets.get(0)))).encode();
+    return CacheRequest.decodeAnswers(cluster.cacheService.answerRequest(lookup), 1).get(0)
+        != CacheAnswer.Miss.CLAIMED;
+  }
+
+  @Test
+  void uploadPackets_sharingStopsAfterClaim_stillStoresVerdict() {
+    List<byte[]> claimed = createGarbage(0, false);
+    first.uploadPackets(Stream.concat(claimed.stream(), createGarbage(0, true).stream()).toList());
+    byte[] lookups =
+        new CacheRequest(0, List.of(), claimed.stream().map(PacketDigest::compute).toList())
+            .encode();
+    waitUntil(
+        () ->
+            CacheRequest.decodeAnswers(cluster.cacheService.answerRequest(lookups), claimed.size())
+                .stream()
+                .allMatch(CacheAnswer.Hit.class::isInstance));
   }
 
   private static List<byte[]> createGarbage(int series, boolean isSampled) {
