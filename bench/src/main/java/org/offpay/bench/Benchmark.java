@@ -23,7 +23,7 @@ public final class Benchmark {
   public Benchmark(Workload workload, GeneratorId generator, Progress progress) {
     this.generator = generator;
     this.progress = progress;
-    plan = Planner.createPlan(generator.computeShare(workload));
+    plan = Planner.createPlan(generator.computeShare(workload), generator.count() > 1);
   }
 
   /** Plans a run with a single generator. */

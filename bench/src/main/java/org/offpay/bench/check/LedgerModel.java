@@ -82,6 +82,10 @@ public final class LedgerModel {
     return allowances.getCeiling(allowance) - spentAmounts[allowance];
   }
 
+  public long getAllowanceDeadlineMicros(int allowance) {
+    return deadlineMicros[allowance];
+  }
+
   long getUploadDeadlineMicros(int payment) {
     return deadlineMicros[payments.getAllowance(payment)];
   }

@@ -87,13 +87,11 @@ public final class ClusterMeter {
   }
 
   /** Returns the state of each active shard, in order. */
-  public List<ShardState> readShards() {
+  CompletableFuture<List<ShardState>> readShards() {
     return Futures.collectResults(
-            IntStream.range(0, shardClient.getTopology().getActiveShardCount())
-                .mapToObj(
-                    shard -> shardClient.call(shard, new ReadShard(), SHARD_TIMEOUT.toMillis()))
-                .toList())
-        .join();
+        IntStream.range(0, shardClient.getTopology().getActiveShardCount())
+            .mapToObj(shard -> shardClient.call(shard, new ReadShard(), SHARD_TIMEOUT.toMillis()))
+            .toList());
   }
 
   /** Returns the Prometheus text of each server that answers. */

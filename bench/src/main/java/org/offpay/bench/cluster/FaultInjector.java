@@ -11,8 +11,10 @@ import org.offpay.bench.BackgroundTasks;
 import org.offpay.bench.Progress;
 import org.offpay.bench.check.RunConditions.Outage;
 import org.offpay.bench.history.HistoryClock;
+import org.offpay.bench.history.HistoryWriter;
 import org.offpay.bench.http.GatewayActivity;
 import org.offpay.bench.report.Report.FaultFigures;
+import org.offpay.bench.report.Report.FaultPeriod;
 import org.offpay.bench.workload.Fault;
 import org.offpay.launcher.LocalCluster;
 import org.offpay.launcher.ServerId;
@@ -80,6 +82,7 @@ public final class FaultInjector {
    */
   public void runFault(Fault fault, long loadStartMicros, int preferredShard)
       throws InterruptedException {
+    long fileOffsetMicros = HistoryWriter.LOAD_START_MICROS - loadStartMicros;
     long endMicros = loadStartMicros + HistoryClock.toMicros(fault.getEndSeconds());
     HistoryClock.sleepUntil(loadStartMicros + HistoryClock.toMicros(fault.atSeconds()));
     activity.expectOutageUntil(endMicros);
@@ -87,18 +90,27 @@ public final class FaultInjector {
         fault.target() == Fault.Target.NODE ? rankNodes(preferredShard) : rankGateways();
     List<ServerId> servers = faulted.acquireServers(candidates, fault.count());
     progress.reportStep("fault " + fault.action() + " on " + servers);
+    List<FaultPeriod> periods = new CopyOnWriteArrayList<>();
     DoubleAccumulator recoverySeconds = new DoubleAccumulator(Math::max, 0);
     try (BackgroundTasks tasks = new BackgroundTasks("fault")) {
       for (ServerId server : servers) {
-        tasks.startTask(() -> recoverySeconds.accumulate(runOnServer(fault, server)));
+        tasks.startTask(
+            () -> {
+              FaultPeriod period = applyAndUndo(fault, server, fileOffsetMicros);
+              periods.add(period);
+              target.requireLocalCluster().waitUntilCaughtUp(server);
+              faulted.markRecovered(server);
+              recoverySeconds.accumulate(
+                  HistoryClock.toSeconds(
+                      HistoryClock.getMicros() + fileOffsetMicros - period.endUs()));
+            });
       }
       tasks.waitForAll();
     }
     progress.reportStep(servers + " caught up after " + recoverySeconds + " s");
-    List<String> names = servers.stream().map(ServerId::toString).toList();
     finishedFaults.add(
         new FaultFigures(
-            fault.atSeconds(), fault.action(), fault.target(), names, recoverySeconds.get()));
+            fault.atSeconds(), fault.action(), fault.target(), periods, recoverySeconds.get()));
   }
 
   public List<FaultFigures> listFaults() {
@@ -111,8 +123,7 @@ public final class FaultInjector {
     return faulted.listOutages();
   }
 
-  /** Returns the seconds from the end of the fault until the server has caught up. */
-  private double runOnServer(Fault fault, ServerId server)
+  private FaultPeriod applyAndUndo(Fault fault, ServerId server, long fileOffsetMicros)
       throws IOException, InterruptedException {
     long startMicros = HistoryClock.getMicros();
     Undo undo = applyFault(fault.action(), server);
@@ -124,9 +135,8 @@ public final class FaultInjector {
       int gateway = topology.gateways().indexOf(topology.getGateway(server.index()));
       activity.recordFailure(gateway, startMicros, undoMicros);
     }
-    target.requireLocalCluster().waitUntilCaughtUp(server);
-    faulted.markRecovered(server);
-    return HistoryClock.toSeconds(HistoryClock.getMicros() - undoMicros);
+    return new FaultPeriod(
+        server.toString(), startMicros + fileOffsetMicros, undoMicros + fileOffsetMicros);
   }
 
   private Undo applyFault(Fault.Action action, ServerId server) throws IOException {

@@ -19,7 +19,7 @@ public final class MeasurementWindow {
   /** Reads the counters that do not change while the cluster is idle. */
   public MeasurementWindow(ClusterMeter meter) {
     this.meter = meter;
-    initialShards = meter.readShards();
+    initialShards = meter.readShards().join();
     initialLedgerBytes = meter.measureNodeFootprint().ledgerBytes();
   }
 
@@ -51,7 +51,7 @@ public final class MeasurementWindow {
 
   private List<ShardFigures> computeShardFigures() {
     List<ShardFigures> figures = new ArrayList<>();
-    for (ShardState state : meter.readShards()) {
+    for (ShardState state : meter.readShards().exceptionally(shardDown -> List.of()).join()) {
       long paymentCount = state.paymentCount();
       long creditCount = state.creditCount();
       if (state.shard() < initialShards.size()) {

@@ -2,7 +2,9 @@ package org.offpay.bench.cluster;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import org.jspecify.annotations.Nullable;
 import org.offpay.bench.Progress;
 import org.offpay.bench.workload.Fault;
@@ -10,6 +12,7 @@ import org.offpay.bench.workload.Workload;
 import org.offpay.launcher.ClusterDirectory;
 import org.offpay.launcher.LocalCluster;
 import org.offpay.launcher.LocalClusterOptions;
+import org.offpay.launcher.ServerId;
 
 /**
  * The cluster that a benchmark runs on. Closing it deletes a cluster that {@link #start} created.
@@ -57,6 +60,22 @@ public record TargetCluster(
       }
     } catch (IllegalStateException crash) {
       progress.reportStep("warning: " + crash.getMessage());
+    }
+  }
+
+  /** Copies the log of every local server into {@code outputDirectory}, if possible. */
+  public void saveLogs(Path outputDirectory, Progress progress) {
+    try {
+      Files.createDirectories(outputDirectory);
+      for (ServerId server : directory.listServers()) {
+        Files.copy(
+            requireLocalCluster().getServers().getProcess(server).getLogFile(),
+            outputDirectory.resolve(server + ".log"),
+            StandardCopyOption.REPLACE_EXISTING);
+      }
+      progress.reportStep("saved the servers' logs in " + outputDirectory);
+    } catch (IOException exception) {
+      progress.reportStep("warning: cannot save the servers' logs: " + exception);
     }
   }
 

@@ -62,12 +62,16 @@ public final class ResultMerger {
   public Report mergeReports() {
     Report report = first.report();
     TrafficStatistics statistics = new TrafficStatistics(report.workload().getDurationSeconds());
-    List<String> violations = new ArrayList<>(checkSharedState().listMessages());
+    List<String> violations = new ArrayList<>();
     double generatorCpuSeconds = 0;
     for (PartialResult part : parts) {
       statistics.add(part.statistics());
       violations.addAll(part.report().violations());
       generatorCpuSeconds += part.report().resources().generatorCpuSeconds();
+    }
+    // A generator that failed may lack verdicts or final reads.
+    if (violations.isEmpty()) {
+      violations.addAll(checkSharedState().listMessages());
     }
     return new Report(
         report.workload(),

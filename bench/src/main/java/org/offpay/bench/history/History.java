@@ -1,5 +1,6 @@
 package org.offpay.bench.history;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -12,6 +13,7 @@ import org.offpay.protocol.WalletId;
  *
  * @param walletIds the id of each active wallet of the plan
  * @param deposits what each active wallet held before its first allowance
+ * @param hangupReads the reads that looked for payments whose every copy hung up
  * @param finalReads one read of each active wallet after the load
  */
 public record History(
@@ -23,6 +25,7 @@ public record History(
     VerdictStore verdicts,
     List<UploadLog> uploadLogs,
     ReadLog timedReads,
+    List<BalanceRead> hangupReads,
     List<Snapshot> snapshots,
     ReadLog finalReads) {
 
@@ -37,6 +40,7 @@ public record History(
         new VerdictStore(plan.payments().size()),
         new CopyOnWriteArrayList<>(),
         new ReadLog(plan.readWallets()),
+        new ArrayList<>(),
         new CopyOnWriteArrayList<>(),
         ReadLog.createForAllWallets(plan.activeWalletCount()));
   }

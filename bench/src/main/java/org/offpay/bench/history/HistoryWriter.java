@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,9 @@ import org.offpay.protocol.crypto.Sha256;
 
 /** Writes a history as JSON Lines. Chunks are encoded in parallel, so lines are in any order. */
 public final class HistoryWriter {
+  /** In every history file, the timed run starts at this time. */
+  public static final long LOAD_START_MICROS = TimeUnit.DAYS.toMicros(1);
+
   private static final int INDEXES_PER_CHUNK = 256;
   private static final ObjectWriter LINE_WRITER =
       MAPPER
@@ -84,10 +88,11 @@ public final class HistoryWriter {
     this.output = output;
   }
 
-  /** Writes {@code history} with all times relative to {@code originMicros}. */
-  public static void writeFile(History history, long originMicros, Path file) throws IOException {
+  /** Writes {@code history} with its times shifted to {@link #LOAD_START_MICROS}. */
+  public static void writeFile(History history, long loadStartMicros, Path file)
+      throws IOException {
     try (OutputStream output = Files.newOutputStream(file)) {
-      new HistoryWriter(history, originMicros, output).writeAllLines();
+      new HistoryWriter(history, loadStartMicros - LOAD_START_MICROS, output).writeAllLines();
     } catch (UncheckedIOException exception) {
       throw exception.getCause();
     }
@@ -101,7 +106,8 @@ public final class HistoryWriter {
       writeLines(
           log.getSchedule().getRequestCount(), (lines, request) -> addUploads(lines, log, request));
     }
-    List<BalanceRead> reads = history.timedReads().listReads();
+    List<BalanceRead> reads = new ArrayList<>(history.timedReads().listReads());
+    reads.addAll(history.hangupReads());
     writeLines(reads.size(), (lines, index) -> addRead(lines, reads.get(index)));
     writeLines(history.snapshots().size(), this::addSnapshot);
     List<BalanceRead> finalReads = history.finalReads().listReads();

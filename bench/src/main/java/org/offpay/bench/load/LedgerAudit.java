@@ -5,6 +5,7 @@ import static org.offpay.bench.history.HistoryClock.MICROS_PER_SECOND;
 
 import java.util.BitSet;
 import java.util.stream.IntStream;
+import org.offpay.bench.check.Check;
 import org.offpay.bench.check.HistoryChecker;
 import org.offpay.bench.check.LedgerModel;
 import org.offpay.bench.check.RunConditions;
@@ -38,6 +39,11 @@ final class LedgerAudit {
 
   /** Adds the violations to the context, and returns the ledger that the receipts imply. */
   LedgerModel auditLedger(long expiryMicros) throws InterruptedException {
+    context.runStep(Check.FINAL_LEDGER, () -> completeAndCheck(expiryMicros));
+    return model;
+  }
+
+  private void completeAndCheck(long expiryMicros) throws InterruptedException {
     collectUnreadVerdicts();
     fixture.getGroup().waitForAll("drained");
     readFinalLedger(expiryMicros);
@@ -54,7 +60,6 @@ final class LedgerAudit {
       long depositTotal = history.sumDeposits();
       HistoryChecker.checkSnapshots(history.snapshots(), depositTotal, context.violations());
     }
-    return model;
   }
 
   private void collectUnreadVerdicts() throws InterruptedException {
@@ -88,6 +93,7 @@ final class LedgerAudit {
       context.wallets().readBalances(wallets.stream().toArray(), reads);
       createChecker().checkUnansweredPayments(reads.listReads(), violations);
       if (isLastRound || violations.isEmpty()) {
+        history.hangupReads().addAll(reads.listReads());
         return;
       }
       HistoryClock.sleepUntil(roundMicros + MICROS_PER_SECOND);

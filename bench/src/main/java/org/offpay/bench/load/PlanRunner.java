@@ -57,6 +57,7 @@ public final class PlanRunner {
     Optional<SharedInstant> fixedStart = prepareLoad();
     MeasurementWindow window = new MeasurementWindow(fixture.getMeter());
     List<Long> initialTerms = readTerms();
+    long retentionMillis = PolicyOverride.fetchPolicy(connection).policy().retentionMillis();
     SharedInstant start;
     LoadResult load;
     try (GatewayClient client =
@@ -67,7 +68,7 @@ public final class PlanRunner {
     }
     long endMicros = HistoryClock.getMicros();
     LedgerModel model =
-        new LedgerAudit(context, determineConditions(load, initialTerms))
+        new LedgerAudit(context, determineConditions(load, initialTerms, retentionMillis))
             .auditLedger(computeExpiryMicros(start));
     load.statistics().countNewPayments(countNewPayments(model));
     Report report =
@@ -123,14 +124,15 @@ public final class PlanRunner {
     return start.micros() + HistoryClock.toMicros(workload.expiringAllowances().atSeconds());
   }
 
-  private RunConditions determineConditions(LoadResult load, List<Long> initialTerms) {
+  private RunConditions determineConditions(
+      LoadResult load, List<Long> initialTerms, long retentionMillis) {
     boolean isExpiryDelayPossible =
         !load.faults().isEmpty()
             || load.statistics().computeFigures().retryCount() > 0
             || !readTerms().equals(initialTerms);
     return new RunConditions(
         context.wallets().getBankClockOffsetMicros(),
-        PolicyOverride.fetchPolicy(connection).policy().retentionMillis() * MICROS_PER_MILLI,
+        retentionMillis * MICROS_PER_MILLI,
         isExpiryDelayPossible,
         load.outages());
   }

@@ -3,7 +3,9 @@ package org.offpay.bench.load;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.concurrent.TimeUnit;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.offpay.bench.check.LedgerModel;
 import org.offpay.bench.group.GeneratorGroup.SharedInstant;
 import org.offpay.bench.group.GeneratorId;
@@ -23,11 +25,20 @@ public record RunResult(
     SharedInstant loadStart,
     long loadEndMicros) {
 
-  /** In every history file, the timed run starts at this time. */
-  private static final long LOAD_START_FILE_MICROS = TimeUnit.DAYS.toMicros(1);
-
   public void writeHistory(Path file) throws IOException {
-    HistoryWriter.writeFile(history, loadStart.micros() - LOAD_START_FILE_MICROS, file);
+    HistoryWriter.writeFile(history, loadStart.micros(), file);
+  }
+
+  /** Returns the upload deadline of each expiring allowance, on the history file's clock. */
+  public Map<String, Long> listUploadDeadlines() {
+    long offsetMicros = HistoryWriter.LOAD_START_MICROS - loadStart.micros();
+    return IntStream.range(0, history.plan().setupAllowanceCount())
+        .filter(history.plan().allowances()::isExpiring)
+        .boxed()
+        .collect(
+            Collectors.toMap(
+                allowance -> history.allowances().getIssue(allowance).id().toString(),
+                allowance -> model.getAllowanceDeadlineMicros(allowance) + offsetMicros));
   }
 
   /** Returns this generator's input to the merge; {@code wholeReport} names the whole workload. */

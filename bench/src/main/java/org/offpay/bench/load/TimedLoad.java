@@ -22,6 +22,7 @@ import org.offpay.bench.report.TrafficStatistics;
 import org.offpay.bench.setup.AllowanceIssuer;
 import org.offpay.bench.setup.ClusterFixture;
 import org.offpay.bench.setup.Wallets;
+import org.offpay.bench.workload.Fault;
 import org.offpay.bench.workload.Workload;
 
 /** The timed run: open-loop uploads, reads and allowance requests, with snapshots and faults. */
@@ -32,6 +33,7 @@ final class TimedLoad {
   /** A gateway has decided or spooled a packet this long after reading it. */
   private static final long DURABILITY_DELAY_MICROS = 3 * MICROS_PER_SECOND;
 
+  private final RunContext context;
   private final ClusterFixture fixture;
   private final Wallets wallets;
   private final History history;
@@ -45,6 +47,7 @@ final class TimedLoad {
   private final Pacer pacer;
 
   TimedLoad(RunContext context, GatewayClient client, UploadLog uploadLog, long startMicros) {
+    this.context = context;
     fixture = context.fixture();
     wallets = context.wallets();
     history = context.history();
@@ -74,11 +77,12 @@ final class TimedLoad {
       tasks.startTask(this::sendReads);
       tasks.startTask(this::requestAllowances);
       if (fixture.getGenerator().isFirst()) {
-        tasks.startTask(this::takeSnapshots);
+        tasks.startTask(() -> context.runStep(Check.SNAPSHOT, this::takeSnapshots));
       }
-      workload
-          .faults()
-          .forEach(fault -> tasks.startTask(() -> injector.runFault(fault, startMicros, hotShard)));
+      for (Fault fault : workload.faults()) {
+        RunContext.Step step = () -> injector.runFault(fault, startMicros, hotShard);
+        tasks.startTask(() -> context.runStep(Check.SETTLEMENT, step));
+      }
       HistoryClock.sleepUntil(startMicros);
       window.markStart();
       tasks.startTask(concurrentTask);

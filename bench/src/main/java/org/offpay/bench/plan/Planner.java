@@ -39,12 +39,19 @@ public final class Planner {
 
   /** Plans a workload, or throws an {@link IllegalArgumentException} if it cannot be met. */
   public static Plan createPlan(Workload workload) {
-    return new Planner(workload).buildPlan();
+    return createPlan(workload, false);
   }
 
-  private Plan buildPlan() {
+  /**
+   * Like {@link #createPlan(Workload)}; payees that other generators share request no allowance.
+   */
+  public static Plan createPlan(Workload workload, boolean arePayeesShared) {
+    return new Planner(workload).buildPlan(arePayeesShared);
+  }
+
+  private Plan buildPlan(boolean arePayeesShared) {
     int setupAllowanceCount = allowances.size();
-    int activeWalletCount = addTimedAllowances();
+    int activeWalletCount = addTimedAllowances(arePayeesShared);
     checkAllowancesPerWallet(activeWalletCount);
     return new Plan(
         workload,
@@ -87,10 +94,11 @@ public final class Planner {
   }
 
   /** Adds the allowances that are requested under load and returns the active wallet count. */
-  private int addTimedAllowances() {
+  private int addTimedAllowances(boolean arePayeesShared) {
     double rate = workload.allowanceIssuesPerSecond();
     BitSet blocked = findBlockedWallets();
     int tradingWalletCount = PaymentSampler.getFirstPayee(workload) + workload.payeeCount();
+    blocked.set(workload.payerCount(), tradingWalletCount, arePayeesShared);
     double requiredCount = blocked.cardinality() + rate * REQUESTING_WALLET_INTERVAL_SECONDS;
     int activeWalletCount =
         Math.max(
@@ -100,7 +108,7 @@ public final class Planner {
     IntArrays.shuffle(wallets, new Random(random.nextLong()));
     if (rate > 0 && wallets.length == 0) {
       throw new IllegalArgumentException(
-          "allowance_issues_per_s needs a wallet that is no payee and commits no overspend or"
+          "allowance_issues_per_s needs a wallet that commits no overspend or"
               + " serial_conflict; raise wallet_count ("
               + workload.walletCount()
               + ")");
@@ -113,14 +121,9 @@ public final class Planner {
     return activeWalletCount;
   }
 
-  /**
-   * Returns the wallets that request no allowance under load: the bank blocks a wallet after fraud,
-   * and wallets that only receive may be shared with other generators.
-   */
+  /** Returns the wallets that the bank blocks from new allowances, because they commit fraud. */
   private BitSet findBlockedWallets() {
     BitSet blocked = new BitSet();
-    blocked.set(
-        workload.payerCount(), PaymentSampler.getFirstPayee(workload) + workload.payeeCount());
     for (int payment = 0; payment < payments.size(); payment++) {
       PaymentKind kind = payments.getKind(payment);
       if (kind == PaymentKind.OVERSPEND || kind == PaymentKind.SERIAL_CONFLICT) {

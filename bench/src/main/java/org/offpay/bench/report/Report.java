@@ -38,8 +38,11 @@ public record Report(
       @JsonProperty("at_s") double atSeconds,
       Fault.Action action,
       Fault.Target target,
-      List<String> servers,
+      List<FaultPeriod> servers,
       @JsonProperty("recovered_after_s") double recoveredAfterSeconds) {}
+
+  /** When a fault was applied to a server and when it was undone, on the history file's clock. */
+  public record FaultPeriod(String server, long startUs, long endUs) {}
 
   public boolean hasPassed() {
     return violations.isEmpty();

@@ -3,6 +3,7 @@ package org.offpay.bench.setup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.offpay.bench.Progress;
 import org.offpay.bench.cluster.BankConnection;
@@ -15,6 +16,7 @@ import org.offpay.bench.history.Snapshot;
 import org.offpay.bench.workload.Workload;
 import org.offpay.client.BankCalls;
 import org.offpay.nativecrypto.CryptoRoofline;
+import org.offpay.rpc.Futures;
 
 /** One generator's use of a cluster: its connections, its policy change and its money. */
 public final class ClusterFixture implements AutoCloseable {
@@ -109,6 +111,8 @@ public final class ClusterFixture implements AutoCloseable {
     target.reportCrash(progress);
     try (connection) {
       policyOverride.ifPresent(PolicyOverride::close);
+    } catch (CompletionException | IllegalStateException exception) {
+      progress.reportStep("warning: cannot restore the policy: " + Futures.unwrapError(exception));
     }
   }
 }

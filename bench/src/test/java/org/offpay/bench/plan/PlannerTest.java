@@ -187,6 +187,18 @@ class PlannerTest {
   }
 
   @Test
+  void createPlan_everyPayerCommitsFraud_payeesRequestTheAllowances() {
+    Plan plan =
+        createPlan(
+            "'wallet_count': 8, 'payer_count': 6, 'payee_count': 2, 'serials_per_allowance': 4096, "
+                + INVALID_TENTHS);
+
+    assertThat(IntStream.range(plan.setupAllowanceCount(), plan.allowances().size()))
+        .map(plan.allowances()::getWallet)
+        .containsOnly(6, 7);
+  }
+
+  @Test
   void createPlan_seed_determinesTheSchedule() {
     assertThat(groupSendMicros(createPlan("'copies': {}")))
         .isEqualTo(groupSendMicros(createPlan("'copies': {}")))

@@ -13,6 +13,7 @@ import org.offpay.bench.Progress;
 import org.offpay.bench.RateSearch;
 import org.offpay.bench.cluster.TargetCluster;
 import org.offpay.bench.group.GeneratorId;
+import org.offpay.bench.history.HistoryWriter;
 import org.offpay.bench.load.RunResult;
 import org.offpay.bench.report.Report;
 import org.offpay.bench.settlement.SettlementBenchmark;
@@ -40,8 +41,8 @@ public final class BenchCommand implements Callable<Integer> {
     SETTLEMENT
   }
 
-  private interface ClusterRun<R> {
-    R runOn(TargetCluster target) throws IOException, InterruptedException;
+  private interface ClusterRun {
+    Report runOn(TargetCluster target) throws IOException, InterruptedException;
   }
 
   @Spec private CommandSpec spec;
@@ -120,21 +121,29 @@ public final class BenchCommand implements Callable<Integer> {
 
   private Report runOnce(Workload workload) throws IOException, InterruptedException {
     GeneratorId generator = parseGeneratorId();
-    RunResult result = runOnCluster(workload, new Benchmark(workload, generator, progress)::run);
-    if (resultFiles.getHistoryFile().isPresent()) {
-      progress.reportStep("writing the history");
-      result.writeHistory(resultFiles.getHistoryFile().get());
-    }
-    if (generator.count() == 1) {
-      return result.report();
-    }
-    Report report = result.report().withWorkload(workload).withDetail("generator", generator);
-    result.createPartialResult(generator, report).writeBeside(resultFiles.getReportFile());
-    progress.reportStep("payees and snapshots remain unchecked until 'offpay bench merge'");
-    return report;
+    Benchmark benchmark = new Benchmark(workload, generator, progress);
+    return runOnCluster(workload, target -> saveResult(benchmark.run(target), workload, generator));
   }
 
-  private <R> R runOnCluster(Workload workload, ClusterRun<R> run)
+  private Report saveResult(RunResult result, Workload workload, GeneratorId generator)
+      throws IOException {
+    Report report = result.report().withWorkload(workload);
+    if (generator.count() > 1) {
+      result.createPartialResult(generator, report).writeBeside(resultFiles.getReportFile());
+      report = report.withDetail("generator", generator);
+      progress.reportStep("payees and snapshots remain unchecked until 'offpay bench merge'");
+    }
+    if (resultFiles.getHistoryFile().isEmpty()) {
+      return report;
+    }
+    progress.reportStep("writing the history");
+    result.writeHistory(resultFiles.getHistoryFile().get());
+    return report
+        .withDetail("timed_start_us", HistoryWriter.LOAD_START_MICROS)
+        .withDetail("upload_deadlines_us", result.listUploadDeadlines());
+  }
+
+  private Report runOnCluster(Workload workload, ClusterRun run)
       throws IOException, InterruptedException {
     if (clusterPath != null) {
       return run.runOn(TargetCluster.attach(ClusterOption.resolveConfigFile(clusterPath)));
@@ -143,7 +152,15 @@ public final class BenchCommand implements Callable<Integer> {
     progress.reportStep("starting " + nodeCount + " nodes and " + gatewayCount + " gateways");
     try (TargetCluster target =
         TargetCluster.start(cpuList == null ? options : options.withCpus(cpuList), workload)) {
-      return run.runOn(target);
+      Report report = null;
+      try {
+        report = run.runOn(target);
+        return report;
+      } finally {
+        if (report == null || !report.hasPassed()) {
+          target.saveLogs(Path.of(resultFiles.getReportFile() + ".logs"), progress);
+        }
+      }
     }
   }
 
