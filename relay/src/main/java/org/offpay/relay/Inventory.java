@@ -27,7 +27,7 @@ import org.offpay.relay.wire.Reconciliation;
 final class Inventory {
   private static final int MAX_AGE_MINUTES = 0xffff;
 
-  /** About 30 kB. It bounds what a dense crowd costs in each contact. */
+  /** About 30 kB. It bounds what a dense crowd costs in a contact, unless routing is epidemic. */
   private static final int MAX_GOSSIP_COUNT = 256;
 
   /** Anyone can obtain these verdicts in any number, without a wallet, so they are not gossiped. */
@@ -145,10 +145,11 @@ final class Inventory {
           .listRows(decidesPeerPacket)
           .forEach(row -> verdictQueue.add(row.stored()));
     }
+    boolean isEpidemic = state.getOptions().routing().forwarding() == Forwarding.EPIDEMIC;
     for (VerdictTable.Row row : gossipVerdicts) {
       if (reconciliation.isMissingAtPeer(ids.computeVerdictId(row.subjectPrefix()))
           && !decidesPeerPacket.test(row)
-          && gossipQueue.size() < MAX_GOSSIP_COUNT) {
+          && (isEpidemic || gossipQueue.size() < MAX_GOSSIP_COUNT)) {
         gossipQueue.add(row.stored());
       }
     }

@@ -1,12 +1,15 @@
 package org.offpay.relay.routing;
 
-/** The rule for giving a packet to a peer that lacks it. The sender always keeps its own copy. */
+/**
+ * The rule for giving a packet to a peer that lacks it. The sender always keeps its own copy.
+ * journal/routing.md compares the rules.
+ */
 public enum Forwarding {
-  /** Never: only payer and payee upload the packet. */
+  /** Never: only payer and payee upload. The fewest radio bytes, for a low battery. */
   DIRECT,
-  /** Always. */
+  /** Always. The lowest delay, at a cost that grows with the crowd; for small groups. */
   EPIDEMIC,
-  /** While the copy budget is above one; the peer gets half of it. */
+  /** While the copy budget is above one; the peer gets half. It ignores claims of coverage. */
   SPRAY_AND_WAIT,
   /**
    * As {@link #SPRAY_AND_WAIT}, but only to peers that have coverage at least as often as the

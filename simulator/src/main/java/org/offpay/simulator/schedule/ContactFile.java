@@ -61,6 +61,9 @@ final class ContactFile {
   }
 
   private static String readText(Path file) throws IOException {
+    if (Files.isDirectory(file)) {
+      throw new IllegalArgumentException(file + " is a directory, expected a contact file");
+    }
     try (InputStream raw = new BufferedInputStream(Files.newInputStream(file))) {
       raw.mark(Short.BYTES);
       boolean isGzip = (raw.read() | (raw.read() << Byte.SIZE)) == GZIPInputStream.GZIP_MAGIC;
