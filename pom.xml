@@ -9,6 +9,7 @@
   <description>Escrowed offline payments with exactly-once settlement</description>
 
   <modules>
+    <module>web-wallet</module>
     <module>protocol</module>
     <module>native-crypto</module>
     <module>keyring</module>

@@ -18,6 +18,7 @@ import org.offpay.gateway.packets.PacketPipeline;
 import org.offpay.gateway.routes.JsonApi;
 import org.offpay.gateway.spool.Spool;
 import org.offpay.gateway.warmup.WarmUp;
+import org.offpay.gateway.web.WebWalletRoutes;
 import org.offpay.keyring.KeyFiles;
 import org.offpay.keyring.KeyRingDocument;
 import org.offpay.keyring.KeyRingOpener;
@@ -118,6 +119,7 @@ public final class GatewayServer implements AutoCloseable {
     Router publicRouter = Router.router(listeners.getVertx());
     Router bankRouter = Router.router(listeners.getVertx());
     api.mountPublicRoutes(publicRouter);
+    WebWalletRoutes.mountRoutes(publicRouter);
     api.mountBankRoutes(bankRouter);
     listeners.startBankListener(config.bankListenAddress(), bankRouter);
     listeners.startPublicListener(

@@ -37,6 +37,7 @@ public final class DemoCommand implements Callable<Integer> {
         SampleBank bank = new SampleBank(cluster.getDirectory())) {
       new DemoScenario(cluster, bank, printer).runSteps();
       if (keepRunning) {
+        DemoWebWallets.printLinks(cluster, bank, printer);
         printEntryPoints(cluster, printer);
         Thread.currentThread().join();
       }

@@ -1,0 +1,94 @@
+package org.offpay.gateway.web;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.offpay.api.wallet.WebWalletLinks.PATH;
+
+import io.vertx.core.http.HttpMethod;
+import io.vertx.ext.web.Router;
+import io.vertx.ext.web.RoutingContext;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.offpay.api.ApiJson;
+
+/** Serves the web wallet on the public listener. */
+public final class WebWalletRoutes {
+  private static final String PAGE = "index.html";
+  private static final String SERVICE_WORKER = "service-worker.js";
+  private static final Pattern IMPORT_MAP =
+      Pattern.compile("<script type=\"importmap\">(.*?)</script>", Pattern.DOTALL);
+
+  /** Any script on this origin can sign with the wallet's key. The import map is inline. */
+  private static final String SECURITY_POLICY =
+      "default-src 'none'; script-src 'self' '@IMPORT_MAP@'; style-src 'self'; img-src 'self';"
+          + " connect-src 'self'; manifest-src 'self'; base-uri 'none'; form-action 'none';"
+          + " frame-ancestors 'none'; require-trusted-types-for 'script';"
+          + " trusted-types lit-html service-worker";
+
+  /** What the service worker downloads for offline use. */
+  record Release(String digest, SortedMap<String, String> digestsByPath) {}
+
+  private WebWalletRoutes() {}
+
+  public static void mountRoutes(Router router) throws IOException {
+    Map<String, StaticFile> filesByPath = loadFiles();
+    router.get("/").handler(context -> context.redirect(PATH));
+    router
+        .get(PATH + "*")
+        .method(HttpMethod.HEAD)
+        .handler(context -> serveFile(context, filesByPath));
+  }
+
+  private static void serveFile(RoutingContext context, Map<String, StaticFile> filesByPath) {
+    StaticFile file = filesByPath.get(context.normalizedPath());
+    if (file != null) {
+      file.writeResponse(context.request());
+    } else if (PATH.equals(context.normalizedPath() + "/")) {
+      context.redirect(PATH);
+    } else {
+      context.next();
+    }
+  }
+
+  private static Map<String, StaticFile> loadFiles() throws IOException {
+    Map<String, byte[]> contents = ResourceTree.readFiles("/web-wallet");
+    String worker = new String(Objects.requireNonNull(contents.remove(SERVICE_WORKER)), UTF_8);
+    contents.put(
+        SERVICE_WORKER, worker.replace("@RELEASE@", describeRelease(contents)).getBytes(UTF_8));
+
+    String policy = createSecurityPolicy(Objects.requireNonNull(contents.get(PAGE)));
+    Map<String, StaticFile> filesByPath = new HashMap<>();
+    for (Map.Entry<String, byte[]> file : contents.entrySet()) {
+      filesByPath.put(
+          PATH + getRelativePath(file.getKey()),
+          new StaticFile(file.getKey(), file.getValue(), policy));
+    }
+    return filesByPath;
+  }
+
+  private static String describeRelease(Map<String, byte[]> contents) {
+    SortedMap<String, String> digests = new TreeMap<>();
+    contents.forEach(
+        (name, content) -> digests.put(getRelativePath(name), StaticFile.formatDigest(content)));
+    Release release = new Release(StaticFile.formatDigest(ApiJson.write(digests)), digests);
+    return new String(ApiJson.write(release), UTF_8);
+  }
+
+  private static String createSecurityPolicy(byte[] page) throws IOException {
+    Matcher importMap = IMPORT_MAP.matcher(new String(page, UTF_8));
+    if (!importMap.find()) {
+      throw new IOException("the web wallet's " + PAGE + " has no import map");
+    }
+    return SECURITY_POLICY.replace(
+        "@IMPORT_MAP@", StaticFile.formatDigest(importMap.group(1).getBytes(UTF_8)));
+  }
+
+  private static String getRelativePath(String fileName) {
+    return fileName.equals(PAGE) ? "" : fileName;
+  }
+}

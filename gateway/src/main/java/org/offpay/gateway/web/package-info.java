@@ -1,0 +1,2 @@
+/** Serves the files of browser applications from memory. */
+package org.offpay.gateway.web;

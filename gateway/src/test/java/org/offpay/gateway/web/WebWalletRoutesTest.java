@@ -1,0 +1,90 @@
+package org.offpay.gateway.web;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.vertx.core.Vertx;
+import io.vertx.ext.web.Router;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WebWalletRoutesTest {
+  private static final Vertx VERTX = Vertx.vertx();
+  private static final HttpClient CLIENT =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private static int port;
+
+  @BeforeAll
+  static void startServer() throws IOException {
+    Router router = Router.router(VERTX);
+    WebWalletRoutes.mountRoutes(router);
+    port =
+        VERTX.createHttpServer().requestHandler(router).listen(0, "127.0.0.1").await().actualPort();
+  }
+
+  @AfterAll
+  static void stopServer() {
+    VERTX.close().await();
+  }
+
+  @Test
+  void get_page_hasAStrictSecurityPolicy() throws Exception {
+    assertThat(fetchPath("/wallet/").headers().firstValue("Content-Security-Policy").orElseThrow())
+        .contains("default-src 'none'", "script-src 'self' 'sha256-", "frame-ancestors 'none'")
+        .doesNotContain("unsafe");
+  }
+
+  @Test
+  void get_serviceWorker_listsTheDigestOfWhatIsServed() throws Exception {
+    String digest = StaticFile.formatDigest(fetchPath("/wallet/lib/qr-codec.js").body());
+
+    assertThat(new String(fetchPath("/wallet/service-worker.js").body(), UTF_8))
+        .contains("\"lib/qr-codec.js\":\"" + digest + "\"");
+  }
+
+  @Test
+  void get_withGzipOrCurrentEntityTag_sendsFewerBytes() throws Exception {
+    HttpResponse<byte[]> plain = fetchPath("/wallet/main.js");
+    String entityTag = plain.headers().firstValue("ETag").orElseThrow();
+    byte[] compressed = fetchPath("/wallet/main.js", "Accept-Encoding", "gzip, br").body();
+
+    assertThat(new GZIPInputStream(new ByteArrayInputStream(compressed)))
+        .hasBinaryContent(plain.body());
+    assertThat(fetchPath("/wallet/main.js", "If-None-Match", entityTag).statusCode())
+        .isEqualTo(304);
+    assertThat(fetchPath("/wallet/style.css", "If-None-Match", entityTag).statusCode())
+        .isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/", "/wallet"})
+  void get_shortPath_redirectsToThePage(String path) throws Exception {
+    assertThat(fetchPath(path).headers().firstValue("Location")).hasValue("/wallet/");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/wallet/missing.js", "/wallet/lib/", "/wallet/../META-INF/MANIFEST.MF"})
+  void get_unknownFile_isNotFound(String path) throws Exception {
+    assertThat(fetchPath(path).statusCode()).isEqualTo(404);
+  }
+
+  private static HttpResponse<byte[]> fetchPath(String path, String... headers) throws Exception {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path));
+    if (headers.length > 0) {
+      request.headers(headers);
+    }
+    return CLIENT.send(request.build(), BodyHandlers.ofByteArray());
+  }
+}

@@ -1,0 +1,145 @@
+package org.offpay.systemtests.webwallet;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.microsoft.playwright.Browser.NewContextOptions;
+import com.microsoft.playwright.BrowserContext;
+import com.microsoft.playwright.Locator;
+import com.microsoft.playwright.Page;
+import com.microsoft.playwright.Page.GetByRoleOptions;
+import com.microsoft.playwright.options.AriaRole;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.util.Base64;
+import java.util.List;
+import org.assertj.core.api.Assertions;
+import org.offpay.systemtests.support.TestBrowser;
+import org.offpay.systemtests.support.TestCluster;
+
+/** One tab of the web wallet at phone size, operated through what its user sees. */
+record WalletTab(Page page) {
+  /** Opens {@code link} in a new browser profile. */
+  static WalletTab openLink(TestBrowser browser, URI link) throws IOException {
+    BrowserContext context =
+        browser.createContext(
+            new NewContextOptions()
+                .setViewportSize(360, 700)
+                .setDeviceScaleFactor(2)
+                .setIsMobile(true)
+                .setHasTouch(true)
+                .setPermissions(List.of("clipboard-read", "clipboard-write")));
+    try (InputStream script = WalletTab.class.getResourceAsStream("camera.js")) {
+      context.addInitScript(new String(script.readAllBytes(), UTF_8));
+    }
+    Page page = context.newPage();
+    page.navigate(link.toString());
+    return new WalletTab(page);
+  }
+
+  WalletTab duplicateTab() {
+    Page duplicate = page.context().newPage();
+    duplicate.navigate(page.url());
+    return new WalletTab(duplicate);
+  }
+
+  void tapButtons(String... names) {
+    for (String name : names) {
+      findButton(name).tap();
+    }
+  }
+
+  Locator findButton(String name) {
+    return page.getByRole(AriaRole.BUTTON, new GetByRoleOptions().setName(name).setExact(true));
+  }
+
+  void assertShows(String... texts) {
+    for (String text : texts) {
+      assertThat(page.locator("body")).containsText(text);
+    }
+  }
+
+  /** Confirms the enrolment, and waits until the app can work offline. */
+  void completeEnrolment() {
+    tapButtons("Set up my wallet");
+    assertShows("Your bank balance is €");
+    assertThat(page.locator("body")).not().containsText("Not ready for offline use");
+  }
+
+  void typeAmount(String amount) {
+    amount.chars().forEach(key -> tapButtons(Character.toString(key)));
+  }
+
+  void loadMoney(String amount) {
+    tapButtons("Load");
+    typeAmount(amount);
+    tapButtons("Load onto this phone");
+  }
+
+  void requestPayment(String amount) {
+    tapButtons("Sell");
+    typeAmount(amount);
+    tapButtons("Show code");
+  }
+
+  /** Films the QR code on the screen of {@code source} until this tab shows the expected text. */
+  void scanUntilShown(WalletTab source, String expectedText) {
+    page.locator("video").waitFor();
+    TestCluster.waitUntilAsserted(
+        () -> {
+          byte[] image = source.page.getByLabel("QR code").screenshot();
+          page.evaluate("png => setCameraImage(png)", Base64.getEncoder().encodeToString(image));
+          Assertions.assertThat(page.locator("body").innerText()).contains(expectedText);
+        });
+  }
+
+  String copyCode() {
+    page.evaluate("navigator.clipboard.writeText('')");
+    tapButtons("Copy as text");
+    page.waitForCondition(() -> !readClipboard().isEmpty());
+    return readClipboard();
+  }
+
+  void pasteCode(String text) {
+    page.evaluate("text => navigator.clipboard.writeText(text)", text);
+    page.getByLabel("Or paste the code here").press("Control+V");
+  }
+
+  /** From the home screen, pays a request and returns the reply. */
+  String payRequest(String request, String amount) {
+    tapButtons("Scan");
+    pasteCode(request);
+    tapButtons("Pay " + amount);
+    String reply = copyCode();
+    tapButtons("Done");
+    return reply;
+  }
+
+  /** From the home screen, creates a request and returns it. */
+  String createRequest(String amount) {
+    requestPayment(amount);
+    String request = copyCode();
+    tapButtons("Back");
+    return request;
+  }
+
+  /** From the home screen, pastes a code, asserts the result and goes back. */
+  void submitCode(String code, String... expectedTexts) {
+    tapButtons("Scan");
+    pasteCode(code);
+    assertShows(expectedTexts);
+    tapButtons("Back");
+  }
+
+  /** Also asserts that the page fits the width of the phone. */
+  void saveScreenshot(String name) {
+    TestBrowser.saveScreenshot(page, "web-wallet-" + name);
+    Assertions.assertThat(page.evaluate("document.documentElement.scrollWidth"))
+        .isEqualTo(page.viewportSize().width);
+  }
+
+  private String readClipboard() {
+    return (String) page.evaluate("navigator.clipboard.readText()");
+  }
+}

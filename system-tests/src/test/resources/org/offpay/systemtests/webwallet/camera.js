@@ -1,0 +1,40 @@
+// Replaces the camera with a video of the last image passed to setCameraImage. The image is rotated,
+// blurred and low in contrast, as a hand-held phone would see it.
+if (isSecureContext) {
+  /** @type {ImageBitmap | undefined} */
+  let image;
+
+  /** @param {CanvasRenderingContext2D} context */
+  const drawFrame = (context) => {
+    const { width, height } = context.canvas;
+    context.reset();
+    context.fillStyle = "#999";
+    context.fillRect(0, 0, width, height);
+    if (!image) return;
+    const size = 0.8 * height;
+    context.filter = "blur(0.8px) contrast(0.6)";
+    context.translate(width / 2, height / 2);
+    context.rotate(0.07);
+    context.drawImage(image, -size / 2, -size / 2, size, size);
+  };
+
+  navigator.mediaDevices.getUserMedia = async () => {
+    image = undefined;
+    const canvas = Object.assign(document.createElement("canvas"), { width: 1280, height: 720 });
+    const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
+    const stream = canvas.captureStream();
+    const timer = setInterval(
+      () => (stream.active ? drawFrame(context) : clearInterval(timer)),
+      200,
+    );
+    return stream;
+  };
+
+  Object.assign(window, {
+    /** @param {string} base64Png */
+    async setCameraImage(base64Png) {
+      const bytes = Uint8Array.from(atob(base64Png), (character) => character.charCodeAt(0));
+      image = await createImageBitmap(new Blob([bytes]));
+    },
+  });
+}

@@ -1,0 +1,51 @@
+import { render } from "lit-html";
+import { renderRoute } from "./screens/routes.js";
+import { App } from "./ui/app.js";
+import { Installation } from "./ui/installation.js";
+import { renderError } from "./ui/widgets.js";
+import { parseEnrolmentLink } from "./screens/enrolment.js";
+import { Store } from "./wallet/store.js";
+import { WalletError } from "./wallet/wallet-error.js";
+
+const DATABASE_NAME = "offpay-wallet";
+
+startApp().catch((error) => render(renderError(error), document.body));
+
+async function startApp() {
+  await checkBrowser();
+  const otherTabs = new BroadcastChannel(DATABASE_NAME);
+  const store = await Store.open(DATABASE_NAME, () => {
+    otherTabs.postMessage(null);
+    app.requestRender();
+  });
+  const app = new App(store, new Installation(() => app.requestRender()), renderRoute);
+  otherTabs.addEventListener("message", () => app.requestRender());
+
+  const resumeApp = () => {
+    if (document.visibilityState === "visible") app.sync.requestSync();
+    app.requestRender();
+  };
+  for (const type of ["online", "offline", "visibilitychange"]) addEventListener(type, resumeApp);
+  addEventListener("hashchange", () => openEnrolmentLink(app));
+  openEnrolmentLink(app);
+  resumeApp();
+}
+
+/** @param {App} app */
+function openEnrolmentLink(app) {
+  const code = parseEnrolmentLink(location.href);
+  if (!code) return;
+  // The code is a secret, so it leaves the address bar.
+  history.replaceState(null, "", location.pathname);
+  app.openRoute({ screen: "enrolment", code });
+}
+
+async function checkBrowser() {
+  if (!isSecureContext) throw new WalletError("Open this wallet through an https address.");
+  try {
+    await crypto.subtle.generateKey("Ed25519", false, ["sign"]);
+    await crypto.subtle.generateKey("X25519", false, ["deriveBits"]);
+  } catch (cause) {
+    throw new WalletError("This browser is too old to verify payments. Update it.", { cause });
+  }
+}

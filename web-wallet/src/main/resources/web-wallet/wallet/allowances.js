@@ -1,0 +1,59 @@
+/** Which allowance pays, and how much can be paid. */
+
+import { findSigningKey } from "../protocol/bank-keys.js";
+import { formatAmount } from "./money.js";
+import { WalletError } from "./wallet-error.js";
+
+/** @import { AllowanceRecord, Settings } from "../../../types/schema.js" */
+
+/** @param {AllowanceRecord} record */
+export function getUnspentAmount(record) {
+  return record.allowance.ceiling - record.spentAmount;
+}
+
+/** @param {AllowanceRecord[]} records */
+export function sumUnspentAmounts(records) {
+  return records.reduce((total, record) => total + getUnspentAmount(record), 0);
+}
+
+/**
+ * Returns whether a payment created at `timeMillis` may use the allowance.
+ * @param {AllowanceRecord} record
+ * @param {Settings["bank"]} bank
+ * @param {number} timeMillis
+ */
+export function isUsable({ allowance, isSpendable, usedSerialCount }, bank, timeMillis) {
+  return (
+    isSpendable &&
+    usedSerialCount < allowance.serialCount &&
+    timeMillis <= allowance.expiresAtMillis &&
+    findSigningKey(bank.keys, allowance.signingKeyId) !== undefined
+  );
+}
+
+/**
+ * Returns the allowance that expires first among those that cover `amount`.
+ * @param {AllowanceRecord[]} usableRecords
+ * @param {import("./money.js").Currency} currency
+ * @param {number} amount
+ */
+export function selectAllowance(usableRecords, currency, amount) {
+  const [selected] = usableRecords
+    .filter((record) => amount <= getMaxPayment(record))
+    .sort((a, b) => a.allowance.expiresAtMillis - b.allowance.expiresAtMillis);
+  if (selected) return selected;
+
+  const total = sumUnspentAmounts(usableRecords);
+  const maxPayment = Math.max(0, ...usableRecords.map(getMaxPayment));
+  throw new WalletError(
+    `This costs ${formatAmount(currency, amount)}, but ` +
+      (total < amount
+        ? `you have ${formatAmount(currency, total)} to spend. Load money when you have signal.`
+        : `you can pay at most ${formatAmount(currency, maxPayment)} at once. Ask to split it.`),
+  );
+}
+
+/** @param {AllowanceRecord} record */
+function getMaxPayment(record) {
+  return Math.min(getUnspentAmount(record), record.allowance.maxPaymentAmount);
+}

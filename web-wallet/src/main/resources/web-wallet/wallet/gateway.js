@@ -1,0 +1,147 @@
+/** HTTP calls to the gateway that serves this app. */
+
+import { concatBytes, decodeHex, encodeBase64Url, encodeUtf8 } from "../protocol/bytes.js";
+import { decodeValue, TEXT } from "../protocol/codec.js";
+import { REQUEST_CLAIMS, UPLOAD_REQUEST, UPLOAD_RESPONSE } from "../protocol/messages.js";
+import { computeDigest, signMessage } from "../protocol/signatures.js";
+import { WalletError } from "./wallet-error.js";
+
+/** @import { Bytes } from "../protocol/bytes.js" */
+/** @import { Store } from "./store.js" */
+
+/** @typedef {{ code?: string, detail?: string, bank_time_millis?: number }} Problem */
+
+const RESPONSE_TIMEOUT_MILLIS = 30_000;
+const SIGNATURE_LIFETIME_MILLIS = 5 * 60_000;
+
+const MESSAGES_BY_CODE = new Map([
+  [
+    "invalid_enrolment_code",
+    "This enrolment link is mistyped, expired or used. Ask your bank for a new one.",
+  ],
+  ["unauthenticated", "The bank no longer accepts this phone. Ask it for a new enrolment link."],
+  ["insufficient_funds", "Your bank balance does not cover that amount."],
+  ["wallet_frozen", "The bank has frozen this wallet. Contact your bank."],
+  ["wallet_blocked", "The bank has blocked this wallet. Contact your bank."],
+  ["overloaded", "The bank is busy. Try again in a moment."],
+  ["unavailable", "The bank is unavailable. Try again in a moment."],
+]);
+
+/** A call that failed. `status` is 0 if there was no answer. */
+export class GatewayError extends WalletError {
+  /**
+   * @param {number} status
+   * @param {Problem} problem
+   */
+  constructor(status, problem, retryAfterMillis = 0) {
+    const { code = "", detail } = problem;
+    super(
+      MESSAGES_BY_CODE.get(code) ??
+        (code
+          ? `The bank answered: ${detail}.`
+          : "The bank cannot be reached. Try again when you have signal."),
+    );
+    this.status = status;
+    this.problem = problem;
+    this.retryAfterMillis = retryAfterMillis;
+    /** Whether a write is known to have failed. An error without a code may be a proxy's. */
+    this.isDefinite = code !== "" && code !== "request_expired" && status !== 429 && status < 500;
+  }
+}
+
+/**
+ * @param {string} target
+ * @param {string} [body] JSON; with it the request is a POST
+ * @param {Record<string, string>} headers
+ * @returns {Promise<unknown>}
+ */
+export async function callJson(target, body, headers = {}) {
+  const response = await sendRequest(
+    target,
+    body === undefined
+      ? { headers }
+      : { method: "POST", body, headers: { ...headers, "Content-Type": "application/json" } },
+  );
+  return JSON.parse(new TextDecoder().decode(response));
+}
+
+/**
+ * Calls `path` under the wallet's resource. After `request_expired` it corrects the clock offset
+ * and signs once more.
+ * @param {Store} store
+ * @param {string} path
+ * @param {{ body: string, requestSequence: number }} [write]
+ */
+export async function callWallet(store, path, write) {
+  const sendSigned = async () => {
+    const { account, publicKey, signer, nowMillis } = await store.readContext();
+    const target = `/v1/wallets/${account.walletId}/${path}`;
+    const claims = {
+      walletId: account.walletId,
+      walletKey: publicKey,
+      expiresAtMillis: nowMillis + SIGNATURE_LIFETIME_MILLIS,
+      requestSequence: write?.requestSequence ?? 0,
+    };
+    const suffix = await encodeRequestSuffix(write ? "POST" : "GET", target, write?.body ?? "");
+    const token = REQUEST_CLAIMS.encode(await signMessage(signer, REQUEST_CLAIMS, claims, suffix));
+    return callJson(target, write?.body, { Authorization: `Offpay ${encodeBase64Url(token)}` });
+  };
+  try {
+    return await sendSigned();
+  } catch (error) {
+    if (!(error instanceof GatewayError && error.problem.bank_time_millis)) throw error;
+    await correctClock(store, error.problem.bank_time_millis);
+    return sendSigned();
+  }
+}
+
+/**
+ * Returns what a request's signature covers after its claims.
+ * @param {string} method
+ * @param {string} target
+ * @param {string} body
+ */
+export async function encodeRequestSuffix(method, target, body) {
+  const bodyDigest = decodeHex(await computeDigest(encodeUtf8(body)));
+  return concatBytes(TEXT.encode(method), TEXT.encode(target), bodyDigest);
+}
+
+/**
+ * @param {Store} store
+ * @param {number} bankTimeMillis
+ */
+export function correctClock(store, bankTimeMillis) {
+  return store.updateSetting("bank", { clockOffsetMillis: bankTimeMillis - Date.now() });
+}
+
+/**
+ * Returns the unverified verdicts of the packets that the bank has decided.
+ * @param {Bytes[]} packets
+ */
+export async function uploadPackets(packets) {
+  const response = await sendRequest("/v1/packets", {
+    method: "POST",
+    headers: { "Content-Type": "application/octet-stream" },
+    body: UPLOAD_REQUEST.encode({ packets }),
+  });
+  const { results } = decodeValue(UPLOAD_RESPONSE, response);
+  return results.filter((result) => typeof result !== "string");
+}
+
+/**
+ * @param {string} target
+ * @param {RequestInit} options
+ */
+async function sendRequest(target, options) {
+  const throwNoAnswer = () => {
+    throw new GatewayError(0, {});
+  };
+  const signal = AbortSignal.timeout(RESPONSE_TIMEOUT_MILLIS);
+  const response = await fetch(target, { ...options, cache: "no-store", signal }).catch(
+    throwNoAnswer,
+  );
+  if (response.ok) return new Uint8Array(await response.arrayBuffer().catch(throwNoAnswer));
+  const problem = await response.json().catch(() => null);
+  const retryAfterSeconds = Number(response.headers.get("Retry-After")) || 0;
+  throw new GatewayError(response.status, problem ?? {}, 1000 * retryAfterSeconds);
+}

@@ -1,0 +1,193 @@
+/** Carries packets to the bank and verdicts back, for this phone and for others. */
+
+import { findSigningKey, mergeKeys, verifyBankSignature } from "../protocol/bank-keys.js";
+import { VERSION } from "../protocol/codec.js";
+import { MAX_BUNDLE_ITEM_COUNT, VERDICT } from "../protocol/messages.js";
+import { DAY_MILLIS, decodePacketHeader } from "../protocol/sealing.js";
+import { computeDigest } from "../protocol/signatures.js";
+import { applyVerdict, isFinal, listPendingPayments } from "./payments.js";
+import { estimateBankTime } from "./store.js";
+
+/** @import { PacketRecord } from "../../../types/schema.js" */
+/** @import { BankKeys } from "../protocol/bank-keys.js" */
+/** @import { Bytes } from "../protocol/bytes.js" */
+/** @import { RelayBundle, Verdict } from "../protocol/messages.js" */
+/** @import { Store } from "./store.js" */
+
+/** The limit on carried packets, and separately on carried verdicts. */
+export const MAX_CARRIED_COUNT = MAX_BUNDLE_ITEM_COUNT;
+const VERDICT_SHARING_MILLIS = 7 * DAY_MILLIS;
+
+/** @type {RelayBundle} */
+export const EMPTY_BUNDLE = { packets: [], verdicts: [], certificates: [], revocations: [] };
+
+/**
+ * Adds the keys, then the verdicts that verify, then the packets, and counts what was new.
+ * @param {Store} store
+ * @param {RelayBundle} bundle
+ */
+export function importBundle(store, bundle) {
+  return store.runExclusive(async () => {
+    const bank = await store.requireSetting("bank");
+    const keys = await mergeKeys(bank.keys, bundle);
+    await store.commitChanges({ bank: { ...bank, keys } });
+    const validity = await Promise.all(
+      bundle.verdicts.map((verdict) => verifyBankSignature(keys, VERDICT, verdict)),
+    );
+    const verdicts = bundle.verdicts.filter((_, index) => validity[index]);
+    return {
+      invalidVerdictCount: bundle.verdicts.length - verdicts.length,
+      ...(await storeVerdicts(store, keys, verdicts)),
+      ...(await storePackets(store, bundle.packets, estimateBankTime(bank))),
+    };
+  });
+}
+
+/**
+ * Returns the packets that need a verdict: the wallet's own, then the carried ones.
+ * @param {Store} store
+ */
+export async function listPackets(store) {
+  const records = [
+    ...(await listPendingPayments(store)),
+    ...(await store.database.getAll("packets")),
+  ];
+  return [...new Map(records.map((record) => [record.packetDigest, record.packet])).values()];
+}
+
+/**
+ * Returns the verdicts to pass on, newest first.
+ * @param {Store} store
+ */
+export async function listVerdicts(store) {
+  const { keys } = await store.requireSetting("bank");
+  const range = IDBKeyRange.lowerBound(Date.now() - VERDICT_SHARING_MILLIS);
+  const records = await store.database.getAllFromIndex("verdicts", "storedAt", range);
+  return records
+    .map((record) => record.verdict)
+    .filter((verdict) => findSigningKey(keys, verdict.signingKeyId))
+    .reverse();
+}
+
+/**
+ * A final verdict replaces `retired`, and any verdict replaces one under a revoked key.
+ * @param {Store} store
+ * @param {BankKeys} keys
+ * @param {Verdict[]} verdicts
+ */
+async function selectNewVerdicts({ database }, keys, verdicts) {
+  /** @type {Map<string, Verdict>} */
+  const selected = new Map();
+  for (const verdict of verdicts) {
+    const { subjectType, subject } = verdict;
+    const known =
+      selected.get(subjectType + subject) ??
+      (await database.get("verdicts", [subjectType, subject]))?.verdict;
+    if (
+      !known ||
+      (isFinal(verdict) && !isFinal(known)) ||
+      !findSigningKey(keys, known.signingKeyId)
+    ) {
+      selected.set(subjectType + subject, verdict);
+    }
+  }
+  return [...selected.values()];
+}
+
+/**
+ * @param {Store} store
+ * @param {BankKeys} keys
+ * @param {Verdict[]} verdicts verified
+ */
+async function storeVerdicts(store, keys, verdicts) {
+  if (verdicts.length === 0) return { verdictCount: 0, settledCount: 0, rejectedCount: 0 };
+  const { database } = store;
+  const payments = await decidePayments(store, verdicts);
+  const decidedPackets = (await database.getAll("packets")).filter((record) =>
+    verdicts.some(
+      ({ subjectType, subject }) =>
+        subject === (subjectType === "payment" ? record.paymentId : record.packetDigest),
+    ),
+  );
+  const newVerdicts = await selectNewVerdicts(store, keys, verdicts);
+  const storedKeys = await database.getAllKeysFromIndex("verdicts", "storedAt");
+  const excessCount = Math.max(0, storedKeys.length + newVerdicts.length - MAX_CARRIED_COUNT);
+  const storedAtMillis = Date.now();
+  await store.commitChanges({}, (transaction) => [
+    ...payments.map((record) => transaction.objectStore("payments").put(record)),
+    ...decidedPackets.map((record) =>
+      transaction.objectStore("packets").delete(record.packetDigest),
+    ),
+    ...storedKeys
+      .slice(0, excessCount)
+      .map((key) => transaction.objectStore("verdicts").delete(key)),
+    ...newVerdicts.map((verdict) =>
+      transaction.objectStore("verdicts").put({ verdict, storedAtMillis }),
+    ),
+  ]);
+  return {
+    verdictCount: newVerdicts.length,
+    settledCount: payments.filter((record) => record.state === "settled").length,
+    rejectedCount: payments.filter((record) => record.state === "rejected").length,
+  };
+}
+
+/**
+ * Returns the new records of the wallet's own payments that `verdicts` change.
+ * @param {Store} store
+ * @param {Verdict[]} verdicts
+ */
+async function decidePayments({ database }, verdicts) {
+  /** @type {Map<string, import("../../../types/schema.js").PaymentRecord>} */
+  const changed = new Map();
+  for (const verdict of verdicts) {
+    const stored = await (verdict.subjectType === "payment"
+      ? database.get("payments", verdict.subject)
+      : database.getFromIndex("payments", "packetDigest", verdict.subject));
+    if (!stored) continue;
+    const record = applyVerdict(changed.get(stored.paymentId) ?? stored, verdict);
+    if (record !== stored) changed.set(record.paymentId, record);
+  }
+  return [...changed.values()];
+}
+
+/**
+ * A full store refuses new packets, so that no sender can evict another's.
+ * @param {Store} store
+ * @param {Bytes[]} packets
+ * @param {number} nowMillis
+ */
+async function storePackets(store, packets, nowMillis) {
+  if (packets.length === 0) return { packetCount: 0, refusedPacketCount: 0 };
+  const isCurrent = (/** @type {Bytes} */ packet) =>
+    packet[0] === VERSION && decodePacketHeader(packet).dropDay * DAY_MILLIS > nowMillis;
+  /** @type {Map<string, PacketRecord>} */
+  const unknown = new Map();
+  for (const packet of packets.filter(isCurrent)) {
+    const { paymentId } = decodePacketHeader(packet);
+    const record = { packet, paymentId, packetDigest: await computeDigest(packet) };
+    if (!(await isKnownPacket(store, record))) unknown.set(record.packetDigest, record);
+  }
+  const carried = await store.database.getAll("packets");
+  const expired = carried.filter((record) => !isCurrent(record.packet));
+  const added = [...unknown.values()].slice(0, MAX_CARRIED_COUNT - carried.length + expired.length);
+  await store.commitChanges({}, (transaction) => [
+    ...expired.map((record) => transaction.objectStore("packets").delete(record.packetDigest)),
+    ...added.map((record) => transaction.objectStore("packets").add(record)),
+  ]);
+  return { packetCount: added.length, refusedPacketCount: unknown.size - added.length };
+}
+
+/**
+ * @param {Store} store
+ * @param {PacketRecord} record
+ */
+async function isKnownPacket({ database }, { packetDigest, paymentId }) {
+  const counts = await Promise.all([
+    database.count("packets", packetDigest),
+    database.countFromIndex("payments", "packetDigest", packetDigest),
+    database.count("verdicts", ["packet", packetDigest]),
+    database.count("verdicts", ["payment", paymentId]),
+  ]);
+  return counts.some((count) => count > 0);
+}
