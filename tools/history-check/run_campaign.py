@@ -16,8 +16,9 @@ from workloads import Scenario, generate_scenario
 
 TOOL_DIRECTORY = Path(__file__).resolve().parent
 OFFPAY = TOOL_DIRECTORY.parents[1] / "bin" / "offpay"
-# Thread pools sized for the whole machine would make up to 16 servers compete for it.
-SERVER_JAVA_OPTIONS = "-XX:ActiveProcessorCount=4"
+# Thread pools sized for the whole machine would make up to 16 servers compete for it, and a
+# full warm-up can outlast the interval between restarts.
+SERVER_JAVA_OPTIONS = "-XX:ActiveProcessorCount=4 -Doffpay.warmUp.maxSeconds=4"
 
 
 def record_history(scenario: Scenario, directory: Path) -> int:
