@@ -41,7 +41,6 @@ public final class UploadHandler implements Handler<HttpServerRequest> {
    */
   private static final long REFUSAL_DELAY_MILLIS = 200;
 
-  private static final String RETRY_AFTER_SECONDS = "1";
   private static final CharSequence CONTENT_TYPE =
       HttpHeaders.createOptimized(UploadCodec.CONTENT_TYPE);
 
@@ -169,8 +168,16 @@ public final class UploadHandler implements Handler<HttpServerRequest> {
     private void writeRefusals(List<byte[]> packets, List<UploadResult> results) {
       if (request.response().closed()) {
         pipeline.spoolRefusedPackets(packets, results);
+        lease.release();
+      } else if (results.stream().allMatch(Undecided.RETRY::equals)) {
+        lease.release();
+        writeProblem(
+            ErrorCode.OVERLOADED,
+            "none of the " + packets.size() + " packets was taken",
+            packets.size());
+      } else {
+        writeResults(results);
       }
-      writeResults(results);
     }
 
     private void writeResults(List<UploadResult> results) {
@@ -187,10 +194,15 @@ public final class UploadHandler implements Handler<HttpServerRequest> {
         return;
       }
       discardBody();
+      writeProblem(code, detail, 0);
+    }
+
+    private void writeProblem(ErrorCode code, String detail, int packetCount) {
       registry.counter("offpay.gateway.upload.errors", "code", code.getWireName()).increment();
       HttpServerResponse response = request.response().setStatusCode(code.getHttpStatus());
       if (code == ErrorCode.OVERLOADED) {
-        response.putHeader(HttpHeaders.RETRY_AFTER, RETRY_AFTER_SECONDS);
+        response.putHeader(
+            HttpHeaders.RETRY_AFTER, Long.toString(pipeline.scheduleRetry(packetCount)));
       }
       response
           .putHeader(HttpHeaders.CONTENT_TYPE, Problem.MEDIA_TYPE)

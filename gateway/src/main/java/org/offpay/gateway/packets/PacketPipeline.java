@@ -43,6 +43,7 @@ public final class PacketPipeline {
   private final PacketMetrics metrics;
   private final PacketProcessor processor;
   private final SharedCache sharedCache;
+  private final RetrySchedule retrySchedule;
 
   /** Creates the pipeline and starts to replay {@code spool} through it. */
   public PacketPipeline(
@@ -55,6 +56,7 @@ public final class PacketPipeline {
     this.workers = workers;
     this.spool = spool;
     cache = new VerdictTable(cacheCapacity);
+    retrySchedule = new RetrySchedule(workers.getThreadCount(), System.nanoTime());
     deferrer = new PacketDeferrer(spool);
     metrics = new PacketMetrics(registry);
     processor = new PacketProcessor(cluster, workers, cache, deferrer, metrics);
@@ -76,6 +78,13 @@ public final class PacketPipeline {
    */
   public void spoolRefusedPackets(List<byte[]> packets, List<UploadResult> results) {
     spool.appendPackets(Partition.UNOPENED, selectRefused(packets, results));
+  }
+
+  /**
+   * Returns the seconds after which a refused request of {@code packetCount} packets should return.
+   */
+  public long scheduleRetry(int packetCount) {
+    return retrySchedule.scheduleRetry(packetCount, System.nanoTime());
   }
 
   /** Completes when each packet that is now in progress has a verdict or is spooled. */

@@ -120,6 +120,16 @@ class UploadHandlerTest {
   }
 
   @Test
+  void post_overloaded_returns429WithRetryAfter() throws Exception {
+    CompletableFuture<Void> overload = gateway.overloadWorkers();
+    HttpResponse<byte[]> response =
+        postChunked(UploadCodec.encodeRequest(cluster.createPackets(0, 3)));
+    overload.complete(null);
+    assertThat(response.statusCode()).isEqualTo(429);
+    assertThat(response.headers().firstValue("Retry-After")).contains("1");
+  }
+
+  @Test
   void post_stalledClientsExceedBufferLimit_evictsOldestAndServesOthers() throws Exception {
     for (int count = 0; count < 64; count++) {
       sendRequest(UploadCodec.MAX_REQUEST_LENGTH, new byte[UploadCodec.MAX_REQUEST_LENGTH - 1]);
