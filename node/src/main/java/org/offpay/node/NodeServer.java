@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.offpay.consensus.HostOptions;
 import org.offpay.consensus.RaftHost;
 import org.offpay.node.replica.ReplicaResources;
@@ -75,11 +76,10 @@ public final class NodeServer implements AutoCloseable {
     int nodeId = config.nodeId();
     DataDirectory dataDirectory = addComponent(new DataDirectory(dataPath, config));
     ReplicaResources resources = addComponent(new ReplicaResources());
-    // Before the replicas start, so that a restarted node does not take leadership back cold.
-    long warmUpCount =
-        WarmUp.settlePayments(
+    CompletableFuture<Void> warmUp =
+        WarmUp.startInBackground(
             resources.getDatabaseEnvironment(), dataDirectory.getWarmUpDirectory());
-    LOGGER.info("Warmed up with {} payments", warmUpCount);
+    components.push(warmUp::join);
 
     Transport transport = addComponent(new Transport(TlsCredentials.load(directory)));
     RpcServer server = addComponent(transport.listen(config.listenAddress()));
@@ -114,7 +114,9 @@ public final class NodeServer implements AutoCloseable {
     topology.addListener(current -> metrics.updateShards(current.getShardsOn(nodeId)));
     addComponent(
         MonitoringServer.start(
-            config.monitoringAddress(), registry, () -> findReadinessProblem(replicas)));
+            config.monitoringAddress(),
+            registry,
+            () -> warmUp.isDone() ? findReadinessProblem(replicas) : Optional.of("warming up")));
     LOGGER.info("Node {} listens on {}", nodeId, server.getAddress());
   }
 

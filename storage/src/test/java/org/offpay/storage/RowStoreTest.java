@@ -142,7 +142,9 @@ class RowStoreTest extends StoreFixture {
     store.getRows().put(encode(1), encode(1));
     Directories.deleteRecursively(getWorkingDirectory());
 
-    assertThatThrownBy(this::saveSnapshot).hasCauseInstanceOf(StorageException.class);
+    // The exception is wrapped unless the write has failed before saveSnapshot returns.
+    assertThatThrownBy(this::saveSnapshot)
+        .hasStackTraceContaining(StorageException.class.getName() + ": cannot ");
     assertThatThrownBy(store::requireHealthy)
         .hasMessageContaining(getWorkingDirectory().toString());
   }

@@ -32,6 +32,8 @@ final class SubmissionQueue {
   /** This many requests pay for an entry, and their callers may be waiting in a closed loop. */
   private static final int MAX_LINGERING_REQUESTS = 64;
 
+  private static final int MAX_LINGERING_PAYMENTS = 1024;
+
   /** The contents of one entry. A tick is proposed even if it has none. */
   record Batch(
       List<PendingCommand> commands,
@@ -147,9 +149,10 @@ final class SubmissionQueue {
     if (!hasWork() || entriesInFlight >= MAX_PARTIAL_ENTRIES_IN_FLIGHT) {
       return Long.MAX_VALUE;
     }
-    return commands.size() + readBarriers.size() >= MAX_LINGERING_REQUESTS
-        ? 0
-        : lingerEndNanos - System.nanoTime();
+    boolean isCostAmortized =
+        commands.size() + readBarriers.size() >= MAX_LINGERING_REQUESTS
+            || paymentCount >= MAX_LINGERING_PAYMENTS;
+    return isCostAmortized ? 0 : lingerEndNanos - System.nanoTime();
   }
 
   private boolean hasWork() {

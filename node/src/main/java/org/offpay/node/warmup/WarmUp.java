@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.offpay.ledger.Ledger;
@@ -17,36 +18,55 @@ import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.command.SealOutbox;
+import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.storage.ShardStore;
 import org.offpay.storage.StoreLimits;
 import org.offpay.storage.engine.DatabaseEnvironment;
 import org.offpay.storage.engine.Directories;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Settles payments on a throwaway ledger, so that the JIT has compiled the apply and flush paths
- * before the node reports ready. It also fails the start of a node whose disk is not writable.
+ * Settles payments on a throwaway ledger, so that the JIT has compiled the apply, flush and read
+ * paths before the node reports ready.
  */
 public final class WarmUp {
-  private static final int PAYER_COUNT = 2_000;
-  private static final int SERIAL_COUNT = 50;
-  private static final int SERIALS_PER_SNAPSHOT = 25;
+  private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
+  private static final int PAYER_COUNT = 500;
+  private static final int SERIAL_COUNT = 10;
+
   private static final int COPY_INTERVAL = 5;
 
   private WarmUp() {}
 
+  /**
+   * Runs beside the start of the replicas, because other nodes may be waiting for those. Never
+   * fails.
+   */
+  public static CompletableFuture<Void> startInBackground(
+      DatabaseEnvironment environment, Path directory) {
+    return CompletableFuture.runAsync(
+        () -> {
+          try {
+            LOGGER.info("Warmed up with {} payments", settlePayments(environment, directory));
+          } catch (IOException | RuntimeException e) {
+            LOGGER.warn("Warm-up failed, so the first payments will be slow", e);
+          }
+        },
+        task -> new Thread(task, "warm-up").start());
+  }
+
   /** Uses and deletes {@code directory}, and returns the number of settled payments. */
-  public static long settlePayments(DatabaseEnvironment environment, Path directory)
-      throws IOException {
+  static long settlePayments(DatabaseEnvironment environment, Path directory) throws IOException {
     try (ShardStore store = ShardStore.createEmpty(environment, StoreLimits.DEFAULT, directory)) {
       Ledger ledger = Ledger.open(0, 1, store.getRows(), store.getArchive());
       List<SyntheticPayer> payers = createPayers(ledger);
       for (int serial = 0; serial < SERIAL_COUNT; serial++) {
         settleSerial(ledger, payers, serial);
-        if ((serial + 1) % SERIALS_PER_SNAPSHOT == 0) {
-          Path snapshotDirectory = Files.createDirectory(directory.resolve("snapshot-" + serial));
-          ledger.flush(() -> store.saveSnapshot(snapshotDirectory)).join();
-        }
       }
+      Path snapshotDirectory = Files.createDirectory(directory.resolve("snapshot"));
+      ledger.flush(() -> store.saveSnapshot(snapshotDirectory)).join();
+      payers.forEach(payer -> ShardCodec.encodeReply(ledger.query(new ReadWallet(payer.wallet()))));
       return ledger.getState().paymentCount();
     } finally {
       Directories.deleteRecursively(directory);
