@@ -16,7 +16,9 @@ final class WritePacer {
   private static final double FULL_LOAD_ITEMS_PER_SECOND = 8_000;
 
   private static final long LOAD_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final long MIN_DELAY_CAP_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final long MAX_DELAY_CAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long DELAY_CAP_NANOS_PER_NODE = TimeUnit.MILLISECONDS.toNanos(3);
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private long nextDispatchNanos;
@@ -46,6 +48,12 @@ final class WritePacer {
         Math.max(MIN_WRITE_INTERVAL_NANOS, (long) (load * MAX_WRITE_INTERVAL_NANOS));
     long creditNanos = Math.min(BURST_NANOS, nowNanos - nextDispatchNanos);
     nextDispatchNanos =
-        nowNanos - creditNanos + Math.min(MAX_DELAY_NANOS, nodeCount * intervalNanos);
+        nowNanos - creditNanos + Math.min(getDelayCapNanos(nodeCount), nodeCount * intervalNanos);
+  }
+
+  /** Gateways grow in number with the nodes, so a fixed cap would flood each node with frames. */
+  private static long getDelayCapNanos(int nodeCount) {
+    return Math.min(
+        MAX_DELAY_CAP_NANOS, Math.max(MIN_DELAY_CAP_NANOS, nodeCount * DELAY_CAP_NANOS_PER_NODE));
   }
 }

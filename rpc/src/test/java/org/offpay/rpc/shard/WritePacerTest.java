@@ -22,7 +22,15 @@ class WritePacerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"3,800,3", "3,4000,15", "1,60000,10", "3,60000,30", "12,4000,40", "48,60000,40"})
+  @CsvSource({
+    "3,800,3",
+    "3,4000,15",
+    "1,60000,10",
+    "3,60000,30",
+    "12,4000,40",
+    "24,4000,72",
+    "48,60000,100"
+  })
   void getDelayNanos_saturated_growsWithLoadAndNodeCountUpToCap(
       int nodeCount, long itemsPerSecond, long expectedMillis) {
     WritePacer pacer = new WritePacer(0);
