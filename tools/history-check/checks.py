@@ -119,10 +119,8 @@ def is_outcome_justified(model: LedgerModel, decision: Decision, peers: list[Dec
                 for peer in peers
             )
         case "expired":
-            return (
-                payment.allowance_id in model.released_allowances
-                and decision.first_verdict_us >= model.conditions.earliest_expiry_us
-            )
+            expiry_us = model.conditions.compute_earliest_expiry(payment.allowance_id)
+            return decision.first_verdict_us >= expiry_us
         case "serial_conflict":
             return any(
                 peer.payment.serial == payment.serial and peer.outcome in ("settled", "overspend")

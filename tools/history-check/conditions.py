@@ -1,16 +1,14 @@
-"""What a history does not record, taken from the report: faults and the upload deadline."""
+"""What a history does not record, taken from the report: faults and upload deadlines."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import pairwise
-from operator import itemgetter
 from typing import Any, NamedTuple
 
 from history import Upload
 
 SECOND_US = 1_000_000
-TIMED_RUN_START_US = 86_400 * SECOND_US
 SETTLEMENT_TIMEOUT_US = 30 * SECOND_US
 # A gateway spools an undecided packet after 2 s. The third second is for the fsync.
 SPOOL_DELAY_US = 3 * SECOND_US
@@ -32,7 +30,7 @@ class Conditions:
     """The defaults are the strictest: no fault excuses a delay, and no allowance expires."""
 
     faults: tuple[Fault, ...] = ()
-    earliest_expiry_us: float = math.inf
+    upload_deadlines_us: dict[str, int] = field(default_factory=dict)
     gateway_count: int = 2
 
     @cached_property
@@ -46,6 +44,9 @@ class Conditions:
         node_count = sum(server.startswith("node-") for server in servers)
         # On up to 5 nodes, any two hold a majority of some shard's 3 replicas.
         return node_count >= 2 or len(servers) - node_count >= self.gateway_count
+
+    def compute_earliest_expiry(self, allowance_id: str) -> float:
+        return self.upload_deadlines_us.get(allowance_id, math.inf) - DEADLINE_TOLERANCE_US
 
     def compute_settlement_deadline(self, sent_us: float) -> float:
         """Returns when 30 s have passed since sent_us, not counting outages."""
@@ -70,34 +71,14 @@ class Conditions:
 
 
 def parse_conditions(report: dict[str, Any], gateway_count: int) -> Conditions:
-    """Raises ValueError if the report does not list every fault of its workload."""
-    workload = report["workload"]
-
-    def sort_faults(faults: list[dict[str, Any]]) -> list[dict[str, Any]]:
-        return sorted(faults, key=itemgetter("at_s", "target", "action"))
-
-    if len(workload["faults"]) != len(report["faults"]):
-        raise ValueError(
-            f"the workload has {len(workload['faults'])} faults,"
-            f" but the report lists {len(report['faults'])}"
-        )
     faults = tuple(
         Fault(
-            server,
-            planned["action"],
-            convert_run_time(planned["at_s"]),
-            convert_run_time(planned["at_s"] + planned["duration_s"] + actual["recovered_after_s"]),
+            server["server"],
+            fault["action"],
+            server["start_us"],
+            server["end_us"] + fault["recovered_after_s"] * SECOND_US,
         )
-        for planned, actual in zip(
-            sort_faults(workload["faults"]), sort_faults(report["faults"]), strict=True
-        )
-        for server in actual["servers"]
+        for fault in report["faults"]
+        for server in fault["servers"]
     )
-    expiry = workload["expiring_allowances"]
-    deadline_us = convert_run_time(expiry["at_s"]) if expiry["fraction"] else math.inf
-    return Conditions(faults, deadline_us - DEADLINE_TOLERANCE_US, gateway_count)
-
-
-def convert_run_time(seconds: float) -> float:
-    """Converts seconds into the timed run to the history's clock."""
-    return TIMED_RUN_START_US + seconds * SECOND_US
+    return Conditions(faults, report["upload_deadlines_us"], gateway_count)

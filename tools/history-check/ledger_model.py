@@ -7,8 +7,8 @@ from collections.abc import Callable, Iterable, Iterator
 from itertools import accumulate
 from typing import NamedTuple
 
-from conditions import TIMED_RUN_START_US, Conditions
-from history import Allowance, Decision, History
+from conditions import Conditions
+from history import Decision, History
 
 
 class Movement(NamedTuple):
@@ -68,23 +68,6 @@ class LedgerModel:
         self.unspent_amounts = dict(self.ceilings)
         for settlement in history.settlements:
             self.unspent_amounts[settlement.payment.allowance_id] -= settlement.payment.amount
-        self.released_allowances = {item.allowance_id: item for item in self._infer_releases()}
-
-    def _infer_releases(self) -> list[Allowance]:
-        """A history does not name the expiring payers, so their final escrow identifies them.
-
-        The model then releases all of the payer's set-up allowances, in full and once.
-        """
-        if self.conditions.earliest_expiry_us == math.inf:
-            return []
-        missing_escrow = {read.wallet: -read.escrow for read in self.history.final_reads}
-        for allowance in self.history.allowances:
-            missing_escrow[allowance.wallet] += self.unspent_amounts[allowance.allowance_id]
-        return [
-            allowance
-            for allowance in self.history.allowances
-            if missing_escrow[allowance.wallet] > 0 and allowance.start_us < TIMED_RUN_START_US
-        ]
 
     def generate_movements(
         self, get_latest_us: Callable[[Decision], float] = lambda item: item.first_verdict_us
@@ -99,11 +82,16 @@ class LedgerModel:
             interval = settlement.first_sent_us, get_latest_us(settlement)
             yield Movement(payment.payer, 0, -payment.amount, *interval)
             yield Movement(payment.payee, payment.amount, 0, *interval)
-        for allowance_id, allowance in self.released_allowances.items():
-            amount = self.unspent_amounts[allowance_id]
-            yield Movement(
-                allowance.wallet, amount, -amount, self.conditions.earliest_expiry_us, math.inf
-            )
+        yield from self._generate_releases()
+
+    def _generate_releases(self) -> Iterator[Movement]:
+        """A leader may delay a release, so only the final ledger must reflect it."""
+        run_end_us = max(snapshot.end_us for snapshot in self.history.snapshots)
+        for allowance in self.history.allowances:
+            expiry_us = self.conditions.compute_earliest_expiry(allowance.allowance_id)
+            if expiry_us < run_end_us:
+                amount = self.unspent_amounts[allowance.allowance_id]
+                yield Movement(allowance.wallet, amount, -amount, expiry_us, math.inf)
 
 
 def group_by_wallet(movements: Iterable[Movement]) -> defaultdict[str, list[Movement]]:

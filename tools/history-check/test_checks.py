@@ -5,14 +5,18 @@ import unittest
 from typing import Any
 
 from checks import find_violations
-from conditions import Conditions, Fault, convert_run_time
+from conditions import SECOND_US, Conditions, Fault
 from history import parse_history
 
 Record = dict[str, Any]
 
 
+def convert_to_us(seconds: float) -> int:
+    return round(seconds * SECOND_US)
+
+
 def create_fault(server: str, action: str, start_s: float, end_s: float) -> Fault:
-    return Fault(server, action, convert_run_time(start_s), convert_run_time(end_s))
+    return Fault(server, action, convert_to_us(start_s), convert_to_us(end_s))
 
 
 class ChecksTest(unittest.TestCase):
@@ -28,7 +32,7 @@ class ChecksTest(unittest.TestCase):
         self.payee = self.add_record("final", wallet="payee", balance=300, escrow=0)
 
     def add_record(self, name: str, start_s: float = 0, end_s: float = 0, **fields: Any) -> Record:
-        start_us, end_us = int(convert_run_time(start_s)), int(convert_run_time(end_s))
+        start_us, end_us = convert_to_us(start_s), convert_to_us(end_s)
         self.records.append({"type": name, "start_us": start_us, "end_us": end_us, **fields})
         return self.records[-1]
 
@@ -57,7 +61,8 @@ class ChecksTest(unittest.TestCase):
         )
 
     def release_escrow(self) -> None:
-        self.conditions = Conditions(earliest_expiry_us=convert_run_time(10))
+        self.conditions = Conditions(upload_deadlines_us={"a": convert_to_us(10)})
+        self.add_record("snapshot", 60, 61, balance_total=1000, escrow_total=0)
         self.payer.update(balance=700, escrow=0)
 
     def drop_hangup(self) -> None:
@@ -100,11 +105,11 @@ class ChecksTest(unittest.TestCase):
         self.assert_violations("P1/P7 final ledger")
 
     def test_p2_verdict_after_31_seconds_fails(self) -> None:
-        self.upload["end_us"] = int(convert_run_time(32))
+        self.upload["end_us"] = convert_to_us(32)
         self.assert_violations("P2 settlement time")
 
     def test_p2_only_an_outage_extends_the_deadline(self) -> None:
-        self.upload["end_us"] = int(convert_run_time(35))
+        self.upload["end_us"] = convert_to_us(35)
         first_fault = create_fault("node-0", "kill", 0, 60)
         self.conditions = Conditions((first_fault, create_fault("node-1", "pause", 10, 15)))
         self.assert_violations()
@@ -112,7 +117,7 @@ class ChecksTest(unittest.TestCase):
         self.assert_violations("P2 settlement time")
 
     def test_p2_gateway_faults_extend_the_deadline_only_if_none_is_left(self) -> None:
-        self.upload["end_us"] = int(convert_run_time(35))
+        self.upload["end_us"] = convert_to_us(35)
         faults = tuple(create_fault(f"gateway-{index}", "kill", 0, 10) for index in range(2))
         self.conditions = Conditions(faults, gateway_count=2)
         self.assert_violations()
@@ -175,6 +180,11 @@ class ChecksTest(unittest.TestCase):
     def test_p3_escrow_released_twice_fails(self) -> None:
         self.release_escrow()
         self.payer["balance"] += 200
+        self.assert_violations("P1/P7 final ledger")
+
+    def test_p3_escrow_never_released_fails(self) -> None:
+        self.release_escrow()
+        self.payer.update(balance=500, escrow=200)
         self.assert_violations("P1/P7 final ledger")
 
     def test_p4_concurrent_read_may_return_either_value(self) -> None:

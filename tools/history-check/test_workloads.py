@@ -3,7 +3,7 @@
 import itertools
 import unittest
 
-from conditions import convert_run_time, parse_conditions
+from conditions import SECOND_US, parse_conditions
 from workloads import RESTART_ACTIONS, STALL_ACTIONS, generate_scenario
 
 
@@ -22,14 +22,13 @@ class WorkloadsTest(unittest.TestCase):
 
     def test_parse_conditions_overlap_with_recovery_is_an_outage(self) -> None:
         faults = [
-            {"at_s": at_s, "action": "kill", "target": "node", "duration_s": 4} for at_s in (0, 5)
+            {
+                "action": "kill",
+                "servers": [{"server": server, "start_us": at_us, "end_us": at_us + 4 * SECOND_US}],
+                "recovered_after_s": 3,
+            }
+            for server, at_us in [("node-0", 0), ("node-1", 5 * SECOND_US)]
         ]
-        report = {
-            "workload": {"faults": faults[::-1], "expiring_allowances": {"fraction": 0}},
-            "faults": [
-                {**fault, "servers": [f"node-{index}"], "recovered_after_s": 3}
-                for index, fault in enumerate(faults)
-            ],
-        }
-        expected = [(convert_run_time(5), convert_run_time(7))]
-        self.assertEqual(parse_conditions(report, gateway_count=2).outages, expected)
+        report = {"faults": faults, "upload_deadlines_us": {}}
+        outages = parse_conditions(report, gateway_count=2).outages
+        self.assertEqual(outages, [(5 * SECOND_US, 7 * SECOND_US)])
