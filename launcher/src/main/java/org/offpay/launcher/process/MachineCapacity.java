@@ -12,7 +12,8 @@ public record MachineCapacity(int cpuCount, long memoryMib, Optional<CpuList> pi
   private static final int NODE_HEAP_PERCENT = 30;
   private static final int GATEWAY_HEAP_PERCENT = 15;
   private static final long MIN_HEAP_MIB = 384;
-  private static final long MAX_HEAP_MIB = 8192;
+  private static final long MAX_NODE_HEAP_MIB = 2560;
+  private static final long MAX_GATEWAY_HEAP_MIB = 8192;
 
   public static MachineCapacity detect() {
     long memoryBytes =
@@ -28,10 +29,11 @@ public record MachineCapacity(int cpuCount, long memoryMib, Optional<CpuList> pi
    */
   public List<String> getJavaOptions(ServerId.Kind kind, int serverCount) {
     int heapPercent = kind == ServerId.Kind.NODE ? NODE_HEAP_PERCENT : GATEWAY_HEAP_PERCENT;
+    long maxHeapMib = kind == ServerId.Kind.NODE ? MAX_NODE_HEAP_MIB : MAX_GATEWAY_HEAP_MIB;
     long heapMib = memoryMib * heapPercent / 100 / serverCount;
     int processorCount = Math.max(2, (cpuCount + serverCount - 1) / serverCount);
     return List.of(
-        "-Xmx" + Math.min(MAX_HEAP_MIB, Math.max(MIN_HEAP_MIB, heapMib)) + "m",
+        "-Xmx" + Math.min(maxHeapMib, Math.max(MIN_HEAP_MIB, heapMib)) + "m",
         "-XX:ActiveProcessorCount=" + Math.min(cpuCount, processorCount));
   }
 }
