@@ -124,11 +124,8 @@ public final class LedgerClient implements AutoCloseable {
 
   /** Reads a balance that reflects every receipt issued before this call, and nothing unsettled. */
   public CompletableFuture<WalletBalance> readBalance(WalletId wallet, Consistency consistency) {
-    return requireHomeShard(wallet)
-        .thenCompose(
-            unused ->
-                new BalanceRead(this, wallet, consistency)
-                    .execute(getTopology().getActiveShardCount()));
+    return callHomeShard(wallet, new ReadWallet(wallet))
+        .thenApply(state -> new WalletBalance(state, state.computeBalance(List.of()), List.of()));
   }
 
   /** Executes {@code debit}. It succeeds if the balance covers it, credits in transit included. */
