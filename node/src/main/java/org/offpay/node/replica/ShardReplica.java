@@ -14,7 +14,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.offpay.consensus.GroupOptions;
 import org.offpay.consensus.GroupStatus;
@@ -23,8 +22,6 @@ import org.offpay.consensus.RaftGroup;
 import org.offpay.consensus.RaftHost;
 import org.offpay.consensus.ReplicaUnavailableException;
 import org.offpay.ledger.Ledger;
-import org.offpay.ledger.api.Decision;
-import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.FlushOutbox;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.Reply;
@@ -38,9 +35,6 @@ import org.offpay.ledger.api.query.SnapshotQuery;
 import org.offpay.node.proposal.AdmissionLimit;
 import org.offpay.node.proposal.ProposedEntry;
 import org.offpay.node.proposal.Proposer;
-import org.offpay.protocol.Outcome;
-import org.offpay.protocol.PaymentLayout;
-import org.offpay.protocol.WalletId;
 import org.offpay.rpc.Futures;
 import org.offpay.rpc.config.Topology;
 import org.offpay.rpc.shard.NotLeaderException;
@@ -136,26 +130,8 @@ public final class ShardReplica implements AutoCloseable {
           return readLedger(
                   ledger -> ledger.findStoredDecisions(ByteBuffer.wrap(copy)),
                   resources.copyExecutor)
-              .thenCompose(storedDecisions -> proposer.submitPayments(copy, storedDecisions))
-              .thenCompose(decisions -> awaitTransfers(ByteBuffer.wrap(copy), decisions));
+              .thenCompose(storedDecisions -> proposer.submitPayments(copy, storedDecisions));
         });
-  }
-
-  /**
-   * Holds {@code decisions} until the payees' shards have committed the settled payments. That
-   * includes copies, whose first upload may still be waiting.
-   */
-  private CompletableFuture<long[]> awaitTransfers(ByteBuffer payments, long[] decisions) {
-    List<CompletableFuture<Done>> transfers =
-        IntStream.range(0, decisions.length)
-            .filter(index -> Decision.unpack(decisions[index]).outcome() == Outcome.SETTLED)
-            .map(index -> index * Decision.PAYMENT_LENGTH + PaymentLayout.PAYEE_OFFSET)
-            .map(offset -> new WalletId(payments.getLong(offset)).shard())
-            .filter(destination -> destination != shard)
-            .distinct()
-            .mapToObj(transferSender::flushOutbox)
-            .toList();
-    return Futures.collectResults(transfers).thenApply(done -> decisions);
   }
 
   /** See {@link ShardHandler#executeRequest}. */

@@ -124,8 +124,11 @@ public final class LedgerClient implements AutoCloseable {
 
   /** Reads a balance that reflects every receipt issued before this call, and nothing unsettled. */
   public CompletableFuture<WalletBalance> readBalance(WalletId wallet, Consistency consistency) {
-    return callHomeShard(wallet, new ReadWallet(wallet))
-        .thenApply(state -> new WalletBalance(state, state.computeBalance(List.of()), List.of()));
+    return requireHomeShard(wallet)
+        .thenCompose(
+            unused ->
+                new BalanceRead(this, wallet, consistency)
+                    .execute(getTopology().getActiveShardCount()));
   }
 
   /** Executes {@code debit}. It succeeds if the balance covers it, credits in transit included. */
