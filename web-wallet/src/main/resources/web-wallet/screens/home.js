@@ -40,7 +40,7 @@ export async function renderHome(app) {
         ${renderButton("Sell", () => app.openRoute({ screen: "price" }))}
         ${renderButton("Scan", () => app.openRoute({ screen: "scan" }))}
       </div>
-      <nav class="columns">
+      <nav>
         ${renderButton("Load", () => app.openRoute({ screen: "load" }), "link")}
         ${renderButton("Carry", () => app.openRoute({ screen: "carry" }), "link")}
         ${renderButton("History", () => app.openRoute({ screen: "history", limit: 50 }), "link")}
@@ -85,14 +85,16 @@ async function renderFunds(app, context, isSeller) {
     .filter((record) => getUnspentAmount(record) > 0)
     .sort((a, b) => a.allowance.uploadDeadlineMillis - b.allowance.uploadDeadlineMillis);
   if (!nextReturn && isSeller) return nothing;
+  const hasBalance = Boolean(context.account.balance?.amount);
+  const nextStep = hasBalance ? "Load some of it to pay without signal." : "Tap Sell to get paid.";
   const hint = nextReturn
     ? describeReturn(bank.currency, nextReturn, usable.includes(nextReturn))
-    : `Your bank balance is ${formatBalance(context)}. Load some of it to pay without signal.`;
+    : `Your bank balance is ${formatBalance(context)}. ${nextStep}`;
   return html`<section class="card" aria-label="Ready to spend">
     <h2>Ready to spend</h2>
     <p class="amount">${formatAmount(bank.currency, sumUnspentAmounts(usable))}</p>
     <p class="hint">${hint}</p>
-    ${nextReturn || !context.account.balance?.amount ? nothing : renderButton("Load money", () => app.openRoute({ screen: "load" }), "secondary")}
+    ${nextReturn || !hasBalance ? nothing : renderButton("Load money", () => app.openRoute({ screen: "load" }), "secondary")}
   </section>`;
 }
 

@@ -47,8 +47,7 @@ export async function renderRequest(app, request) {
  * @param {PaymentRequest} [sale] the request that the seller was showing
  */
 export async function renderAcceptance(app, acknowledgement, sale) {
-  const openSale =
-    sale && !(await findReceivedPayment(app.store, sale.requestId)) ? sale : undefined;
+  const openSale = sale && !(await isSalePaid(app, sale, acknowledgement)) ? sale : undefined;
   const content = html`
     ${await renderStatus(app, acknowledgement, openSale)}
     <section class="centered compact">
@@ -69,7 +68,18 @@ export async function renderAcceptance(app, acknowledgement, sale) {
 }
 
 /**
- * Only new money for the current sale is green. A valid reply to an earlier request, or one shown a
+ * New money of the right amount pays the sale even if the seller has typed the price again since.
+ * @param {App} app
+ * @param {PaymentRequest} sale
+ * @param {Acknowledgement} acknowledgement
+ */
+async function isSalePaid({ store }, sale, { requestId, status }) {
+  const paidRequestId = status === "accepted" ? requestId : sale.requestId;
+  return (await findReceivedPayment(store, paidRequestId))?.payment.amount === sale.amount;
+}
+
+/**
+ * Only new money for the current sale is green. A valid reply to a cheaper request, or one shown a
  * second time, must not make the seller hand over goods.
  * @param {App} app
  * @param {Acknowledgement} acknowledgement

@@ -107,6 +107,9 @@ export class App {
       <main aria-busy=${this.#isBusy}>${content}</main>
     `;
     render(page, document.body);
+    // A browser applies the attribute only once for each page load.
+    const field = document.querySelector("[autofocus]");
+    if (field instanceof HTMLElement && document.activeElement === document.body) field.focus();
   }
 
   #renderConnectivity() {

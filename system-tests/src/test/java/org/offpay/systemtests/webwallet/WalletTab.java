@@ -12,8 +12,11 @@ import com.microsoft.playwright.options.AriaRole;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
 import java.util.Base64;
 import java.util.List;
+import java.util.Locale;
 import org.assertj.core.api.Assertions;
 import org.offpay.systemtests.support.TestBrowser;
 import org.offpay.systemtests.support.TestCluster;
@@ -27,6 +30,7 @@ record WalletTab(Page page) {
             new NewContextOptions()
                 .setViewportSize(360, 700)
                 .setDeviceScaleFactor(2)
+                .setTimezoneId(findNoonTimeZone())
                 .setIsMobile(true)
                 .setHasTouch(true)
                 .setPermissions(List.of("clipboard-read", "clipboard-write")));
@@ -137,6 +141,11 @@ record WalletTab(Page page) {
     TestBrowser.saveScreenshot(page, "web-wallet-" + name);
     Assertions.assertThat(page.evaluate("document.documentElement.scrollWidth"))
         .isEqualTo(page.viewportSize().width);
+  }
+
+  /** Keeps midnight, which resets "Settled today", out of the test. */
+  private static String findNoonTimeZone() {
+    return String.format(Locale.ROOT, "Etc/GMT%+d", LocalTime.now(ZoneOffset.UTC).getHour() - 12);
   }
 
   private String readClipboard() {

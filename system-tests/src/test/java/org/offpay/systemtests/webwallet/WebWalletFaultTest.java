@@ -53,6 +53,11 @@ class WebWalletFaultTest {
                 firstTab, "(await database.get('settings', 'walletKey')).privateKey.extractable"))
         .isEqualTo(false);
     tabs.forEach(tab -> tab.assertShows("Ready to spend €44.00"));
+    firstTab.tapButtons("Carry", "Show payments");
+    seller.tapButtons("Scan");
+    seller.scanUntilShown(firstTab, "2 codes read");
+    seller.assertShows("3 new payments");
+    seller.tapButtons("Done");
     for (String reply : List.of(replies.get(0), replies.get(1), sharedReplies.get(0))) {
       seller.submitCode(reply, "Accepted €2.00");
     }
@@ -87,13 +92,14 @@ class WebWalletFaultTest {
   }
 
   @Test
-  void scan_wrongCodeDuringASale_neverShowsAccepted() throws IOException {
+  void scan_duringASale_showsAcceptedOnlyForNewMoneyOfThePrice() throws IOException {
     String sellerName = "<img src=x> & WWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWW";
     WalletTab customer = phones.enrolPayer("Customer");
     WalletTab seller = phones.enrolWallet(sellerName, 0);
     phones.disconnectAndReload(customer);
     customer.submitCode(seller.createRequest("60"), "This costs €60.00, but you have €50.00");
     String earlierReply = customer.payRequest(seller.createRequest("1"), "€1.00");
+    String fullPriceReply = customer.payRequest(seller.createRequest("20"), "€20.00");
     customer.assertShows(sellerName);
     customer.saveScreenshot("long-name");
 
@@ -109,6 +115,9 @@ class WebWalletFaultTest {
     seller.tapButtons("Back to this sale", "Scan their payment");
     seller.pasteCode(earlierReply);
     seller.assertShows("Already counted €1.00");
+    seller.tapButtons("Back to this sale", "Scan their payment");
+    seller.pasteCode(fullPriceReply);
+    seller.assertShows("Accepted €20.00");
   }
 
   @Test
