@@ -57,7 +57,7 @@ public final class ApiJson {
     }
   }
 
-  /** Returns {@code value} as a tree that any mapper can print. */
+  /** Returns {@code value} as a JSON tree. */
   public static JsonNode toTree(Object value) {
     return MAPPER.valueToTree(value);
   }

@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.snapshot.Snapshot;
-import org.offpay.cli.bank.ApiOutput;
 import org.offpay.cli.bank.BankApiCommand;
 import org.offpay.cli.bank.BankSession;
+import org.offpay.cli.common.OutputOption;
 import org.offpay.client.BankCalls;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,7 +30,7 @@ public final class AuditCommand extends BankApiCommand {
       description = "Recompute balances from this output of 'offpay bank export'. Implies --full.")
   private @Nullable Path baseline;
 
-  @Mixin private ApiOutput output;
+  @Mixin private OutputOption output;
 
   @Override
   protected void runCommand(BankSession bank) throws IOException {

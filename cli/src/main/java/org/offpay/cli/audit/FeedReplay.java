@@ -99,10 +99,6 @@ final class FeedReplay {
     return new Cursor(nextPositions);
   }
 
-  Cursor getOpeningCursor() {
-    return openingCursor;
-  }
-
   RefundReplay getRefunds() {
     return refunds;
   }

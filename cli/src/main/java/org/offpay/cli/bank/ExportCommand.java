@@ -3,6 +3,7 @@ package org.offpay.cli.bank;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.offpay.api.snapshot.Snapshot;
+import org.offpay.cli.common.OutputOption;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -13,7 +14,7 @@ final class ExportCommand extends BankApiCommand {
   @Parameters(paramLabel = "DIRECTORY", description = "Receives wallets.csv and snapshot.json.")
   private Path directory;
 
-  @Mixin private ApiOutput output;
+  @Mixin private OutputOption output;
 
   @Override
   protected void runCommand(BankSession bank) throws IOException {

@@ -7,6 +7,7 @@ import org.offpay.api.history.Cursor;
 import org.offpay.api.history.EventPage;
 import org.offpay.api.history.FeedConsumers;
 import org.offpay.api.history.FeedConsumers.FeedConsumer;
+import org.offpay.cli.common.OutputOption;
 import org.offpay.cli.common.TextTable;
 import org.offpay.client.ApiCall;
 import org.offpay.client.BankCalls;
@@ -56,7 +57,7 @@ final class FeedCommand {
       Cursor cursor = findStart(bank);
       while (true) {
         EventPage page = bank.execute(BankCalls.readFeed(cursor, until, Validation.MAX_BATCH_SIZE));
-        writeOutput(ApiOutput.formatJsonLines(page.events()));
+        writeOutput(OutputOption.formatJsonLines(page.events()));
         cursor = page.nextCursor();
         if (consumer != null && !page.events().isEmpty()) {
           bank.execute(BankCalls.commitCursor(consumer, cursor));
@@ -123,7 +124,7 @@ final class FeedCommand {
   }
 
   abstract static class ConsumerCommand extends BankApiCommand {
-    @Mixin private ApiOutput output;
+    @Mixin private OutputOption output;
 
     abstract ApiCall<FeedConsumers> createCall();
 

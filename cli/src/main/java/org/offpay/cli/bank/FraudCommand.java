@@ -15,6 +15,7 @@ import org.offpay.api.fraud.Compensation;
 import org.offpay.api.fraud.FraudProof;
 import org.offpay.api.fraud.FraudProofPage;
 import org.offpay.api.wallet.BankInfo;
+import org.offpay.cli.common.OutputOption;
 import org.offpay.cli.common.TextTable;
 import org.offpay.client.ApiClient;
 import org.offpay.client.BankCalls;
@@ -37,7 +38,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** Lists and verifies fraud proofs, and compensates their victims. */
+/** Lists and verifies fraud proofs, and compensates the payees. */
 @Command(
     name = "fraud",
     description = "Handle double spends and overspends.",
@@ -63,7 +64,7 @@ final class FraudCommand {
     @Parameters(arity = "0..1", paramLabel = "PAYER", description = "Only this wallet's proofs.")
     private @Nullable String payerText;
 
-    @Mixin private ApiOutput output;
+    @Mixin private OutputOption output;
 
     @Override
     protected void runCommand(BankSession bank) throws IOException {
@@ -123,7 +124,7 @@ final class FraudCommand {
         description = "The id of a listed payment, or the payee's signed payment in hexadecimal.")
     private String paymentText;
 
-    @Mixin private ApiOutput output;
+    @Mixin private OutputOption output;
 
     @Override
     protected void runCommand(BankSession bank) throws IOException {

@@ -14,6 +14,7 @@ import org.offpay.api.Validation;
 import org.offpay.cli.bank.csv.Column;
 import org.offpay.cli.bank.csv.CsvRow;
 import org.offpay.cli.bank.csv.CsvTable;
+import org.offpay.cli.common.OutputOption;
 import org.offpay.protocol.crypto.Sha256;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,7 +44,7 @@ abstract class ImportCommand<T> extends BankApiCommand {
   @Option(names = "--dry-run", description = "Check and sum the file without importing it.")
   private boolean isDryRun;
 
-  @Mixin private ApiOutput output;
+  @Mixin private OutputOption output;
 
   abstract List<Column> getColumns();
 

@@ -8,6 +8,7 @@ import org.offpay.api.ApiJson;
 import org.offpay.api.Parameter;
 import org.offpay.api.history.PaymentDetails;
 import org.offpay.api.history.StatementEntry;
+import org.offpay.cli.common.OutputOption;
 import org.offpay.cli.common.TextTable;
 import org.offpay.client.BankCalls;
 import org.offpay.protocol.PaymentId;
@@ -27,7 +28,7 @@ final class PaymentCommand extends BankApiCommand {
   @Parameters(index = "1", paramLabel = "PAYMENT", description = "The serial or the payment id.")
   private String paymentText;
 
-  @Mixin private ApiOutput output;
+  @Mixin private OutputOption output;
 
   @Override
   protected void runCommand(BankSession bank) throws IOException {

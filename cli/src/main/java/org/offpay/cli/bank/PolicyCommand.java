@@ -16,6 +16,7 @@ import org.offpay.api.policy.Policy;
 import org.offpay.api.policy.Range;
 import org.offpay.api.policy.VersionedPolicy;
 import org.offpay.cli.common.DurationText;
+import org.offpay.cli.common.OutputOption;
 import org.offpay.cli.common.TextTable;
 import org.offpay.client.BankCalls;
 import picocli.CommandLine.ArgGroup;
@@ -67,7 +68,7 @@ final class PolicyCommand extends BankApiCommand {
   @ArgGroup(exclusive = false)
   private @Nullable GuaranteeOptions guarantee;
 
-  @Mixin private ApiOutput output;
+  @Mixin private OutputOption output;
 
   static final class GuaranteeOptions {
     @Option(

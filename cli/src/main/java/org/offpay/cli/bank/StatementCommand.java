@@ -9,6 +9,7 @@ import org.offpay.api.history.StatementEntry;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.snapshot.Snapshot;
 import org.offpay.api.snapshot.SnapshotRow;
+import org.offpay.cli.common.OutputOption;
 import org.offpay.client.BankCalls;
 import org.offpay.protocol.WalletId;
 import picocli.CommandLine.ArgGroup;
@@ -76,7 +77,7 @@ final class StatementCommand extends BankApiCommand {
   private void printPage(StatementPage page, Currency currency) throws IOException {
     writeOutput(
         isJson
-            ? ApiOutput.formatJsonLines(page.entries())
+            ? OutputOption.formatJsonLines(page.entries())
             : StatementCsv.formatRows(page.entries(), currency));
     isTruncated |= page.truncated();
     for (StatementEntry entry : page.entries()) {

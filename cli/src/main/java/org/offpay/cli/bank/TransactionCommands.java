@@ -9,6 +9,7 @@ import org.offpay.api.bank.AccountStatus;
 import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.Transaction;
 import org.offpay.api.bank.TransactionRequest;
+import org.offpay.cli.common.OutputOption;
 import org.offpay.client.ApiCall;
 import org.offpay.client.BankCalls;
 import org.offpay.protocol.WalletId;
@@ -72,7 +73,7 @@ final class TransactionCommands {
     @Parameters(index = "0", paramLabel = "WALLET", description = BankSession.WALLET_DESCRIPTION)
     private String walletText;
 
-    @Mixin private ApiOutput output;
+    @Mixin private OutputOption output;
 
     abstract ApiCall<Transaction> createCall(WalletId wallet, Currency currency);
 

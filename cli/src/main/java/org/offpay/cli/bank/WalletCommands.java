@@ -16,6 +16,7 @@ import org.offpay.api.wallet.Balance;
 import org.offpay.api.wallet.Consistency;
 import org.offpay.api.wallet.IssuedAllowance;
 import org.offpay.cli.common.DurationText;
+import org.offpay.cli.common.OutputOption;
 import org.offpay.cli.common.TextTable;
 import org.offpay.client.BankCalls;
 import org.offpay.protocol.WalletId;
@@ -36,7 +37,7 @@ final class WalletCommands {
     @Option(names = "--name", paramLabel = "NAME", description = "The name that payers see.")
     private @Nullable String displayName;
 
-    @Mixin private ApiOutput output;
+    @Mixin private OutputOption output;
 
     @Override
     protected void runCommand(BankSession bank) throws IOException {
@@ -66,7 +67,7 @@ final class WalletCommands {
         description = "How long the code is valid (default: 1d).")
     private @Nullable Long lifetimeMillis;
 
-    @Mixin private ApiOutput output;
+    @Mixin private OutputOption output;
 
     @Override
     protected void runCommand(BankSession bank) throws IOException {
@@ -81,7 +82,7 @@ final class WalletCommands {
     @Parameters(paramLabel = "WALLET", description = BankSession.WALLET_DESCRIPTION)
     private String wallet;
 
-    @Mixin private ApiOutput output;
+    @Mixin private OutputOption output;
 
     @Override
     protected void runCommand(BankSession bank) throws IOException {
@@ -97,7 +98,7 @@ final class WalletCommands {
     @Parameters(paramLabel = "WALLET", description = BankSession.WALLET_DESCRIPTION)
     private String wallet;
 
-    @Mixin private ApiOutput output;
+    @Mixin private OutputOption output;
 
     record Result(WalletDetails details, List<AllowanceUsage> allowances) {}
 
@@ -148,7 +149,7 @@ final class WalletCommands {
   }
 
   private static void printCode(
-      BankSession bank, WalletId wallet, @Nullable Long lifetimeMillis, ApiOutput output)
+      BankSession bank, WalletId wallet, @Nullable Long lifetimeMillis, OutputOption output)
       throws IOException {
     EnrolmentCode code = bank.execute(BankCalls.createEnrolmentCode(wallet, lifetimeMillis));
     output.printResult(

@@ -1,11 +1,11 @@
 package org.offpay.cli.common;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.ObjectWriter;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import com.fasterxml.jackson.databind.json.JsonMapper;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.PrintWriter;
-import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.offpay.api.ApiJson;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -19,24 +19,18 @@ public final class OutputOption {
   private boolean json;
 
   /**
-   * Prints {@code jsonValue} with snake_case field names under {@code --json}, else {@code text}.
+   * Prints {@code value} in the JSON encoding of the API under {@code --json}, else {@code text}.
    */
-  public void printResult(Object jsonValue, String text) {
+  public void printResult(Object value, Object text) {
     PrintWriter output = command.commandLine().getOut();
-    output.println(json ? formatJson(jsonValue) : text.stripTrailing());
+    output.println(json ? ApiJson.toTree(value).toPrettyString() : text.toString().stripTrailing());
     output.flush();
   }
 
-  private static String formatJson(Object value) {
-    ObjectWriter writer =
-        JsonMapper.builder()
-            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-            .build()
-            .writerWithDefaultPrettyPrinter();
-    try {
-      return writer.writeValueAsString(value);
-    } catch (JsonProcessingException e) {
-      throw new UncheckedIOException(e);
-    }
+  /** Returns one line of JSON for each of {@code values}. */
+  public static String formatJsonLines(List<?> values) {
+    return values.stream()
+        .map(value -> new String(ApiJson.write(value), UTF_8) + "\n")
+        .collect(Collectors.joining());
   }
 }

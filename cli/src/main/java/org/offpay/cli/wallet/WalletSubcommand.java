@@ -3,7 +3,7 @@ package org.offpay.cli.wallet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import org.offpay.cli.bank.ApiOutput;
+import org.offpay.cli.common.OutputOption;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -20,7 +20,7 @@ abstract class WalletSubcommand implements Callable<Integer> {
           "The wallet's directory (default: the OFFPAY_WALLET variable, or ./offpay-wallet).")
   private Path path;
 
-  @Mixin ApiOutput output;
+  @Mixin OutputOption output;
   @Spec private CommandSpec command;
 
   @Override

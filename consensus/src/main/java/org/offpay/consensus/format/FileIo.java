@@ -12,7 +12,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
-import org.apache.commons.io.file.PathUtils;
+import org.apache.commons.io.FileUtils;
 import org.offpay.rpc.config.DurableFiles;
 
 /** Complete positional reads and writes, and directory operations. */
@@ -64,8 +64,6 @@ public final class FileIo {
   }
 
   public static void deleteTreeIfExists(Path directory) throws IOException {
-    if (Files.exists(directory)) {
-      PathUtils.deleteDirectory(directory);
-    }
+    FileUtils.deleteDirectory(directory.toFile());
   }
 }

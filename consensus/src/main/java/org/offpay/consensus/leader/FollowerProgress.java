@@ -4,7 +4,7 @@ package org.offpay.consensus.leader;
  * What a follower's last successful append response showed.
  *
  * @param matchIndex the last index that it has acknowledged in {@code term}
- * @param acceptsLeadership whether it is caught up and has not recently given up leadership
+ * @param acceptsLeadership whether it is caught up and has not recently resigned leadership
  */
 public record FollowerProgress(
     int nodeId,

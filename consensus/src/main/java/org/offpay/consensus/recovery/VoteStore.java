@@ -76,7 +76,7 @@ public final class VoteStore implements RaftMetaStorage, Closeable {
     saveState(new VoterState(highestTerm, localNodeId, floor));
   }
 
-  /** Gives up the entries between the local log and the floor. */
+  /** Discards the entries between the local log and the floor. */
   public synchronized void clearFloor() throws IOException {
     saveState(state.withFloor(EntryId.NONE));
   }

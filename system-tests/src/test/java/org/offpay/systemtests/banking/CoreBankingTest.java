@@ -207,16 +207,16 @@ class CoreBankingTest {
   void fraud_doubleSpendAndOverspend_areProvedAndCompensatedWithinCaps() throws IOException {
     SampleWallet guarantee = cluster.createFundedWallet(0, 10_000);
     SampleWallet accomplice = cluster.test.createWallet(0);
-    SampleWallet victim = cluster.test.createWallet(1);
+    SampleWallet payee = cluster.test.createWallet(1);
     SamplePayer cloner = cluster.test.createPayer(0);
     SamplePayer overspender = cluster.test.createPayer(2);
     SignedPayment settled = cluster.uploadPayment(cloner, 0, accomplice, 300, Outcome.SETTLED);
     SignedPayment firstConflict =
-        cluster.uploadPayment(cloner, 0, victim, 300, Outcome.SERIAL_CONFLICT);
+        cluster.uploadPayment(cloner, 0, payee, 300, Outcome.SERIAL_CONFLICT);
     SignedPayment secondConflict =
-        cluster.uploadPayment(cloner, 0, victim, 300, Outcome.SERIAL_CONFLICT);
+        cluster.uploadPayment(cloner, 0, payee, 300, Outcome.SERIAL_CONFLICT);
     cluster.settlePayment(overspender, 0, accomplice, TestCluster.ESCROW_AMOUNT);
-    SignedPayment overspend = cluster.uploadPayment(overspender, 1, victim, 300, Outcome.OVERSPEND);
+    SignedPayment overspend = cluster.uploadPayment(overspender, 1, payee, 300, Outcome.OVERSPEND);
 
     JsonNode proofs = cluster.runOffpayJson("bank fraud list");
     assertThat(proofs.findValuesAsText("outcome"))
@@ -262,9 +262,9 @@ class CoreBankingTest {
     assertRefused(
         ErrorCode.POLICY_VIOLATION,
         () ->
-            cluster.changePolicy(policy -> policy.withGuarantee(new Guarantee(victim.id(), 1, 1))));
+            cluster.changePolicy(policy -> policy.withGuarantee(new Guarantee(payee.id(), 1, 1))));
 
-    assertThat(cluster.readBalance(victim)).isEqualTo(600);
+    assertThat(cluster.readBalance(payee)).isEqualTo(600);
     assertThat(cluster.readBalance(guarantee)).isEqualTo(9_400);
     assertRefused(
         ErrorCode.WALLET_BLOCKED,

@@ -201,14 +201,14 @@ class WalletApiTest {
   void refund_repeatedly_neverExceedsPayment() throws IOException {
     SamplePayer payer = cluster.test.createPayer(0);
     SampleWallet payee = cluster.test.createWallet(1);
-    SampleWallet stranger = cluster.createFundedWallet(2, 100);
+    SampleWallet otherWallet = cluster.createFundedWallet(2, 100);
     cluster.settlePayment(payer, 1, payee, 10);
     Payment payment = cluster.settlePayment(payer, 0, payee, 100);
 
     assertThat(refundPayment(payee, payment, 60, 1).refundedTotal()).isEqualTo(60);
     assertRefused(ErrorCode.LIMIT_EXCEEDED, () -> refundPayment(payee, payment, 41, 2));
     assertThat(refundPayment(payee, payment, 40, 3).refundedTotal()).isEqualTo(100);
-    assertRefused(ErrorCode.PAYMENT_NOT_ELIGIBLE, () -> refundPayment(stranger, payment, 1, 1));
+    assertRefused(ErrorCode.PAYMENT_NOT_ELIGIBLE, () -> refundPayment(otherWallet, payment, 1, 1));
     Payment overspend =
         cluster
             .uploadPayment(payer, 2, payee, TestCluster.ESCROW_AMOUNT, Outcome.OVERSPEND)

@@ -40,7 +40,7 @@ import org.offpay.rpc.config.Topology.Shard;
  * }</pre>
  */
 public final class TestCluster implements BeforeEachCallback, AfterEachCallback {
-  /** For anything that must happen eventually, also on a busy machine with 2 cores. */
+  /** The timeout of every wait. It is long enough for a busy machine with 2 cores. */
   public static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   /** The deposit and the allowance of a payer from {@link #createPayer}. */
