@@ -3,15 +3,19 @@ package org.offpay.ledger.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.LongRange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.ledger.api.command.ApplyTransfer;
 import org.offpay.ledger.api.command.Deposit;
@@ -60,13 +64,29 @@ class ShardCodecTest {
     Random random = new Random(seed);
     byte[] encoded = ShardCodec.encodeRequest(REQUESTS.get(random.nextInt(REQUESTS.size())));
     encoded[random.nextInt(encoded.length)] = (byte) random.nextInt();
-    byte[] damaged =
+    assertRefusedOrValid(
         Arrays.copyOf(
-            encoded, random.nextBoolean() ? encoded.length : random.nextInt(encoded.length));
+            encoded, random.nextBoolean() ? encoded.length : random.nextInt(encoded.length)));
+  }
 
+  @MethodSource("listEncodedRequests")
+  @FuzzTest(maxDuration = "2m")
+  @EnabledIfEnvironmentVariable(
+      named = "JAZZER_FUZZ",
+      matches = "1",
+      disabledReason = "the agent slows the other tests")
+  void decodeRequest_anyBytes_isRefusedOrValid(byte[] input) {
+    assertRefusedOrValid(input);
+  }
+
+  static Stream<byte[]> listEncodedRequests() {
+    return REQUESTS.stream().map(ShardCodec::encodeRequest);
+  }
+
+  private static void assertRefusedOrValid(byte[] input) {
     byte[] canonical;
     try {
-      canonical = ShardCodec.encodeRequest(ShardCodec.decodeRequest(damaged));
+      canonical = ShardCodec.encodeRequest(ShardCodec.decodeRequest(input));
     } catch (IllegalArgumentException refusal) {
       assertThat(refusal)
           .hasMessageMatching("(?s)(malformed|unknown message tag|the message is empty).*");
