@@ -1,12 +1,17 @@
 package org.offpay.systemtests.faults;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.offpay.systemtests.support.TestCluster.TIMEOUT;
 import static org.offpay.systemtests.support.TestCluster.waitUntilAsserted;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.offpay.launcher.LocalCluster;
@@ -15,9 +20,14 @@ import org.offpay.launcher.ServerId;
 import org.offpay.launcher.network.Partition;
 import org.offpay.launcher.sample.SamplePayer;
 import org.offpay.launcher.sample.SampleWallet;
+import org.offpay.ledger.api.Cbor;
+import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.ShardRequest;
+import org.offpay.ledger.api.TransferBatch;
+import org.offpay.ledger.api.command.AcknowledgeTransfer;
 import org.offpay.ledger.api.query.PendingCredits;
 import org.offpay.ledger.api.query.ReadPendingCredits;
+import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.systemtests.support.TestCluster;
 
@@ -28,6 +38,7 @@ import org.offpay.systemtests.support.TestCluster;
 class TransferCrashTest {
   private static final int SOURCE_SHARD = 1;
   private static final int DESTINATION_SHARD = 4;
+  private static final int MAX_ATTEMPT_COUNT = 10;
 
   @RegisterExtension
   final TestCluster test = new TestCluster(new LocalClusterOptions(6, 1).withPartitionSupport());
@@ -54,14 +65,23 @@ class TransferCrashTest {
     holdSealedBatchAndOpenOutbox();
     crashLeadersAndVerify();
 
-    holdBeforeDestinationCommit();
-    crashLeadersAndVerify();
+    crashLeadersUntilReached(this::holdBeforeDestinationCommit);
 
     holdAcknowledgement();
     crashLeadersAndVerify();
 
-    holdBeforeSourceCommit();
-    crashLeadersAndVerify();
+    crashLeadersUntilReached(this::holdBeforeSourceCommit);
+  }
+
+  /** Crashes and verifies after every attempt, including one that does not reach the step. */
+  private void crashLeadersUntilReached(Callable<Boolean> holdAtStep) throws Exception {
+    boolean isReached = false;
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && !isReached; attempt++) {
+      isReached = holdAtStep.call();
+
+      crashLeadersAndVerify();
+    }
+    assertThat(isReached).as("the leader appended the message before it stepped down").isTrue();
   }
 
   private void completeTransfer() throws IOException {
@@ -74,10 +94,19 @@ class TransferCrashTest {
     assertThat(readHomeBalance()).isLessThan(settledAmount);
   }
 
-  private void holdBeforeDestinationCommit() throws IOException {
+  private boolean holdBeforeDestinationCommit() throws IOException {
     Partition delivery = holdSealedBatch();
+    PendingCredits.Credit credit = readPendingCredits().get(0);
+    byte[] batch =
+        Cbor.encode(
+            new TransferBatch(
+                DESTINATION_SHARD,
+                credit.sequence(),
+                new long[] {payee.id().value()},
+                new long[] {credit.amount()}));
     blockTraffic(destinationNodes.subList(1, 3), destinationNodes.subList(0, 1));
     deliverToLeaderWithoutQuorum(delivery, DESTINATION_SHARD, destinationNodes.get(0));
+    return isInLog(batch, DESTINATION_SHARD, destinationNodes.get(0));
   }
 
   /** Returns the partition that holds the acknowledgement of an applied batch. */
@@ -92,10 +121,15 @@ class TransferCrashTest {
     return acknowledgement;
   }
 
-  private void holdBeforeSourceCommit() throws IOException {
+  private boolean holdBeforeSourceCommit() throws IOException {
     Partition acknowledgement = holdAcknowledgement();
+    long sequence = readPendingCredits().get(0).sequence();
+    long epoch = callShard(DESTINATION_SHARD, new ReadShard()).snapshotEpoch();
+    byte[] command =
+        ShardCodec.encodeRequest(new AcknowledgeTransfer(DESTINATION_SHARD, sequence, epoch));
     blockTraffic(sourceNodes.subList(1, 3), sourceNodes.subList(0, 1));
     deliverToLeaderWithoutQuorum(acknowledgement, SOURCE_SHARD, sourceNodes.get(0));
+    return isInLog(command, SOURCE_SHARD, sourceNodes.get(0));
   }
 
   /** Returns the partition that holds a sealed batch. A later credit is in the open outbox. */
@@ -120,6 +154,19 @@ class TransferCrashTest {
         () ->
             assertThat(cluster.getAdmin().readShardStatus(shardId).leaderId())
                 .isNotEqualTo((Integer) leader.index()));
+  }
+
+  private boolean isInLog(byte[] message, int shardId, ServerId node) throws IOException {
+    Path logDirectory =
+        cluster.getDataDirectory(node).resolve("shard-" + shardId + "/raft/current/log");
+    try (DirectoryStream<Path> segments = Files.newDirectoryStream(logDirectory)) {
+      for (Path segment : segments) {
+        if (Files.readString(segment, ISO_8859_1).contains(new String(message, ISO_8859_1))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private void crashLeadersAndVerify() throws IOException {
