@@ -14,7 +14,11 @@ import java.util.stream.Stream;
 import org.offpay.launcher.ServerId;
 import org.offpay.launcher.provision.ShardPlacement;
 import org.offpay.ledger.api.Limits;
+import org.offpay.ledger.api.ShardRequest;
+import org.offpay.ledger.api.command.SetFeedCursor;
 import org.offpay.ledger.api.command.SetShardCount;
+import org.offpay.ledger.api.feed.FeedCursor;
+import org.offpay.ledger.api.query.ListFeedConsumers;
 import org.offpay.rpc.config.Topology;
 import org.offpay.rpc.config.Topology.Node;
 import org.offpay.rpc.config.Topology.Shard;
@@ -52,15 +56,27 @@ public final class ShardMover {
     applyPlacement(topology, topology.nodes(), shardCount);
     // Balance reads must include a new shard's outbox before it can hold a payer.
     for (int shardId = 0; shardId < shardCount; shardId++) {
-      admin
-          .getLedger()
-          .callShard(shardId, new SetShardCount(shardCount), COMMAND_TIMEOUT_MILLIS)
-          .join();
+      callShard(shardId, new SetShardCount(shardCount));
     }
     for (int shardId = topology.getActiveShardCount(); shardId < shardCount; shardId++) {
+      copyFeedConsumers(shardId);
       Shard shard = admin.fetchTopology().getShard(shardId);
       applyStep(new Shard(shardId, shard.replicas(), shard.preferredLeader(), ShardState.ACTIVE));
     }
+  }
+
+  /**
+   * Makes a new shard retain its feed for the existing consumers. A later one is registered there
+   * by its gateway, which reads the shard count from shard 0.
+   */
+  private void copyFeedConsumers(int shardId) {
+    for (FeedCursor cursor : callShard(0, new ListFeedConsumers()).cursors()) {
+      callShard(shardId, new SetFeedCursor(cursor.consumer(), 0));
+    }
+  }
+
+  private <R> R callShard(int shardId, ShardRequest<R> request) {
+    return admin.getLedger().callShard(shardId, request, COMMAND_TIMEOUT_MILLIS).join();
   }
 
   void evacuateNode(Node node) throws IOException {
