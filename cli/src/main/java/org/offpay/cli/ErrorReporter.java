@@ -26,6 +26,9 @@ final class ErrorReporter implements IExecutionExceptionHandler, IParameterExcep
           FileAlreadyExistsException.class, "already exists: ",
           NotDirectoryException.class, "not a directory: ");
 
+  /** Picocli has no exception type for this error. */
+  private static final String MISSING_SUBCOMMAND_MESSAGE = "Missing required subcommand";
+
   private final BooleanSupplier stackTraceRequested;
 
   ErrorReporter(BooleanSupplier stackTraceRequested) {
@@ -37,8 +40,12 @@ final class ErrorReporter implements IExecutionExceptionHandler, IParameterExcep
     PrintWriter errors = exception.getCommandLine().getErr();
     String commandName = exception.getCommandLine().getCommandSpec().qualifiedName();
     errors.println(commandName + ": " + exception.getMessage());
-    UnmatchedArgumentException.printSuggestions(exception, errors);
-    errors.println("Run '" + commandName + " --help' for usage.");
+    if (MISSING_SUBCOMMAND_MESSAGE.equals(exception.getMessage())) {
+      exception.getCommandLine().usage(errors);
+    } else {
+      UnmatchedArgumentException.printSuggestions(exception, errors);
+      errors.println("Run '" + commandName + " --help' for usage.");
+    }
     return ExitCode.USAGE;
   }
 

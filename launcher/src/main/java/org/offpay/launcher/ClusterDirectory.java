@@ -3,6 +3,7 @@ package org.offpay.launcher;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -27,6 +28,16 @@ public record ClusterDirectory(Path configFile) {
 
   public Path getOfflineDirectory() {
     return getPath().resolve(FileNames.OFFLINE_DIRECTORY);
+  }
+
+  /** Returns the offline directory, or fails with the instruction to put it back. */
+  public Path requireOfflineDirectory() {
+    if (!Files.isDirectory(getOfflineDirectory())) {
+      throw new IllegalStateException(
+          getOfflineDirectory()
+              + " is missing: copy it back from offline storage for this command");
+    }
+    return getOfflineDirectory();
   }
 
   public Path getServerDirectory(ServerId server) {

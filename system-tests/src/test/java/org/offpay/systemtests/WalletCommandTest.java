@@ -50,7 +50,8 @@ class WalletCommandTest {
     Terminal payer = enrolWallet("Payer");
     Terminal stall = enrolWallet("Stall");
     Terminal carrier = enrolWallet("Carrier");
-    assertThat(payer.tryCommand("load", "101").requireFailure()).contains("insufficient_funds");
+    assertThat(payer.tryCommand("load", "101").requireFailure())
+        .contains("insufficient_funds", "101.00 EUR");
     assertThat(payer.runCommand("load", "50 eur")).contains("Loaded 50.00 EUR");
 
     String request = stall.runCommand("request", "12,5");
@@ -71,7 +72,8 @@ class WalletCommandTest {
 
     assertThat(stall.runCommand("refund", "1", "2")).contains("2.00 EUR of 12.50 EUR");
     String paymentId = stall.readJson("list").at("/0/payment_id").asText();
-    assertThat(stall.tryCommand("refund", paymentId).requireFailure()).contains("exceed");
+    assertThat(stall.tryCommand("refund", paymentId).requireFailure())
+        .contains("exceed", "12.50 EUR");
     assertThat(stall.runCommand("refund", paymentId, ".50")).contains("2.50 EUR of 12.50 EUR");
     assertMoney(payer, 5_250, 3_750);
     assertMoney(stall, 11_000, 0);

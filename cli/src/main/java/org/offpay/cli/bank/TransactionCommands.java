@@ -9,6 +9,7 @@ import org.offpay.api.bank.AccountStatus;
 import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.Transaction;
 import org.offpay.api.bank.TransactionRequest;
+import org.offpay.cli.common.Debit;
 import org.offpay.cli.common.OutputOption;
 import org.offpay.client.ApiCall;
 import org.offpay.client.BankCalls;
@@ -26,8 +27,8 @@ final class TransactionCommands {
   static final class Deposit extends AmountCommand {
 
     @Override
-    ApiCall<Transaction> createCall(WalletId wallet, Currency currency) {
-      return BankCalls.depositFunds(createRequest(wallet, currency));
+    Transaction callBank(BankSession bank, WalletId wallet) throws IOException {
+      return bank.execute(BankCalls.depositFunds(createRequest(wallet, bank.getCurrency())));
     }
   }
 
@@ -35,8 +36,11 @@ final class TransactionCommands {
   static final class Withdraw extends AmountCommand {
 
     @Override
-    ApiCall<Transaction> createCall(WalletId wallet, Currency currency) {
-      return BankCalls.withdrawFunds(createRequest(wallet, currency));
+    Transaction callBank(BankSession bank, WalletId wallet) throws IOException {
+      TransactionRequest request = createRequest(wallet, bank.getCurrency());
+      return Debit.executeDebit(
+          bank.formatAmount(request.amount()),
+          () -> bank.execute(BankCalls.withdrawFunds(request)));
     }
   }
 
@@ -46,8 +50,8 @@ final class TransactionCommands {
     private String reference;
 
     @Override
-    ApiCall<Transaction> createCall(WalletId wallet, Currency currency) {
-      return BankCalls.findTransaction(wallet, reference);
+    Transaction callBank(BankSession bank, WalletId wallet) throws IOException {
+      return bank.execute(BankCalls.findTransaction(wallet, reference));
     }
   }
 
@@ -56,16 +60,16 @@ final class TransactionCommands {
       description = "Stop a wallet's new allowances, withdrawals and refunds.")
   static final class Freeze extends TransactionCommand {
     @Override
-    ApiCall<Transaction> createCall(WalletId wallet, Currency currency) {
-      return changeStatus(wallet, AccountStatus.FROZEN);
+    Transaction callBank(BankSession bank, WalletId wallet) throws IOException {
+      return bank.execute(changeStatus(wallet, AccountStatus.FROZEN));
     }
   }
 
   @Command(name = "activate", description = "Lift a freeze, or the block that follows fraud.")
   static final class Activate extends TransactionCommand {
     @Override
-    ApiCall<Transaction> createCall(WalletId wallet, Currency currency) {
-      return changeStatus(wallet, AccountStatus.ACTIVE);
+    Transaction callBank(BankSession bank, WalletId wallet) throws IOException {
+      return bank.execute(changeStatus(wallet, AccountStatus.ACTIVE));
     }
   }
 
@@ -75,13 +79,11 @@ final class TransactionCommands {
 
     @Mixin private OutputOption output;
 
-    abstract ApiCall<Transaction> createCall(WalletId wallet, Currency currency);
+    abstract Transaction callBank(BankSession bank, WalletId wallet) throws IOException;
 
     @Override
     protected final void runCommand(BankSession bank) throws IOException {
-      ApiCall<Transaction> call =
-          createCall(bank.resolveWallet(walletText).wallet(), bank.getCurrency());
-      Transaction transaction = bank.execute(call);
+      Transaction transaction = callBank(bank, bank.resolveWallet(walletText).wallet());
       output.printResult(
           transaction,
           "Wallet %s: %s%s %s at %s"

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.offpay.cli.common.ClusterOption;
 import org.offpay.cli.common.OutputOption;
+import org.offpay.launcher.Polling;
 import org.offpay.launcher.admin.ClusterAdmin;
 import org.offpay.launcher.admin.ClusterStatus;
 import picocli.CommandLine.Command;
@@ -34,9 +35,10 @@ public final class StatusCommand implements Callable<Integer> {
   public Integer call() {
     try (ClusterAdmin admin = cluster.connectAdmin()) {
       ClusterStatus status =
-          waitSeconds > 0
-              ? admin.waitUntilHealthy(Duration.ofSeconds(waitSeconds))
-              : admin.readStatus();
+          Polling.pollValue(
+              Duration.ofSeconds(waitSeconds),
+              admin::readStatus,
+              polled -> polled.listProblems().isEmpty());
       List<String> problems = status.listProblems();
       output.printResult(
           new Report(problems.isEmpty(), problems, status), StatusFormatter.formatStatus(status));

@@ -6,14 +6,17 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.offpay.api.ApiException;
 import org.offpay.api.ApiJson;
 import org.offpay.api.Currency;
+import org.offpay.api.ErrorCode;
 import org.offpay.api.history.EventType;
 import org.offpay.api.history.StatementEntry;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.api.wallet.RefundResult;
+import org.offpay.cli.common.Debit;
 import org.offpay.protocol.Allowance;
 import org.offpay.protocol.PaymentId;
 import org.offpay.relay.Relay;
@@ -48,12 +51,12 @@ final class OnlineCommands {
     @Override
     void runCommand(WalletDirectory directory) throws IOException {
       Currency currency = directory.openWallet().getCurrency();
+      AllowanceRequest request =
+          new AllowanceRequest(currency.parseAmount(amount), serialCount, null, null, null);
       Allowance allowance =
-          directory
-              .connectWallet()
-              .loadAllowance(
-                  new AllowanceRequest(
-                      currency.parseAmount(amount), serialCount, null, null, null));
+          Debit.executeDebit(
+              currency.formatAmount(request.ceiling()),
+              () -> directory.connectWallet().loadAllowance(request));
 
       record Result(
           String allowanceId,
@@ -140,15 +143,7 @@ final class OnlineCommands {
       online.uploadPayments();
       RefundRequest whole =
           payment.matches("\\d{1,18}") ? findByNumber(wallet) : findInStatement(online);
-      RefundResult result =
-          online.refundPayment(
-              amount == null
-                  ? whole
-                  : new RefundRequest(
-                      whole.payer(),
-                      whole.serial(),
-                      whole.paymentId(),
-                      currency.parseAmount(amount)));
+      RefundResult result = refundPayment(online, whole, currency);
       output.printResult(
           result,
           "Refunded %s to %s (%s of %s in total)."
@@ -157,6 +152,25 @@ final class OnlineCommands {
                   whole.payer(),
                   currency.formatAmount(result.refundedTotal()),
                   currency.formatAmount(whole.amount())));
+    }
+
+    private RefundResult refundPayment(OnlineWallet online, RefundRequest whole, Currency currency)
+        throws IOException {
+      long refundAmount = amount == null ? whole.amount() : currency.parseAmount(amount);
+      RefundRequest request =
+          new RefundRequest(whole.payer(), whole.serial(), whole.paymentId(), refundAmount);
+      try {
+        return Debit.executeDebit(
+            currency.formatAmount(refundAmount), () -> online.refundPayment(request));
+      } catch (ApiException refusal) {
+        if (refusal.hasCode(ErrorCode.LIMIT_EXCEEDED)) {
+          throw new ApiException(
+              ErrorCode.LIMIT_EXCEEDED,
+              "the refunds of this payment would total more than its "
+                  + currency.formatAmount(whole.amount()));
+        }
+        throw refusal;
+      }
     }
 
     private RefundRequest findByNumber(Wallet wallet) {

@@ -112,7 +112,7 @@ public final class Allowances {
       AuthenticatedWallet caller, AllowanceRequest request, Policy policy) {
     RequestedTerms terms = RequestedTerms.resolve(request, policy.allowanceLimits());
     return terms
-        .findViolation(policy.allowanceLimits())
+        .findViolation(policy.allowanceLimits(), policy.currency())
         .or(
             () ->
                 checkKeyValidity(

@@ -3,6 +3,7 @@ package org.offpay.gateway.banking;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.Optional;
+import org.offpay.api.Currency;
 import org.offpay.api.policy.AllowanceLimits;
 import org.offpay.api.policy.Range;
 import org.offpay.api.wallet.AllowanceRequest;
@@ -18,9 +19,14 @@ record RequestedTerms(long ceiling, int serialCount, long lifetimeMillis, long g
   }
 
   /** Describes the first term that is outside {@code limits}. */
-  Optional<String> findViolation(AllowanceLimits limits) {
-    return checkRange("ceiling", ceiling, new Range(1, 1, limits.maxCeiling()))
-        .or(() -> checkRange("serial_count", serialCount, limits.serialCount()))
+  Optional<String> findViolation(AllowanceLimits limits, Currency currency) {
+    if (ceiling > limits.maxCeiling()) {
+      return Optional.of(
+          "ceiling must be at most %s, got %s"
+              .formatted(
+                  currency.formatAmount(limits.maxCeiling()), currency.formatAmount(ceiling)));
+    }
+    return checkRange("serial_count", serialCount, limits.serialCount())
         .or(() -> checkRange("lifetime_millis", lifetimeMillis, limits.lifetimeMillis()))
         .or(() -> checkRange("grace_millis", graceMillis, limits.graceMillis()));
   }

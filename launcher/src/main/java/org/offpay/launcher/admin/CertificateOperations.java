@@ -59,6 +59,7 @@ public final class CertificateOperations {
 
   public CertificateOperations(ClusterDirectory directory) {
     this.directory = directory;
+    directory.requireOfflineDirectory();
     authority = new CertificateAuthority(directory.getPath());
   }
 

@@ -67,7 +67,8 @@ public final class KeyOperations {
 
   /** Commits an idempotent change. */
   KeyRingDocument updateRing(Consumer<KeyRingEditor> change) {
-    OfflineKeys offlineKeys = KeyFiles.readOfflineKeys(admin.getDirectory().getOfflineDirectory());
+    OfflineKeys offlineKeys =
+        KeyFiles.readOfflineKeys(admin.getDirectory().requireOfflineDirectory());
     return watcher
         .update(
             document -> {

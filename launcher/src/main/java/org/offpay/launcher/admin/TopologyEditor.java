@@ -25,6 +25,7 @@ public final class TopologyEditor {
   public TopologyEditor(ClusterAdmin admin) {
     this.admin = admin;
     directory = admin.getDirectory();
+    directory.requireOfflineDirectory();
     authority = new CertificateAuthority(directory.getPath());
   }
 

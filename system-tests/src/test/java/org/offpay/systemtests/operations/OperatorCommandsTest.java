@@ -20,7 +20,10 @@ import org.offpay.launcher.provision.ClusterLayout;
 import org.offpay.launcher.sample.SamplePayer;
 import org.offpay.launcher.sample.SamplePayment;
 import org.offpay.launcher.sample.SampleWallet;
+import org.offpay.ledger.api.feed.FeedCursor;
+import org.offpay.ledger.api.query.ListFeedConsumers;
 import org.offpay.protocol.Verdict;
+import org.offpay.rpc.ledger.LedgerClient;
 import org.offpay.systemtests.support.CommandResult;
 import org.offpay.systemtests.support.TestCluster;
 
@@ -49,6 +52,8 @@ class OperatorCommandsTest {
     CommandResult status = test.tryCommand("status");
     status.requireFailure();
     assertThat(status.output()).contains("node-0: no response", "shard 1: no leader");
+    assertThat(test.tryCommand("status", "--wait=1", "--json").output())
+        .contains("\"healthy\" : false", "shard 1: no leader");
     assertThat(test.tryCommand("override-recovery", "node-1").requireFailure())
         .contains("waits for [node-0]", "--accept-data-loss");
     test.runCommand("override-recovery", "node-1", "--accept-data-loss");
@@ -88,6 +93,22 @@ class OperatorCommandsTest {
                 .get("healthy")
                 .asBoolean())
         .isTrue();
+  }
+
+  @Test
+  void addShards_feedHasConsumer_registersItOnTheNewShard() throws IOException {
+    test.runCommand("bank", "feed", "commit", "core");
+
+    test.runCommand("topology", "add-shards", "--total=4");
+
+    LedgerClient ledger = test.getCluster().getAdmin().getLedger();
+    ledger.getTopologyWatcher().refresh().join();
+    assertThat(
+            ledger
+                .callShard(3, new ListFeedConsumers(), TestCluster.TIMEOUT.toMillis())
+                .join()
+                .cursors())
+        .containsExactly(new FeedCursor("core", 0));
   }
 
   @Test
