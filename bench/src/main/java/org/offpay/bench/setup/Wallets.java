@@ -44,7 +44,9 @@ import org.offpay.protocol.crypto.SigningKey;
 public final class Wallets {
   private static final int BATCH_SIZE = 2_000;
   private static final int MAX_BATCHES_IN_FLIGHT = 24;
-  static final int MAX_CALLS_IN_FLIGHT = 768;
+
+  /** A busy gateway batches for tens of milliseconds, so throughput needs many calls in flight. */
+  static final int MAX_CALLS_IN_FLIGHT = 2_048;
 
   /** Avoids deriving the public key, which costs several signatures, for each request. */
   private record KeyPair(SigningKey privateKey, byte[] publicKey) implements SigningKey {
