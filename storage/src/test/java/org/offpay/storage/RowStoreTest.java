@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,6 +16,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,6 +28,8 @@ import org.offpay.storage.engine.StorageException;
 class RowStoreTest extends StoreFixture {
   private static final int KEY_COUNT = 300;
   private static final int FIRST_DEFERRED_KEY = 1000;
+
+  private static final HexFormat HEX = HexFormat.of();
 
   private final NavigableMap<Integer, Integer> model = new TreeMap<>();
 
@@ -42,6 +48,45 @@ class RowStoreTest extends StoreFixture {
       assertThat(scanRows(store.getRows(), key, toKey, limit))
           .isEqualTo(model.subMap(key, toKey).entrySet().stream().limit(limit).toList());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void scan_keysThatArePrefixesOfOthers_matchesModel(long seed) {
+    Random random = new Random(seed);
+    NavigableMap<String, String> expectedRows = new TreeMap<>();
+    for (int step = 0; step < 600; step++) {
+      String key = drawHexKey(random);
+      store.getRows().put(HEX.parseHex(key), encode(step));
+      expectedRows.put(key, HEX.toHexDigits(step));
+      List<String> bounds = Stream.of(drawHexKey(random), drawHexKey(random)).sorted().toList();
+
+      List<Map.Entry<String, String>> visited = new ArrayList<>();
+      store
+          .getRows()
+          .scan(
+              HEX.parseHex(bounds.get(0)),
+              HEX.parseHex(bounds.get(1)),
+              (rowKey, value) ->
+                  visited.add(Map.entry(HEX.formatHex(rowKey), HEX.formatHex(value))));
+
+      assertThat(visited)
+          .isEqualTo(List.copyOf(expectedRows.subMap(bounds.get(0), bounds.get(1)).entrySet()));
+    }
+  }
+
+  @Test
+  void get_keysWithEqualFnvHash_returnsEachValue() {
+    byte[] firstKey = "costarring".getBytes(StandardCharsets.UTF_8);
+    byte[] secondKey = "liquid".getBytes(StandardCharsets.UTF_8);
+
+    store.getRows().put(firstKey, encode(1));
+    assertThat(store.getRows().get(secondKey)).isNull();
+    store.getRows().put(secondKey, encode(2));
+    store.getRows().put(firstKey, encode(3));
+
+    assertThat(store.getRows().get(firstKey)).isEqualTo(encode(3));
+    assertThat(store.getRows().get(secondKey)).isEqualTo(encode(2));
   }
 
   @Test
@@ -204,6 +249,14 @@ class RowStoreTest extends StoreFixture {
           return visited.size() < limit;
         });
     return visited;
+  }
+
+  private static String drawHexKey(Random random) {
+    List<String> hexBytes = List.of("00", "00", "00", "00", "01", "80", "ff");
+    return random
+        .ints(1 + random.nextInt(10), 0, hexBytes.size())
+        .mapToObj(hexBytes::get)
+        .collect(Collectors.joining());
   }
 
   private static byte[] encode(int number) {

@@ -39,7 +39,7 @@ public final class DiskRowStore implements RowStore {
   @Override
   public byte @Nullable [] get(byte[] key) {
     for (RowGeneration generation : generations.listNewestFirst()) {
-      Optional<byte[]> value = generation.getOverlay().get(key);
+      Optional<byte[]> value = generation.getOverlay().findValue(key);
       if (value != null) {
         return value.orElse(null);
       }

@@ -23,6 +23,8 @@ final class MergingScan {
   }
 
   void scanFrom(byte[] fromKey, RowReader storedRows) {
+    generationsNewestFirst.forEach(
+        generation -> generation.getOverlay().prepareScan(fromKey, toKey));
     seekOverlay(fromKey, true);
     storedRows.scan(fromKey, toKey, this::visitStoredRow);
     visitOverlayThrough(toKey);
@@ -57,8 +59,7 @@ final class MergingScan {
     nextOverlayRow = null;
     byte[] upperBound = toKey;
     for (RowGeneration generation : generationsNewestFirst) {
-      var overlay = generation.getOverlay();
-      var row = inclusive ? overlay.ceilingEntry(key) : overlay.higherEntry(key);
+      var row = generation.getOverlay().findNextRow(key, inclusive);
       if (row != null && Arrays.compareUnsigned(row.getKey(), upperBound) < 0) {
         nextOverlayRow = row;
         upperBound = row.getKey();
