@@ -1,6 +1,7 @@
 package org.offpay.ledger;
 
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
@@ -13,6 +14,11 @@ import org.offpay.protocol.WalletId;
 final class Wallets {
   private final RowStore rows;
 
+  /** One command checks a profile in several steps, so the latest one is kept decoded. */
+  private @Nullable CachedProfile cachedProfile;
+
+  private record CachedProfile(WalletId wallet, WalletProfile profile) {}
+
   Wallets(RowStore rows) {
     this.rows = rows;
   }
@@ -22,12 +28,16 @@ final class Wallets {
   }
 
   WalletProfile getProfile(WalletId wallet) {
+    if (cachedProfile != null && cachedProfile.wallet().equals(wallet)) {
+      return cachedProfile.profile();
+    }
     WalletProfile profile =
         Rows.read(rows, Table.PROFILE.createKey(wallet.value()), WalletProfile.class);
     if (profile == null) {
       throw new RefusalException(
           RefusalCode.UNKNOWN_WALLET, "wallet " + wallet + " is not registered");
     }
+    cachedProfile = new CachedProfile(wallet, profile);
     return profile;
   }
 
@@ -41,6 +51,7 @@ final class Wallets {
   }
 
   void putProfile(WalletId wallet, WalletProfile profile) {
+    cachedProfile = null;
     rows.put(Table.PROFILE.createKey(wallet.value()), Cbor.encode(profile));
   }
 
