@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.offpay.ledger.api.query.PendingCredits;
 import org.offpay.ledger.api.query.ReadPendingCredits;
 import org.offpay.ledger.api.query.ReadWallet;
@@ -22,7 +23,8 @@ record BalanceRead(LedgerClient ledger, WalletId wallet, Consistency consistency
    * the second.
    */
   CompletableFuture<WalletBalance> execute(int shardCount) {
-    List<Integer> otherShards = LedgerClient.listOtherShards(wallet, shardCount);
+    List<Integer> otherShards =
+        IntStream.range(0, shardCount).filter(shard -> shard != wallet.shard()).boxed().toList();
     return Futures.collectResults(otherShards.stream().map(this::readPendingCredits).toList())
         .thenApply(answers -> answers.stream().flatMap(Optional::stream).toList())
         .thenCompose(

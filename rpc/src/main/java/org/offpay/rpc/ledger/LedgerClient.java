@@ -193,10 +193,6 @@ public final class LedgerClient implements AutoCloseable {
         });
   }
 
-  static List<Integer> listOtherShards(WalletId wallet, int shardCount) {
-    return IntStream.range(0, shardCount).filter(shard -> shard != wallet.shard()).boxed().toList();
-  }
-
   /**
    * The hash is part of the stored format: a registration is found only on the shard that it
    * selects.
@@ -212,14 +208,16 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   /** Takes the shard count from the home shard, because this process's topology may be stale. */
+  /** Includes the home shard, which nets the credits for its own wallets in an outbox too. */
   private CompletableFuture<List<Done>> flushOutboxes(WalletId wallet) {
     FlushOutbox flush = new FlushOutbox(wallet.shard());
     return callShard(wallet.shard(), new ReadShard())
-        .thenApply(home -> listOtherShards(wallet, home.shardCount()))
         .thenCompose(
-            shards ->
+            home ->
                 Futures.collectResults(
-                    shards.stream().map(shard -> callShard(shard, flush)).toList()));
+                    IntStream.range(0, home.shardCount())
+                        .mapToObj(shard -> callShard(shard, flush))
+                        .toList()));
   }
 
   private CompletableFuture<Void> requireHomeShard(WalletId wallet) {
