@@ -23,6 +23,8 @@ import org.offpay.api.history.FeedConsumers;
 import org.offpay.api.history.PaymentDetails;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.policy.VersionedPolicy;
+import org.offpay.api.snapshot.AuditResult;
+import org.offpay.api.snapshot.LatestAudits;
 import org.offpay.api.snapshot.ReplicaDigests;
 import org.offpay.api.snapshot.Snapshot;
 import org.offpay.api.snapshot.SnapshotPage;
@@ -205,6 +207,14 @@ public final class BankEndpoints {
           ReplicaDigests.class,
           "Hash each replica's copy of a snapshot",
           Parameter.EPOCH);
+  public static final Endpoint<AuditResult, LatestAudits> RECORD_AUDIT =
+      TABLE.addWrite(
+          "recordAudit",
+          Access.AUDITOR,
+          "POST /v1/bank/audits",
+          AuditResult.class,
+          LatestAudits.class,
+          "Record the result of an audit for the console and the alerts");
   public static final Endpoint<Void, EventPage> READ_FEED =
       TABLE.addRead(
           "readFeed",

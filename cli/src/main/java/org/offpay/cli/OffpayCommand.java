@@ -11,6 +11,7 @@ import org.offpay.cli.cluster.OverrideRecoveryCommand;
 import org.offpay.cli.cluster.StatusCommand;
 import org.offpay.cli.cluster.TlsCommand;
 import org.offpay.cli.cluster.TopologyCommand;
+import org.offpay.cli.console.ConsoleCommand;
 import org.offpay.cli.demo.DemoCommand;
 import org.offpay.cli.keys.KeysCommand;
 import org.offpay.cli.server.GatewayCommand;
@@ -41,6 +42,7 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       GatewayCommand.class,
       StatusCommand.class,
+      ConsoleCommand.class,
       TopologyCommand.class,
       KeysCommand.class,
       TlsCommand.class,

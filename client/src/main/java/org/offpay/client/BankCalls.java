@@ -30,6 +30,8 @@ import org.offpay.api.history.PaymentDetails;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.policy.Policy;
 import org.offpay.api.policy.VersionedPolicy;
+import org.offpay.api.snapshot.AuditResult;
+import org.offpay.api.snapshot.LatestAudits;
 import org.offpay.api.snapshot.ReplicaDigests;
 import org.offpay.api.snapshot.Snapshot;
 import org.offpay.api.snapshot.SnapshotPage;
@@ -144,6 +146,10 @@ public final class BankCalls {
 
   public static ApiCall<ReplicaDigests> getReplicaDigests(long epoch) {
     return CallBuilder.of(BankEndpoints.GET_REPLICA_DIGESTS).with(Parameter.EPOCH, epoch).build();
+  }
+
+  public static ApiCall<LatestAudits> recordAudit(AuditResult result) {
+    return CallBuilder.of(BankEndpoints.RECORD_AUDIT).build(result);
   }
 
   public static ApiCall<EventPage> readFeed(

@@ -28,6 +28,7 @@ import org.offpay.rpc.config.GatewayConfig;
 import org.offpay.rpc.document.DocumentType;
 import org.offpay.rpc.document.DocumentWatcher;
 import org.offpay.rpc.ledger.LedgerClient;
+import org.offpay.rpc.monitoring.CertificateMetrics;
 import org.offpay.rpc.monitoring.MonitoringServer;
 import org.offpay.rpc.tls.Identity;
 import org.offpay.rpc.tls.TlsCredentials;
@@ -93,6 +94,7 @@ public final class GatewayServer implements AutoCloseable {
                 config.peerAddresses(),
                 dataDirectory));
     Cluster cluster = new LedgerCluster(ledger, watchKeys(ledger, directory));
+    CertificateMetrics.registerGauge(registry, credentials);
     KeyMetrics.registerGauges(registry, () -> cluster.getKeys().getRing());
 
     CryptoWorkers workers = addResource(new CryptoWorkers(PROCESSOR_COUNT));
@@ -105,6 +107,7 @@ public final class GatewayServer implements AutoCloseable {
     JsonApi api =
         addResource(
             new JsonApi(ledger, cluster::getKeys, NativeCryptoProvider.INSTANCE, credentials));
+    api.registerMetrics(registry);
     Listeners listeners = addResource(new Listeners(credentials, EVENT_LOOP_COUNT));
 
     runWarmUp(

@@ -20,6 +20,7 @@ import org.offpay.rpc.config.Topology;
 import org.offpay.rpc.document.DocumentType;
 import org.offpay.rpc.document.DocumentWatcher;
 import org.offpay.rpc.ledger.LedgerClient;
+import org.offpay.rpc.monitoring.CertificateMetrics;
 import org.offpay.rpc.monitoring.MonitoringServer;
 import org.offpay.rpc.shard.ShardServer;
 import org.offpay.rpc.tls.TlsCredentials;
@@ -110,6 +111,7 @@ public final class NodeServer implements AutoCloseable {
     server.register(Service.ADMINISTRATION, addComponent(new AdminService(replicas)));
 
     PrometheusMeterRegistry registry = MonitoringServer.createRegistry();
+    CertificateMetrics.registerGauge(registry, transport.getCredentials());
     NodeMetrics metrics = new NodeMetrics(registry, replicas, dataPath);
     topology.addListener(current -> metrics.updateShards(current.getShardsOn(nodeId)));
     addComponent(

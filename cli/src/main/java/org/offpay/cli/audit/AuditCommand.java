@@ -3,6 +3,7 @@ package org.offpay.cli.audit;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import org.offpay.api.snapshot.AuditResult;
 import org.offpay.api.snapshot.Snapshot;
 import org.offpay.cli.bank.BankApiCommand;
 import org.offpay.cli.bank.BankSession;
@@ -51,6 +52,12 @@ public final class AuditCommand extends BankApiCommand {
             snapshot,
             fullAudit == null ? null : fullAudit.coverage());
     output.printResult(report, report.formatText(bank.getCurrency()));
+    bank.execute(
+        BankCalls.recordAudit(
+            AuditResult.of(
+                fullAudit == null ? AuditResult.Scope.TOTALS : AuditResult.Scope.FULL,
+                snapshot,
+                report.violationCount())));
     if (!report.passed()) {
       throw new IllegalStateException("the audit failed; violations: " + report.violationCount());
     }

@@ -1,5 +1,7 @@
 package org.offpay.cli.bank;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,10 +15,12 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
 import org.offpay.api.Currency;
 import org.offpay.api.ErrorCode;
+import org.offpay.api.Parameter;
 import org.offpay.api.Validation;
 import org.offpay.api.bank.WalletDetails;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.EventType;
+import org.offpay.api.history.PaymentDetails;
 import org.offpay.api.history.StatementEntry;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.policy.VersionedPolicy;
@@ -27,6 +31,7 @@ import org.offpay.client.ApiCall;
 import org.offpay.client.ApiClient;
 import org.offpay.client.BankCalls;
 import org.offpay.launcher.GatewayClients;
+import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.WalletId;
 
 /** A command's connection to the bank API, with the policy as it was when the command started. */
@@ -34,6 +39,7 @@ public record BankSession(GatewayClients gateways, ApiClient client, VersionedPo
   static final String WALLET_DESCRIPTION = "A wallet's id or external reference.";
   private static final String ID_PREFIX = "id:";
   private static final Pattern WALLET_ID = Pattern.compile("(" + ID_PREFIX + ")?(\\p{XDigit}{16})");
+  private static final int PAYMENT_ID_LENGTH = 64;
   private static final Duration SCAN_TIMEOUT = Duration.ofMinutes(6);
 
   /** Receives one page of a paginated read. */
@@ -107,7 +113,7 @@ public record BankSession(GatewayClients gateways, ApiClient client, VersionedPo
   }
 
   /** Returns the wallet with the id or the external reference {@code text}. */
-  WalletDetails resolveWallet(String text) throws IOException {
+  public WalletDetails resolveWallet(String text) throws IOException {
     List<WalletDetails> matches = new ArrayList<>();
     Matcher id = WALLET_ID.matcher(text);
     boolean isId = id.matches();
@@ -129,6 +135,25 @@ public record BankSession(GatewayClients gateways, ApiClient client, VersionedPo
               .formatted(text, ID_PREFIX + text, ID_PREFIX + lastMatch));
     }
     return matches.get(0);
+  }
+
+  /** Returns the payer's payment with the serial or the payment id {@code paymentText}. */
+  public PaymentDetails resolvePayment(String payerText, String paymentText) throws IOException {
+    WalletId payer = resolveWallet(payerText).wallet();
+    long serial =
+        paymentText.length() == PAYMENT_ID_LENGTH
+            ? findSerial(payer, PaymentId.parse(paymentText))
+            : Parameter.SERIAL.parseValue(paymentText);
+    return execute(BankCalls.getPayment(payer, serial));
+  }
+
+  private long findSerial(WalletId payer, PaymentId paymentId) throws IOException {
+    StatementEntry entry = readPaymentsById(payer).get(paymentId.toString());
+    if (entry == null) {
+      throw new IllegalArgumentException(
+          "wallet " + payer + " has no recorded payment " + paymentId);
+    }
+    return requireNonNull(entry.serial());
   }
 
   private static boolean isOwnPayment(StatementEntry entry) {

@@ -47,7 +47,9 @@ public final class DemoCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  private static void printEntryPoints(LocalCluster cluster, DemoPrinter printer) {
+  private static void printEntryPoints(LocalCluster cluster, DemoPrinter printer)
+      throws IOException {
+    DemoConsole.printLink(cluster, printer);
     printer.printStep("Explore, in another terminal");
     printer.printLine("export OFFPAY_CLUSTER=%s", cluster.getDirectory().getPath());
     printer.printLine("bin/offpay status");

@@ -12,6 +12,7 @@ public record BankOperations(
     History history,
     ConsumerRegistry consumers,
     LedgerSnapshots snapshots,
+    Audits audits,
     FraudProofs fraudProofs,
     Compensations compensations) {
   public static BankOperations create(BankContext context) {
@@ -29,6 +30,7 @@ public record BankOperations(
         new History(context),
         new ConsumerRegistry(context),
         new LedgerSnapshots(context),
+        new Audits(context.ledger()),
         new FraudProofs(context),
         new Compensations(context, policies, payments));
   }

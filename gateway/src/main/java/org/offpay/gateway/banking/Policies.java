@@ -20,15 +20,15 @@ import org.offpay.rpc.document.DocumentWatcher;
 
 /** The policy, kept as a cluster document whose version 0 is {@link Policy#DEFAULT}. */
 public final class Policies {
+  public static final DocumentType<Policy> DOCUMENT_TYPE =
+      DocumentType.ofJson("policy", Policy.class);
+
   private final BankContext bank;
   private final DocumentWatcher<Policy> document;
 
   Policies(BankContext bank) {
     this.bank = bank;
-    document =
-        bank.ledger()
-            .getDocuments()
-            .watchDocument(DocumentType.ofJson("policy", Policy.class), Policy.DEFAULT);
+    document = bank.ledger().getDocuments().watchDocument(DOCUMENT_TYPE, Policy.DEFAULT);
   }
 
   /** Returns the last version that this gateway has seen. It needs no shard. */

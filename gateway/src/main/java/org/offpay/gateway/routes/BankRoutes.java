@@ -24,6 +24,8 @@ final class BankRoutes {
     addHistoryRoutes(routes, bank);
     addSnapshotRoutes(routes, bank.snapshots());
     addConsumerRoutes(routes, bank.consumers());
+    routes.addRoute(
+        BankEndpoints.RECORD_AUDIT, request -> bank.audits().recordAudit(request.parseBody()));
     routes.addRoute(BankEndpoints.GET_POLICY, request -> bank.policies().readPolicy());
     routes.addRoute(
         BankEndpoints.UPDATE_POLICY, request -> bank.policies().updatePolicy(request.parseBody()));

@@ -1,10 +1,12 @@
 package org.offpay.gateway.routes;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.vertx.ext.web.Router;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import org.offpay.gateway.banking.Audits;
 import org.offpay.gateway.banking.BankContext;
 import org.offpay.gateway.banking.BankOperations;
 import org.offpay.keyring.OnlineKeys;
@@ -23,15 +25,21 @@ public final class JsonApi implements AutoCloseable {
           new DefaultThreadFactory("json-api", true));
   private final RouteTable publicRoutes;
   private final RouteTable bankRoutes;
+  private final Audits audits;
 
   public JsonApi(
       LedgerClient ledger, Supplier<OnlineKeys> keys, CryptoProvider crypto, TlsCredentials tls) {
     BankOperations operations =
         BankOperations.create(new BankContext(ledger, keys, crypto, workers));
+    audits = operations.audits();
     publicRoutes = new RouteTable(workers, tls);
     bankRoutes = new RouteTable(workers, tls);
     PublicRoutes.addRoutes(publicRoutes, operations);
     BankRoutes.addRoutes(bankRoutes, operations);
+  }
+
+  public void registerMetrics(MeterRegistry registry) {
+    audits.registerGauges(registry);
   }
 
   /** Adds the routes of the listener for phones. */

@@ -51,7 +51,8 @@ class RouteTableTest {
   @Test
   void mountRoutes_bothListeners_matchOpenApiDocument() throws IOException {
     BankOperations uncalled =
-        new BankOperations(null, null, null, null, null, null, null, null, null, null, null, null);
+        new BankOperations(
+            null, null, null, null, null, null, null, null, null, null, null, null, null);
     PublicRoutes.addRoutes(routes, uncalled);
     BankRoutes.addRoutes(routes, uncalled);
     routes.mountRoutes(router);

@@ -9,6 +9,7 @@ import java.security.KeyFactory;
 import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.regex.Matcher;
@@ -19,10 +20,7 @@ public final class KeyPairCheck {
   private KeyPairCheck() {}
 
   public static void requireMatchingKey(byte[] identityPem) throws GeneralSecurityException {
-    PublicKey publicKey =
-        CertificateFactory.getInstance("X.509")
-            .generateCertificate(new ByteArrayInputStream(decodeBlock(identityPem, "CERTIFICATE")))
-            .getPublicKey();
+    PublicKey publicKey = decodeCertificate(identityPem).getPublicKey();
     Signature signer =
         Signature.getInstance(
             switch (publicKey.getAlgorithm()) {
@@ -40,6 +38,12 @@ public final class KeyPairCheck {
     if (!signer.verify(signature)) {
       throw new InvalidKeyException("the private key does not match the first certificate");
     }
+  }
+
+  static X509Certificate decodeCertificate(byte[] identityPem) throws GeneralSecurityException {
+    return (X509Certificate)
+        CertificateFactory.getInstance("X.509")
+            .generateCertificate(new ByteArrayInputStream(decodeBlock(identityPem, "CERTIFICATE")));
   }
 
   private static byte[] decodeBlock(byte[] pem, String label) {

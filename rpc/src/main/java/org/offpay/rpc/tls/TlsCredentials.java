@@ -13,6 +13,7 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -38,7 +39,8 @@ public final class TlsCredentials {
   private static final Logger logger = LoggerFactory.getLogger(TlsCredentials.class);
   private static final String PROTOCOL = "TLSv1.3";
 
-  private record Contexts(SslContext server, SslContext client, X509TrustManager trustManager) {}
+  private record Contexts(
+      SslContext server, SslContext client, X509TrustManager trustManager, Instant expiry) {}
 
   private final Path identityFile;
   private final Path authoritiesFile;
@@ -80,6 +82,11 @@ public final class TlsCredentials {
    */
   public SslContext getClientContext() {
     return contexts.client();
+  }
+
+  /** Returns when the certificate in use expires. */
+  public Instant getCertificateExpiry() {
+    return contexts.expiry();
   }
 
   /** Runs {@code listener} after each change of the files or of the revoked certificates. */
@@ -156,7 +163,11 @@ public final class TlsCredentials {
               .endpointIdentificationAlgorithm(null)
               .build();
       KeyPairCheck.requireMatchingKey(identityPem);
-      return new Contexts(server, client, trustManager);
+      return new Contexts(
+          server,
+          client,
+          trustManager,
+          KeyPairCheck.decodeCertificate(identityPem).getNotAfter().toInstant());
     } catch (SSLException | GeneralSecurityException | IllegalArgumentException e) {
       throw new ConfigException(
           identityFile + ": expected a PKCS#8 private key and its certificate: " + e.getMessage(),

@@ -39,6 +39,7 @@ import org.offpay.api.bank.WalletDetails;
 import org.offpay.api.history.StatementCsv;
 import org.offpay.api.policy.Guarantee;
 import org.offpay.api.policy.VersionedPolicy;
+import org.offpay.api.snapshot.AuditResult;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.Consistency;
 import org.offpay.api.wallet.RefundRequest;
@@ -248,6 +249,9 @@ class EveryEndpointTest {
           BankCalls.exportSnapshot(cluster.test.getBank().takeSnapshot().epoch(), null, 10);
       case "getReplicaDigests" ->
           BankCalls.getReplicaDigests(cluster.test.getBank().takeSnapshot().epoch());
+      case "recordAudit" ->
+          BankCalls.recordAudit(
+              AuditResult.of(AuditResult.Scope.TOTALS, cluster.test.getBank().takeSnapshot(), 0));
       case "readFeed" -> BankCalls.readFeed(null, null, 1_000);
       case "listConsumers" -> BankCalls.listConsumers();
       case "commitCursor" -> BankCalls.commitCursor("added", null);

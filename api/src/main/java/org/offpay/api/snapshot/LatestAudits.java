@@ -1,0 +1,20 @@
+package org.offpay.api.snapshot;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The last recorded audit of each scope, newest first. */
+public record LatestAudits(List<AuditResult> audits) {
+  public static final LatestAudits NONE = new LatestAudits(List.of());
+
+  /**
+   * Replaces only the audit of the same scope, so that balanced totals do not hide a failed full
+   * audit.
+   */
+  public LatestAudits withResult(AuditResult result) {
+    List<AuditResult> updated = new ArrayList<>(audits);
+    updated.removeIf(audit -> audit.scope() == result.scope());
+    updated.add(0, result);
+    return new LatestAudits(updated);
+  }
+}

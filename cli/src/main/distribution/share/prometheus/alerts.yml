@@ -1,0 +1,94 @@
+# Prometheus alert rules for one cluster that is scraped as the job "offpay". See docs/monitoring.md.
+groups:
+  - name: offpay
+    rules:
+      - alert: OffpayServerDown
+        expr: up{job="offpay"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: OffpayShardHasNoLeader
+        # The range keeps a shard visible when all of its nodes are down.
+        expr: count by (shard) (last_over_time(offpay_shard_leader[1d])) unless max by (shard) (offpay_shard_leader) == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Shard {{ $labels.shard }} has no leader, so its payments do not settle."
+
+      - alert: OffpayReplicaNotCurrent
+        expr: offpay_shard_caught_up == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The replica of shard {{ $labels.shard }} on {{ $labels.instance }} has not caught up."
+
+      - alert: OffpaySpoolAgeHigh
+        expr: offpay_gateway_spool_age_seconds > 30
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has held a packet for {{ $value | humanizeDuration }}."
+
+      - alert: OffpaySpoolErrors
+        expr: increase(offpay_gateway_spool_errors_total[5m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot write or read its spool."
+
+      - alert: OffpayOutboxAgeHigh
+        expr: offpay_shard_outbox_age_seconds > 30 and offpay_shard_leader == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Shard {{ $labels.shard }} has held a credit for {{ $value | humanizeDuration }}."
+
+      - alert: OffpayUploadLatencyHigh
+        expr: histogram_quantile(0.99, sum by (le) (rate(offpay_gateway_upload_duration_seconds_bucket[2m]))) > 0.25
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The p99 latency of uploads is {{ $value | humanizeDuration }}."
+
+      - alert: OffpayDiskSpaceLow
+        expr: offpay_disk_free_bytes / offpay_disk_capacity_bytes < 0.25
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."
+
+      - alert: OffpayDiskAlmostFull
+        expr: offpay_disk_free_bytes / offpay_disk_capacity_bytes < 0.1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."
+
+      - alert: OffpayBankKeyExpiring
+        # Allowances are refused once their upload deadline, by default up to 60 days away, is after the expiry.
+        expr: min by (kind) (offpay_gateway_key_expiry_timestamp_seconds) - time() < 120 * 86400
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The {{ $labels.kind }} key expires in {{ $value | humanizeDuration }}."
+
+      - alert: OffpayTlsCertificateExpiring
+        expr: offpay_tls_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+
+      - alert: OffpayAuditMismatch
+        expr: max by (scope) (offpay_audit_violations) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The last {{ $labels.scope }} audit found {{ $value }} violations."
+
+      - alert: OffpayAuditOverdue
+        expr: time() - max(offpay_audit_timestamp_seconds) > 2 * 86400
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "No audit was recorded in the last 2 days."

@@ -1,0 +1,2 @@
+// ConsoleServer serves lit-html.js beside these files.
+export * from "lit-html";

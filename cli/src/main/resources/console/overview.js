@@ -1,0 +1,160 @@
+/** @import { Audit, Overview, Server, Shard } from "./types.js" */
+import {
+  renderAlert,
+  renderBadge,
+  renderCard,
+  renderFields,
+  renderFigure,
+  renderPlaceholder,
+  renderTable,
+} from "./components.js";
+import { formatAmount, formatCount, formatDateTime, formatEnum } from "./format.js";
+import { html, nothing } from "./lit-html.js";
+import { renderRejections, renderTrafficCharts, renderTrafficFigures } from "./traffic.js";
+
+/** @param {Overview} overview */
+export function listProblems({ audits, problems }) {
+  const failedAudits = audits.filter((audit) => audit.violation_count > 0);
+  return [
+    ...failedAudits.map(
+      (audit) => `the last ${audit.scope} audit failed; violations: ${audit.violation_count}`,
+    ),
+    ...problems,
+  ];
+}
+
+/** @param {Overview} overview */
+export function renderOverview(overview) {
+  const { servers, shards } = overview.status;
+  const problems = listProblems(overview).map((problem) => html`<li>${problem}</li>`);
+  return html` ${
+      problems.length > 0
+        ? renderAlert(
+            html`<ul>
+              ${problems}
+            </ul>`,
+          )
+        : nothing
+    }
+    <div class="figures">
+      ${renderTrafficFigures(overview.samples)} ${renderPaymentTotal(shards)}
+    </div>
+    <div class="columns">
+      ${renderTrafficCharts(overview.samples)} ${renderRejections(overview)}
+      ${renderAudits(overview)} ${renderShards(shards)} ${renderServers(servers)}
+    </div>`;
+}
+
+/** @param {Shard} shard */
+function countPayments(shard) {
+  return Math.max(0, ...Object.values(shard.replicas).map((replica) => replica.payment_count));
+}
+
+/** @param {Shard[]} shards */
+function renderPaymentTotal(shards) {
+  const total = formatCount(shards.reduce((sum, shard) => sum + countPayments(shard), 0));
+  const isComplete = shards.every((shard) => shard.leader_id !== undefined);
+  return renderFigure(
+    "Settled payments",
+    isComplete ? total : `≥ ${total}`,
+    "Since the ledger was created",
+  );
+}
+
+/** @param {Overview} overview */
+function renderAudits({ audits, currency }) {
+  const [latest] = audits;
+  if (!latest) {
+    return renderCard(
+      "Last audit",
+      nothing,
+      renderPlaceholder(html`No audit is recorded. Run <code>offpay audit</code>.`),
+    );
+  }
+  const difference =
+    BigInt(latest.balance_total) +
+    BigInt(latest.escrow_total) -
+    (BigInt(latest.deposit_total) - BigInt(latest.withdrawal_total));
+  const fields = renderFields({
+    ...Object.fromEntries(
+      audits.map((audit) => [`${formatEnum(audit.scope)} audit`, renderAuditResult(audit)]),
+    ),
+    Deposits: formatAmount(latest.deposit_total, currency),
+    Withdrawals: formatAmount(latest.withdrawal_total, currency),
+    Balances: formatAmount(latest.balance_total, currency),
+    Escrow: formatAmount(latest.escrow_total, currency),
+    Difference: html`<strong>${formatAmount(difference, currency)}</strong>`,
+  });
+  return renderCard(
+    "Last audit",
+    `Snapshot ${latest.epoch}, ${formatCount(latest.wallet_count)} wallets`,
+    html`<div class="number">${fields}</div>`,
+  );
+}
+
+/** @param {Audit} audit */
+function renderAuditResult(audit) {
+  return html`<span class="note">${formatDateTime(audit.time_millis)}</span>
+    ${audit.violation_count === 0 ? renderBadge("ok", "Passed") : renderBadge("error", "Failed")}`;
+}
+
+/** @param {Shard[]} shards */
+function renderShards(shards) {
+  const rows = shards.map((shard) => {
+    const leader = shard.leader_id === undefined ? undefined : shard.replicas[shard.leader_id];
+    return [
+      shard.placement.id,
+      leader ? renderBadge("ok", `node-${shard.leader_id}`) : renderBadge("error", "No leader"),
+      shard.placement.replicas
+        .filter((nodeId) => nodeId !== shard.leader_id)
+        .map((nodeId) => renderFollower(shard, nodeId)),
+      leader?.term ?? "–",
+      leader ? formatCount(countPayments(shard)) : "–",
+      leader ? `${formatCount(leader.outbox_age_millis / 1000)} s` : "–",
+    ];
+  });
+  const leaderCount = shards.filter((shard) => shard.leader_id !== undefined).length;
+  return renderCard(
+    "Shards",
+    `${leaderCount} of ${shards.length} have a leader`,
+    renderTable(
+      {
+        Shard: "text",
+        Leader: "text",
+        Followers: "text",
+        Term: "number",
+        Payments: "number",
+        "Outbox age": "number",
+      },
+      rows,
+    ),
+  );
+}
+
+/** @type {(shard: Shard, nodeId: number) => unknown} */
+function renderFollower(shard, nodeId) {
+  const replica = shard.replicas[nodeId];
+  if (!replica) {
+    return renderBadge("error", `node-${nodeId} unreachable`);
+  }
+  const state = replica.role === "follower" ? "not current" : replica.role;
+  return replica.caught_up
+    ? renderBadge("neutral", `node-${nodeId}`)
+    : renderBadge("warning", `node-${nodeId} ${state}`);
+}
+
+/** @param {Server[]} servers */
+function renderServers(servers) {
+  const rows = servers.map((server) => [
+    server.name,
+    html`<code>${server.address}</code>`,
+    server.zone,
+    server.problem === undefined ? renderBadge("ok", "Ready") : renderBadge("error", "Not ready"),
+  ]);
+  const readyCount = servers.filter((server) => server.problem === undefined).length;
+  return renderCard(
+    "Servers",
+    `${readyCount} of ${servers.length} are ready`,
+    renderTable({ Server: "text", Address: "text", Zone: "text", State: "text" }, rows),
+  );
+}

@@ -1,0 +1,123 @@
+// The fields that the page reads from ConsoleServer's responses.
+
+/** Minor units. A total above 2^53 is a bigint. */
+export type Amount = number | bigint;
+export type Counts = Record<string, number>;
+
+export interface Currency {
+  code: string;
+  minor_unit_digits: number;
+}
+
+export interface Replica {
+  role: string;
+  term: number;
+  caught_up: boolean;
+  payment_count: number;
+  outbox_age_millis: number;
+}
+
+export interface Shard {
+  placement: { id: number; replicas: number[] };
+  leader_id?: number;
+  replicas: Record<number, Replica>;
+}
+
+export interface Server {
+  name: string;
+  address: string;
+  zone?: string;
+  problem?: string;
+}
+
+export interface Sample {
+  time_millis: number;
+  duration_seconds: number;
+  upload_count: number;
+  payment_count: number;
+  verdict_counts: Counts;
+  latency_buckets: Counts;
+}
+
+export interface Audit {
+  scope: "totals" | "full";
+  violation_count: number;
+  epoch: number;
+  time_millis: number;
+  wallet_count: number;
+  balance_total: Amount;
+  escrow_total: Amount;
+  deposit_total: Amount;
+  withdrawal_total: Amount;
+}
+
+export interface Overview {
+  time_millis: number;
+  cluster_id: string;
+  problems: string[];
+  status: { servers: Server[]; shards: Shard[] };
+  samples: Sample[];
+  verdict_counts: Counts;
+  currency: Currency;
+  audits: Audit[];
+}
+
+export interface StatementEntry {
+  time_millis: number;
+  type: string;
+  balance_change: Amount;
+  escrow_change: Amount;
+  counterparty?: string;
+  reference: string;
+  serial?: number;
+}
+
+export interface Statement {
+  entries: StatementEntry[];
+  next_cursor: string;
+  has_more: boolean;
+  truncated: boolean;
+}
+
+export interface AllowanceUsage {
+  allowance: {
+    ceiling: Amount;
+    first_serial: number;
+    serial_count: number;
+    expires_at_millis: number;
+    upload_deadline_millis: number;
+  };
+  spent: Amount;
+  decided_count: number;
+  released: boolean;
+}
+
+export interface WalletView {
+  currency: Currency;
+  wallet: {
+    wallet: string;
+    external_reference: string;
+    display_name: string;
+    status: string;
+    public_key?: string;
+    funds: { balance: Amount; escrow: Amount; lower_bound: boolean };
+  };
+  allowances: { allowances: AllowanceUsage[]; next_serial?: number };
+  statement: Statement;
+}
+
+export interface PaymentView {
+  currency: Currency;
+  payment: {
+    payment_id: string;
+    outcome: string;
+    payer: string;
+    payee: string;
+    serial: number;
+    allowance_id: string;
+    amount: Amount;
+    created_at_millis: number | bigint;
+    decided_at_millis: number;
+    verdict: string;
+  };
+}

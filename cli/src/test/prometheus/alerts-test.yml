@@ -1,0 +1,67 @@
+# Run with: promtool test rules alerts-test.yml
+rule_files: [../../main/distribution/share/prometheus/alerts.yml]
+tests:
+  - name: A healthy cluster fires no alert
+    interval: 1m
+    input_series:
+      - { series: 'up{job="offpay"}', values: 1+0x10 }
+      - { series: 'offpay_shard_leader{shard="0",instance="a"}', values: 0+0x10 }
+      - { series: 'offpay_shard_leader{shard="0",instance="b"}', values: 1+0x10 }
+      - { series: 'offpay_shard_leader{shard="1"}', values: 1+0x10 }
+      - { series: 'offpay_shard_leader{shard="2"}', values: 1+0x10 }
+      - { series: 'offpay_shard_outbox_age_seconds{shard="2"}', values: 1+0x10 }
+      - { series: 'offpay_shard_caught_up{shard="2"}', values: 1+0x10 }
+      - { series: 'offpay_gateway_spool_age_seconds', values: 5+0x10 }
+      - { series: 'offpay_gateway_spool_errors_total', values: 3+0x10 }
+      - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="0.25"}', values: 0+100x10 }
+      - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="0.5"}', values: 0+100x10 }
+      - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="+Inf"}', values: 0+100x10 }
+      - { series: 'offpay_disk_free_bytes', values: 26+0x10 }
+      - { series: 'offpay_disk_capacity_bytes', values: 100+0x10 }
+      - { series: 'offpay_gateway_key_expiry_timestamp_seconds{kind="signing"}', values: 11000000+0x10 }
+      - { series: 'offpay_tls_certificate_expiry_timestamp_seconds', values: 2700000+0x10 }
+      - { series: 'offpay_audit_violations{scope="full"}', values: 0+0x10 }
+      - { series: 'offpay_audit_timestamp_seconds{scope="full"}', values: 0+0x10 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+
+  - name: Each fault fires its alert; shard 0 loses its leader and shard 1 all replicas
+    interval: 1m
+    input_series:
+      - { series: 'up{job="offpay"}', values: 0+0x10 }
+      - { series: 'offpay_shard_leader{shard="0",instance="a"}', values: 0+0x10 }
+      - { series: 'offpay_shard_leader{shard="0",instance="b"}', values: 1 stale }
+      - { series: 'offpay_shard_leader{shard="1"}', values: 1 stale }
+      - { series: 'offpay_shard_leader{shard="2"}', values: 1+0x10 }
+      - { series: 'offpay_shard_outbox_age_seconds{shard="2"}', values: 0+60x10 }
+      - { series: 'offpay_shard_caught_up{shard="2"}', values: 0+0x10 }
+      - { series: 'offpay_gateway_spool_age_seconds', values: 0+60x10 }
+      - { series: 'offpay_gateway_spool_errors_total', values: 3+1x10 }
+      - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="0.25"}', values: 0+90x10 }
+      - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="0.5"}', values: 0+100x10 }
+      - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="+Inf"}', values: 0+100x10 }
+      - { series: 'offpay_disk_free_bytes', values: 9+0x10 }
+      - { series: 'offpay_disk_capacity_bytes', values: 100+0x10 }
+      - { series: 'offpay_gateway_key_expiry_timestamp_seconds{kind="signing"}', values: 10000000+0x10 }
+      - { series: 'offpay_tls_certificate_expiry_timestamp_seconds', values: 2500000+0x10 }
+      - { series: 'offpay_audit_violations{scope="full"}', values: 2+0x10 }
+      - { series: 'offpay_audit_timestamp_seconds{scope="full"}', values: -180000+0x10 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="OffpayServerDown"}', value: 1 }
+          - { labels: '{alertname="OffpayShardHasNoLeader"}', value: 2 }
+          - { labels: '{alertname="OffpayReplicaNotCurrent"}', value: 1 }
+          - { labels: '{alertname="OffpaySpoolAgeHigh"}', value: 1 }
+          - { labels: '{alertname="OffpaySpoolErrors"}', value: 1 }
+          - { labels: '{alertname="OffpayOutboxAgeHigh"}', value: 1 }
+          - { labels: '{alertname="OffpayUploadLatencyHigh"}', value: 1 }
+          - { labels: '{alertname="OffpayDiskSpaceLow"}', value: 1 }
+          - { labels: '{alertname="OffpayDiskAlmostFull"}', value: 1 }
+          - { labels: '{alertname="OffpayBankKeyExpiring"}', value: 1 }
+          - { labels: '{alertname="OffpayTlsCertificateExpiring"}', value: 1 }
+          - { labels: '{alertname="OffpayAuditMismatch"}', value: 1 }
+          - { labels: '{alertname="OffpayAuditOverdue"}', value: 1 }
