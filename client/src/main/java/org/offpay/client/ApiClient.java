@@ -4,11 +4,13 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLHandshakeException;
 import okhttp3.ConnectionPool;
 import okhttp3.Headers;
 import okhttp3.OkHttpClient;
@@ -114,7 +116,14 @@ public final class ApiClient implements Closeable {
     try (Response response = http.newCall(request).execute()) {
       return call.parseResponse(response.code(), response.body().bytes());
     } catch (IOException e) {
-      throw new IOException("gateway " + gateway + ": " + e.getMessage(), e);
+      boolean isUntrusted =
+          e instanceof SSLHandshakeException && e.getCause() instanceof CertificateException;
+      throw new IOException(
+          "gateway "
+              + gateway
+              + (isUntrusted ? " has an untrusted TLS certificate: " : ": ")
+              + e.getMessage(),
+          e);
     }
   }
 

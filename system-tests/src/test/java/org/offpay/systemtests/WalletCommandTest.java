@@ -80,6 +80,21 @@ class WalletCommandTest {
     test.assertLedgerConsistent();
   }
 
+  @Test
+  void gateways_authorityReplaced_restoresAccessWithoutEnrolment() throws IOException {
+    Terminal stall = enrolWallet("Stall");
+    test.runCommand("tls", "add-authority");
+    test.runCommand("tls", "renew");
+    TestCluster.waitUntilAsserted(
+        () ->
+            assertThat(stall.tryCommand("sync").requireFailure())
+                .contains("untrusted TLS certificate"));
+
+    test.runCommand("wallet", "gateways", "--directory=" + stall.directory());
+
+    stall.runCommand("sync");
+  }
+
   /** Returns the output of the side that connects. */
   private static String runContact(Terminal listener, Terminal initiator) throws Exception {
     String address;

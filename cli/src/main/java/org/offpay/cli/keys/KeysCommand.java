@@ -25,9 +25,11 @@ import picocli.CommandLine.Parameters;
 public final class KeysCommand {
   private record KeyRow(String kind, int id, String state, @Nullable Long expiresAtMillis) {}
 
-  private record Listing(long version, List<KeyRow> keys) {}
+  private record Listing(String bankId, long version, List<KeyRow> keys) {}
 
-  @Command(name = "list", description = "List every key with its state and expiry.")
+  @Command(
+      name = "list",
+      description = "Show the bank id, and every key with its state and expiry.")
   void listKeys(@Mixin ClusterOption cluster, @Mixin OutputOption output) {
     runOperation(cluster, output, KeyOperations::fetchRing);
   }
@@ -84,6 +86,8 @@ public final class KeysCommand {
               ? "-"
               : Instant.ofEpochMilli(expiresAtMillis).truncatedTo(ChronoUnit.SECONDS));
     }
-    output.printResult(new Listing(ring.version(), rows), table.toString());
+    output.printResult(
+        new Listing(ring.getBankId().toString(), ring.version(), rows),
+        "Bank id " + ring.getBankId() + "\n\n" + table);
   }
 }

@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
     description = "Act as a phone: pay and accept offline, and carry payments for others.",
     subcommands = {
       EnrolCommand.class,
+      GatewaysCommand.class,
       OnlineCommands.Load.class,
       ExchangeCommands.Request.class,
       ExchangeCommands.Pay.class,
