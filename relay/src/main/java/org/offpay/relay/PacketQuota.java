@@ -6,8 +6,8 @@ import java.util.Map;
 /**
  * Decides how many packets a peer may add. No packet is ever evicted for another, because under any
  * eviction rule a peer with enough identities displaces the rest. Such a peer could still fill the
- * store, so its second half is admitted no faster than packets expire, and has room again as soon
- * as the flood ends.
+ * store, so its second half is admitted no faster than packets expire, and has capacity again as
+ * soon as the flood ends.
  */
 final class PacketQuota {
   private final RelayLimits limits;

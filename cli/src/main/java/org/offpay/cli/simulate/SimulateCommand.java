@@ -6,6 +6,7 @@ import java.security.SecureRandom;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.offpay.cli.common.ClusterOption;
+import org.offpay.cli.common.PartitionNumber;
 import org.offpay.launcher.GatewayClients;
 import org.offpay.launcher.LocalCluster;
 import org.offpay.launcher.LocalClusterOptions;
@@ -55,8 +56,9 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(
       names = "--partition",
       paramLabel = "I/N",
+      converter = PartitionNumber.Converter.class,
       description = "Run part I, from 0, of N. Requires --cluster, --peers and --run-id.")
-  private @Nullable String partitionText;
+  private @Nullable PartitionNumber partitionNumber;
 
   @Option(
       names = "--peers",
@@ -85,7 +87,7 @@ public final class SimulateCommand implements Callable<Integer> {
             progress);
     report.createOutputDirectory();
     RunResult result = runSimulation(simulation, progress);
-    if (partitionText == null) {
+    if (partitionNumber == null) {
       return report.publishRun(result);
     }
     report.publishPartition(result, partition.index());
@@ -93,14 +95,14 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   private Partition createPartition() throws IOException {
-    if (partitionText == null && peerFile == null) {
+    if (partitionNumber == null && peerFile == null) {
       return Partition.WHOLE_RUN;
     }
-    if (partitionText == null || peerFile == null || clusterPath == null || runId == null) {
+    if (partitionNumber == null || peerFile == null || clusterPath == null || runId == null) {
       throw new IllegalArgumentException(
           "a partitioned run requires all of --partition, --peers, --cluster and --run-id");
     }
-    return Partition.parse(partitionText, peerFile);
+    return Partition.load(partitionNumber.index(), partitionNumber.count(), peerFile);
   }
 
   private RunResult runSimulation(Simulation simulation, Progress progress) throws IOException {

@@ -24,7 +24,7 @@ public final class Fragmenter {
 
   /**
    * Returns the next frame, or null if there is nothing to send. It takes a message from {@code
-   * source}, which returns null when it has none, only once the frame has room for its first byte.
+   * source}, which returns null when it has none, only once the frame has space for its first byte.
    */
   public byte @Nullable [] pollFrame(MessageSource source) {
     int frameLength = 0;

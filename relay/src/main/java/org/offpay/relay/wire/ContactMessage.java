@@ -19,7 +19,7 @@ public sealed interface ContactMessage {
    * @param keysChecksum differs if the two sides know different key statements
    * @param salt chosen by the initiator, for {@link ItemIds}
    * @param coverageScore how often the sender has coverage; 255 means that it is online now
-   * @param acceptedPacketCount how many packets the sender has room for
+   * @param acceptedPacketCount how many packets the sender can store
    * @param sampleIds a random sample of the initiator's ids
    */
   record Hello(

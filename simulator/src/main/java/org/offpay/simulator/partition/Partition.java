@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.MatchResult;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.offpay.protocol.Protocol;
@@ -27,27 +26,21 @@ import org.offpay.simulator.schedule.Schedule;
 public record Partition(int index, int count, List<Address> addresses) {
   public static final Partition WHOLE_RUN = new Partition(0, 1, List.of());
 
-  private static final Pattern SYNTAX = Pattern.compile("(\\d{1,5})/(\\d{1,5})");
   private static final Pattern ENTRY = Pattern.compile("#.*|[^\\s\\h,;\"#\\uFEFF]+");
 
   public Partition {
     Protocol.requireRange("partition index", index, 0, count - 1L);
   }
 
-  /** Parses {@code I/N}. {@code peerFile} lists N {@code host:port} entries in partition order. */
-  public static Partition parse(String text, Path peerFile) throws IOException {
-    Matcher matcher = SYNTAX.matcher(text);
-    if (!matcher.matches()) {
-      throw new IllegalArgumentException("partition must be I/N, such as 0/4, got '" + text + "'");
-    }
-    int count = Integer.parseInt(matcher.group(2));
+  /** {@code peerFile} lists {@code count} {@code host:port} entries in partition order. */
+  public static Partition load(int index, int count, Path peerFile) throws IOException {
     List<Address> addresses = readAddresses(peerFile);
     if (addresses.size() != count || Set.copyOf(addresses).size() != count) {
       throw new IllegalArgumentException(
           "%s must list %s different addresses, but has %s, of which %s are different"
               .formatted(peerFile, count, addresses.size(), Set.copyOf(addresses).size()));
     }
-    return new Partition(Integer.parseInt(matcher.group(1)), count, addresses);
+    return new Partition(index, count, addresses);
   }
 
   public PhoneRange getPhones(Schedule schedule) {

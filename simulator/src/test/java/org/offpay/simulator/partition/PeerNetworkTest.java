@@ -76,10 +76,10 @@ class PeerNetworkTest {
       throws IOException {
     Path file = Files.writeString(directory.resolve("peers"), text);
 
-    assertThat(Partition.parse("1/2", file).addresses())
+    assertThat(Partition.load(1, 2, file).addresses())
         .containsExactly(new Address("a", 1), new Address("b", 2));
-    assertThatThrownBy(() -> Partition.parse("1/3", file)).hasMessageContaining("must list 3");
-    assertThatThrownBy(() -> Partition.parse("2/2", file)).hasMessageContaining("at most 1");
+    assertThatThrownBy(() -> Partition.load(1, 3, file)).hasMessageContaining("must list 3");
+    assertThatThrownBy(() -> Partition.load(2, 2, file)).hasMessageContaining("at most 1");
   }
 
   private void connectNetworks(int count, IntFunction<String> runIds) throws IOException {
