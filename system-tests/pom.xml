@@ -54,9 +54,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- These servers live for seconds, and the optimizing compiler would take most of their CPU. -->
+          <!-- These gateways live for seconds, and the optimizing compiler would take most of their CPU. -->
           <environmentVariables>
-            <OFFPAY_NODE_JAVA_OPTS>-XX:TieredStopAtLevel=1</OFFPAY_NODE_JAVA_OPTS>
             <OFFPAY_GATEWAY_JAVA_OPTS>-XX:TieredStopAtLevel=1</OFFPAY_GATEWAY_JAVA_OPTS>
           </environmentVariables>
           <systemPropertyVariables>
