@@ -207,8 +207,10 @@ public final class LedgerClient implements AutoCloseable {
     return selectShard(externalReference, getTopology().foundingShardCount());
   }
 
-  /** Takes the shard count from the home shard, because this process's topology may be stale. */
-  /** Includes the home shard, which nets the credits for its own wallets in an outbox too. */
+  /**
+   * Includes the home shard, which nets credits for its own wallets in an outbox too. Takes the
+   * shard count from it, because this process's topology may be stale.
+   */
   private CompletableFuture<List<Done>> flushOutboxes(WalletId wallet) {
     FlushOutbox flush = new FlushOutbox(wallet.shard());
     return callShard(wallet.shard(), new ReadShard())

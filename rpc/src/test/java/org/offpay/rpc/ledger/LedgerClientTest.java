@@ -134,6 +134,12 @@ class LedgerClientTest {
   }
 
   @Test
+  void executeDebit_insufficientFunds_flushesTheHomeShardToo() {
+    awaitResult(ledger.executeDebit(new Withdraw(WALLET, 1_030, "reference")));
+    assertThat(findCalls(FlushOutbox.class).map(Call::shard)).containsOnly(0, 1, 2);
+  }
+
+  @Test
   void registerWallet_interruptedEarlier_createsWalletOnAssignedShard() {
     assertThat(awaitFailure(ledger.findRegistration("customer"), RefusalException.class).getCode())
         .isEqualTo(RefusalCode.NOT_FOUND);

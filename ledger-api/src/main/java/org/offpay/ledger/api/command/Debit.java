@@ -3,9 +3,9 @@ package org.offpay.ledger.api.command;
 import org.offpay.protocol.WalletId;
 
 /**
- * A command that takes money from a wallet's balance. The home shard cannot see credits in other
- * shards' outboxes, so after {@code INSUFFICIENT_FUNDS} the caller sends {@code FlushOutbox} to the
- * other shards and then sends {@link #afterFlush()}.
+ * A command that takes money from a wallet's balance. It cannot spend credits that are still in an
+ * outbox, so after {@code INSUFFICIENT_FUNDS} the caller sends {@code FlushOutbox} to every shard,
+ * the home shard included, and then sends {@link #afterFlush()}.
  *
  * @param <R> the type of its result
  */
