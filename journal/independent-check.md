@@ -1,0 +1,98 @@
+# Independent check
+
+## Problem
+
+The benchmark checks its own histories, with the assumptions of the code that generated them. This check was written from
+the promises and the documented history format, without the benchmark's ledger model and per-promise checks.
+
+## Promises
+
+| Promise | Checked by | Result |
+|---|---|---|
+| P1: one receipt for all copies, durable, money moves once | campaign | holds |
+| P2: a verdict within 30 s while a majority is up; a hang-up cancels nothing | campaign | holds |
+| P2: a packet answered with `pending` survives a gateway crash | client | holds, but see finding 2 |
+| P3: one stable outcome, by the decision table; no debit beyond escrow | campaign | holds |
+| P4: reads reflect earlier receipts and nothing unsettled | campaign, client | holds |
+| P5: snapshots conserve money, including credits in transit and withdrawals | campaign, client | holds |
+| P6: the same receipt after release, then `retired`, also after a restart of everything | client | holds |
+| P7: the hot payee's shard settles no more than its share; no credit is lost or doubled | campaign | holds |
+| P8: a damaged copy is rejected and never blocks the intact one | campaign | holds |
+| Unspent escrow returns once, and not before the deadline | campaign, client | holds |
+| Deposits, withdrawals, allowances and refunds may be repeated, concurrently and across a failover | client | holds |
+| A reused `request_sequence` is refused; a statement sums to the balance | client | holds |
+| A debit that the visible balance covers succeeds | client | **finding 1** |
+| An outage does not expire what was delivered in time | client | **finding 2** |
+| With a shard down, a read fails and names it; `consistency=available` gives a labelled lower bound | client | holds |
+| A shard that lost a majority of its disks waits instead of answering wrongly | client | holds |
+| Fraud proofs are deleted at the end of retention | reading | **finding 3** |
+
+Not checked here: the size of the deduplication state (P6), confidentiality and relays (P8), verdict signatures, the
+phones' offline checks, key rotation, wrong clocks, overload, membership changes and power loss.
+
+## Campaign
+
+`docs/testing.md` describes the tools. All runs were on a shared 32-core machine at a load average of 40 to 190.
+Seeds 1 to 8 ran on 8d91a0b and seeds 9 to 11 on 007aa30.
+
+| Faults | kill | pause | partition | wipe | rollback |
+|---|---|---|---|---|---|
+| Nodes | 16 | 77 | 66 | 15 | 13 |
+| Gateways | 14 | 44 | 33 | 14 | 16 |
+
+Of these 308 faults, 86 hit two servers. The histories hold 4,490,188 uploads, 544,327 settlements, 265,488 reads and 33
+snapshots, and **no violation**. The longest upload took 30.5 s, of which 19.6 s were outages. In seeds 1 to 8 the longest
+wait outside outages was 14.2 s, and each shard's `payment_count` equalled the settlements of its own payers.
+
+For seeds 1 to 8 the checker had to infer which allowances expired and when faults began, so it would have missed escrow
+that was never released. The report now has both, and the checker uses them since a267433.
+
+### First campaign
+
+The first generator drew 19 faults of any action uniformly over 80 s. On a279466 two runs aborted on an unanswered
+snapshot, two were stopped, and none left a history or server logs. The schedules were outside the promises' conditions:
+
+- A server took 18 s or more to start and was killed again sooner. In seed 1 no node caught up after second 35.
+- Seed 2 wiped or rolled back four of five nodes before any had recovered. A shard then waits for an operator, as a
+  later trial with two of three disks confirmed.
+
+The replacement spaces restarts about 30 s apart and takes one node's disk at a time. It has more faults a run (28), the
+same traffic and seeds, and still takes majorities down. The checker gained one excuse for delay: all gateways down.
+
+## Client
+
+A throwaway client covered what a history lacks. Nine pairs of wallets, one for each pair of shards, looped over deposit,
+allowance and payment. The payee at once spent each credit by an allowance, a withdrawal or a refund. Most writes were sent
+twice, and every balance had one exact expected value. On 007aa30, under 30 faults, it made 40,680 comparisons, including
+1,543 snapshots, 1,457 of them with credits in transit. The other cases in the table were scripted.
+
+One trial was invalid: a packet seemed to survive the wipe of a partitioned gateway, since the partition's proxy can
+deliver buffered bytes when it heals. With the nodes killed instead, the packet was lost.
+
+## Findings
+
+1. **A covered debit was refused.** Three of the nine pairs got `insufficient_funds`, and no fault is needed. A shard nets
+   credits for its own wallets in an outbox, and reads count them, but `LedgerClient` flushed only the other shards'
+   outboxes. So a credit from the same shard could not be spent for up to a second. The existing test paid across shards.
+   Fixed in c83cad9, with `FreshCreditTest`. With that change, all nine pairs passed 11,633 comparisons under 8 faults.
+2. **P2's limit was stated too narrowly.** A gateway that was cut off answered `pending` 5.7 s before the upload deadline.
+   Reconnected or restarted after the deadline, it got `expired`. A gateway wiped after `pending` lost the packet, which
+   settled when uploaded again. No money was wrong. The behaviour remains: a shard cannot know what an absent gateway
+   holds, and waiting for it would let one dead gateway hold all escrow. `docs/promises.md` now states the limit.
+3. **`docs/fraud.md` said that proofs are deleted.** They are kept. The page is corrected.
+4. **The benchmark wrote no report or history when its load gave up**, and omitted the reads that verify hang-ups. Both
+   are fixed.
+5. **A node warmed up for an unbounded time before it started its replicas**, which lengthened every outage. It does so
+   in the background since 007aa30.
+
+## Mutations
+
+`tools/check-mutations` on b595947:
+
+| Mutation | Failing test | Symptom |
+|---|---|---|
+| The serial window is ignored | `SimulationTest` | The ledger departs from the reference model |
+| A repeated transfer batch is applied | `SimulationTest` | A balance of 528 instead of 507 |
+| No read index | `FailoverTest` | A deposed leader answers |
+| A read does not wait for its entry | `ProposerTest` | The read completes before the commit |
+| The recovery floor is not saved | `RecoveryTest` | A leader is elected behind the floor |
