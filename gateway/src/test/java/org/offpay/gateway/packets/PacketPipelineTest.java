@@ -65,15 +65,16 @@ class PacketPipelineTest {
   }
 
   @Test
-  void uploadPackets_damagedTwinAndGarbage_rejectsOnlyThoseByDigest() {
+  void uploadPackets_damagedCopyAndGarbage_rejectsOnlyThoseByDigest() {
     byte[] packet = cluster.createPackets(0, 1).get(0);
-    byte[] twin = packet.clone();
-    twin[100] ^= 1;
-    List<Verdict> verdicts = getVerdicts(List.of(twin, new byte[0], new byte[] {99}, packet));
+    byte[] damagedCopy = packet.clone();
+    damagedCopy[100] ^= 1;
+    List<Verdict> verdicts =
+        getVerdicts(List.of(damagedCopy, new byte[0], new byte[] {99}, packet));
     assertThat(verdicts)
         .map(Verdict::outcome)
         .containsExactly(Outcome.TAMPERED, Outcome.TAMPERED, Outcome.TAMPERED, Outcome.SETTLED);
-    assertThat(verdicts.get(0).subject()).isEqualTo(PacketDigest.compute(twin));
+    assertThat(verdicts.get(0).subject()).isEqualTo(PacketDigest.compute(damagedCopy));
   }
 
   @ParameterizedTest

@@ -152,7 +152,7 @@ public final class Transport implements AutoCloseable {
                 .addListener(
                     result -> {
                       if (!result.isSuccess()) {
-                        connection.close("cannot connect: " + result.cause());
+                        connection.close("cannot connect: " + result.cause().getMessage());
                       }
                     }));
   }
