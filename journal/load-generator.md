@@ -32,7 +32,7 @@ The conditions differ and the three parts were not timed apart, so this shows a 
 the storm too: its first seconds on a dedicated machine were slow from 200,000 uploads/s (journal/baseline.md). **A comparison with
 the tag `baseline` therefore includes a better generator, not only better servers.**
 
-`45f5948` then opened connections for 100 ms of requests and compiled the upload code on made-up responses. Warming up with real
+`45f5948` then opened connections for 100 ms of requests and compiled the upload code on synthetic responses. Warming up with real
 packets would have been simpler, but would have warmed the servers too.
 
 ## Short connections
@@ -55,5 +55,7 @@ On a dedicated 32-core machine with the cluster beside it, at `00cba83`, with 10
 | 60,000 requests/s of one packet | 5.1 | 1.5 and 12 ms | 181 ms |
 | 10,000 connections/s | 6.9 | 1.4 and 17 ms | 100 ms |
 | 10,000 reads/s and 3,000 allowances/s beside the default | 3.6 | 2.8 and 19 ms | 204 ms |
+
+90 million uploads (225 s at 400,000/s, 90% replays) ran and were checked in a 3 GiB heap (shared, load average about 120).
 
 At 0.65 ms a connection, one generator's 16 I/O threads cannot exceed about 24,000 connections/s. More needs several generators.

@@ -31,7 +31,7 @@ public final class ClientWarmUp {
 
   private ClientWarmUp() {}
 
-  /** Gets the upload code compiled, on a scratch history and made-up responses. */
+  /** Gets the upload code compiled, on a scratch history and synthetic responses. */
   public static void compileUploadPath() {
     Plan plan = Planner.createPlan(WorkloadParser.parse(DRY_RUN_WORKLOAD));
     History history = History.create(plan, new long[0], new long[0]);

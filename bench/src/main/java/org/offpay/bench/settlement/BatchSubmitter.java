@@ -39,7 +39,7 @@ final class BatchSubmitter {
   }
 
   /**
-   * Waits for room in the window, then submits a batch.
+   * Waits for capacity in the window, then submits a batch.
    *
    * @param firstDecisions for each payment, the decision that all of its copies must get, once
    *     known

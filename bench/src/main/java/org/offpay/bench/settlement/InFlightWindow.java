@@ -2,7 +2,7 @@ package org.offpay.bench.settlement;
 
 /**
  * Bounds the payments in flight. By Little's law, latency at saturation is proportional to that
- * bound, so it is steered until the mean latency meets a target that leaves room for the tail.
+ * bound, so it is steered until the mean latency meets a target that leaves a margin for the tail.
  */
 final class InFlightWindow {
   private static final double TARGET_LATENCY_MICROS = 50_000;

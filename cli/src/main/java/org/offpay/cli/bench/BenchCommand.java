@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.offpay.bench.Benchmark;
 import org.offpay.bench.GenerationsBenchmark;
@@ -20,6 +18,7 @@ import org.offpay.bench.settlement.SettlementBenchmark;
 import org.offpay.bench.workload.Workload;
 import org.offpay.bench.workload.WorkloadParser;
 import org.offpay.cli.common.ClusterOption;
+import org.offpay.cli.common.PartitionNumber;
 import org.offpay.launcher.LocalClusterOptions;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,8 +33,6 @@ import picocli.CommandLine.Spec;
     description = "Run a workload, check every answer, and report throughput and latency.",
     subcommands = MergeCommand.class)
 public final class BenchCommand implements Callable<Integer> {
-  private static final Pattern PARTITION = Pattern.compile("(\\d{1,4})/(\\d{1,4})");
-
   private enum Tier {
     FULL,
     SETTLEMENT
@@ -85,8 +82,9 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--partition",
       paramLabel = "I/N",
+      converter = PartitionNumber.Converter.class,
       description = "Run as generator I, from 0, of N on one --cluster. See 'bench merge'.")
-  private @Nullable String partition;
+  private @Nullable PartitionNumber partition;
 
   @Option(
       names = "--run-id",
@@ -171,12 +169,7 @@ public final class BenchCommand implements Callable<Integer> {
     if (partition == null || runId == null || clusterPath == null) {
       throw createUsageError("--partition and --run-id need each other and --cluster");
     }
-    Matcher fields = PARTITION.matcher(partition);
-    if (!fields.matches()) {
-      throw createUsageError("--partition must have the form I/N, but is '" + partition + "'");
-    }
-    return new GeneratorId(
-        runId, Integer.parseInt(fields.group(1)), Integer.parseInt(fields.group(2)));
+    return new GeneratorId(runId, partition.index(), partition.count());
   }
 
   private void checkOptions() {
