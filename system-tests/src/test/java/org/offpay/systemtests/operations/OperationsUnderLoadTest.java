@@ -1,17 +1,12 @@
 package org.offpay.systemtests.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.offpay.systemtests.support.TestCluster.waitUntilAsserted;
 
-import java.io.IOException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.offpay.launcher.LocalCluster;
 import org.offpay.launcher.LocalClusterOptions;
-import org.offpay.launcher.ServerId;
-import org.offpay.launcher.network.PortAllocator;
-import org.offpay.launcher.provision.ClusterLayout;
 import org.offpay.launcher.sample.SamplePayer;
 import org.offpay.launcher.sample.SamplePayment;
 import org.offpay.launcher.sample.SampleWallet;
@@ -22,12 +17,11 @@ import org.offpay.systemtests.support.TestCluster;
 /** Follows the runbooks through the {@code offpay} command. */
 class OperationsUnderLoadTest {
   @RegisterExtension final TestCluster test = new TestCluster(new LocalClusterOptions(3, 2));
-  @AutoClose private final PortAllocator ports = new PortAllocator();
-  private LocalCluster cluster;
+  @AutoClose private final ServerReplacer replacer = new ServerReplacer(test);
 
   @Test
   void runbooks_underLoad_keepEveryPromise() throws Exception {
-    cluster = test.getCluster();
+    LocalCluster cluster = test.getCluster();
     SamplePayer payer = test.createPayer(1);
     SampleWallet payee = test.createWallet(2);
     SamplePayment settled = payer.createPayment(0, payee, 100);
@@ -41,7 +35,7 @@ class OperationsUnderLoadTest {
         () -> {
           test.runCommand("tls", "add-authority");
           test.runCommand("keys", "rotate", "signing", "sealing", "address", "enrolment");
-          replaceDeadNode();
+          replacer.replaceDeadNode();
         });
     CheckedLoad.runWithLoad(
         cluster,
@@ -49,7 +43,7 @@ class OperationsUnderLoadTest {
         () -> {
           test.runCommand("tls", "renew");
           test.runCommand("topology", "add-shards", "--total=4");
-          replaceGateway();
+          replacer.replaceGateway();
         });
     CheckedLoad.runWithLoad(
         cluster,
@@ -74,29 +68,5 @@ class OperationsUnderLoadTest {
               assertThat(shard.findLeader().orElseThrow().paymentCount()).isPositive();
             });
     test.runCommand("audit", "--full");
-  }
-
-  private void replaceDeadNode() throws IOException {
-    cluster.wipeDisk(ServerId.ofNode(0));
-    test.runCommand(
-        "topology", "add-node", ports.allocatePorts(ClusterLayout.NODE_PORT_COUNT).toString());
-    startServer(ServerId.ofNode(3));
-    test.runCommand("topology", "remove", "node-0");
-  }
-
-  private void replaceGateway() throws IOException {
-    test.runCommand(
-        "topology",
-        "add-gateway",
-        ports.allocatePorts(ClusterLayout.GATEWAY_PORT_COUNT).toString());
-    startServer(ServerId.ofGateway(2));
-    // It is refused while the spool holds packets.
-    waitUntilAsserted(() -> test.runCommand("topology", "remove", "gateway-1"));
-    cluster.getServers().getProcess(ServerId.ofGateway(1)).stop();
-  }
-
-  private void startServer(ServerId server) throws IOException {
-    cluster.startServer(server);
-    cluster.getServers().waitUntilReady(server);
   }
 }
