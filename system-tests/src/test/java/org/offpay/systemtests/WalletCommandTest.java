@@ -6,17 +6,18 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.launcher.LocalClusterOptions;
+import org.offpay.launcher.network.PortAllocator;
 import org.offpay.launcher.process.Distribution;
 import org.offpay.systemtests.support.CommandResult;
 import org.offpay.systemtests.support.TestCluster;
@@ -26,6 +27,8 @@ class WalletCommandTest {
   @RegisterExtension final TestCluster test = new TestCluster(new LocalClusterOptions(3, 2));
 
   @TempDir Path home;
+
+  @AutoClose private final PortAllocator ports = new PortAllocator();
 
   /** One person's wallet directory. */
   private record Terminal(Path directory) {
@@ -96,11 +99,8 @@ class WalletCommandTest {
   }
 
   /** Returns the output of the side that connects. */
-  private static String runContact(Terminal listener, Terminal initiator) throws Exception {
-    String address;
-    try (ServerSocket probe = new ServerSocket(0)) {
-      address = "127.0.0.1:" + probe.getLocalPort();
-    }
+  private String runContact(Terminal listener, Terminal initiator) throws Exception {
+    String address = ports.allocatePorts(1).toString();
     Process process =
         Distribution.createProcessBuilder(
                 List.of(
