@@ -106,8 +106,7 @@ public final class NodeServer implements AutoCloseable {
         addComponent(new HostedReplicas(nodeId, dataDirectory, topology::getValue, replicaFactory));
     ShardServer.registerServices(
         server, new ReplicaRouter(nodeId, replicas, () -> topology.getCurrent().version()));
-    server.register(
-        Service.VERDICT_CACHE, new VerdictCacheService(VerdictCacheService.NODE_CAPACITY));
+    server.register(Service.VERDICT_CACHE, VerdictCacheService.createWarmedUp());
     server.register(Service.ADMINISTRATION, addComponent(new AdminService(replicas)));
 
     PrometheusMeterRegistry registry = MonitoringServer.createRegistry();

@@ -3,21 +3,44 @@ package org.offpay.rpc.cache;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.offpay.protocol.PacketDigest;
+import org.offpay.protocol.Protocol;
+import org.offpay.protocol.Verdict;
 import org.offpay.rpc.tls.Identity;
 import org.offpay.rpc.transport.ServiceHandler;
 
 /** A node's share of the gateways' shared verdict cache. It is in memory and not replicated. */
 public final class VerdictCacheService implements ServiceHandler {
-  /** 72 MiB once it is in use. */
-  public static final int NODE_CAPACITY = 1 << 19;
+  /** 72 MiB. */
+  private static final int NODE_CAPACITY = 1 << 19;
+
+  private static final int WARM_UP_REQUEST_COUNT = 5_000;
 
   private final VerdictTable table;
 
   public VerdictCacheService(int capacity) {
     table = new VerdictTable(capacity);
+  }
+
+  /** Returns an empty cache for a node, after running its code on a scratch instance. */
+  public static VerdictCacheService createWarmedUp() {
+    VerdictCacheService scratch = new VerdictCacheService(WARM_UP_REQUEST_COUNT);
+    byte[] verdict = Arrays.copyOf(new byte[] {Protocol.VERSION}, Verdict.LENGTH);
+    PacketDigest stored = PacketDigest.compute(verdict);
+    for (int count = 0; count < WARM_UP_REQUEST_COUNT; count++) {
+      PacketDigest claimed = PacketDigest.compute(stored.toBytes());
+      scratch.answerRequest(
+          new CacheRequest(
+                  0,
+                  List.of(new CacheRequest.Store(stored, verdict)),
+                  List.of(stored, claimed, claimed))
+              .encode());
+      stored = claimed;
+    }
+    return new VerdictCacheService(NODE_CAPACITY);
   }
 
   @Override

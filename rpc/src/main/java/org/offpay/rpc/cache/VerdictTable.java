@@ -71,8 +71,8 @@ public final class VerdictTable {
      */
     private final long[] tags = new long[setCount * WAY_COUNT];
 
-    /** Allocated by the first store. */
-    private ByteBuffer entries = ByteBuffer.allocateDirect(0);
+    /** Allocated at once, because its page faults would stall an I/O thread under load. */
+    private final ByteBuffer entries = ByteBuffer.allocateDirect(tags.length * ENTRY_BYTES);
 
     synchronized byte @Nullable [] findVerdict(ByteBuffer key, int generation) {
       int slot = findLiveSlot(key, generation);
@@ -93,9 +93,7 @@ public final class VerdictTable {
     }
 
     synchronized void storeEntry(ByteBuffer key, int generation, byte[] verdict) {
-      if (entries.capacity() == 0) {
-        entries = ByteBuffer.allocateDirect(tags.length * ENTRY_BYTES);
-      }
+
       int nowMillis = (int) clockMillis.getAsLong();
       int existingSlot = findSlot(key);
       int slot = existingSlot == ABSENT ? findOldestSlot(key, nowMillis) : existingSlot;
