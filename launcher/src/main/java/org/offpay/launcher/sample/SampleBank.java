@@ -89,6 +89,11 @@ public final class SampleBank implements Closeable {
         new PacketSealer(CRYPTO, gateways.bankId(), sealingKey));
   }
 
+  public WalletClient createWalletClient(SampleWallet wallet) {
+    return new WalletClient(
+        publicApi, gateways.bankId(), wallet.id(), wallet.key(), Clock.systemUTC());
+  }
+
   public Balance readBalance(SampleWallet wallet) throws IOException {
     return createWalletClient(wallet).execute(calls -> calls.getBalance(Consistency.STRONG));
   }
@@ -149,10 +154,5 @@ public final class SampleBank implements Closeable {
 
   private BankKeys fetchKeys() throws IOException {
     return publicApi.execute(PublicCalls.getKeys()).verifyKeys(CRYPTO, gateways.bankId());
-  }
-
-  private WalletClient createWalletClient(SampleWallet wallet) {
-    return new WalletClient(
-        publicApi, gateways.bankId(), wallet.id(), wallet.key(), Clock.systemUTC());
   }
 }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.offpay.launcher.process.Distribution;
 
 /** The result of running the packaged {@code offpay} script in its own process. */
@@ -25,6 +26,11 @@ public record CommandResult(int exitCode, String output, String errors) {
     } finally {
       Files.delete(errorFile);
     }
+  }
+
+  /** Runs {@code offpay} with {@code option} after the other arguments. */
+  public static CommandResult runWithOption(String option, String... arguments) throws IOException {
+    return runOffpay(Stream.concat(Stream.of(arguments), Stream.of(option)).toArray(String[]::new));
   }
 
   /** Asserts an exit code of 0, and returns the standard output. */

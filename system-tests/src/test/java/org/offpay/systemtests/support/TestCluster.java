@@ -111,9 +111,8 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
 
   /** Runs an {@code offpay} command against this cluster. It may fail. */
   public CommandResult tryCommand(String... arguments) throws IOException {
-    List<String> allArguments = new ArrayList<>(List.of(arguments));
-    allArguments.add("--cluster=" + cluster.getDirectory().configFile());
-    return CommandResult.runOffpay(allArguments.toArray(String[]::new));
+    return CommandResult.runWithOption(
+        "--cluster=" + cluster.getDirectory().configFile(), arguments);
   }
 
   /** Registers wallets until one is on {@code shardId}, and returns that one. */
