@@ -20,6 +20,7 @@ import org.offpay.protocol.peer.PaymentReply;
 import org.offpay.protocol.peer.PaymentRequest;
 import org.offpay.protocol.peer.RequestTerms;
 import org.offpay.wallet.store.StoreTransaction;
+import org.offpay.wallet.store.WalletStore;
 
 /**
  * A wallet on one phone. Every instance method works offline; {@link OnlineWallet} has the calls to
