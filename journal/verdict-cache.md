@@ -28,7 +28,8 @@ gain too, because a copy no longer reaches the archive. The price is up to three
 
 The p99 of those runs comes from their first two seconds. Three causes were suspected and changed together (7878932): the tables
 were allocated on first use, on I/O threads; the node's cache code was not warmed up; and polls had no delay until the pacer had
-seen the load. The table above predates that change.
+seen the load. The table above predates that change. After it, one smaller run (3 nodes, 6 gateways, 40,000 uploads/s, a shared
+32-core machine) had a p99 of 114 ms in its first second and 122 ms overall.
 
 ## Details
 
