@@ -1,9 +1,6 @@
 package org.offpay.cli.wallet;
 
-import com.google.zxing.BarcodeFormat;
-import com.google.zxing.WriterException;
 import com.google.zxing.common.BitMatrix;
-import com.google.zxing.qrcode.QRCodeWriter;
 import picocli.CommandLine.Option;
 
 /** The {@code --qr} option: a message as a QR code that a phone scans from the terminal. */
@@ -22,13 +19,7 @@ final class QrOption {
   }
 
   static String renderQrCode(String text) {
-    BitMatrix modules;
-    try {
-      modules = new QRCodeWriter().encode(text, BarcodeFormat.QR_CODE, 0, 0);
-    } catch (WriterException e) {
-      throw new IllegalArgumentException(
-          "a message of " + text.length() + " characters does not fit in a QR code", e);
-    }
+    BitMatrix modules = QrEncoder.encodeText(text);
     StringBuilder lines = new StringBuilder();
     for (int y = 0; y < modules.getHeight(); y += 2) {
       lines.append(BLACK_ON_WHITE);
