@@ -51,7 +51,12 @@ public record GatewayClients(
 
   /** Returns a client of the listener for phones. */
   public ApiClient createPublicClient() {
-    return new ApiClient(listUris(Gateway::publicAddress), publicTls);
+    return new ApiClient(listPublicUris(), publicTls);
+  }
+
+  /** Returns the origin of each gateway's listener for phones. */
+  public List<URI> listPublicUris() {
+    return listUris(Gateway::publicAddress);
   }
 
   /** Returns a client of the bank listener. */

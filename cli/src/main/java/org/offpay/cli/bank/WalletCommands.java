@@ -1,6 +1,7 @@
 package org.offpay.cli.bank;
 
 import java.io.IOException;
+import java.net.URI;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.offpay.api.wallet.AllowancePage.AllowanceUsage;
 import org.offpay.api.wallet.Balance;
 import org.offpay.api.wallet.Consistency;
 import org.offpay.api.wallet.IssuedAllowance;
+import org.offpay.api.wallet.WebWalletLinks;
 import org.offpay.cli.common.DurationText;
 import org.offpay.cli.common.OutputOption;
 import org.offpay.cli.common.TextTable;
@@ -152,10 +154,15 @@ final class WalletCommands {
       BankSession bank, WalletId wallet, @Nullable Long lifetimeMillis, OutputOption output)
       throws IOException {
     EnrolmentCode code = bank.execute(BankCalls.createEnrolmentCode(wallet, lifetimeMillis));
+    URI link =
+        WebWalletLinks.createEnrolmentLink(bank.gateways().listPublicUris().get(0), code.code());
+
+    record Result(WalletId wallet, String code, URI link, long expiresAtMillis) {}
     output.printResult(
-        code,
+        new Result(wallet, code.code(), link, code.expiresAtMillis()),
         new TextTable("Wallet", wallet.toString())
             .addRow("Enrolment code", code.code())
+            .addRow("Web wallet link", link)
             .addRow("Valid until", Instant.ofEpochMilli(code.expiresAtMillis())));
   }
 }
