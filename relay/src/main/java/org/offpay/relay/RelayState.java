@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.keys.BankKeys;
 import org.offpay.protocol.keys.KeyCertificate;
@@ -126,13 +127,15 @@ final class RelayState {
 
   /** Returns whether the verdict was new and signed by the bank. */
   boolean addVerdict(Verdict verdict, long ageMillis) {
-    if (verdicts.findVerdict(verdict.subject()) != null
+    StoredVerdict known = verdicts.findVerdict(verdict.subject());
+    if ((known != null && !replacesVerdict(verdict, known.verdict()))
         || !keys.verifySignature(options.crypto(), verdict)) {
       return false;
     }
     List<StoredPacket> decided = packets.removePackets(verdict.subject());
     Relevance relevance = decided.isEmpty() ? Relevance.OTHER : classifyCarried(verdict);
-    if (decided.stream().anyMatch(StoredPacket::isOwn)) {
+    if (decided.stream().anyMatch(StoredPacket::isOwn)
+        || (known != null && known.relevance() == Relevance.OWN)) {
       relevance = Relevance.OWN;
     }
     commitRecord(new StoredVerdict(verdict, relevance, getTimeMillis() - ageMillis));
@@ -223,6 +226,10 @@ final class RelayState {
     records.addAll(packets.listPackets(packet -> true));
     verdicts.listRows(row -> true).forEach(row -> records.add(row.stored()));
     return records;
+  }
+
+  private static boolean replacesVerdict(Verdict offered, Verdict known) {
+    return known.outcome() == Outcome.RETIRED && offered.outcome() != Outcome.RETIRED;
   }
 
   private static Relevance classifyCarried(Verdict verdict) {
