@@ -22,6 +22,19 @@ settled in both directions. The gaps were rules, and are now in the document.
 My first rule for the first row was too strict: success only on the current request. A seller who types the same price again
 after a failed scan was then told that it was still due, and would have charged twice. The rule now compares amounts.
 
+## The Java wallet against the completed document
+
+A review of the Java wallet against each rule found these faults. Each now has a test.
+
+| Fault | Fix |
+|---|---|
+| `accept` exited with 0 for a repeated or cheaper reply, and the manual told apps to deliver on status 1 or 2. | `Acceptance.evaluateSale`. The command compares with the latest request's amount by default, because an option alone would leave the default unsafe. |
+| A rejection that the payee already carried was applied only at her next contact, so `accept` showed success. | Carried verdicts are applied in the transaction that accepts. |
+| The payer discarded the request's key certificate, so could not verify a receipt under that newer key. | It is stored with the payment. |
+| Paying a request that reused the id of the payer's own open request gave that sale the status `request_already_paid`. | The payer refuses it. |
+| A relay that held `retired` ignored a later receipt. | A final verdict replaces it. |
+| A receipt for a declined payment stayed in the relay and never reached the wallet. | The command offers the wallet every carried verdict. |
+
 ## Libraries
 
 | Need | Tried | Chosen |
@@ -37,6 +50,15 @@ ZXing 3.5.3 and 3.5.4 call `Charset.isSupported`, which TeaVM 0.16 lacks, so the
 A reply is a code of 97 x 97 modules. Of 320 noise-free images (40 random texts of that length, 8 mask patterns each), ZXing failed
 to read 16. A static code would therefore fail about 1 sale in 20, after the customer had paid. No text failed under all masks, so
 the display changes the mask every second. The platform's `BarcodeDetector` is tried first where it exists; no test covers it.
+
+A terminal cannot animate its output, so `--qr` prints the first mask that ZXing locates and decodes at 2, 3 and 4 pixels a module.
+Its earlier test missed the fault because the `PURE_BARCODE` hint skips the detector. The search takes 4 ms on average, and 74 ms
+in a new JVM.
+
+| Unreadable of 400 random replies, by pixels a module | 3 | 4 | 5 | 6 | 8 |
+|---|---|---|---|---|---|
+| The standard's mask | 14 | 18 | 19 | 19 | 19 |
+| The verified mask | 0 | 0 | 0 | 0 | 0 |
 
 ## One serial, two tabs
 

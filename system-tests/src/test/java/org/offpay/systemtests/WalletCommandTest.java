@@ -84,6 +84,59 @@ class WalletCommandTest {
   }
 
   @Test
+  void accept_cheaperOrRepeatedReply_exitsWithFailure() throws IOException {
+    Terminal payer = enrolWallet("Payer");
+    Terminal stall = enrolWallet("Stall");
+    payer.runCommand("load", "50");
+    String cheaperReply = payer.runCommand("pay", "--yes", stall.runCommand("request", "1"));
+    String concurrentReply = payer.runCommand("pay", "--yes", stall.runCommand("request", "2"));
+    stall.runCommand("request", "20");
+
+    CommandResult mismatch = stall.tryCommand("accept", cheaperReply);
+    assertThat(mismatch.requireFailure()).contains("20.00 EUR is not paid", "1.00 EUR");
+    assertThat(payer.runCommand("confirm", mismatch.output()))
+        .contains("1.00 EUR to Stall: accepted");
+    assertThat(stall.runCommand("accept", "--amount=2", "--json", concurrentReply))
+        .contains("\"paid\"");
+    assertThat(stall.tryCommand("accept", "--amount=2", concurrentReply).requireFailure())
+        .contains("already counted");
+  }
+
+  @Test
+  void accept_rejectionCarriedBeforeReply_exitsWithFailure() throws IOException {
+    Terminal payer = enrolWallet("Payer");
+    Terminal stall = enrolWallet("Stall");
+    payer.runCommand("load", "50");
+    Path storeFile = payer.directory().resolve("wallet.db");
+    byte[] backup = Files.readAllBytes(storeFile);
+    payer.runCommand("pay", "--yes", stall.runCommand("request", "1"));
+    payer.runCommand("sync");
+    Files.write(storeFile, backup);
+    String reply = payer.runCommand("pay", "--yes", stall.runCommand("request", "20"));
+    payer.runCommand("sync");
+    stall.runCommand("relay", "import", payer.runCommand("relay", "export"));
+
+    assertThat(stall.tryCommand("accept", reply).requireFailure())
+        .contains("not paid", "serial_conflict");
+  }
+
+  @Test
+  void relayImport_receiptOfDeclinedPayment_settlesIt() throws IOException {
+    Terminal payer = enrolWallet("Payer");
+    Terminal stall = enrolWallet("Stall");
+    payer.runCommand("load", "50");
+    String reply = payer.runCommand("pay", "--yes", stall.runCommand("request", "20"));
+    stall.runCommand("relay", "import", payer.runCommand("relay", "export"));
+    stall.runCommand("limit", "10");
+    assertThat(payer.runCommand("confirm", stall.tryCommand("accept", reply).output()))
+        .contains("declined");
+    stall.runCommand("sync");
+
+    assertThat(payer.runCommand("relay", "import", stall.runCommand("relay", "export")))
+        .contains("20.00 EUR to Stall: settled");
+  }
+
+  @Test
   void gateways_authorityReplaced_restoresAccessWithoutEnrolment() throws IOException {
     Terminal stall = enrolWallet("Stall");
     test.runCommand("tls", "add-authority");
@@ -121,6 +174,9 @@ class WalletCommandTest {
     JsonNode registration =
         new ObjectMapper()
             .readTree(test.runCommand("bank", "register", name, "--name", name, "--json"));
+    assertThat(registration.get("link").asText())
+        .startsWith("https://")
+        .endsWith("/wallet/#code=" + registration.get("code").asText());
     test.runCommand(
         "bank",
         "deposit",

@@ -1,13 +1,17 @@
 package org.offpay.wallet;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.Allowance;
 import org.offpay.protocol.PayeeCertificate;
 import org.offpay.protocol.Payment;
+import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.Protocol;
 import org.offpay.protocol.RequestId;
+import org.offpay.protocol.Verdict;
 import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.keys.BankKeys;
 import org.offpay.protocol.keys.Curve25519Key;
@@ -64,6 +68,7 @@ final class Payee {
             signingKey);
     Schema.ISSUED_REQUESTS.put(
         rows, terms.requestId(), new IssuedRequest(certificate.address(), amount, replyKey));
+    Schema.LATEST_REQUEST_AMOUNT.put(rows, amount);
     return terms.sign(device.key());
   }
 
@@ -84,10 +89,11 @@ final class Payee {
               + Schema.CURRENCY.get(rows).formatAmount(request.terms().amount()));
     }
     Schema.REQUESTS_BY_ORDER.put(rows, orderReference, request);
+    Schema.LATEST_REQUEST_AMOUNT.put(rows, amount);
     return request;
   }
 
-  Acceptance acceptPayment(PaymentReply reply) {
+  Acceptance acceptPayment(PaymentReply reply, Collection<Verdict> carriedVerdicts) {
     RequestId requestId = reply.getRequestId();
     IssuedRequest request =
         Schema.ISSUED_REQUESTS
@@ -109,7 +115,20 @@ final class Payee {
       storePayment(proof);
     }
     return new Acceptance(
-        payment, Acknowledgement.sign(keys.getBankId(), device.key(), payment, status));
+        payment,
+        Acknowledgement.sign(keys.getBankId(), device.key(), payment, status),
+        status.isAccepted() ? applyCarriedVerdicts(payment.computeId(), carriedVerdicts) : null);
+  }
+
+  /**
+   * The payer uploads too, so a verdict can arrive before its reply. Returns the stored verdict.
+   */
+  private @Nullable Verdict applyCarriedVerdicts(
+      PaymentId paymentId, Collection<Verdict> carriedVerdicts) {
+    carriedVerdicts.stream()
+        .filter(verdict -> verdict.subject().equals(paymentId))
+        .forEach(new Settlement(device, rows)::applyVerdict);
+    return Schema.PAYMENTS.get(rows, paymentId).verdict();
   }
 
   /** The table "The payee accepts" of docs/protocol.md, after its first row. */

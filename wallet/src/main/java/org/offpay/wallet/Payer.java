@@ -55,6 +55,12 @@ final class Payer {
     if (terms.payee().address().wallet().equals(Schema.CERTIFICATE.get(rows).address().wallet())) {
       throw new WalletException(Code.INVALID_REQUEST, "a wallet cannot pay its own request");
     }
+    // Sent and received payments share one index, so paying would block this wallet's own sale.
+    if (Schema.ISSUED_REQUESTS.find(rows, terms.requestId()).isPresent()) {
+      throw new WalletException(
+          Code.REQUEST_CONFLICT,
+          "request " + terms.requestId() + " reuses the id of a request that this wallet issued");
+    }
     return terms;
   }
 
@@ -149,6 +155,8 @@ final class Payer {
         proof,
         terms.payee().displayName(),
         proof.sealPacket(device.crypto(), keys.getBankId()));
+    // The receipt will probably be signed by the payee's newer key.
+    new Settlement(device, rows).addKeys(List.of(terms.signingKey()), List.of());
     return reply;
   }
 

@@ -43,6 +43,7 @@ final class Schema {
   static final Cell<BankWrite> UNANSWERED_WRITE =
       new Cell<>(8, BankWrite::encode, BankWrite::readFrom);
   static final Cell<Long> PAYMENT_COUNT = createLongCell(9);
+  static final Cell<Long> LATEST_REQUEST_AMOUNT = createLongCell(10);
 
   static final Table<AllowanceId, AllowanceRecord> ALLOWANCES =
       new Table<>(16, AllowanceId::toBytes, AllowanceRecord::encode, AllowanceRecord::readFrom);

@@ -94,9 +94,22 @@ public final class Wallet {
     return runTransaction(rows -> new Payer(device, rows).payRequest(request));
   }
 
-  /** Checks a reply offline and, if the status is {@code ACCEPTED}, stores the payment. */
+  /** Returns the amount of the latest {@link #requestPayment} call, also after a restart. */
+  public Optional<Long> findLatestRequestAmount() {
+    return runTransaction(Schema.LATEST_REQUEST_AMOUNT::find);
+  }
+
+  /**
+   * Checks a reply offline and, if the status is {@code ACCEPTED}, stores the payment. The reply
+   * may answer any stored request: {@link Acceptance#evaluateSale} tells whether to show success.
+   */
   public Acceptance acceptPayment(PaymentReply reply) {
-    return runTransaction(rows -> new Payee(device, rows).acceptPayment(reply));
+    return acceptPayment(reply, List.of());
+  }
+
+  /** Also applies those of a relay's {@code carriedVerdicts} that are about the payment. */
+  public Acceptance acceptPayment(PaymentReply reply, Collection<Verdict> carriedVerdicts) {
+    return runTransaction(rows -> new Payee(device, rows).acceptPayment(reply, carriedVerdicts));
   }
 
   /** Records the payee's answer. Once she has accepted, later acknowledgements are ignored. */

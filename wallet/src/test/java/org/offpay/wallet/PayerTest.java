@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.offpay.wallet.TestPhone.assertRefused;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,33 @@ import org.offpay.wallet.WalletException.Code;
 
 class PayerTest extends TwoPhoneFixture {
   private final PaymentRequest request = payee.wallet.requestPayment(1_250);
+
+  @Test
+  void payRequest_payeeHasNewerSigningKey_verifiesReceiptOffline() {
+    bank.rotateKeys();
+    payer.payAmount(new TestPhone(bank, "New payee"), 100);
+
+    payer.wallet.applyVerdicts(List.of(bank.decidePacket(payer.getLatestPayment().packet())));
+
+    assertThat(payer.getLatestPayment().state()).isEqualTo(PaymentState.SETTLED);
+  }
+
+  @Test
+  void payRequest_idOfOwnOpenRequest_isRefused() {
+    RequestTerms terms = payee.wallet.requestPayment(1).terms();
+    PaymentRequest request =
+        new RequestTerms(
+                terms.bankId(),
+                payer.wallet.requestPayment(2_000).terms().requestId(),
+                terms.amount(),
+                terms.createdAtMillis(),
+                terms.replyKey(),
+                terms.payee(),
+                terms.signingKey())
+            .sign(payee.device.key());
+
+    TestPhone.assertRefused(Code.REQUEST_CONFLICT, () -> payer.wallet.payRequest(request));
+  }
 
   @Test
   void payRequest_repeatedBeforeAndAfterSettlement_returnsSameBytes() throws IOException {

@@ -17,7 +17,7 @@ import org.offpay.protocol.RequestId;
 import org.offpay.wallet.WalletSummary.Totals;
 import org.offpay.wallet.store.SqliteWalletStore;
 
-/** Opens a store written in format version 1, which has a row in every table. */
+/** Opens a store written in format version 1, without the optional latest request amount. */
 class StoredFormatTest {
   private SqliteWalletStore store;
 

@@ -3,16 +3,11 @@ package org.offpay.cli.wallet;
 import java.io.Console;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
-import org.offpay.api.ApiJson;
 import org.offpay.api.Currency;
-import org.offpay.protocol.Payment;
-import org.offpay.protocol.peer.AcceptanceStatus;
 import org.offpay.protocol.peer.Acknowledgement;
-import org.offpay.protocol.peer.PaymentReply;
 import org.offpay.protocol.peer.PaymentRequest;
 import org.offpay.protocol.peer.PeerText;
 import org.offpay.protocol.peer.RequestTerms;
-import org.offpay.wallet.Acceptance;
 import org.offpay.wallet.PaymentRecord;
 import org.offpay.wallet.PaymentState;
 import org.offpay.wallet.Wallet;
@@ -96,42 +91,6 @@ final class ExchangeCommands {
       if (answer == null || !answer.strip().matches("(?i)y|yes")) {
         throw new IllegalArgumentException("not confirmed; nothing was paid");
       }
-    }
-  }
-
-  @Command(
-      name = "accept",
-      description = "Check a reply and print the acknowledgement. Exits with 1 if it is declined.")
-  static final class Accept extends WalletSubcommand {
-    @Mixin private MessageParameter input;
-    @Mixin private QrOption qr;
-
-    @Override
-    void runCommand(WalletDirectory directory) throws IOException {
-      Wallet wallet = directory.openWallet();
-      Acceptance acceptance = wallet.acceptPayment(input.readMessage(PaymentReply.class));
-      AcceptanceStatus status = acceptance.getStatus();
-      Payment payment = acceptance.payment();
-
-      record Result(String status, String paymentId, long amount, String message) {}
-      String message = PeerText.formatMessage(acceptance.acknowledgement());
-      output.printResult(
-          new Result(
-              ApiJson.formatEnum(status),
-              payment.computeId().toString(),
-              payment.amount(),
-              message),
-          qr.renderMessage(message));
-      String description =
-          wallet.getCurrency().formatAmount(payment.amount())
-              + " from "
-              + payment.payer()
-              + ": "
-              + status.getDescription();
-      if (!status.isAccepted()) {
-        throw new IllegalArgumentException("declined " + description);
-      }
-      printNotice(description);
     }
   }
 

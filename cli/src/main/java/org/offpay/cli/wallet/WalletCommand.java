@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
       OnlineCommands.Load.class,
       ExchangeCommands.Request.class,
       ExchangeCommands.Pay.class,
-      ExchangeCommands.Accept.class,
+      AcceptCommand.class,
       ExchangeCommands.Confirm.class,
       ExchangeCommands.Limit.class,
       RelayCommand.class,
