@@ -1,0 +1,87 @@
+# The whole region on test VMs
+
+Servers ran on VMs with 2 cores and 8 GiB, generators on VMs with 4 or 8 cores. Their traffic goes through tunnels that use
+the VMs' own cores, the round trip is about 2 ms, and the crypto roofline varied from 90 to 139 us between machines and
+runs. Every figure is from one run.
+
+## 12 nodes and 30 gateways (a279466)
+
+| 60,000 uploads/s | p50 ms | p99 ms | max ms | Gateway CPU s | Node CPU s |
+|---|--:|--:|--:|--:|--:|
+| First load after the start: default copies, 45,000 wallets, 15 s | 135 | 1,771 | 2,105 | 167 | 138 |
+| First copies, 6 million wallets, 30 s | 76 | 184 | 301 | 453 | 229 |
+| Default copies, same cluster | 115 | 173 | 642 | 141 | 185 |
+| One node down, first copies, 100,000 payers | 72 | 162 | 262 | 444 | 187 |
+| One node down, default copies, 100,000 payers | 118 | 269 | 476 | 160 | 177 |
+
+All passed every check. We expected the 360 links to be the bottleneck; write pacing ([transport.md](transport.md)) had
+already removed that. The first row's p99 comes from its first two seconds. The last row misses 250 ms because of one second
+with a p99 of 456 ms, whose cause we did not find; its other seconds were at 154 to 233 ms. Copies are slower than first
+copies, probably because a shared-cache lookup is one more paced round trip.
+
+## Faults at 60,000 uploads/s
+
+One run of 200 s held the first seven faults, and another the replacement. Both passed every check. Restarted nodes came
+back on a newer build.
+
+| Fault | Worst p99 of a second |
+|---|--:|
+| Power loss of one node | 1,096 ms |
+| One node cut off for 10 s | 1,265 ms |
+| One node deaf for 10 s (one-way partition) | 1,127 ms |
+| One disk limited to 10 operations/s for 15 s | 308 ms |
+| One clock a year ahead for 10 s | 169 ms |
+| One disk full for 20 s: a replica logged the error and stopped | 240 ms |
+| Power loss of all 12 nodes, restarted at once | 23,446 ms; the longest wait was 26.5 s |
+| A node replaced by an empty machine: ready 18 s after its start | 1,016 ms |
+
+The total outage came close to P2's 30 s. Part of it was the nodes' warm-up, which 007aa30 moved to the background.
+
+## Scaling
+
+Five clusters ran at the same time, with 2.5 gateways per node and one generator per three nodes, first copies for 15 s.
+
+The first attempt (19c4d6b) collapsed at 48 nodes. At 8,000 payments/s per node, p99 was 18 s and **check 1 failed**: on the
+generator that we read, 491 receipts took over 30 s. Leaders lost their majorities because peers went silent, and a sampled
+node had no idle CPU, with two thirds in the kernel. The write interval was capped at 40 ms, so 120 gateways sent each node
+3,000 frames a second whatever the load. 0707d73 lets the cap grow by 3 ms per node, up to 100 ms. The second attempt also had
+007aa30 (C1 only on nodes), so the table does not separate the two changes.
+
+Payments/s per node, up to the slowest generator's last verdict, with the worst generator's p99 in ms:
+
+| Nodes | Before: 8,000 offered | Before: 22,000 | After: 8,000 | After: 16,000 | After: 22,000 |
+|--:|--:|--:|--:|--:|--:|
+| 3 | 8,000 (625) | 21,800 (425) | 8,000 (270) | 15,900 (221) | 21,300 (632) |
+| 6 | 8,000 (514) | 16,800 (2,785) | 7,900 (329) | 15,900 (310) | 19,800 (1,868) |
+| 12 | 7,900 (631) | 20,300 (2,251) | 7,900 (358) | 15,800 (906) | 19,400 (2,542) |
+| 24 | 7,900 (2,163) | 12,100 (17,596) | 7,900 (2,130) | 12,000 (2,378) | 14,900 (10,297) |
+| 48 | 2,300 (18,268), failed | stopped | 7,900 (2,126) | 13,100 (2,132) | 12,100 (16,286) |
+
+After the change every generator passed its own checks; the reports were not merged, so the shared payees were not checked.
+The best rate per node at 48 is 68% of that at 12, against a goal of 80%. CPU per payment hardly grows: 240 us at 12 nodes
+and 259 at 48 with 16,000 offered. The p99 of 2.1 s at 24 and 48 nodes is the gateways' spool timeout, so some shard stalled
+for 2 s in each run, and a request waits for its slowest packet. We did not separate slow VMs from our own causes. Next:
+run 48 nodes alone, and give Raft traffic its own event loop so that gateway frames cannot delay heartbeats.
+
+## A crowd on 997 machines
+
+955 machines, 597 of them with one core, ran `offpay simulate` (5743665) against the 42 above, after a rehearsal on 31.
+400,000 phones made 696,912 payments in 2,390,013 encounters, 983,292 of them between machines. They then uploaded 6,645,993
+packets at 59,954/s while two nodes and a gateway lost power and a third node was paused for 10 s. Upload latency was 80 ms
+at p50, 385 ms at p99 and 10.1 s at most. The merged audit passed all ten checks, and the run took 210 s. Of the 1,000
+machines, two were load generators for other runs and one was lost.
+
+## 6 million live allowances
+
+31 generators registering at once overloaded 12 nodes, and 17 of them gave up on HTTP 503; they were restarted one after
+another. With 6,021,098 live allowances and 13.6 million archived payments, the largest node had peaked at 3,445 MiB resident
+and held 3,264 MiB on disk (0707d73). No timed load followed. The overload also cost each shard 8 to 21 terms in all, so a
+saturated two-core node does not keep its leadership.
+
+## The long drain
+
+25 minutes of the default workload at 60,000 uploads/s (19c4d6b), with 3 nodes, 2 gateways and the generator on one 8-core VM:
+90 million uploads and 4 million payments passed every check at p99 118 ms. The median of the per-second p99 was 91 ms in the
+first minute and 102 ms in the last, and between 91 and 123 ms in every minute. The largest node peaked at 3,691 MiB.
+
+A run of five full-size generations was lost with its VM, for a reason that we could not see.
