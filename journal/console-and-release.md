@@ -20,6 +20,8 @@ Only the last was built. It keeps one result for each scope, or an hourly check 
 - A small cluster takes its first Raft snapshot after 10 minutes. The generator restores its own backup instead, which gives a
   snapshot at index 1, and then writes the same kinds of events again into the log.
 - The test changes ports in the configuration as text. Rewriting the files with the codec would test the new format, not the old.
+- A run with every clock 30 years ahead failed: the test expected a relay to deliver the carried payment, but relays drop other
+  people's packets with age. It now settles from the seller's store.
 
 ## A bug that the generator found
 

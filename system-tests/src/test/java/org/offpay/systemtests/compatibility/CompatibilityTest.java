@@ -70,9 +70,10 @@ class CompatibilityTest {
   private static void checkWallets(Fixture fixture, SampleBank bank, Fixture.Credit carried)
       throws IOException {
     assertThat(readBalance(bank, carried.payee())).isZero();
+    // The carrier's store must open, but drops the packet with age. The seller keeps hers.
     fixture.runWalletCommand("carrier", "sync");
-    assertThat(readBalance(bank, carried.payee())).isEqualTo(carried.amount());
     assertThat(fixture.runWalletCommand("seller", "sync")).contains("settled");
+    assertThat(readBalance(bank, carried.payee())).isEqualTo(carried.amount());
 
     // This settles only if the buyer's store kept its allowance and its next serial.
     fixture.runWalletCommand(
