@@ -2,15 +2,14 @@ package org.offpay.bench.http;
 
 import static org.offpay.bench.history.HistoryClock.MICROS_PER_SECOND;
 
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.offpay.bench.history.HistoryClock;
 
 /** What one client has observed of each gateway: its traffic and its failures. Thread-safe. */
 public final class GatewayActivity {
-  /** Operations are abandoned once none has completed for this long. */
-  private static final long STALL_TIMEOUT_MICROS = 60 * MICROS_PER_SECOND;
-
+  private final long stallTimeoutMicros;
   private final long originMicros = HistoryClock.getMicros();
   private final long[] completedCounts;
   private final BitSet[] failedSeconds;
@@ -18,7 +17,8 @@ public final class GatewayActivity {
   private long retryCount;
   private long lastProgressMicros;
 
-  GatewayActivity(int gatewayCount) {
+  GatewayActivity(int gatewayCount, Duration stallTimeout) {
+    stallTimeoutMicros = stallTimeout.toSeconds() * MICROS_PER_SECOND;
     completedCounts = new long[gatewayCount];
     failedSeconds = new BitSet[gatewayCount];
     Arrays.setAll(failedSeconds, gateway -> new BitSet());
@@ -46,7 +46,7 @@ public final class GatewayActivity {
   }
 
   synchronized boolean isStalled() {
-    return HistoryClock.getMicros() > lastProgressMicros + STALL_TIMEOUT_MICROS;
+    return HistoryClock.getMicros() > lastProgressMicros + stallTimeoutMicros;
   }
 
   /** Starts the stall timeout no earlier than {@code endMicros}. */

@@ -48,7 +48,7 @@ public final class GatewayClient implements AutoCloseable {
         gateways.stream()
             .map(address -> new Target(address, address.resolve(), sslContext))
             .toList();
-    activity = new GatewayActivity(gateways.size());
+    activity = new GatewayActivity(gateways.size(), profile.stallTimeout());
     int limit = computeConnectionLimit() / threadCount;
     retryLoops =
         Stream.generate(() -> new RetryLoop(eventLoops.next(), targets, profile, activity, limit))

@@ -37,7 +37,7 @@ public final class AllowanceIssuer {
   void issueAll(int[] allowanceIndexes) throws InterruptedException {
     ClosedLoop.runTasks(
         allowanceIndexes.length,
-        Wallets.MAX_CALLS_IN_FLIGHT,
+        wallets.getMaxCallsInFlight(),
         index -> issueAllowance(allowanceIndexes[index]));
   }
 

@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
-import org.offpay.api.bank.BatchItem;
 import org.offpay.api.bank.RegisteredWallet;
 import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.Transaction;
@@ -26,7 +25,6 @@ import org.offpay.bench.http.GatewayClient;
 import org.offpay.bench.http.GatewayClient.Reply;
 import org.offpay.bench.plan.PaymentSampler;
 import org.offpay.bench.workload.Workload;
-import org.offpay.client.ApiCall;
 import org.offpay.client.BankCalls;
 import org.offpay.client.WalletCalls;
 import org.offpay.nativecrypto.NativeCryptoProvider;
@@ -44,9 +42,10 @@ import org.offpay.protocol.crypto.SigningKey;
 public final class Wallets {
   private static final int BATCH_SIZE = 2_000;
   private static final int MAX_BATCHES_IN_FLIGHT = 24;
+  private static final int MIN_CALLS_IN_FLIGHT = 128;
 
   /** A busy gateway batches for tens of milliseconds, so throughput needs many calls in flight. */
-  static final int MAX_CALLS_IN_FLIGHT = 2_048;
+  private static final int MAX_CALLS_IN_FLIGHT = 2_048;
 
   /** Avoids deriving the public key, which costs several signatures, for each request. */
   private record KeyPair(SigningKey privateKey, byte[] publicKey) implements SigningKey {
@@ -119,6 +118,11 @@ public final class Wallets {
     return (HistoryClock.getMicros() + bankClockOffsetMicros) / MICROS_PER_MILLI;
   }
 
+  /** Returns this generator's share of the calls that set-up and the audit keep in flight. */
+  int getMaxCallsInFlight() {
+    return Math.max(MIN_CALLS_IN_FLIGHT, MAX_CALLS_IN_FLIGHT / generator.count());
+  }
+
   long takeRequestSequence(int wallet) {
     return requestSequences.incrementAndGet(wallet);
   }
@@ -158,7 +162,7 @@ public final class Wallets {
   public void readBalances(int[] wallets, ReadLog log) throws InterruptedException {
     ClosedLoop.runTasks(
         wallets.length,
-        MAX_CALLS_IN_FLIGHT,
+        getMaxCallsInFlight(),
         index ->
             readBalance(connection.getPublicClient(), wallets[index])
                 .thenAccept(read -> log.recordRead(read.wallet(), read)));
@@ -177,12 +181,15 @@ public final class Wallets {
   }
 
   /** Builds batches on all cores, since each active wallet costs a point multiplication. */
-  private static void runBatches(
+  private void runBatches(
       int startWallet, int endWallet, BiFunction<Integer, Integer, CompletableFuture<?>> sender)
       throws InterruptedException {
     ClosedLoop.runTasks(
         (endWallet - startWallet + BATCH_SIZE - 1) / BATCH_SIZE,
-        MAX_BATCHES_IN_FLIGHT,
+        Math.max(
+            1,
+            Math.min(MAX_BATCHES_IN_FLIGHT, 2 * Runtime.getRuntime().availableProcessors())
+                / generator.count()),
         batch ->
             CompletableFuture.completedFuture(startWallet + batch * BATCH_SIZE)
                 .thenComposeAsync(
@@ -192,7 +199,9 @@ public final class Wallets {
   private CompletableFuture<Void> registerBatch(int start, int end) {
     List<Registration> registrations =
         IntStream.range(start, end).mapToObj(this::createRegistration).toList();
-    return sendBatch(BankCalls.registerWallets(registrations))
+    return connection
+        .getBankClient()
+        .sendCall(new BatchCall<>(registrations, BankCalls::registerWallets))
         .thenAccept(
             reply -> {
               for (int wallet = start; wallet < Math.min(end, ids.length); wallet++) {
@@ -215,19 +224,12 @@ public final class Wallets {
 
   private CompletableFuture<Reply<List<Transaction>>> depositBatch(
       int start, int end, long[] amounts) {
-    return sendBatch(
-        BankCalls.depositBatch(
-            IntStream.range(start, end)
-                .mapToObj(
-                    wallet ->
-                        TransactionRequest.of(new WalletId(ids[wallet]), amounts[wallet], "bench"))
-                .toList()));
-  }
-
-  /** An item that fails makes the whole batch fail, or be repeated. */
-  private <T> CompletableFuture<Reply<List<T>>> sendBatch(ApiCall<List<BatchItem<T>>> batch) {
-    ApiCall<List<T>> call =
-        batch.map(items -> items.stream().map(BatchItem::requireResult).toList());
-    return connection.getBankClient().sendCall(() -> call);
+    List<TransactionRequest> deposits =
+        IntStream.range(start, end)
+            .mapToObj(
+                wallet ->
+                    TransactionRequest.of(new WalletId(ids[wallet]), amounts[wallet], "bench"))
+            .toList();
+    return connection.getBankClient().sendCall(new BatchCall<>(deposits, BankCalls::depositBatch));
   }
 }
