@@ -1,6 +1,6 @@
 # Bulk import and the full audit
 
-All figures are single runs on a shared 32-core machine, with 3 nodes and 2 gateways.
+All figures are from a shared 32-core machine and, unless stated, are single runs with 3 nodes and 2 gateways.
 
 ## Importing 6 million wallets
 
@@ -23,6 +23,44 @@ Bugs found by rewriting sample files as spreadsheets and people do:
 - An unclosed quote made the CSV library return the rest of the file as one cell. In an ignored column that would drop rows silently.
 - A line of text below the rows was registered as a wallet.
 - Decomposed accents changed a name, and in a reference would have made a second funded wallet. Cells are now normalized to NFC.
+
+## Node CPU per command
+
+One replica in one process, with the node's JVM options, applied 500,000 registrations with deposits, then as many allowance issues
+and wallet reads. The load average was about 100. In the import, the `TreeMap` of unflushed rows took 28% of the apply thread, CBOR
+30% and RocksDB lookups 20%. A funded wallet makes about a dozen operations on that map, each a chain of cache misses.
+
+Process CPU in microseconds, background threads included. Ranges cover three runs, with the versions side by side.
+
+| Version | Registration and deposit | Allowance issue | Wallet read |
+|---|--:|--:|--:|
+| Before | 64 (59-66) | 84 (84-87) | 38 (38-38) |
+| Packed rows with a hash index, ordered on demand (`637137e`) | 43 (40-43) | 73 (71-74) | 35 (34-35) |
+| Also one profile read per command (`cf719f5`) | 43 (42-44) | 68 (63-68) | 33 (33-36) |
+| *Single runs, not kept:* | | | |
+| Packed rows with a comparison sort instead of sorting by key prefix (profiled) | 53 | 82 | 32 |
+| Cached Jackson readers and writers | 43 | 65 | 33 |
+| Hash index in RocksDB's data blocks | 44 | 66 | 32 |
+| Compaction at 4 sorted runs instead of 8 | 45 | 69 | 33 |
+| C2 compiler enabled, its own time included | 42 | 54 | 28 |
+
+Ordering on demand has a cost that was not measured: the first scan of a table sorts that table's unflushed keys under the ledger's lock.
+
+| Whole import | Load average | Wall time, s | CPU of the 3 nodes, s |
+|---|---|---|---|
+| 500,000 wallets, before | 39 to 82 | 18.3, 22.6, 25.0 | 118, 117, 121 |
+| 500,000 wallets, after | 56, 95, 48 | 21.6, 23.4, 13.1 | 81, 79, 74 |
+| 6 million, after | 50 | 141 | 1,092 |
+| 6 million, after, C2 enabled on nodes | 59 | 109 | 828 |
+
+Node CPU fell by a third, but the small import's wall time did not measurably improve. With default options, the large one
+misses 2 minutes on this loaded machine. Each apply thread used about 80 s, and 50 s with C2
+(`-XX:TieredStopAtLevel=4`). Nodes keep C1, because the start of a storm matters more than a one-time import; see [node-jvm.md](node-jvm.md).
+Half of the validation pass, which costs 4 microseconds a row, is the parsing of amounts.
+
+We also blamed the nodes for the benchmark's set-up rate of 10,000 allowance issues a second, but applying those takes under 3 cores
+on three replicas. That rate matches the generator's closed loop at the time: 768 calls in flight, each with two paced round trips
+of about 35 ms.
 
 ## Auditing a truncated feed
 
