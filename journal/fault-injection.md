@@ -46,3 +46,8 @@ Each mechanism was broken in a scratch copy, and the unchanged test was run once
   40 copies in one shuffle, every payment had settled before the halfway point, and the gateways
   answered from their caches. Copies are now shuffled in windows. For the same reason, the tests
   reseal a payment before asking for its receipt again.
+
+## Check of a changed test
+
+b18e54f changed `TransferCrashTest` to repeat a step until the message is found in the leader's log. A second model, which did
+not write it, read the change: every attempt still crashes both leaders and verifies the balances, so it is stricter than before.

@@ -47,6 +47,8 @@ wait outside outages was 14.2 s, and each shard's `payment_count` equalled the s
 For seeds 1 to 8 the checker had to infer which allowances expired and when faults began, so it would have missed escrow
 that was never released. The report now has both, and the checker uses them since a267433.
 
+Seeds 1 to 8 ran again on 1a1c3b8, after the last change to the code: 224 faults, and no violation.
+
 ### First campaign
 
 The first generator drew 19 faults of any action uniformly over 80 s. On a279466 two runs aborted on an unanswered
@@ -58,6 +60,7 @@ snapshot, two were stopped, and none left a history or server logs. The schedule
 
 The replacement spaces restarts about 30 s apart and takes one node's disk at a time. It has more faults a run (28), the
 same traffic and seeds, and still takes majorities down. The checker gained one excuse for delay: all gateways down.
+A second model, which did not write the change, read this account and agreed that the first schedules lay outside P1 and P2.
 
 ## Client
 

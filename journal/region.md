@@ -84,4 +84,19 @@ saturated two-core node does not keep its leadership.
 90 million uploads and 4 million payments passed every check at p99 118 ms. The median of the per-second p99 was 91 ms in the
 first minute and 102 ms in the last, and between 91 and 123 ms in every minute. The largest node peaked at 3,691 MiB.
 
-A run of five full-size generations was lost with its VM, for a reason that we could not see.
+## Generations
+
+A run of five full-size generations was lost with its VM, for a reason that we could not see. The next, on a shared 32-core
+machine, had 150,000 payments per shard and generation. Its ledger files grew from 324 to 737 MB in four generations, and we
+stopped it: space returns at a Raft snapshot, which comes about once per million payments, so it could not show a plateau.
+
+The third had one node, 50,000 payers and 1.2 million payments per generation, and passed every check:
+
+| Generation | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Ledger files, MB | 393 | 439 | 461 | 473 | 476 | 416 | 471 | 450 |
+| Raft log, MB | 301 | 337 | 337 | 338 | 338 | 338 | 371 | 371 |
+| Peak resident memory, MB | 824 | 1,068 | 1,268 | 1,382 | 1,391 | 1,703 | 1,714 | 1,732 |
+
+Disk is flat. Resident memory is not, although it grew only 2% over the last three. G1 expanding toward its 2.5 GiB limit
+would explain that, but we did not measure the live heap, so a slow leak is not ruled out.

@@ -36,3 +36,9 @@ What remains is mostly cache misses in the verdict tables, and 11 s of collectio
 
 Of 117 re-saved variants of three samples, six were silently misread at first: `"32,520"` in a comma-separated file became two
 fields, `#VALUE!` passed for a comment, and an unknown word in place of `CONN` became a person. Each is now an error that names the line.
+
+## Full size
+
+From 570 s of CPU for 20,000 phones we expected 8 to 12 minutes for 400,000. On a dedicated 32-core machine (2f91038) the run
+took 17.6 minutes and 18,200 s of CPU, 1.6 times as much per phone. The machine had 64 GiB, so the heap limit was raised to
+50 GiB. [region.md](region.md) has the run on 955 machines.
