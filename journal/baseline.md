@@ -25,3 +25,16 @@ What these runs showed:
   payments explain 1 to 4 s of that. The rest is a fixed cost.
 - First copies cost 2.3 times the roofline: 200 us on the gateways and 65 us on the nodes.
 - Set-up takes 86 to 106 s, and most of the 1,800 to 2,700 s of CPU in a run.
+
+## Against the goals
+
+cbc2bc3 was timed against the baseline, and 482ce0f against PostgreSQL; `docs/performance.md` has the figures.
+
+- **1.4 times the roofline: missed, at 1.58 to 1.83.** The gateways alone take 1.3 to 1.4, nearly all in the crypto calls
+  ([crypto-providers.md](crypto-providers.md)). Nodes take 31 to 45 us against 13 at saturation, so what is left to gain is
+  their fixed cost per log entry and per read.
+- **3 times PostgreSQL: missed, at 1.6.** We had planned for its 200,000/s, and it reached 347,000/s on this machine. Our nodes
+  left a third of their cores idle, and their rate varied from 172,000 to 934,000/s between seconds. One unpinned 12 s run on a
+  shared 32-core machine settled 938,000/s at 11 us with the same generator, while that disk took 1.4 GB/s. So we suspect the
+  disk rather than the generator's 50 ms latency target, but tested neither. Next: write fewer bytes, by leaving the payer's key
+  out of the log and the archive, or by making the log's segments the archive.
