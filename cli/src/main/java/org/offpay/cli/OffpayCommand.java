@@ -7,6 +7,7 @@ import org.offpay.cli.bench.BenchCommand;
 import org.offpay.cli.cluster.BackupCommand;
 import org.offpay.cli.cluster.ClusterCommand;
 import org.offpay.cli.cluster.InitCommand;
+import org.offpay.cli.cluster.MonitoringCommand;
 import org.offpay.cli.cluster.OverrideRecoveryCommand;
 import org.offpay.cli.cluster.StatusCommand;
 import org.offpay.cli.cluster.TlsCommand;
@@ -46,6 +47,7 @@ import picocli.CommandLine.ScopeType;
       TopologyCommand.class,
       KeysCommand.class,
       TlsCommand.class,
+      MonitoringCommand.class,
       BackupCommand.class,
       OverrideRecoveryCommand.class,
       BankCommand.class,

@@ -83,7 +83,8 @@ public final class GatewayServer implements AutoCloseable {
       throws IOException {
     PrometheusMeterRegistry registry = MonitoringServer.createRegistry();
     addResource(
-        MonitoringServer.start(config.monitoringAddress(), registry, () -> readinessProblem));
+        MonitoringServer.start(
+            config.monitoringAddress(), directory, registry, () -> readinessProblem));
     TlsCredentials credentials = TlsCredentials.load(directory);
     Transport transport = addResource(new Transport(credentials, 1));
     LedgerClient ledger =

@@ -14,9 +14,10 @@ import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.offpay.consensus.RaftHost;
 import org.offpay.launcher.admin.ClusterAdmin;
-import org.offpay.launcher.admin.ReadinessProbe;
+import org.offpay.launcher.admin.MonitoringClient;
 import org.offpay.launcher.process.MachineCapacity;
 import org.offpay.launcher.process.ServerProcess;
+import org.offpay.launcher.provision.MonitoringTokens;
 import org.offpay.rpc.config.Address;
 
 /** The processes of a cluster whose servers all run on this machine. Thread-safe. */
@@ -68,6 +69,7 @@ public final class LocalServers {
 
   /** Starts every server that is not running, and waits until all are ready. */
   public void startAll() throws IOException {
+    new MonitoringTokens(directory).createTokensIfAbsent();
     List<ServerId> servers = directory.listServers();
     for (ServerId server : servers) {
       startServer(server, List.of());
@@ -78,6 +80,7 @@ public final class LocalServers {
   /** Restarts one server at a time, each only while the cluster is healthy. */
   public void restartAll(ClusterAdmin admin, Consumer<ServerId> restartListener)
       throws IOException {
+    new MonitoringTokens(directory).createTokensIfAbsent();
     admin.waitUntilHealthy(READY_TIMEOUT);
     for (ServerId server : directory.listServers()) {
       getProcess(server).stop();
@@ -91,9 +94,10 @@ public final class LocalServers {
   /** Waits for the server's {@code /ready} endpoint. Fails at once if any server has crashed. */
   public void waitUntilReady(ServerId server) {
     Address address = server.getMonitoringAddress(directory.readTopology());
+    MonitoringClient monitoring = new MonitoringClient(directory);
     Polling.waitForValue(
         READY_TIMEOUT,
-        () -> ReadinessProbe.findProblem(address).join(),
+        () -> monitoring.findReadinessProblem(address).join(),
         problem -> {
           checkNoCrash();
           return problem.map(text -> server + " is not ready: " + text);

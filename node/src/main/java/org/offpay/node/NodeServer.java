@@ -116,6 +116,7 @@ public final class NodeServer implements AutoCloseable {
     addComponent(
         MonitoringServer.start(
             config.monitoringAddress(),
+            directory,
             registry,
             () -> warmUp.isDone() ? findReadinessProblem(replicas) : Optional.of("warming up")));
     LOGGER.info("Node {} listens on {}", nodeId, server.getAddress());

@@ -32,6 +32,7 @@ import org.offpay.rpc.config.FileNames;
 import org.offpay.rpc.config.NodeConfig;
 import org.offpay.rpc.config.Topology;
 import org.offpay.rpc.ledger.LedgerClient;
+import org.offpay.rpc.monitoring.MonitoringAccess;
 import org.offpay.rpc.shard.NodeStatus;
 import org.offpay.rpc.tls.Identity;
 import org.offpay.rpc.tls.Role;
@@ -44,6 +45,7 @@ import org.offpay.testsupport.TestAuthority;
  */
 final class TestNodes implements AutoCloseable {
   static final long TIMEOUT_MILLIS = 90_000;
+  private static final String METRICS_TOKEN = "metrics-token";
   private static final List<Integer> INITIAL_REPLICAS = List.of(0, 1, 2);
 
   final LedgerClient gateway;
@@ -63,6 +65,7 @@ final class TestNodes implements AutoCloseable {
           new NodeConfig(
               clusterId, nodeId, ports.allocatePorts(1), ports.allocatePorts(1), Map.of());
       ConfigCodec.write(getDirectory(nodeId).resolve(FileNames.NODE_CONFIG), config);
+      MonitoringAccess.of(METRICS_TOKEN, "probe-token").write(getDirectory(nodeId));
       nodes.add(
           new Topology.Node(
               nodeId, config.listenAddress(), "zone", config.monitoringAddress().port()));
@@ -122,7 +125,9 @@ final class TestNodes implements AutoCloseable {
     URI uri =
         URI.create("http://" + NodeConfig.read(getDirectory(nodeId)).monitoringAddress() + path);
     return HttpClient.newHttpClient()
-        .sendAsync(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString())
+        .sendAsync(
+            HttpRequest.newBuilder(uri).header("Authorization", "Bearer " + METRICS_TOKEN).build(),
+            HttpResponse.BodyHandlers.ofString())
         .join()
         .body();
   }

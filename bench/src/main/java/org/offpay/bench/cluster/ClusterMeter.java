@@ -1,6 +1,6 @@
 package org.offpay.bench.cluster;
 
-import static org.offpay.launcher.admin.MetricsProbe.sumSeries;
+import static org.offpay.launcher.admin.MonitoringClient.sumSeries;
 
 import java.time.Duration;
 import java.util.List;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.bench.cluster.UsageSample.ServerUsage;
 import org.offpay.launcher.LocalCluster;
 import org.offpay.launcher.ServerId;
-import org.offpay.launcher.admin.MetricsProbe;
+import org.offpay.launcher.admin.MonitoringClient;
 import org.offpay.launcher.process.ResourceUsage;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ShardState;
@@ -33,12 +33,14 @@ public final class ClusterMeter {
 
   private final Topology topology;
   private final ShardClient shardClient;
+  private final MonitoringClient monitoring;
   private final List<ServerId> servers;
   private final @Nullable LocalCluster localCluster;
 
   public ClusterMeter(BankConnection connection, @Nullable LocalCluster localCluster) {
     this.topology = connection.getTopology();
     this.shardClient = connection.getAdmin().getLedger().getShardClient();
+    this.monitoring = connection.getAdmin().getMonitoring();
     this.servers = connection.getAdmin().getDirectory().listServers();
     this.localCluster = localCluster;
   }
@@ -103,7 +105,8 @@ public final class ClusterMeter {
   }
 
   private CompletableFuture<Void> scrapeServer(ServerId server, Map<ServerId, String> texts) {
-    return MetricsProbe.fetchMetrics(server.getMonitoringAddress(topology))
+    return monitoring
+        .fetchMetrics(server.getMonitoringAddress(topology))
         .thenAccept(metrics -> metrics.ifPresent(text -> texts.put(server, text)));
   }
 }

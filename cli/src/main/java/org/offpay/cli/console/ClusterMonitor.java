@@ -21,7 +21,6 @@ import org.offpay.gateway.banking.Audits;
 import org.offpay.gateway.banking.Policies;
 import org.offpay.launcher.admin.ClusterAdmin;
 import org.offpay.launcher.admin.ClusterStatus;
-import org.offpay.launcher.admin.MetricsProbe;
 import org.offpay.rpc.config.Topology;
 import org.offpay.rpc.document.ClusterDocuments;
 import org.offpay.rpc.document.DocumentWatcher;
@@ -80,7 +79,13 @@ final class ClusterMonitor implements AutoCloseable {
   private Overview readOverview() {
     Map<Integer, CompletableFuture<Optional<String>>> scrapes = new HashMap<>();
     for (Topology.Gateway gateway : admin.getLedger().getTopology().gateways()) {
-      scrapes.put(gateway.id(), MetricsProbe.fetchMetrics(gateway.getMonitoringAddress()));
+      // The status reports a refused token as a problem of that server.
+      scrapes.put(
+          gateway.id(),
+          admin
+              .getMonitoring()
+              .fetchMetrics(gateway.getMonitoringAddress())
+              .exceptionally(refusal -> Optional.empty()));
     }
     // All counters are requested at once. readStatus may wait for an unresponsive server.
     TrafficCounters counters = new TrafficCounters(System.nanoTime(), admin.readNodeStatuses());

@@ -29,9 +29,11 @@ import org.offpay.rpc.shard.NodeStatus;
 public final class ClusterAdmin implements AutoCloseable {
   private final ClusterDirectory directory;
   private final LedgerClient ledger;
+  private final MonitoringClient monitoring;
 
   private ClusterAdmin(ClusterDirectory directory) {
     this.directory = directory;
+    monitoring = new MonitoringClient(directory);
     ledger = LedgerClient.connectAsOperator(directory.configFile());
   }
 
@@ -45,6 +47,10 @@ public final class ClusterAdmin implements AutoCloseable {
 
   public LedgerClient getLedger() {
     return ledger;
+  }
+
+  public MonitoringClient getMonitoring() {
+    return monitoring;
   }
 
   /** Reads the current topology from shard 0. */
@@ -128,7 +134,7 @@ public final class ClusterAdmin implements AutoCloseable {
         status -> status.leaderId() == null ? status.findMembershipProblem() : Optional.empty());
   }
 
-  private static CompletableFuture<List<ServerStatus>> probeServers(Topology topology) {
+  private CompletableFuture<List<ServerStatus>> probeServers(Topology topology) {
     List<CompletableFuture<ServerStatus>> probes = new ArrayList<>();
     for (Node node : topology.nodes()) {
       probes.add(probeServer(topology, ServerId.ofNode(node.id()), node.address(), node.zone()));
@@ -140,9 +146,10 @@ public final class ClusterAdmin implements AutoCloseable {
     return Futures.collectResults(probes);
   }
 
-  private static CompletableFuture<ServerStatus> probeServer(
+  private CompletableFuture<ServerStatus> probeServer(
       Topology topology, ServerId server, Address address, @Nullable String zone) {
-    return ReadinessProbe.findProblem(server.getMonitoringAddress(topology))
+    return monitoring
+        .findReadinessProblem(server.getMonitoringAddress(topology))
         .thenApply(
             problem -> new ServerStatus(server.toString(), address, zone, problem.orElse(null)));
   }

@@ -90,7 +90,10 @@ public final class KeyOperations {
       ServerId server = ServerId.ofGateway(gateway.id());
       Polling.waitForValue(
           ADOPTION_TIMEOUT,
-          () -> MetricsProbe.readMetric(server.getMonitoringAddress(topology), VERSION_METRIC),
+          () ->
+              admin
+                  .getMonitoring()
+                  .readMetric(server.getMonitoringAddress(topology), VERSION_METRIC),
           reported ->
               reported
                   .filter(version -> version < ring.version())

@@ -81,9 +81,11 @@ public final class TopologyEditor {
   }
 
   /** A removed gateway can no longer deliver the packets that it answered with "pending". */
-  private static void requireEmptySpool(Gateway gateway) {
+  private void requireEmptySpool(Gateway gateway) {
     double spoolBytes =
-        MetricsProbe.readMetric(gateway.getMonitoringAddress(), "offpay_gateway_spool_size_bytes")
+        admin
+            .getMonitoring()
+            .readMetric(gateway.getMonitoringAddress(), "offpay_gateway_spool_size_bytes")
             .orElse(0.0);
     if (spoolBytes > 0) {
       throw new IllegalStateException(

@@ -74,12 +74,13 @@ public final class ClusterProvisioner {
             ring.publicKeys().getRootKey().toString(),
             layout.replicaCount(),
             topology));
+    new MonitoringTokens(directory).rotateTokens();
     for (ServerId server : directory.listServers()) {
       writeServer(directory, topology, server);
     }
   }
 
-  /** Writes the configuration, TLS credentials and first topology of {@code server}. */
+  /** Writes the configuration, credentials and first topology of {@code server}. */
   public static void writeServer(ClusterDirectory directory, Topology topology, ServerId server)
       throws IOException {
     Path serverDirectory = directory.getServerDirectory(server);
@@ -88,6 +89,7 @@ public final class ClusterProvisioner {
         .issueCertificate(
             server.toIdentity(),
             host.equals("127.0.0.1") ? List.of(host, "localhost") : List.of(host));
+    new MonitoringTokens(directory).copyAccess(serverDirectory);
     if (server.isNode()) {
       Node node = topology.getNode(server.index());
       String clusterId = directory.readConfig().clusterId();

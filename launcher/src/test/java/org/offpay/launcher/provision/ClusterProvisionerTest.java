@@ -43,11 +43,17 @@ class ClusterProvisionerTest {
   @Test
   void createCluster_givesEachHolderOnlyItsOwnSecrets() {
     assertThat(listFiles("node-1"))
-        .containsExactlyInAnyOrder("node.json", "topology.json", "tls-identity.pem", "tls-ca.pem");
+        .containsExactlyInAnyOrder(
+            "node.json",
+            "topology.json",
+            "monitoring-access.json",
+            "tls-identity.pem",
+            "tls-ca.pem");
     assertThat(listFiles("gateway-0"))
         .containsExactlyInAnyOrder(
             "gateway.json",
             "topology.json",
+            "monitoring-access.json",
             "tls-identity.pem",
             "tls-ca.pem",
             "key-ring.json",

@@ -19,6 +19,12 @@ public final class FileNames {
   /** Every certificate authority that the process trusts. */
   public static final String TLS_AUTHORITIES = "tls-ca.pem";
 
+  /** In a cluster directory, holds the bearer tokens of the monitoring ports. */
+  public static final String MONITORING_TOKEN_DIRECTORY = "monitoring-tokens";
+
+  /** The digests of the tokens that a server's monitoring port accepts. */
+  public static final String MONITORING_ACCESS = "monitoring-access.json";
+
   private FileNames() {}
 
   public static Path getNodeDirectory(Path clusterDirectory, int nodeId) {

@@ -11,27 +11,34 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.offpay.rpc.config.Address;
 
-/** Serves {@code /health}, {@code /ready} and Prometheus {@code /metrics} over plain HTTP. */
+/**
+ * Serves {@code /health}, {@code /ready} and Prometheus {@code /metrics} over plain HTTP, to
+ * callers with a token that {@link MonitoringAccess} lists.
+ */
 public final class MonitoringServer implements AutoCloseable {
   private record Response(int status, String body) {}
 
   private final HttpServer server;
   private final ExecutorService executor =
       Executors.newFixedThreadPool(4, new DefaultThreadFactory("monitoring", true));
+  private final TokenCheck tokenCheck;
   private final PrometheusMeterRegistry registry;
   private final Supplier<Optional<String>> readinessProblem;
 
   private MonitoringServer(
       HttpServer server,
+      TokenCheck tokenCheck,
       PrometheusMeterRegistry registry,
       Supplier<Optional<String>> readinessProblem) {
     this.server = server;
+    this.tokenCheck = tokenCheck;
     this.registry = registry;
     this.readinessProblem = readinessProblem;
     server.createContext("/", this::handleExchange);
@@ -52,16 +59,19 @@ public final class MonitoringServer implements AutoCloseable {
   /**
    * Binds {@code address} and starts to serve.
    *
+   * @param directory the server's directory; a change of its tokens applies to the next request
    * @param readinessProblem says why the process is not ready, or is empty when it is
    */
   public static MonitoringServer start(
       Address address,
+      Path directory,
       PrometheusMeterRegistry registry,
       Supplier<Optional<String>> readinessProblem)
       throws IOException {
+    TokenCheck tokenCheck = new TokenCheck(directory);
     try {
       return new MonitoringServer(
-          HttpServer.create(address.resolve(), 0), registry, readinessProblem);
+          HttpServer.create(address.resolve(), 0), tokenCheck, registry, readinessProblem);
     } catch (IOException e) {
       throw new IOException(
           "cannot listen on monitoring address " + address + ": " + e.getMessage(), e);
@@ -74,10 +84,7 @@ public final class MonitoringServer implements AutoCloseable {
 
   private void handleExchange(HttpExchange exchange) throws IOException {
     try (exchange) {
-      Response response =
-          exchange.getRequestMethod().equals("GET")
-              ? createResponse(exchange.getRequestURI().getPath())
-              : new Response(405, "method must be GET\n");
+      Response response = createResponse(exchange);
       byte[] body = response.body().getBytes(UTF_8);
       exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
       exchange.sendResponseHeaders(response.status(), body.length);
@@ -85,15 +92,26 @@ public final class MonitoringServer implements AutoCloseable {
     }
   }
 
-  private Response createResponse(String path) {
-    return switch (path) {
+  private Response createResponse(HttpExchange exchange) {
+    TokenCheck.Scope scope = tokenCheck.getScope(exchange);
+    if (scope == TokenCheck.Scope.NONE) {
+      exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
+      return new Response(401, "a valid monitoring token is required\n");
+    }
+    if (!exchange.getRequestMethod().equals("GET")) {
+      return new Response(405, "method must be GET\n");
+    }
+    return switch (exchange.getRequestURI().getPath()) {
       case "/health" -> new Response(200, "ok\n");
       case "/ready" ->
           readinessProblem
               .get()
               .map(problem -> new Response(503, problem + "\n"))
               .orElse(new Response(200, "ready\n"));
-      case "/metrics" -> new Response(200, registry.scrape());
+      case "/metrics" ->
+          scope == TokenCheck.Scope.METRICS
+              ? new Response(200, registry.scrape())
+              : new Response(403, "/metrics requires the metrics token, not the probe token\n");
       default -> new Response(404, "path must be /health, /ready or /metrics\n");
     };
   }

@@ -13,7 +13,7 @@ import org.offpay.api.snapshot.AuditResult;
 import org.offpay.client.BankCalls;
 import org.offpay.launcher.LocalClusterOptions;
 import org.offpay.launcher.ServerId;
-import org.offpay.launcher.admin.MetricsProbe;
+import org.offpay.launcher.admin.MonitoringClient;
 import org.offpay.launcher.provision.CertificateAuthority;
 import org.offpay.rpc.config.Topology;
 import org.offpay.systemtests.support.TestCluster;
@@ -39,7 +39,7 @@ class AlertMetricsTest {
         .filteredOn(certificate -> certificate.identity().equals(NODE.toIdentity()))
         .extracting(certificate -> certificate.expiresAtMillis() / 1000.0)
         .containsExactly(
-            MetricsProbe.sumSeries(
+            MonitoringClient.sumSeries(
                 fetchMetrics(NODE), "offpay_tls_certificate_expiry_timestamp_seconds"));
   }
 
@@ -64,6 +64,11 @@ class AlertMetricsTest {
 
   private String fetchMetrics(ServerId server) {
     Topology topology = test.getCluster().getDirectory().readTopology();
-    return MetricsProbe.fetchMetrics(server.getMonitoringAddress(topology)).join().orElseThrow();
+    return test.getCluster()
+        .getAdmin()
+        .getMonitoring()
+        .fetchMetrics(server.getMonitoringAddress(topology))
+        .join()
+        .orElseThrow();
   }
 }
