@@ -2,6 +2,7 @@ package org.offpay.consensus;
 
 import java.util.List;
 import java.util.OptionalInt;
+import org.offpay.rpc.shard.ReplicaRole;
 
 /**
  * One replica's view of its group.
@@ -14,7 +15,7 @@ import java.util.OptionalInt;
  */
 public record GroupStatus(
     int groupId,
-    Role role,
+    ReplicaRole role,
     long term,
     OptionalInt leaderId,
     List<Integer> memberIds,
@@ -24,19 +25,4 @@ public record GroupStatus(
     long snapshotIndex,
     boolean caughtUp,
     List<Integer> awaitedNodeIds,
-    String detail) {
-
-  /** What the replica is doing. */
-  public enum Role {
-    /** It cannot show that its disk is current, and is asking the other members. */
-    RECOVERING,
-    FOLLOWER,
-    CANDIDATE,
-    LEADER,
-    /** It has left the group and deleted its directory. */
-    REMOVED,
-    /** It stopped after a disk or state machine error. */
-    FAILED,
-    CLOSED
-  }
-}
+    String detail) {}

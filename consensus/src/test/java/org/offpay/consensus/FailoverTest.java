@@ -10,12 +10,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.offpay.consensus.GroupStatus.Role;
 import org.offpay.consensus.ReplicaUnavailableException.Reason;
 import org.offpay.consensus.network.GroupChannel;
 import org.offpay.consensus.network.MemberClocks;
 import org.offpay.consensus.network.MessageType;
 import org.offpay.consensus.network.PeerNetwork;
+import org.offpay.rpc.shard.ReplicaRole;
 import org.offpay.rpc.tls.Identity;
 
 class FailoverTest extends ClusterTestBase {
@@ -42,7 +42,7 @@ class FailoverTest extends ClusterTestBase {
 
     cluster.writeValue(node1); // A stalled state machine holds this proposal itself.
     cluster.writeValue(node1).join();
-    cluster.waitUntil(() -> node2.hasRole(Role.LEADER) || node3.hasRole(Role.LEADER));
+    cluster.waitUntil(() -> node2.hasRole(ReplicaRole.LEADER) || node3.hasRole(ReplicaRole.LEADER));
     cluster.commitValues(10);
 
     cluster.network.healLinks();
@@ -90,7 +90,7 @@ class FailoverTest extends ClusterTestBase {
             .build();
     new GroupChannel(directLink, new MemberClocks(1, InstantSource.system()), TestNode.GROUP_ID, 1)
         .sendProtobuf(2, MessageType.TIMEOUT_NOW, timeoutNow, 1000);
-    cluster.waitUntil(() -> node2.hasRole(Role.LEADER) || node3.hasRole(Role.LEADER));
+    cluster.waitUntil(() -> node2.hasRole(ReplicaRole.LEADER) || node3.hasRole(ReplicaRole.LEADER));
     cluster.commitValues(1);
 
     assertRefused(node1.readValues(), Reason.NOT_LEADER);
@@ -103,7 +103,7 @@ class FailoverTest extends ClusterTestBase {
 
     assertThat(cluster.writeValue(node1).join()).isFalse();
 
-    assertThat(node2.getStatus().role()).isEqualTo(Role.FAILED);
+    assertThat(node2.getStatus().role()).isEqualTo(ReplicaRole.FAILED);
     assertThat(node2.getStatus().detail()).contains("No space left on device");
     assertThat(node2.process.stateMachine().failure).succeedsWithin(TestCluster.TIMEOUT);
   }

@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
-import org.offpay.consensus.GroupStatus.Role;
+import org.offpay.rpc.shard.ReplicaRole;
 
 class MembershipTest extends ClusterTestBase {
   @Test
@@ -21,7 +21,7 @@ class MembershipTest extends ClusterTestBase {
 
     cluster.waitUntilConverged();
     node3.start();
-    cluster.waitUntil(() -> node3.hasRole(Role.REMOVED));
+    cluster.waitUntil(() -> node3.hasRole(ReplicaRole.REMOVED));
     assertThat(node3.directory).doesNotExist();
   }
 
@@ -34,7 +34,7 @@ class MembershipTest extends ClusterTestBase {
     cluster.getNode(4).start();
 
     cluster.waitUntilConverged();
-    cluster.waitUntil(() -> node1.hasRole(Role.REMOVED));
+    cluster.waitUntil(() -> node1.hasRole(ReplicaRole.REMOVED));
     assertThat(node1.directory).doesNotExist();
   }
 
@@ -95,7 +95,7 @@ class MembershipTest extends ClusterTestBase {
     node4.start();
     cluster.waitUntil(() -> node4.getStatus().caughtUp());
     cluster.setMembership(1, 2, 4);
-    cluster.waitUntil(() -> node3.hasRole(Role.REMOVED));
+    cluster.waitUntil(() -> node3.hasRole(ReplicaRole.REMOVED));
     node1.kill();
 
     node2.start();

@@ -12,9 +12,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.offpay.consensus.GroupStatus.Role;
 import org.offpay.consensus.format.Encoding;
 import org.offpay.consensus.network.MessageType;
+import org.offpay.rpc.shard.ReplicaRole;
 
 class RecoveryTest extends ClusterTestBase {
   @ParameterizedTest
@@ -188,7 +188,7 @@ class RecoveryTest extends ClusterTestBase {
 
     node1.start();
 
-    cluster.waitUntil(() -> node1.hasRole(Role.FAILED));
+    cluster.waitUntil(() -> node1.hasRole(ReplicaRole.FAILED));
     assertThat(node1.getStatus().detail()).contains("format version 2 is not supported");
     assertThat(segment).hasBinaryContent(laterFormat.array());
   }
@@ -211,7 +211,7 @@ class RecoveryTest extends ClusterTestBase {
     commitOnNodes1And2AndRollBackNode2();
     cluster.network.dropRequests(type -> type != MessageType.REPORT_STATE);
     cluster.listStartedNodes().forEach(TestNode::start);
-    cluster.waitUntil(() -> node2.hasRole(Role.FOLLOWER));
+    cluster.waitUntil(() -> node2.hasRole(ReplicaRole.FOLLOWER));
     node1.kill();
     cluster.network.healLinks();
   }

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.consensus.ReplicaUnavailableException.Reason;
+import org.offpay.rpc.shard.ReplicaRole;
 import org.offpay.rpc.tls.Identity;
 
 class ReplicationTest extends ClusterTestBase {
@@ -81,7 +82,7 @@ class ReplicationTest extends ClusterTestBase {
     node1.getGroup().proposeEntry(ByteBuffer.allocate(1), new ValueListStateMachine.Write());
 
     assertThat(node1.process.stateMachine().failure).succeedsWithin(TestCluster.TIMEOUT);
-    assertThat(node1.getStatus().role()).isEqualTo(GroupStatus.Role.FAILED);
+    assertThat(node1.getStatus().role()).isEqualTo(ReplicaRole.FAILED);
     assertThat(node1.getStatus().detail()).contains("BufferUnderflowException");
     assertRefused(node1.readValues(), Reason.NOT_LEADER);
   }

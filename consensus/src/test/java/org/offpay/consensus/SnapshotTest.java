@@ -12,8 +12,8 @@ import java.util.stream.LongStream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.offpay.consensus.GroupStatus.Role;
 import org.offpay.consensus.network.MessageType;
+import org.offpay.rpc.shard.ReplicaRole;
 
 class SnapshotTest extends ClusterTestBase {
   @Test
@@ -105,7 +105,7 @@ class SnapshotTest extends ClusterTestBase {
 
     node3.start();
 
-    cluster.waitUntil(() -> node1.hasRole(Role.FAILED));
+    cluster.waitUntil(() -> node1.hasRole(ReplicaRole.FAILED));
     cluster.waitUntil(() -> node3.getValues().containsAll(cluster.acknowledgedValues));
     node1.kill();
     Path failureMarker = cluster.recordDirectory.resolve("node-1-group-7.failed");

@@ -10,11 +10,12 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.file.PathUtils;
-import org.offpay.consensus.format.FileIo;
 import org.offpay.consensus.network.MemberClocks;
 import org.offpay.consensus.recovery.RecoveryRecords;
 import org.offpay.consensus.replica.HostEnvironment;
+import org.offpay.rpc.shard.ReplicaRole;
 
 /** One node with one replica, an adjustable clock and a disk that can stall or fail. */
 final class TestNode {
@@ -76,12 +77,12 @@ final class TestNode {
   }
 
   void wipeDisk() throws IOException {
-    FileIo.deleteTreeIfExists(directory);
+    FileUtils.deleteDirectory(directory.toFile());
   }
 
   void saveDiskCopy() throws IOException {
     kill();
-    FileIo.deleteTreeIfExists(getCopyDirectory());
+    FileUtils.deleteDirectory(getCopyDirectory().toFile());
     PathUtils.copyDirectory(directory, getCopyDirectory());
     start();
   }
@@ -116,7 +117,7 @@ final class TestNode {
     return getGroup().getStatus();
   }
 
-  boolean hasRole(GroupStatus.Role role) {
+  boolean hasRole(ReplicaRole role) {
     return getStatus().role() == role;
   }
 

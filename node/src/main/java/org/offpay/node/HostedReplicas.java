@@ -15,14 +15,15 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.apache.commons.io.FileUtils;
 import org.offpay.consensus.RaftGroup;
 import org.offpay.node.replica.ReplicaDirectory;
 import org.offpay.node.replica.ShardReplica;
 import org.offpay.rpc.Futures;
 import org.offpay.rpc.config.DurableFiles;
 import org.offpay.rpc.config.Topology;
+import org.offpay.rpc.shard.ReplicaRole;
 import org.offpay.rpc.shard.ReplicaStatus;
-import org.offpay.storage.engine.Directories;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -137,13 +138,13 @@ final class HostedReplicas implements AutoCloseable {
       throws IOException {
     replicas.remove(shard);
     replica.close();
-    Directories.deleteRecursively(obsoleteDirectory);
+    FileUtils.deleteDirectory(obsoleteDirectory.toFile());
   }
 
   private static ReplicaStatus createFailedStatus(int shard, Failure failure) {
     return new ReplicaStatus(
         shard,
-        ReplicaStatus.Role.FAILED,
+        ReplicaRole.FAILED,
         0,
         null,
         List.of(),

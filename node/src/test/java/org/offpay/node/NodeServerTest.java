@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,7 +31,6 @@ import org.offpay.rpc.admin.BackupListing;
 import org.offpay.rpc.admin.NodeAdminClient;
 import org.offpay.rpc.config.DurableFiles;
 import org.offpay.rpc.config.Topology;
-import org.offpay.storage.engine.Directories;
 
 /**
  * Runs two shards on three nodes; a fourth is spare. The payer is on shard 0, the payee on shard 1.
@@ -134,7 +134,7 @@ class NodeServerTest {
   void applyEntry_leaderStoreFails_otherReplicaTakesOverAndFailedOneRestarts() throws IOException {
     waitUntil(() -> nodes.getStatus(0).leadsShard(0));
     settlePayments(0, 100);
-    Directories.deleteRecursively(nodes.getDataDirectory(0).resolve("shard-0/store"));
+    FileUtils.deleteDirectory(nodes.getDataDirectory(0).resolve("shard-0/store").toFile());
     nodes.callShard(0, new CutSnapshot(1));
 
     waitUntil(() -> nodes.fetchMonitoringPage(0, "/ready").contains("shard 0 is FAILED"));

@@ -1,5 +1,6 @@
 package org.offpay.protocol;
 
+import java.util.function.Function;
 import org.offpay.protocol.encoding.ByteWriter;
 import org.offpay.protocol.encoding.MalformedMessageException;
 
@@ -17,11 +18,21 @@ public final class Protocol {
 
   /** Refuses a {@code value} of {@code field} outside [{@code min}, {@code max}]. */
   public static void requireRange(String field, long value, long min, long max) {
+    requireRange(field, value, min, max, MalformedMessageException::new);
+  }
+
+  /** As the overload without {@code createError}, which makes the exception from its message. */
+  public static void requireRange(
+      String field,
+      long value,
+      long min,
+      long max,
+      Function<String, RuntimeException> createError) {
     if (value < min) {
-      throw new MalformedMessageException(field + " must be at least " + min + ", got " + value);
+      throw createError.apply(field + " must be at least " + min + ", got " + value);
     }
     if (value > max) {
-      throw new MalformedMessageException(field + " must be at most " + max + ", got " + value);
+      throw createError.apply(field + " must be at most " + max + ", got " + value);
     }
   }
 

@@ -20,6 +20,7 @@ import org.offpay.protocol.WalletId;
 import org.offpay.rpc.config.Topology;
 import org.offpay.rpc.shard.NodeStatus;
 import org.offpay.rpc.shard.NotLeaderException;
+import org.offpay.rpc.shard.ReplicaRole;
 import org.offpay.rpc.shard.ReplicaStatus;
 import org.offpay.rpc.shard.ShardHandler;
 import org.offpay.rpc.shard.ShardServer;
@@ -137,7 +138,7 @@ public final class ScriptedCluster {
       int leaderId = leaders.get(shard);
       return new ReplicaStatus(
           shard,
-          leaderId == id ? ReplicaStatus.Role.LEADER : ReplicaStatus.Role.FOLLOWER,
+          leaderId == id ? ReplicaRole.LEADER : ReplicaRole.FOLLOWER,
           1,
           leaderId < 0 ? null : leaderId,
           List.of(0, 1, 2),

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.commons.io.FileUtils;
 import org.offpay.ledger.store.Archive;
 import org.offpay.ledger.store.RowStore;
 import org.offpay.storage.archive.DiskArchive;
@@ -12,7 +13,6 @@ import org.offpay.storage.archive.RecordLog;
 import org.offpay.storage.engine.BackgroundWriter;
 import org.offpay.storage.engine.Database;
 import org.offpay.storage.engine.DatabaseEnvironment;
-import org.offpay.storage.engine.Directories;
 import org.offpay.storage.engine.StorageException;
 import org.offpay.storage.engine.StoreHealth;
 import org.offpay.storage.rows.DiskRowStore;
@@ -59,7 +59,7 @@ public final class ShardStore implements AutoCloseable {
   /** Replaces the contents of {@code directory} with an empty store. */
   public static ShardStore createEmpty(
       DatabaseEnvironment environment, StoreLimits limits, Path directory) throws IOException {
-    Directories.deleteRecursively(directory);
+    FileUtils.deleteDirectory(directory.toFile());
     return new ShardStore(environment, limits, directory, SnapshotManifest.EMPTY);
   }
 
@@ -68,7 +68,7 @@ public final class ShardStore implements AutoCloseable {
       DatabaseEnvironment environment, StoreLimits limits, Path directory, Path snapshotDirectory)
       throws IOException {
     SnapshotManifest manifest = SnapshotManifest.readFrom(snapshotDirectory);
-    Directories.deleteRecursively(directory);
+    FileUtils.deleteDirectory(directory.toFile());
     Database.restoreCheckpoint(
         snapshotDirectory.resolve(DATABASE_DIRECTORY), directory.resolve(DATABASE_DIRECTORY));
     RecordLog.restoreSegments(

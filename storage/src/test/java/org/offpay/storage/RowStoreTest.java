@@ -18,11 +18,11 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.ledger.store.RowReader;
-import org.offpay.storage.engine.Directories;
 import org.offpay.storage.engine.StorageException;
 
 class RowStoreTest extends StoreFixture {
@@ -185,7 +185,7 @@ class RowStoreTest extends StoreFixture {
   @Test
   void saveSnapshot_backgroundWriteFails_failsSnapshotAndStore() throws IOException {
     store.getRows().put(encode(1), encode(1));
-    Directories.deleteRecursively(getWorkingDirectory());
+    FileUtils.deleteDirectory(getWorkingDirectory().toFile());
 
     // The exception is wrapped unless the write has failed before saveSnapshot returns.
     assertThatThrownBy(this::saveSnapshot)

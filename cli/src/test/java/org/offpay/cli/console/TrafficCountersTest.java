@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.offpay.rpc.shard.NodeStatus;
+import org.offpay.rpc.shard.ReplicaRole;
 import org.offpay.rpc.shard.ReplicaStatus;
 
 class TrafficCountersTest {
@@ -63,7 +64,7 @@ class TrafficCountersTest {
         List.of(
             new ReplicaStatus(
                 0,
-                ReplicaStatus.Role.FOLLOWER,
+                ReplicaRole.FOLLOWER,
                 1,
                 null,
                 List.of(),

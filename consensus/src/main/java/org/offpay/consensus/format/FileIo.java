@@ -12,7 +12,6 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
-import org.apache.commons.io.FileUtils;
 import org.offpay.rpc.config.DurableFiles;
 
 /** Complete positional reads and writes, and directory operations. */
@@ -61,9 +60,5 @@ public final class FileIo {
 
   public static void syncParent(Path path) throws IOException {
     DurableFiles.sync(requireNonNull(path.toAbsolutePath().getParent()));
-  }
-
-  public static void deleteTreeIfExists(Path directory) throws IOException {
-    FileUtils.deleteDirectory(directory.toFile());
   }
 }

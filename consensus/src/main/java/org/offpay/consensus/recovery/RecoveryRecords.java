@@ -5,8 +5,8 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
+import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
-import org.offpay.consensus.format.FileIo;
 import org.offpay.rpc.config.DurableFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +46,7 @@ public final class RecoveryRecords {
   }
 
   public static void deleteClusterDirectory(String clusterId) throws IOException {
-    FileIo.deleteTreeIfExists(getClusterDirectory(clusterId));
+    FileUtils.deleteDirectory(getClusterDirectory(clusterId).toFile());
   }
 
   public static Path getRecordFile(Path clusterDirectory, int nodeId, int groupId) {

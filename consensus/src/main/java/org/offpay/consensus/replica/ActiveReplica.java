@@ -25,6 +25,7 @@ import org.offpay.consensus.leader.MembershipReconciler;
 import org.offpay.consensus.network.RequestHeader;
 import org.offpay.consensus.recovery.MemberReport;
 import org.offpay.consensus.recovery.VoteStore;
+import org.offpay.rpc.shard.ReplicaRole;
 
 /** A replica while it takes part in Raft: the library's node and everything around it. */
 final class ActiveReplica<P extends Proposal> {
@@ -186,13 +187,13 @@ final class ActiveReplica<P extends Proposal> {
                 + votes.getFloor());
   }
 
-  private GroupStatus.Role getRole() {
+  private ReplicaRole getRole() {
     if (isLeader()) {
-      return GroupStatus.Role.LEADER;
+      return ReplicaRole.LEADER;
     }
     return node.getNodeState() == State.STATE_FOLLOWER
-        ? GroupStatus.Role.FOLLOWER
-        : GroupStatus.Role.CANDIDATE;
+        ? ReplicaRole.FOLLOWER
+        : ReplicaRole.CANDIDATE;
   }
 
   private boolean isCaughtUp() {

@@ -17,7 +17,6 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.GroupOptions;
 import org.offpay.consensus.GroupStatus;
-import org.offpay.consensus.GroupStatus.Role;
 import org.offpay.consensus.Membership;
 import org.offpay.consensus.Proposal;
 import org.offpay.consensus.RaftGroup;
@@ -29,6 +28,7 @@ import org.offpay.consensus.network.RequestHeader;
 import org.offpay.consensus.recovery.MemberReport;
 import org.offpay.consensus.recovery.RecoveryRounds;
 import org.offpay.consensus.recovery.VoteStore;
+import org.offpay.rpc.shard.ReplicaRole;
 import org.offpay.rpc.transport.RpcException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +38,7 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
   private static final Logger logger = LoggerFactory.getLogger(Replica.class);
   private static final long TRANSFER_TIMEOUT_MILLIS = 3L * JraftOptions.ELECTION_TIMEOUT_MILLIS;
 
-  private record Stop(Role role, String detail) {}
+  private record Stop(ReplicaRole role, String detail) {}
 
   private final ReplicaContext context;
   private final ReplicatedStateMachine<P> stateMachine;
@@ -140,14 +140,15 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
   public GroupStatus getStatus() {
     Stop stop = stopRequest.getNow(null);
     if (stop != null) {
-      boolean isDeleting = stop.role() == Role.REMOVED && !isTerminated();
+      boolean isDeleting = stop.role() == ReplicaRole.REMOVED && !isTerminated();
       return createInactiveStatus(
-          isDeleting ? Role.FOLLOWER : stop.role(), List.of(), stop.detail());
+          isDeleting ? ReplicaRole.FOLLOWER : stop.role(), List.of(), stop.detail());
     }
     RecoveryRounds.Wait progress = startup.getProgress();
     return isStarted
         ? requireNonNull(active).getStatus()
-        : createInactiveStatus(Role.RECOVERING, progress.awaitedNodeIds(), progress.problem());
+        : createInactiveStatus(
+            ReplicaRole.RECOVERING, progress.awaitedNodeIds(), progress.problem());
   }
 
   @Override
@@ -192,7 +193,7 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
 
   @Override
   public void close() {
-    stopRequest.complete(new Stop(Role.CLOSED, ""));
+    stopRequest.complete(new Stop(ReplicaRole.CLOSED, ""));
     termination.join();
   }
 
@@ -220,12 +221,12 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
     replica.runPeriodicChecks(desiredMembership);
     if (removalDetector.pollRemoval(desiredMembership, startup.getStorage().getDurableTail())) {
       logger.info("This node has left group {} and deletes its replica", getGroupId());
-      stopRequest.complete(new Stop(Role.REMOVED, ""));
+      stopRequest.complete(new Stop(ReplicaRole.REMOVED, ""));
     }
   }
 
   private void failReplica(Throwable cause) {
-    if (stopRequest.complete(new Stop(Role.FAILED, cause.toString()))) {
+    if (stopRequest.complete(new Stop(ReplicaRole.FAILED, cause.toString()))) {
       logger.error("The replica of group {} has stopped", getGroupId(), cause);
       // On its own thread, so that the application may close the replica from the callback.
       ReplicaContext.createThreadFactory(context.options(), "failure")
@@ -238,14 +239,14 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
     try {
       ActiveReplica<P> replica = active;
       if (replica != null) {
-        if (stop.role() == Role.FAILED) {
+        if (stop.role() == ReplicaRole.FAILED) {
           context.failureHandler().runOrFail(startup.getStorage()::markFailed);
         }
         replica.stop();
       }
       context.stopExecutors();
       startup.close();
-      if (stop.role() == Role.REMOVED) {
+      if (stop.role() == ReplicaRole.REMOVED) {
         deleteReplica();
       }
     } catch (IOException | RuntimeException e) {
@@ -277,8 +278,9 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
     }
   }
 
-  private GroupStatus createInactiveStatus(Role role, List<Integer> awaitedNodeIds, String detail) {
-    MemberReport report = role == Role.RECOVERING ? startup.getLocalReport() : null;
+  private GroupStatus createInactiveStatus(
+      ReplicaRole role, List<Integer> awaitedNodeIds, String detail) {
+    MemberReport report = role == ReplicaRole.RECOVERING ? startup.getLocalReport() : null;
     return new GroupStatus(
         getGroupId(),
         role,

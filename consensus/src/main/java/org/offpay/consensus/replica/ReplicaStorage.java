@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.IOUtils;
 import org.offpay.consensus.GroupOptions;
 import org.offpay.consensus.format.CorruptStorageException;
@@ -103,7 +104,7 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
       throw new IOException(directory + " already holds a replica");
     }
     Path staging = directory.resolve("restoring");
-    FileIo.deleteTreeIfExists(staging);
+    FileUtils.deleteDirectory(staging.toFile());
     SnapshotStore.importSnapshot(staging.resolve(SNAPSHOTS), members, filesDirectory);
     FileIo.renameDurably(staging, current);
   }
@@ -111,7 +112,7 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
   /** Deletes a closed replica's files. A crash leaves either all of {@code current/} or none. */
   static void deleteFiles(Path directory) throws IOException {
     moveCurrent(directory, "deleted");
-    FileIo.deleteTreeIfExists(directory);
+    FileUtils.deleteDirectory(directory.toFile());
   }
 
   SnapshotStore getSnapshots() {
@@ -189,7 +190,7 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
   }
 
   private static void moveCurrent(Path directory, String newName) throws IOException {
-    FileIo.deleteTreeIfExists(directory.resolve(newName));
+    FileUtils.deleteDirectory(directory.resolve(newName).toFile());
     FileIo.renameDurably(directory.resolve(CURRENT), directory.resolve(newName));
   }
 

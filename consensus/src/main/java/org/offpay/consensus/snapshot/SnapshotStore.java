@@ -14,6 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.format.CorruptStorageException;
@@ -76,7 +77,7 @@ public final class SnapshotStore {
     uncheckedNames = snapshot.verifyNewestFiles(QUICK_VERIFICATION_BYTES);
     setLatest(snapshot);
     for (Path older : snapshots.subList(0, snapshots.size() - 1)) {
-      FileIo.deleteTreeIfExists(older);
+      FileUtils.deleteDirectory(older.toFile());
     }
   }
 
@@ -116,14 +117,16 @@ public final class SnapshotStore {
     references.remove(snapshot);
     if (!references.contains(snapshot)) {
       workers.execute(
-          () -> failureHandler.runOrFail(() -> FileIo.deleteTreeIfExists(snapshot.directory())));
+          () ->
+              failureHandler.runOrFail(
+                  () -> FileUtils.deleteDirectory(snapshot.directory().toFile())));
     }
   }
 
   /** Returns the empty directory into which the state machine saves its files. */
   Path prepareSave() throws IOException {
     Path staging = directory.resolve("saving");
-    FileIo.deleteTreeIfExists(staging);
+    FileUtils.deleteDirectory(staging.toFile());
     return Files.createDirectories(staging.resolve(StoredSnapshot.FILES_NAME));
   }
 

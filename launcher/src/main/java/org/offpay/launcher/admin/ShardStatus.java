@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.launcher.ServerId;
 import org.offpay.rpc.config.Topology.Shard;
 import org.offpay.rpc.shard.NodeStatus;
+import org.offpay.rpc.shard.ReplicaRole;
 import org.offpay.rpc.shard.ReplicaStatus;
 
 /**
@@ -30,7 +31,7 @@ public record ShardStatus(
     long term = replicas.values().stream().mapToLong(ReplicaStatus::term).max().orElse(0);
     Integer leaderId =
         replicas.entrySet().stream()
-            .filter(entry -> entry.getValue().role() == ReplicaStatus.Role.LEADER)
+            .filter(entry -> entry.getValue().role() == ReplicaRole.LEADER)
             .filter(entry -> entry.getValue().term() == term)
             .map(Map.Entry::getKey)
             .findFirst()

@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.Allowance;
+import org.offpay.protocol.Protocol;
 
 /** The fixed bounds of the ledger, and checks that refuse arguments outside them. */
 public final class Limits {
@@ -32,11 +33,7 @@ public final class Limits {
 
   /** Requires {@code min <= value <= max}. */
   public static void requireRange(String name, long value, long min, long max) {
-    if (value < min || value > max) {
-      throw new RefusalException(
-          RefusalCode.INVALID_ARGUMENT,
-          name + " must be between " + min + " and " + max + ", but is " + value);
-    }
+    Protocol.requireRange(name, value, min, max, Limits::createRefusal);
   }
 
   /** Requires a positive amount of at most {@link #MAX_AMOUNT} minor units. */
@@ -57,7 +54,7 @@ public final class Limits {
   /** Requires a value that is not null, which a decoded request does not guarantee. */
   public static <T> T requirePresent(String name, @Nullable T value) {
     if (value == null) {
-      throw new RefusalException(RefusalCode.INVALID_ARGUMENT, name + " is required");
+      throw createRefusal(name + " is required");
     }
     return value;
   }
@@ -65,9 +62,7 @@ public final class Limits {
   /** Requires exactly {@code length} bytes. */
   public static void requireLength(String name, byte[] value, int length) {
     if (requirePresent(name, value).length != length) {
-      throw new RefusalException(
-          RefusalCode.INVALID_ARGUMENT,
-          name + " must be " + length + " bytes long, but is " + value.length);
+      throw createRefusal(name + " must be " + length + " bytes long, but is " + value.length);
     }
   }
 
@@ -77,13 +72,16 @@ public final class Limits {
     if (encoded.length == 0
         || encoded.length > MAX_TEXT_BYTES
         || !new String(encoded, StandardCharsets.UTF_8).equals(value)) {
-      throw new RefusalException(
-          RefusalCode.INVALID_ARGUMENT,
+      throw createRefusal(
           name
               + " must be 1 to "
               + MAX_TEXT_BYTES
               + " bytes of well-formed UTF-8; its length is "
               + encoded.length);
     }
+  }
+
+  private static RefusalException createRefusal(String detail) {
+    return new RefusalException(RefusalCode.INVALID_ARGUMENT, detail);
   }
 }

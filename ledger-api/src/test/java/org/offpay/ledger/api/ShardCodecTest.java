@@ -101,7 +101,7 @@ class ShardCodecTest {
     assertThatThrownBy(() -> new Deposit(WALLET, amount, "d1"))
         .isInstanceOf(RefusalException.class)
         .hasMessageContaining("amount")
-        .hasMessageEndingWith("is " + amount);
+        .hasMessageEndingWith("got " + amount);
   }
 
   @Test

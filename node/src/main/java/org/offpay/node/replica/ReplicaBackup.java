@@ -9,11 +9,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 import org.offpay.rpc.admin.BackupListing;
 import org.offpay.rpc.admin.NodeAdminClient;
 import org.offpay.storage.ShardStore;
-import org.offpay.storage.engine.Directories;
 
 /**
  * The one backup that a replica holds for download: a store snapshot taken exactly at a cut, so the
@@ -67,7 +67,7 @@ public final class ReplicaBackup {
       prepared.saved().exceptionally(error -> null).join();
       prepared = null;
     }
-    Directories.deleteRecursively(directory);
+    FileUtils.deleteDirectory(directory.toFile());
   }
 
   private synchronized Prepared getPrepared(long epoch) {

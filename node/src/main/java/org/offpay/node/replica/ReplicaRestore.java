@@ -12,7 +12,6 @@ import org.offpay.rpc.config.Topology;
 import org.offpay.storage.ShardStore;
 import org.offpay.storage.StoreLimits;
 import org.offpay.storage.engine.DatabaseEnvironment;
-import org.offpay.storage.engine.Directories;
 
 /** Turns the files of a {@link ReplicaBackup} into a replica of a new cluster. */
 public final class ReplicaRestore {
@@ -28,7 +27,7 @@ public final class ReplicaRestore {
       throws IOException {
     DurableFiles.createDirectories(directory.path());
     Path staging = directory.getBackupDirectory();
-    Directories.deleteRecursively(staging);
+    FileUtils.deleteDirectory(staging.toFile());
     // A store hard-links its snapshot, and the backup may be on another file system.
     Path original = staging.resolve("original");
     FileUtils.copyDirectory(filesDirectory.toFile(), original.toFile());
@@ -42,7 +41,7 @@ public final class ReplicaRestore {
       RaftHost.restoreReplica(
           directory.getRaftDirectory(), ShardReplica.createMembership(placement), snapshot);
     } finally {
-      Directories.deleteRecursively(staging);
+      FileUtils.deleteDirectory(staging.toFile());
     }
   }
 }

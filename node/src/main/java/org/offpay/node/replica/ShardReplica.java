@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.offpay.consensus.GroupOptions;
 import org.offpay.consensus.GroupStatus;
 import org.offpay.consensus.Membership;
@@ -38,11 +39,11 @@ import org.offpay.node.proposal.Proposer;
 import org.offpay.rpc.Futures;
 import org.offpay.rpc.config.Topology;
 import org.offpay.rpc.shard.NotLeaderException;
+import org.offpay.rpc.shard.ReplicaRole;
 import org.offpay.rpc.shard.ReplicaStatus;
 import org.offpay.rpc.shard.ShardClient;
 import org.offpay.rpc.shard.ShardHandler;
 import org.offpay.rpc.transport.RpcException;
-import org.offpay.storage.engine.Directories;
 import org.offpay.storage.engine.StorageException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,7 +85,7 @@ public final class ShardReplica implements AutoCloseable {
     commandLimit = new AdmissionLimit("the unanswered commands of shard " + shard, 32 << 20);
     queryLimit = new AdmissionLimit("the unanswered queries of shard " + shard, 16 << 20);
     scanLimit = new AdmissionLimit("the unanswered scans of shard " + shard, 256 << 10);
-    Directories.deleteRecursively(directory.getBackupDirectory());
+    FileUtils.deleteDirectory(directory.getBackupDirectory().toFile());
     proposer = new Proposer(resources.queryExecutor);
     stateMachine =
         new LedgerStateMachine(
@@ -180,7 +181,7 @@ public final class ShardReplica implements AutoCloseable {
     ShardState state = getState();
     return new ReplicaStatus(
         shard,
-        ReplicaStatus.Role.valueOf(status.role().name()),
+        status.role(),
         status.term(),
         status.leaderId().isPresent() ? status.leaderId().getAsInt() : null,
         status.memberIds(),
@@ -215,7 +216,7 @@ public final class ShardReplica implements AutoCloseable {
     boolean isStopping =
         error instanceof StorageException
             || error instanceof RejectedExecutionException
-            || group.getStatus().role() == GroupStatus.Role.FAILED;
+            || group.getStatus().role() == ReplicaRole.FAILED;
     return isStopping ? new NotLeaderException(OptionalInt.empty()) : error;
   }
 

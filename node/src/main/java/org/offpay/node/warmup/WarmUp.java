@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.offpay.ledger.Ledger;
 import org.offpay.ledger.LogEntry;
 import org.offpay.ledger.api.Decision;
@@ -22,7 +23,6 @@ import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.storage.ShardStore;
 import org.offpay.storage.StoreLimits;
 import org.offpay.storage.engine.DatabaseEnvironment;
-import org.offpay.storage.engine.Directories;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,7 +69,7 @@ public final class WarmUp {
       payers.forEach(payer -> ShardCodec.encodeReply(ledger.query(new ReadWallet(payer.wallet()))));
       return ledger.getState().paymentCount();
     } finally {
-      Directories.deleteRecursively(directory);
+      FileUtils.deleteDirectory(directory.toFile());
     }
   }
 

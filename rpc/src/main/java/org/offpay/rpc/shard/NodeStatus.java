@@ -14,8 +14,6 @@ public record NodeStatus(int nodeId, long topologyVersion, List<ReplicaStatus> r
   }
 
   public boolean leadsShard(int shard) {
-    return findReplica(shard)
-        .filter(replica -> replica.role() == ReplicaStatus.Role.LEADER)
-        .isPresent();
+    return findReplica(shard).filter(replica -> replica.role() == ReplicaRole.LEADER).isPresent();
   }
 }

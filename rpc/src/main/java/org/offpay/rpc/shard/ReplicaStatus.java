@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ReplicaStatus(
     int shard,
-    Role role,
+    ReplicaRole role,
     long term,
     @Nullable Integer leaderId,
     List<Integer> memberIds,
@@ -27,15 +27,4 @@ public record ReplicaStatus(
     String detail,
     long paymentCount,
     long creditCount,
-    long outboxAgeMillis) {
-  /** What the replica is doing. */
-  public enum Role {
-    RECOVERING,
-    FOLLOWER,
-    CANDIDATE,
-    LEADER,
-    REMOVED,
-    FAILED,
-    CLOSED
-  }
-}
+    long outboxAgeMillis) {}

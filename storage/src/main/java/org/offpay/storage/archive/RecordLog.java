@@ -4,6 +4,7 @@ import static org.offpay.ledger.api.feed.FeedCodec.RECORD_LENGTH;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -14,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.offpay.storage.engine.BackgroundWriter;
-import org.offpay.storage.engine.Directories;
 import org.offpay.storage.engine.StoreHealth;
 
 /**
@@ -63,8 +63,10 @@ public final class RecordLog implements AutoCloseable {
     Files.createDirectories(directory);
     // A snapshot transfer copies files only, so an empty export has no directory.
     if (Files.exists(exportDirectory)) {
-      for (Path file : Directories.listFiles(exportDirectory)) {
-        Files.createLink(directory.resolve(file.getFileName()), file);
+      try (DirectoryStream<Path> files = Files.newDirectoryStream(exportDirectory)) {
+        for (Path file : files) {
+          Files.createLink(directory.resolve(file.getFileName()), file);
+        }
       }
     }
   }

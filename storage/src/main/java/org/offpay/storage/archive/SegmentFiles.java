@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -17,7 +18,6 @@ import java.util.NavigableSet;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
-import org.offpay.storage.engine.Directories;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,8 +46,10 @@ final class SegmentFiles implements AutoCloseable {
     this.directory = Files.createDirectories(directory);
     this.slotLength = slotLength;
     this.maxSegmentBytes = maxSegmentBytes;
-    for (Path file : Directories.listFiles(directory)) {
-      firstPositions.add(Long.parseLong(file.getFileName().toString().replace(SUFFIX, "")));
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
+      for (Path file : files) {
+        firstPositions.add(Long.parseLong(file.getFileName().toString().replace(SUFFIX, "")));
+      }
     }
     readChannels =
         Caffeine.newBuilder()

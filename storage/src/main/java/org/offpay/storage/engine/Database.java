@@ -3,6 +3,7 @@ package org.offpay.storage.engine;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -92,12 +93,14 @@ public final class Database implements AutoCloseable {
   public static void restoreCheckpoint(Path checkpointDirectory, Path directory)
       throws IOException {
     Files.createDirectories(directory);
-    for (Path file : Directories.listFiles(checkpointDirectory)) {
-      Path target = directory.resolve(file.getFileName());
-      if (file.toString().endsWith(".sst")) {
-        Files.createLink(target, file);
-      } else {
-        Files.copy(file, target);
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(checkpointDirectory)) {
+      for (Path file : files) {
+        Path target = directory.resolve(file.getFileName());
+        if (file.toString().endsWith(".sst")) {
+          Files.createLink(target, file);
+        } else {
+          Files.copy(file, target);
+        }
       }
     }
   }

@@ -25,6 +25,7 @@ import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.upload.UploadResult.Undecided;
+import org.offpay.rpc.shard.ReplicaRole;
 import org.offpay.rpc.shard.ReplicaStatus;
 import org.offpay.rpc.shard.ShardClient;
 import org.offpay.systemtests.support.TestCluster;
@@ -131,6 +132,6 @@ class QuorumFaultTest {
 
   private boolean hasSteppedDown() {
     ReplicaStatus status = cluster.getAdmin().readShardStatus(SHARD).replicas().get(leader.index());
-    return status != null && status.role() != ReplicaStatus.Role.LEADER;
+    return status != null && status.role() != ReplicaRole.LEADER;
   }
 }
