@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -19,6 +20,7 @@ import org.offpay.rpc.config.Address;
 import org.offpay.rpc.tls.Identity;
 import org.offpay.rpc.tls.TlsCredentials;
 import org.offpay.rpc.transport.Transport;
+import org.offpay.rpc.transport.TransportThreads;
 import org.offpay.testsupport.TestAuthority;
 
 /** Transports with real credentials on the loopback interface, closed after each test. */
@@ -71,21 +73,19 @@ public final class TestNetwork implements AfterEachCallback {
     return closeAfterTest(new Transport(TlsCredentials.load(getDirectory(identity)), 1));
   }
 
-  /**
-   * Blocks the only I/O thread of {@code transport}, like SIGSTOP, until the result is completed.
-   */
+  /** Blocks the I/O threads of {@code transport}, like SIGSTOP, until the result is completed. */
   public CompletableFuture<Void> pauseTransport(Transport transport) {
-    CompletableFuture<Void> paused = new CompletableFuture<>();
     CompletableFuture<Void> resumed = new CompletableFuture<>();
-    transport
-        .selectEventLoop()
-        .execute(
-            () -> {
-              paused.complete(null);
-              resumed.join();
-            });
     resources.push(() -> resumed.complete(null));
-    awaitResult(paused);
+    for (Executor eventLoop : TransportThreads.listEventLoops(transport)) {
+      CompletableFuture<Void> paused = new CompletableFuture<>();
+      eventLoop.execute(
+          () -> {
+            paused.complete(null);
+            resumed.join();
+          });
+      awaitResult(paused);
+    }
     return resumed;
   }
 

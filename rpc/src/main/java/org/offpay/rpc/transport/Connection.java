@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -43,6 +45,7 @@ abstract class Connection extends ByteToMessageDecoder {
   private @Nullable ChannelHandlerContext context;
   private boolean isFlushScheduled;
   private boolean isAuthenticated;
+  private boolean isMoving;
   private boolean isClosed;
 
   Connection(TlsCredentials credentials) {
@@ -81,6 +84,28 @@ abstract class Connection extends ByteToMessageDecoder {
                 isFlushScheduled = false;
                 ctx.flush();
               });
+    }
+  }
+
+  /**
+   * Moves the connection to {@code target}. Call it from {@link #onAuthenticated}: frames are
+   * buffered until the move is complete, so no task of a call remains on the previous event loop.
+   */
+  final void moveToEventLoop(EventLoop target) {
+    Channel channel = requireNonNull(context).channel();
+    isMoving = true;
+    channel
+        .deregister()
+        .addListener(
+            deregistration ->
+                target.register(channel).addListener(registration -> resumeDecoding(channel)));
+  }
+
+  private void resumeDecoding(Channel channel) {
+    // Netty closes a channel whose registration has failed.
+    if (channel.isOpen()) {
+      isMoving = false;
+      channel.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER).fireChannelReadComplete().flush();
     }
   }
 
@@ -140,6 +165,9 @@ abstract class Connection extends ByteToMessageDecoder {
     if (!isReady()) {
       input.skipBytes(input.readableBytes());
       close("data arrived before authentication");
+      return;
+    }
+    if (isMoving) {
       return;
     }
     int version = input.getUnsignedByte(input.readerIndex());

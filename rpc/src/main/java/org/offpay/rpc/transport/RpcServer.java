@@ -23,7 +23,12 @@ public final class RpcServer implements AutoCloseable {
         transport
             .bind(
                 listenAddress,
-                () -> new ServerConnection(transport.getCredentials(), registrations, channels))
+                () ->
+                    new ServerConnection(
+                        transport.getCredentials(),
+                        registrations,
+                        channels,
+                        transport.selectEventLoop()))
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
       throw new IOException(

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.offpay.rpc.Futures;
 import org.offpay.rpc.tls.Identity;
+import org.offpay.rpc.tls.Role;
 import org.offpay.rpc.tls.TlsCredentials;
 import org.offpay.rpc.transport.RpcException.Reason;
 import org.offpay.rpc.transport.RpcServer.Registration;
@@ -28,18 +30,22 @@ final class ServerConnection extends Connection {
 
   private final Map<Integer, Registration> registrations;
   private final ChannelGroup serverChannels;
+  private final EventLoop nodeEventLoop;
   private @Nullable Channel channel;
   private @Nullable Identity caller;
   private int runningCallCount;
   private long lastWriteNanos = System.nanoTime();
 
+  /** The connection moves to {@code nodeEventLoop} if its peer is a node. */
   ServerConnection(
       TlsCredentials credentials,
       Map<Integer, Registration> registrations,
-      ChannelGroup serverChannels) {
+      ChannelGroup serverChannels,
+      EventLoop nodeEventLoop) {
     super(credentials);
     this.registrations = registrations;
     this.serverChannels = serverChannels;
+    this.nodeEventLoop = nodeEventLoop;
   }
 
   @Override
@@ -51,6 +57,9 @@ final class ServerConnection extends Connection {
   @Override
   void onAuthenticated(Identity peer) {
     caller = peer;
+    if (peer.role() == Role.NODE) {
+      moveToEventLoop(nodeEventLoop);
+    }
   }
 
   @Override

@@ -38,6 +38,9 @@ import org.offpay.rpc.tls.TlsCredentials;
 /**
  * The I/O threads and TLS credentials that a process's server and links share. It reloads the
  * credentials from disk, and closes the connections whose peer is no longer trusted.
+ *
+ * <p>A server handles clients on separate threads. The links, and the connections that other nodes
+ * open, do not share those, so a backlog of client frames cannot delay a Raft heartbeat.
  */
 public final class Transport implements AutoCloseable {
   /** The largest request or response. */
@@ -50,6 +53,7 @@ public final class Transport implements AutoCloseable {
   private final TlsCredentials credentials;
   private final IntFunction<Identity> nodeIdentities;
   private final EventLoopGroup eventLoops;
+  final EventLoopGroup serverEventLoops;
   private final ChannelGroup channels;
   private final Set<Connection> clientConnections = ConcurrentHashMap.newKeySet();
 
@@ -64,7 +68,7 @@ public final class Transport implements AutoCloseable {
           new DefaultThreadFactory("rpc-blocking", true),
           new ThreadPoolExecutor.DiscardPolicy());
 
-  /** Starts one I/O thread for every 8 processors, at least 1 and at most 4. */
+  /** Uses one I/O thread of each kind for every 8 processors, at least 1 and at most 4. */
   public Transport(TlsCredentials credentials) {
     this(credentials, Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 8)));
   }
@@ -77,11 +81,8 @@ public final class Transport implements AutoCloseable {
       TlsCredentials credentials, int threadCount, IntFunction<Identity> nodeIdentities) {
     this.nodeIdentities = nodeIdentities;
     this.credentials = credentials;
-    eventLoops =
-        new MultiThreadIoEventLoopGroup(
-            threadCount,
-            new DefaultThreadFactory("rpc-io", true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    eventLoops = createEventLoops("rpc-io", threadCount);
+    serverEventLoops = createEventLoops("rpc-server", threadCount);
     channels = new DefaultChannelGroup(eventLoops.iterator().next());
     credentials.addListener(
         () ->
@@ -126,7 +127,7 @@ public final class Transport implements AutoCloseable {
 
   ChannelFuture bind(Address address, Supplier<Connection> connectionFactory) {
     return new ServerBootstrap()
-        .group(eventLoops)
+        .group(serverEventLoops)
         .channel(
             Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
@@ -159,6 +160,13 @@ public final class Transport implements AutoCloseable {
 
   void removeConnection(Connection connection) {
     clientConnections.remove(connection);
+  }
+
+  private static EventLoopGroup createEventLoops(String threadName, int threadCount) {
+    return new MultiThreadIoEventLoopGroup(
+        threadCount,
+        new DefaultThreadFactory(threadName, true),
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
   private ChannelInitializer<Channel> createInitializer(
@@ -195,6 +203,7 @@ public final class Transport implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+    serverEventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
     // A connect that raced with the shutdown gets no event from its terminated event loop. Netty
     // reports failed registrations on the global executor, so these closes cannot run concurrently.

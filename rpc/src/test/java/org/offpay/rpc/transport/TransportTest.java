@@ -124,6 +124,28 @@ class TransportTest {
   }
 
   @Test
+  void call_fromNodeWhileClientThreadIsBlocked_isAnswered() {
+    NodeLink peerLink =
+        network.createTransport(Identity.ofNode(1)).createLink(0, server.getAddress());
+    waitUntil(() -> isEchoed(peerLink));
+    CompletableFuture<Boolean> blocked = new CompletableFuture<>();
+    CompletableFuture<byte[]> release = new CompletableFuture<>();
+    server.register(
+        Service.PAYMENTS,
+        (caller, request) -> {
+          blocked.complete(true);
+          return CompletableFuture.completedFuture(release.join());
+        });
+    try {
+      call(link, Service.PAYMENTS, PAYLOAD);
+      awaitResult(blocked);
+      assertThat(awaitResult(callUntilHeard(peerLink, Service.STATUS, PAYLOAD))).isEqualTo(PAYLOAD);
+    } finally {
+      release.complete(PAYLOAD);
+    }
+  }
+
+  @Test
   void call_otherNodeAtAddress_isRefused() {
     assertFailure(
         callUntilHeard(clientTransport.createLink(1, server.getAddress()), Service.STATUS, PAYLOAD),
