@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.option.ReadOnlyOption;
 import com.alipay.sofa.jraft.util.concurrent.DefaultFixedThreadsExecutorGroup;
 import java.util.concurrent.ExecutorService;
+import java.util.function.IntPredicate;
 
 /** The library's settings. Syncs and checksums are unconditional in the storage classes. */
 public final class JraftOptions extends NodeOptions {
@@ -16,12 +17,19 @@ public final class JraftOptions extends NodeOptions {
 
   public static final long MAX_PENDING_BYTES = 32 << 20;
 
-  private final MessageSender sender;
+  private static final int RPC_TIMEOUT_MILLIS = 3_000;
 
-  public JraftOptions(MessageSender sender, ExecutorService messageThread) {
+  private final MessageSender sender;
+  private final IntPredicate hasQuorumRespondedWithinMillis;
+
+  public JraftOptions(
+      MessageSender sender,
+      ExecutorService messageThread,
+      IntPredicate hasQuorumRespondedWithinMillis) {
+    this.hasQuorumRespondedWithinMillis = hasQuorumRespondedWithinMillis;
     this.sender = sender;
     setElectionTimeoutMs(ELECTION_TIMEOUT_MILLIS);
-    setRpcDefaultTimeout(3_000);
+    setRpcDefaultTimeout(RPC_TIMEOUT_MILLIS);
     setCatchupMargin(256);
     setTimerPoolSize(1);
     setRpcProcessorThreadPoolSize(1);
@@ -40,6 +48,17 @@ public final class JraftOptions extends NodeOptions {
     raft.setMaxReplicatorInflightMsgs(8);
     // A follower at this limit refuses appends, so it must exceed what can be uncommitted.
     raft.setMaxLogsInMemoryBytes(2 * MAX_PENDING_BYTES);
+  }
+
+  /**
+   * A leader steps down when its lease ends. The library counts the lease from when a request was
+   * sent, so round trips of half a lease end it although responses keep arriving. This counts it
+   * from their arrival instead. Reads never rely on the lease.
+   */
+  @Override
+  public int getLeaderLeaseTimeoutMs() {
+    int leaseMillis = super.getLeaderLeaseTimeoutMs();
+    return hasQuorumRespondedWithinMillis.test(leaseMillis) ? RPC_TIMEOUT_MILLIS : leaseMillis;
   }
 
   MessageSender getSender() {

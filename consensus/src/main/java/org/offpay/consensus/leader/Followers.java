@@ -9,8 +9,7 @@ import org.offpay.consensus.jraft.JraftOptions;
 
 /** The leader's view of its followers. Thread-safe. */
 public final class Followers {
-  private static final long RESPONSE_TIMEOUT_NANOS =
-      TimeUnit.MILLISECONDS.toNanos(3L * JraftOptions.HEARTBEAT_INTERVAL_MILLIS);
+  private static final int RESPONSE_TIMEOUT_MILLIS = 3 * JraftOptions.HEARTBEAT_INTERVAL_MILLIS;
 
   private final Map<Integer, FollowerProgress> progressByNodeId = new ConcurrentHashMap<>();
 
@@ -29,9 +28,15 @@ public final class Followers {
 
   /** Returns the followers that have answered within the last few heartbeat intervals. */
   public List<FollowerProgress> listResponsive() {
+    return listResponsive(RESPONSE_TIMEOUT_MILLIS);
+  }
+
+  /** Returns the followers that have answered within the last {@code timeoutMillis}. */
+  public List<FollowerProgress> listResponsive(int timeoutMillis) {
+    long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     long nowNanos = System.nanoTime();
     return progressByNodeId.values().stream()
-        .filter(progress -> nowNanos - progress.receivedNanos() < RESPONSE_TIMEOUT_NANOS)
+        .filter(progress -> nowNanos - progress.receivedNanos() < timeoutNanos)
         .toList();
   }
 }

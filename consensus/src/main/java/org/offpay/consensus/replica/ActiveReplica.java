@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.core.State;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -67,7 +68,8 @@ final class ActiveReplica<P extends Proposal> {
     members = initialMembers;
     MessageSender sender =
         new OutboundMessages(context, electionFilter, followers, storage.getLogStorage());
-    JraftOptions options = new JraftOptions(sender, context.messageThread());
+    JraftOptions options =
+        new JraftOptions(sender, context.messageThread(), this::hasQuorumRespondedWithin);
     options.setServiceFactory(storage);
     options.setFsm(driver);
     options.setInitialConf(new Configuration(initialMembers.getCurrentPeers()));
@@ -194,6 +196,12 @@ final class ActiveReplica<P extends Proposal> {
     return node.getNodeState() == State.STATE_FOLLOWER
         ? ReplicaRole.FOLLOWER
         : ReplicaRole.CANDIDATE;
+  }
+
+  private boolean hasQuorumRespondedWithin(int timeoutMillis) {
+    List<Integer> nodeIds = new ArrayList<>(List.of(context.host().nodeId()));
+    followers.listResponsive(timeoutMillis).forEach(follower -> nodeIds.add(follower.nodeId()));
+    return members.isQuorum(nodeIds);
   }
 
   private boolean isCaughtUp() {
