@@ -9,8 +9,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import org.offpay.api.ApiException;
 import org.offpay.api.Currency;
 import org.offpay.api.Validation;
+import org.offpay.cli.bank.csv.BatchPipeline;
 import org.offpay.cli.bank.csv.Column;
 import org.offpay.cli.bank.csv.CsvRow;
 import org.offpay.cli.bank.csv.CsvTable;
@@ -46,6 +48,9 @@ abstract class ImportCommand<T> extends BankApiCommand {
 
   @Mixin private OutputOption output;
 
+  /** 64 bits of a digest stand for the key, so millions of rows take little memory. */
+  private record CheckedRow(long lineNumber, String key, long keyDigest, long amount) {}
+
   abstract List<Column> getColumns();
 
   abstract T parseRow(CsvRow row, ToLongFunction<String> amountParser);
@@ -66,10 +71,11 @@ abstract class ImportCommand<T> extends BankApiCommand {
     ImportProgress progress = new ImportProgress(this::printNotice);
     checkRows(table, amountParser, progress);
     if (!isDryRun) {
-      try (BatchSender<T> sender = new BatchSender<>(rows -> sendBatch(bank, rows, progress))) {
-        table.readRows(row -> sender.addRow(parseRow(row, amountParser)));
-        sender.flushRows();
-      }
+      BatchPipeline.processTable(
+          table,
+          rows ->
+              sendRows(bank, table.parseRows(rows, row -> parseRow(row, amountParser)), progress),
+          progress::recordSentRows);
     }
     ImportProgress.Summary summary = progress.getSummary();
     output.printResult(summary, summary.formatTable(bank.getCurrency()));
@@ -111,23 +117,44 @@ abstract class ImportCommand<T> extends BankApiCommand {
   private void checkRows(
       CsvTable table, ToLongFunction<String> amountParser, ImportProgress progress)
       throws IOException {
-    // 64 bits of a digest stand for each key, so millions of rows take little memory.
+
     Long2LongOpenHashMap linesByKey = new Long2LongOpenHashMap();
-    table.readRows(
-        row -> {
-          T parsed = parseRow(row, amountParser);
-          String key = describeKey(parsed);
-          long earlierLine =
-              linesByKey.put(
-                  ByteBuffer.wrap(Sha256.computeDigest(key.getBytes(UTF_8))).getLong(),
-                  row.lineNumber());
-          if (earlierLine != 0) {
-            throw new IllegalArgumentException(key + " is also on line " + earlierLine);
+    BatchPipeline.processTable(
+        table,
+        rows -> table.parseRows(rows, row -> checkRow(row, amountParser)),
+        checkedRows -> {
+          for (CheckedRow row : checkedRows) {
+            table.runForLine(row.lineNumber(), () -> recordRow(row, linesByKey, progress));
           }
-          progress.recordRow(getAmount(parsed));
         });
     if (linesByKey.isEmpty()) {
       throw new IllegalArgumentException(file + " has no rows below its header");
+    }
+  }
+
+  private CheckedRow checkRow(CsvRow row, ToLongFunction<String> amountParser) {
+    T parsed = parseRow(row, amountParser);
+    String key = describeKey(parsed);
+    long keyDigest = ByteBuffer.wrap(Sha256.computeDigest(key.getBytes(UTF_8))).getLong();
+    return new CheckedRow(row.lineNumber(), key, keyDigest, getAmount(parsed));
+  }
+
+  private static void recordRow(
+      CheckedRow row, Long2LongOpenHashMap linesByKey, ImportProgress progress) {
+    long earlierLine = linesByKey.put(row.keyDigest(), row.lineNumber());
+    if (earlierLine != 0) {
+      throw new IllegalArgumentException(row.key() + " is also on line " + earlierLine);
+    }
+    progress.recordRow(row.amount());
+  }
+
+  /** Returns the number of rows sent. */
+  private int sendRows(BankSession bank, List<T> rows, ImportProgress progress) {
+    try {
+      sendBatch(bank, rows, progress);
+      return rows.size();
+    } catch (IOException | ApiException e) {
+      throw new IllegalStateException("the import is incomplete; run it again to finish it", e);
     }
   }
 }

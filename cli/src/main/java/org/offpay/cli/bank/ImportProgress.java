@@ -13,8 +13,11 @@ import org.offpay.protocol.Protocol;
 
 /** Counts what an import read and what the bank did with it. Thread-safe. */
 final class ImportProgress {
-  private final Consumer<String> refusalPrinter;
+  private static final long ROWS_PER_NOTICE = 1_000_000;
+
+  private final Consumer<String> noticePrinter;
   private long rowCount;
+  private long sentRowCount;
   private long fileTotal;
   private long newWalletCount;
   private long newDepositCount;
@@ -38,8 +41,8 @@ final class ImportProgress {
     }
   }
 
-  ImportProgress(Consumer<String> refusalPrinter) {
-    this.refusalPrinter = refusalPrinter;
+  ImportProgress(Consumer<String> noticePrinter) {
+    this.noticePrinter = noticePrinter;
   }
 
   synchronized void recordRow(long amount) {
@@ -66,6 +69,13 @@ final class ImportProgress {
     }
   }
 
+  synchronized void recordSentRows(int batchSize) {
+    sentRowCount += batchSize;
+    if (sentRowCount % ROWS_PER_NOTICE < batchSize) {
+      noticePrinter.accept("Sent " + sentRowCount + " of " + rowCount + " rows");
+    }
+  }
+
   synchronized Summary getSummary() {
     return new Summary(
         rowCount, fileTotal, newWalletCount, newDepositCount, newDepositTotal, refusedRowCount);
@@ -74,7 +84,7 @@ final class ImportProgress {
   private void recordRefusal(long lineNumber, @Nullable Problem problem) {
     if (problem != null) {
       refusedRowCount++;
-      refusalPrinter.accept("line " + lineNumber + ": " + problem.code() + ": " + problem.detail());
+      noticePrinter.accept("line " + lineNumber + ": " + problem.code() + ": " + problem.detail());
     }
   }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.offpay.api.Validation;
 
 /**
@@ -69,24 +70,47 @@ public final class CsvTable {
     return unknownHeaders;
   }
 
-  /** Streams the rows. An {@code IllegalArgumentException} from {@code consumer} gains the line. */
+  /** Runs {@code step}. An {@code IllegalArgumentException} gains the file and the line. */
+  public void runForLine(long lineNumber, Runnable step) {
+    try {
+      step.run();
+    } catch (IllegalArgumentException error) {
+      throw new IllegalArgumentException(
+          file + ", line " + lineNumber + ": " + error.getMessage(), error);
+    }
+  }
+
+  /** Applies {@code parser} to each row, with errors as in {@link #runForLine}. */
+  public <R> List<R> parseRows(List<CsvRow> rows, Function<CsvRow, R> parser) {
+    List<R> results = new ArrayList<>(rows.size());
+    for (CsvRow row : rows) {
+      runForLine(row.lineNumber(), () -> results.add(parser.apply(row)));
+    }
+    return results;
+  }
+
+  /** Streams the rows, with errors as in {@link #runForLine}. */
   public void readRows(Consumer<CsvRow> consumer) throws IOException {
-    long lineNumber = 0;
+    scanRows(row -> runForLine(row.lineNumber(), () -> consumer.accept(row)));
+  }
+
+  void scanRows(Consumer<CsvRow> consumer) throws IOException {
+
     boolean followsEmptyRow = false;
     try (CsvReader<CsvRecord> reader = openReader(file, separator)) {
       for (CsvRecord record : reader) {
-        lineNumber = record.getStartingLineNumber();
+        long lineNumber = record.getStartingLineNumber();
         List<String> cells = record.getFields();
         if (lineNumber > header.getStartingLineNumber()
             && hasText(cells, 0)
             && !cells.equals(header.getFields())) {
-          checkCells(cells, followsEmptyRow);
+          boolean isAfterGap = followsEmptyRow;
+          runForLine(lineNumber, () -> checkCells(cells, isAfterGap));
           consumer.accept(new CsvRow(lineNumber, cells, indexesByColumn));
         }
         followsEmptyRow = !hasText(cells, 0);
       }
-    } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException(file + ", line " + lineNumber + ": " + e.getMessage(), e);
+
     } catch (CsvParseException e) {
       throw new IllegalArgumentException(
           file + " has a misplaced or unclosed quote: " + e.getMessage(), e);

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
@@ -78,6 +79,20 @@ class CsvTableTest {
     assertThatThrownBy(() -> readRows(header.getBytes(UTF_8))).hasMessageContaining(cause);
   }
 
+  @Test
+  void readRows_manyBatches_keepsOrderAndReportsTheFirstError() throws IOException {
+    List<String> references =
+        new ArrayList<>(IntStream.range(0, 50_000).mapToObj(index -> "r" + index).toList());
+    String header = "external_reference\n";
+    assertThat(readRows((header + String.join("\n", references)).getBytes(UTF_8)))
+        .isEqualTo(references.stream().map(reference -> reference + "=").toList());
+
+    references.set(7_999, "#N/A");
+    references.set(8_000, "#REF!");
+    assertThatThrownBy(() -> readRows((header + String.join("\n", references)).getBytes(UTF_8)))
+        .hasMessageContainingAll("line 8001", "#N/A");
+  }
+
   @Property(seed = "1", tries = 200)
   void readRows_quotedCell_roundTrips(
       @ForAll @Chars({'a', ',', ';', '|', '"', 'é'}) String name,
@@ -93,8 +108,12 @@ class CsvTableTest {
     Path file = Files.write(Files.createTempFile("offpay-table", ".csv"), content);
     try {
       List<String> rows = new ArrayList<>();
-      CsvTable.open(file, List.of(REFERENCE, NAME))
-          .readRows(row -> rows.add(row.getIdentifier(REFERENCE) + "=" + row.getCell(NAME)));
+      CsvTable table = CsvTable.open(file, List.of(REFERENCE, NAME));
+      BatchPipeline.processTable(
+          table,
+          batch ->
+              table.parseRows(batch, row -> row.getIdentifier(REFERENCE) + "=" + row.getCell(NAME)),
+          rows::addAll);
       return rows;
     } finally {
       Files.delete(file);
