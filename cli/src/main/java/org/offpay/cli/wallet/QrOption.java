@@ -1,6 +1,11 @@
 package org.offpay.cli.wallet;
 
 import com.google.zxing.common.BitMatrix;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.offpay.protocol.peer.PeerText;
+import org.offpay.protocol.peer.RelayBundle;
 import picocli.CommandLine.Option;
 
 /** The {@code --qr} option: a message as a QR code that a phone scans from the terminal. */
@@ -16,6 +21,23 @@ final class QrOption {
 
   String renderMessage(String text) {
     return enabled ? renderQrCode(text) : text;
+  }
+
+  /** Returns the text of {@code bundle}, or as many numbered QR codes as it needs. */
+  String renderBundle(RelayBundle bundle) {
+    if (!enabled) {
+      return PeerText.formatMessage(bundle);
+    }
+    List<RelayBundle> parts = QrBundles.splitBundle(bundle);
+    return IntStream.range(0, parts.size())
+        .mapToObj(
+            index ->
+                "Code %d of %d%n%s"
+                    .formatted(
+                        index + 1,
+                        parts.size(),
+                        renderQrCode(PeerText.formatMessage(parts.get(index)))))
+        .collect(Collectors.joining("\n"));
   }
 
   static String renderQrCode(String text) {

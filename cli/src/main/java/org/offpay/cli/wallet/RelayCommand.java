@@ -154,7 +154,7 @@ final class RelayCommand {
       String message = PeerText.formatMessage(bundle);
       output.printResult(
           new Result(bundle.packets().size(), bundle.verdicts().size(), message),
-          qr.renderMessage(message));
+          qr.renderBundle(bundle));
     }
 
     private <T> List<T> limitItems(List<T> items) {
