@@ -12,6 +12,7 @@ import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -141,6 +142,21 @@ class EveryEndpointTest {
             && endpoint.access() != Access.AUDITOR
             && !endpoint.equals(BankEndpoints.CREATE_ENROLMENT_CODE);
     assertThat(!finalState.equals(initialState)).as("whether the state changed").isEqualTo(isWrite);
+  }
+
+  @Test
+  void openApi_eachOperation_isCheckedHereAndIsPublicOnlyByDesign() {
+    Map<String, Boolean> isPublicById = new HashMap<>();
+    for (JsonNode operation : openApi.get("paths").findParents("operationId")) {
+      isPublicById.put(operation.get("operationId").asText(), operation.path("security").isEmpty());
+    }
+
+    // The list in docs/security.md.
+    assertThat(isPublicById.keySet())
+        .filteredOn(isPublicById::get)
+        .containsExactlyInAnyOrder("uploadPackets", "getKeys", "enrol");
+    isPublicById.remove("uploadPackets");
+    assertThat(isPublicById).containsOnlyKeys(listEndpoints().map(Endpoint::operationId).toList());
   }
 
   @Test

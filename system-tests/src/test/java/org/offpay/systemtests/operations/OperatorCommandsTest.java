@@ -119,6 +119,11 @@ class OperatorCommandsTest {
     FileUtils.copyDirectory(
         clusterDirectory.resolve("alice").toFile(), auditorHome.resolve("operator").toFile());
     String auditorOption = "--cluster=" + auditorHome;
+    assertThat(CommandResult.runOffpay("status", auditorOption).output())
+        .contains("has no metrics token");
+    FileUtils.copyFile(
+        clusterDirectory.resolve("monitoring-tokens/metrics").toFile(),
+        auditorHome.resolve("monitoring-tokens/metrics").toFile());
     CommandResult.runOffpay("status", "--wait=60", auditorOption).requireSuccess();
     CommandResult.runOffpay("audit", auditorOption).requireSuccess();
 
