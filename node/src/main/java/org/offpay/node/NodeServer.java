@@ -19,6 +19,7 @@ import org.offpay.rpc.config.NodeConfig;
 import org.offpay.rpc.config.Topology;
 import org.offpay.rpc.document.DocumentType;
 import org.offpay.rpc.document.DocumentWatcher;
+import org.offpay.rpc.document.TopologyDiscovery;
 import org.offpay.rpc.ledger.LedgerClient;
 import org.offpay.rpc.monitoring.CertificateMetrics;
 import org.offpay.rpc.monitoring.MonitoringServer;
@@ -107,6 +108,7 @@ public final class NodeServer implements AutoCloseable {
     ShardServer.registerServices(
         server, new ReplicaRouter(nodeId, replicas, () -> topology.getCurrent().version()));
     server.register(Service.VERDICT_CACHE, VerdictCacheService.createWarmedUp());
+    server.register(Service.TOPOLOGY, TopologyDiscovery.createService(topology));
     server.register(Service.ADMINISTRATION, addComponent(new AdminService(replicas)));
 
     PrometheusMeterRegistry registry = MonitoringServer.createRegistry();

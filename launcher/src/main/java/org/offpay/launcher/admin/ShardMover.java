@@ -131,7 +131,7 @@ public final class ShardMover {
     applyStep(target);
   }
 
-  /** Servers can learn of shard 0's new replicas only from its old ones. */
+  /** Lets running servers learn of shard 0's new replicas from its old ones, without an outage. */
   private static void waitForTopologyPolls() {
     new CompletableFuture<Boolean>()
         .completeOnTimeout(true, 2 * ClusterDocuments.POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)

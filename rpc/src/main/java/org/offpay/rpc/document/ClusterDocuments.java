@@ -23,11 +23,16 @@ public final class ClusterDocuments implements AutoCloseable {
   public ClusterDocuments(ShardClient client, Path cacheDirectory) {
     this.client = client;
     this.cacheDirectory = cacheDirectory;
+    schedulePoll(() -> watchers.forEach(DocumentWatcher::refresh));
+  }
+
+  public void startDiscovery(TopologyDiscovery discovery) {
+    schedulePoll(discovery::pollNodesIfDue);
+  }
+
+  private void schedulePoll(Runnable poll) {
     executor.scheduleWithFixedDelay(
-        () -> watchers.forEach(DocumentWatcher::refresh),
-        POLL_INTERVAL_MILLIS,
-        POLL_INTERVAL_MILLIS,
-        TimeUnit.MILLISECONDS);
+        poll, POLL_INTERVAL_MILLIS, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** Starts to watch a document, from its cached version or else from {@code initialValue}. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ public final class DocumentWatcher<T> {
   private final Path cacheFile;
   private final Executor executor;
   private final List<Consumer<T>> listeners = new CopyOnWriteArrayList<>();
+  private final AtomicLong completedReadCount = new AtomicLong();
   private volatile Versioned<T> current;
 
   // Guarded by this.
@@ -130,6 +132,25 @@ public final class DocumentWatcher<T> {
             attempt, RefusalCode.VERSION_CONFLICT, () -> update(change, attemptCount - 1));
   }
 
+  /** Returns how often shard 0 has answered. */
+  long getCompletedReadCount() {
+    return completedReadCount.get();
+  }
+
+  /** Returns the current version, with its content if it is newer than {@code knownVersion}. */
+  @SuppressWarnings("NullAway") // javac 17 does not expose array annotations from class files.
+  Document exportDocument(long knownVersion) {
+    Versioned<T> latest = current;
+    return new Document(
+        latest.version(),
+        latest.version() > knownVersion ? type.encoder().apply(latest.value()) : null);
+  }
+
+  /** Adopts another process's copy if it is newer. */
+  void offerDocument(Document document) {
+    adoptIfChanged(document, /* minVersion= */ 0);
+  }
+
   private synchronized void startNextRead() {
     CompletableFuture<Versioned<T>> result = nextRead;
     nextRead = null;
@@ -137,9 +158,14 @@ public final class DocumentWatcher<T> {
     if (result == null) {
       return;
     }
+    long knownVersion = current.version();
     client
-        .call(DOCUMENT_SHARD, new GetDocument(type.name(), current.version()))
-        .thenCompose(this::adoptIfChanged)
+        .call(DOCUMENT_SHARD, new GetDocument(type.name(), knownVersion))
+        .thenCompose(
+            document -> {
+              completedReadCount.incrementAndGet();
+              return adoptIfChanged(document, knownVersion);
+            })
         .whenComplete(
             (latest, error) -> {
               startNextRead();
@@ -151,11 +177,11 @@ public final class DocumentWatcher<T> {
             });
   }
 
-  private CompletableFuture<Versioned<T>> adoptIfChanged(Document document) {
+  private CompletableFuture<Versioned<T>> adoptIfChanged(Document document, long minVersion) {
     if (document.version() == current.version()) {
       return CompletableFuture.completedFuture(current);
     }
-    return CompletableFuture.supplyAsync(() -> adoptDocument(document), executor)
+    return CompletableFuture.supplyAsync(() -> adoptDocument(document, minVersion), executor)
         .whenComplete(
             (latest, error) -> {
               if (error != null) {
@@ -167,12 +193,15 @@ public final class DocumentWatcher<T> {
             });
   }
 
-  private Versioned<T> adoptDocument(Document document) {
-    if (document.version() < current.version()) {
+  private Versioned<T> adoptDocument(Document document, long minVersion) {
+    if (document.version() < minVersion) {
       // Overwriting the cache could destroy the last copy of a key.
       throw new IllegalStateException(
           "shard 0 has version %d, older than version %d in %s; if the cluster was restored from a backup, remove that file and restart"
-              .formatted(document.version(), current.version(), cacheFile));
+              .formatted(document.version(), minVersion, cacheFile));
+    }
+    if (document.version() <= current.version()) {
+      return current;
     }
     byte[] content = requireNonNull(document.content());
     Versioned<T> latest = new Versioned<>(document.version(), type.decoder().apply(content));

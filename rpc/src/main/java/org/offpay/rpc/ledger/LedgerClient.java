@@ -29,6 +29,7 @@ import org.offpay.rpc.config.Topology;
 import org.offpay.rpc.document.ClusterDocuments;
 import org.offpay.rpc.document.DocumentType;
 import org.offpay.rpc.document.DocumentWatcher;
+import org.offpay.rpc.document.TopologyDiscovery;
 import org.offpay.rpc.shard.ShardClient;
 import org.offpay.rpc.tls.TlsCredentials;
 import org.offpay.rpc.transport.Transport;
@@ -60,6 +61,8 @@ public final class LedgerClient implements AutoCloseable {
     documents = new ClusterDocuments(shardClient, cacheDirectory);
     topologyWatcher = documents.watchDocument(DocumentType.TOPOLOGY, initialTopology);
     topologyWatcher.addListener(shardClient::updateTopology);
+    documents.startDiscovery(
+        new TopologyDiscovery(topologyWatcher, shardClient, transport, peerAddresses));
   }
 
   /**

@@ -12,7 +12,9 @@ public enum Service {
   RECOVERY(5),
   VERDICT_CACHE(6),
   /** Operator actions on one node. */
-  ADMINISTRATION(7);
+  ADMINISTRATION(7),
+  /** A node's copy of the topology, for a process that cannot reach shard 0. */
+  TOPOLOGY(8);
 
   private final int number;
 
@@ -26,7 +28,7 @@ public enum Service {
 
   boolean allowsRole(Role role) {
     return switch (this) {
-      case SHARD, STATUS -> true;
+      case SHARD, STATUS, TOPOLOGY -> true;
       case PAYMENTS, VERDICT_CACHE -> role == Role.GATEWAY;
       case RAFT, RECOVERY -> role == Role.NODE;
       case ADMINISTRATION -> role == Role.OPERATOR;
