@@ -1,22 +1,16 @@
 package org.offpay.nativecrypto;
 
-import static java.util.Objects.requireNonNull;
-
 import java.security.InvalidKeyException;
 import java.security.PrivateKey;
 import java.security.Provider;
-import java.util.Arrays;
 import javax.crypto.KeyAgreement;
 import org.conscrypt.OpenSSLX25519PrivateKey;
 import org.conscrypt.OpenSSLX25519PublicKey;
 import org.jspecify.annotations.Nullable;
-import org.offpay.protocol.crypto.AgreementKey;
-import org.offpay.protocol.crypto.Hpke;
 import org.offpay.protocol.crypto.SecretBytes;
 
 /** X25519 on Conscrypt. Its keys are plain byte arrays, so no native handle awaits collection. */
-final class ConscryptAgreement {
-  private static final byte[] BASE_POINT = Arrays.copyOf(new byte[] {9}, Hpke.PUBLIC_KEY_LENGTH);
+final class ConscryptAgreement implements Agreement {
 
   private final ThreadLocal<KeyAgreement> engines;
 
@@ -24,20 +18,10 @@ final class ConscryptAgreement {
     engines = JcaCall.createPerThread(() -> KeyAgreement.getInstance("XDH", conscrypt));
   }
 
-  AgreementKey importKey(SecretBytes secret) {
+  @Override
+  public Scalar importScalar(SecretBytes secret) {
     PrivateKey privateKey = new OpenSSLX25519PrivateKey(secret.exposeBytes());
-    byte[] publicKey = requireNonNull(multiplyPoint(privateKey, BASE_POINT));
-    return new AgreementKey() {
-      @Override
-      public byte[] getPublicKey() {
-        return publicKey.clone();
-      }
-
-      @Override
-      public byte @Nullable [] computeSharedSecret(byte[] peerPublicKey) {
-        return multiplyPoint(privateKey, peerPublicKey);
-      }
-    };
+    return point -> multiplyPoint(privateKey, point);
   }
 
   private byte @Nullable [] multiplyPoint(PrivateKey privateKey, byte[] point) {

@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Each primitive on the fastest library that loads on this platform. Signatures use the Amazon
- * Corretto Crypto Provider, else Conscrypt; X25519 uses Conscrypt; Bouncy Castle replaces either.
+ * Each primitive on the fastest library that loads on this platform: the Amazon Corretto Crypto
+ * Provider, else Conscrypt, else Bouncy Castle.
  */
 public final class NativeCryptoProvider implements CryptoProvider {
   private static final Logger LOG = LoggerFactory.getLogger(NativeCryptoProvider.class);
@@ -26,11 +26,15 @@ public final class NativeCryptoProvider implements CryptoProvider {
       new NativeCryptoProvider(loadCorretto(), loadConscrypt());
 
   private final @Nullable JcaSignatures signatures;
-  private final @Nullable ConscryptAgreement agreement;
+  private final @Nullable Agreement agreement;
 
   NativeCryptoProvider(Optional<Provider> corretto, Optional<Provider> conscrypt) {
     signatures = corretto.or(() -> conscrypt).map(JcaSignatures::new).orElse(null);
-    agreement = conscrypt.map(ConscryptAgreement::new).orElse(null);
+    agreement =
+        corretto
+            .<Agreement>flatMap(unused -> loadProvider("X25519 of AWS-LC", CorrettoAgreement::new))
+            .or(() -> conscrypt.map(ConscryptAgreement::new))
+            .orElse(null);
   }
 
   @Override
@@ -77,7 +81,7 @@ public final class NativeCryptoProvider implements CryptoProvider {
     return loadProvider("Conscrypt", Conscrypt::newProvider);
   }
 
-  private static Optional<Provider> loadProvider(String name, Supplier<Provider> loader) {
+  private static <T> Optional<T> loadProvider(String name, Supplier<T> loader) {
     try {
       return Optional.of(loader.get());
     } catch (RuntimeException | LinkageError e) {

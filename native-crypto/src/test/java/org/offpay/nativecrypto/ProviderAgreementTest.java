@@ -56,6 +56,21 @@ class ProviderAgreementTest {
     assertThat(NativeCryptoProvider.loadConscrypt()).isPresent();
   }
 
+  /** Fails if an upgrade changes the private methods, which would silently select Conscrypt. */
+  @Test
+  @EnabledOnOs(value = OS.LINUX, architectures = "amd64")
+  void correttoAgreement_oneKeyOnManyThreads_matchesPortable() {
+    assertThat(NativeCryptoProvider.loadCorretto()).isPresent();
+    SecretBytes secret = SecretBytes.generate(random);
+    AgreementKey key = new CorrettoAgreement().importKey(secret);
+    AgreementKey expected = PORTABLE.importX25519Key(secret);
+    List<byte[]> points =
+        Stream.generate(() -> SecretBytes.generate(random).exposeBytes()).limit(2_000).toList();
+
+    assertThat(points.parallelStream().map(key::computeSharedSecret).toList())
+        .containsExactlyElementsOf(points.stream().map(expected::computeSharedSecret).toList());
+  }
+
   @ParameterizedTest
   @MethodSource("listProviders")
   void signEd25519_anyKey_matchesPortableBytes(CryptoProvider crypto) {
