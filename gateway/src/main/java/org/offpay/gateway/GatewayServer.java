@@ -107,7 +107,12 @@ public final class GatewayServer implements AutoCloseable {
 
     JsonApi api =
         addResource(
-            new JsonApi(ledger, cluster::getKeys, NativeCryptoProvider.INSTANCE, credentials));
+            new JsonApi(
+                ledger,
+                cluster::getKeys,
+                NativeCryptoProvider.INSTANCE,
+                workers::queueRequestTask,
+                credentials));
     api.registerMetrics(registry);
     Listeners listeners = addResource(new Listeners(credentials, EVENT_LOOP_COUNT));
 

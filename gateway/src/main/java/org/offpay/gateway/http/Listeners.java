@@ -84,8 +84,10 @@ public final class Listeners implements AutoCloseable {
     this.credentials = credentials;
     this.eventLoopCount = eventLoopCount;
     vertx =
-        Vertx.vertx(
-            new VertxOptions().setEventLoopPoolSize(eventLoopCount).setPreferNativeTransport(true));
+        Vertx.builder()
+            .with(new VertxOptions().setEventLoopPoolSize(eventLoopCount))
+            .withTransport(ConnectionAcceptor.createTransport())
+            .build();
   }
 
   public Vertx getVertx() {

@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * The threads for public-key cryptography, with one queue for each priority. The length and delay
  * of the queues define overload.
  *
- * <p>Waking a thread costs as much as several signatures, so a sleeping thread is woken only when
- * those that run have fallen behind. A general executor wakes one for each task.
+ * <p>Cryptography runs slower on a thread that has just been woken, so the backlog decides how many
+ * threads run, and the last one to be woken is the first to sleep again. The others then never find
+ * the queues empty. See journal/gateway-batching.md.
  */
 public final class CryptoWorkers implements AutoCloseable {
   /** Kinds of work, the most urgent first, with their approximate cost for one packet. */
@@ -34,7 +35,15 @@ public final class CryptoWorkers implements AutoCloseable {
     }
   }
 
-  private static final long WAKE_BACKLOG_MICROS_PER_THREAD = 4_000;
+  private static final long WAKE_BACKLOG_MICROS_PER_THREAD = 12_000;
+  private static final long SLEEP_BACKLOG_MICROS_PER_THREAD = 3_000;
+
+  /** Above the real cost of a task, because one request passes through the queue twice. */
+  private static final long REQUEST_TASK_BACKLOG_MICROS = 300;
+
+  /** About the cost of one batch, so that neither requests nor packets starve the other. */
+  static final int MAX_CONSECUTIVE_REQUEST_TASKS = 64;
+
   private static final long MAX_BACKLOG_MICROS_PER_THREAD = 500_000;
   private static final long MAX_QUEUE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -48,6 +57,11 @@ public final class CryptoWorkers implements AutoCloseable {
   /** A stack, so that the thread with the warmest caches is woken first. */
   private final Deque<Semaphore> sleepingThreads = new ArrayDeque<>();
 
+  /** A stack of the threads that were woken and still run. */
+  private final Deque<Semaphore> runningThreads = new ArrayDeque<>();
+
+  private final Queue<Runnable> requestTasks = new ArrayDeque<>();
+  private int consecutiveRequestTaskCount;
   private long backlogMicros;
   private volatile boolean isClosed;
 
@@ -55,7 +69,9 @@ public final class CryptoWorkers implements AutoCloseable {
     this.threadCount = threadCount;
     ThreadFactory threads = new DefaultThreadFactory("crypto", true);
     for (int index = 0; index < threadCount; index++) {
-      threads.newThread(this::runUntilClosed).start();
+      Semaphore wakeSignal = new Semaphore(0);
+      sleepingThreads.push(wakeSignal);
+      threads.newThread(() -> runUntilClosed(wakeSignal)).start();
     }
   }
 
@@ -78,19 +94,16 @@ public final class CryptoWorkers implements AutoCloseable {
   /** Queues {@code work}, which must neither block nor throw. The caller bounds what it admits. */
   void queueBatch(Stage stage, int packetCount, Runnable work) {
     Batch batch = new Batch(work, (long) packetCount * stage.packetCostMicros, System.nanoTime());
-    Semaphore wakeSignal;
-    synchronized (this) {
-      getQueue(stage).add(batch);
-      backlogMicros += batch.costMicros();
-      int runningCount = threadCount - sleepingThreads.size();
-      wakeSignal =
-          backlogMicros >= runningCount * WAKE_BACKLOG_MICROS_PER_THREAD
-              ? sleepingThreads.poll()
-              : null;
-    }
-    if (wakeSignal != null) {
-      wakeSignal.release();
-    }
+    queueWork(
+        () -> {
+          getQueue(stage).add(batch);
+          backlogMicros += batch.costMicros();
+        });
+  }
+
+  /** Queues a short step of a wallet's request, on the same conditions as a batch. */
+  public void queueRequestTask(Runnable task) {
+    queueWork(() -> requestTasks.add(task));
   }
 
   @Override
@@ -99,29 +112,63 @@ public final class CryptoWorkers implements AutoCloseable {
     sleepingThreads.forEach(Semaphore::release);
   }
 
-  private void runUntilClosed() {
-    Semaphore wakeSignal = new Semaphore(0);
+  private void queueWork(Runnable enqueue) {
+    Semaphore wakeSignal;
+    synchronized (this) {
+      enqueue.run();
+      if (sleepingThreads.isEmpty()
+          || getTotalBacklogMicros() < runningThreads.size() * WAKE_BACKLOG_MICROS_PER_THREAD) {
+        return;
+      }
+      wakeSignal = sleepingThreads.pop();
+      runningThreads.push(wakeSignal);
+    }
+    wakeSignal.release();
+  }
+
+  private void runUntilClosed(Semaphore wakeSignal) {
+    wakeSignal.acquireUninterruptibly();
     while (!isClosed) {
-      Batch batch = takeBatch(wakeSignal);
-      if (batch != null) {
-        batch.work().run();
+      Runnable work = takeWork(wakeSignal);
+      if (work != null) {
+        work.run();
       } else if (!isClosed) {
         wakeSignal.acquireUninterruptibly();
       }
     }
   }
 
-  /** Returns the most urgent batch, or registers the calling thread as sleeping. */
-  private synchronized @Nullable Batch takeBatch(Semaphore wakeSignal) {
+  /** Returns the most urgent work, or registers the calling thread as sleeping. */
+  private synchronized @Nullable Runnable takeWork(Semaphore wakeSignal) {
+    boolean isSurplus =
+        wakeSignal.equals(runningThreads.peek())
+            && getTotalBacklogMicros()
+                < (runningThreads.size() - 1) * SLEEP_BACKLOG_MICROS_PER_THREAD;
+    Runnable work = isSurplus ? null : pollWork();
+    if (work == null) {
+      runningThreads.remove(wakeSignal);
+      sleepingThreads.push(wakeSignal);
+    }
+    return work;
+  }
+
+  private @Nullable Runnable pollWork() {
+    if (!requestTasks.isEmpty() && consecutiveRequestTaskCount++ < MAX_CONSECUTIVE_REQUEST_TASKS) {
+      return requestTasks.remove();
+    }
+    consecutiveRequestTaskCount = 0;
     for (Queue<Batch> queue : queues.values()) {
       Batch batch = queue.poll();
       if (batch != null) {
         backlogMicros -= batch.costMicros();
-        return batch;
+        return batch.work();
       }
     }
-    sleepingThreads.push(wakeSignal);
-    return null;
+    return requestTasks.poll();
+  }
+
+  private long getTotalBacklogMicros() {
+    return backlogMicros + requestTasks.size() * REQUEST_TASK_BACKLOG_MICROS;
   }
 
   private Queue<Batch> getQueue(Stage stage) {

@@ -3,6 +3,7 @@ package org.offpay.gateway.routes;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.vertx.ext.web.Router;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -27,12 +28,17 @@ public final class JsonApi implements AutoCloseable {
   private final RouteTable bankRoutes;
   private final Audits audits;
 
+  /** Wallets' requests start on {@code cryptoThreads}, where signatures are cheapest to verify. */
   public JsonApi(
-      LedgerClient ledger, Supplier<OnlineKeys> keys, CryptoProvider crypto, TlsCredentials tls) {
+      LedgerClient ledger,
+      Supplier<OnlineKeys> keys,
+      CryptoProvider crypto,
+      Executor cryptoThreads,
+      TlsCredentials tls) {
     BankOperations operations =
         BankOperations.create(new BankContext(ledger, keys, crypto, workers));
     audits = operations.audits();
-    publicRoutes = new RouteTable(workers, tls);
+    publicRoutes = new RouteTable(cryptoThreads, tls);
     bankRoutes = new RouteTable(workers, tls);
     PublicRoutes.addRoutes(publicRoutes, operations);
     BankRoutes.addRoutes(bankRoutes, operations);

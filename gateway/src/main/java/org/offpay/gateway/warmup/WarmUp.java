@@ -67,7 +67,8 @@ public record WarmUp(
         LedgerClient ledger =
             new LedgerClient(
                 transport, LoopbackNode.createTopology(node.getAddress()), Map.of(), directory);
-        JsonApi api = new JsonApi(ledger, () -> keys, CRYPTO, credentials);
+        JsonApi api =
+            new JsonApi(ledger, () -> keys, CRYPTO, workers::queueRequestTask, credentials);
         Spool spool = new Spool(directory, 0, registry);
         Listener listener =
             startListener(

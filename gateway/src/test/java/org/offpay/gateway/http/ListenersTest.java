@@ -11,12 +11,16 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.PemTrustOptions;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,6 +28,8 @@ import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.rpc.config.Address;
 import org.offpay.rpc.config.DurableFiles;
@@ -38,6 +44,7 @@ class ListenersTest {
 
   private final TestAuthority authority = new TestAuthority();
   private final Set<Thread> handlerThreads = ConcurrentHashMap.newKeySet();
+  private final List<Closeable> connections = new ArrayList<>();
   @TempDir Path directory;
   @TempDir Path otherDirectory;
   private Listeners listeners;
@@ -50,15 +57,33 @@ class ListenersTest {
   }
 
   @AfterEach
-  void stopListeners() {
+  void stopListeners() throws IOException {
+    for (Closeable connection : connections) {
+      connection.close();
+    }
     listeners.close();
   }
 
   @Test
-  void startPublicListener_manyConnections_usesEveryEventLoop() throws IOException {
+  @EnabledOnOs(OS.LINUX)
+  void startPublicListener_manyConnections_fillsEventLoopsInTurn() throws IOException {
     int port = startPublicListener(FREE_PORT);
-    sendToEachEventLoop(port, directory);
-    assertThat(handlerThreads).hasSize(EVENT_LOOP_COUNT);
+    fillEachEventLoop(port, directory);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void startPublicListener_connectionsClosed_reusesFirstEventLoop() throws IOException {
+    int port = startPublicListener(FREE_PORT);
+    assertThat(sendRequest(port, directory, null)).isEqualTo(200);
+    for (int index = 0; index < ConnectionAcceptor.TARGET_CONNECTIONS_PER_LOOP; index++) {
+      try (Socket socket = new Socket(FREE_PORT.host(), port)) {
+        socket.shutdownOutput();
+        socket.getInputStream().readAllBytes();
+      }
+    }
+    assertThat(sendRequest(port, directory, null)).isEqualTo(200);
+    assertThat(handlerThreads).hasSize(1);
   }
 
   @Test
@@ -81,7 +106,7 @@ class ListenersTest {
     await()
         .atMost(Duration.ofMinutes(1))
         .ignoreExceptions()
-        .untilAsserted(() -> sendToEachEventLoop(port, otherDirectory));
+        .untilAsserted(() -> assertThat(sendRequest(port, otherDirectory, null)).isEqualTo(200));
   }
 
   @Test
@@ -104,13 +129,31 @@ class ListenersTest {
     request.response().end();
   }
 
-  private void sendToEachEventLoop(int port, Path trustDirectory) {
-    for (int count = 0; count < EVENT_LOOP_COUNT; count++) {
-      assertThat(sendRequest(port, trustDirectory, null)).isEqualTo(200);
+  private void fillEachEventLoop(int port, Path trustDirectory) throws IOException {
+    for (int loopCount = 1; loopCount <= EVENT_LOOP_COUNT; loopCount++) {
+      for (int index = 0; index < ConnectionAcceptor.TARGET_CONNECTIONS_PER_LOOP; index++) {
+        if (index < 2) {
+          HttpClient client = createClient(trustDirectory, null);
+          connections.add(client::close);
+          assertThat(sendRequest(client, port)).isEqualTo(200);
+        } else {
+          connections.add(new Socket(FREE_PORT.host(), port));
+        }
+      }
+      assertThat(handlerThreads).hasSize(loopCount);
     }
   }
 
   private int sendRequest(int port, Path trustDirectory, Path identityDirectory) {
+    HttpClient client = createClient(trustDirectory, identityDirectory);
+    try {
+      return sendRequest(client, port);
+    } finally {
+      client.close();
+    }
+  }
+
+  private HttpClient createClient(Path trustDirectory, Path identityDirectory) {
     HttpClientOptions options =
         new HttpClientOptions()
             .setSsl(true)
@@ -121,17 +164,16 @@ class ListenersTest {
       String file = identityDirectory.resolve(FileNames.TLS_IDENTITY).toString();
       options.setKeyCertOptions(new PemKeyCertOptions().setKeyPath(file).setCertPath(file));
     }
-    HttpClient client = listeners.getVertx().createHttpClient(options);
-    try {
-      return client
-          .request(HttpMethod.GET, port, FREE_PORT.host(), "/")
-          .compose(request -> request.send())
-          .map(HttpClientResponse::statusCode)
-          .toCompletionStage()
-          .toCompletableFuture()
-          .join();
-    } finally {
-      client.close();
-    }
+    return listeners.getVertx().createHttpClient(options);
+  }
+
+  private static int sendRequest(HttpClient client, int port) {
+    return client
+        .request(HttpMethod.GET, port, FREE_PORT.host(), "/")
+        .compose(request -> request.send())
+        .map(HttpClientResponse::statusCode)
+        .toCompletionStage()
+        .toCompletableFuture()
+        .join();
   }
 }

@@ -1,0 +1,88 @@
+package org.offpay.gateway.http;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.bootstrap.ServerBootstrapConfig;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.EventExecutor;
+import io.vertx.core.impl.transports.EpollTransport;
+import io.vertx.core.impl.transports.TransportInternal;
+import io.vertx.core.net.TcpConfig;
+import io.vertx.core.transport.Transport;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Fills one event loop with connections before it uses the next. Vert.x assigns them round-robin,
+ * so each request wakes another thread with cold caches. See journal/gateway-http.md.
+ */
+final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
+  /** Bounds a loop's queueing delay: handshakes on all of these take about 40 ms. */
+  static final int TARGET_CONNECTIONS_PER_LOOP = 128;
+
+  private final ServerBootstrapConfig config;
+
+  /** The map is confined to the accepting thread. */
+  private final Map<EventExecutor, AtomicInteger> connectionCounts = new HashMap<>();
+
+  private ConnectionAcceptor(ServerBootstrapConfig config) {
+    this.config = config;
+  }
+
+  /** Returns a transport whose servers use this acceptor, or plain NIO where epoll is missing. */
+  static Transport createTransport() {
+    if (Transport.EPOLL == null || !Transport.EPOLL.available()) {
+      return Transport.NIO;
+    }
+    EpollTransport implementation =
+        new EpollTransport() {
+          @Override
+          public void configure(TcpConfig tcp, boolean isDomainSocket, ServerBootstrap bootstrap) {
+            super.configure(tcp, isDomainSocket, bootstrap);
+            bootstrap.handler(new ConnectionAcceptor(bootstrap.config()));
+          }
+        };
+    return new TransportInternal(Transport.EPOLL.name(), true, null, implementation);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    Channel connection = (Channel) message;
+    EventLoop loop = selectLoop();
+    AtomicInteger connectionCount = getConnectionCount(loop);
+    connectionCount.incrementAndGet();
+    connection.closeFuture().addListener(unused -> connectionCount.decrementAndGet());
+    connection.pipeline().addLast(config.childHandler());
+    loop.register(connection).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    // After registration, so that a failure here cannot leak the socket.
+    loop.execute(() -> applyOptions(connection));
+  }
+
+  private void applyOptions(Channel connection) {
+    if (connection.isOpen()) {
+      connection.config().setOptions(config.childOptions());
+    }
+  }
+
+  /** Returns the first loop below the target, or else the one with the fewest connections. */
+  private EventLoop selectLoop() {
+    EventExecutor selected = config.childGroup().next();
+    int selectedCount = Integer.MAX_VALUE;
+    for (EventExecutor loop : config.childGroup()) {
+      int count = Math.max(TARGET_CONNECTIONS_PER_LOOP - 1, getConnectionCount(loop).get());
+      if (count < selectedCount) {
+        selected = loop;
+        selectedCount = count;
+      }
+    }
+    return (EventLoop) selected;
+  }
+
+  private AtomicInteger getConnectionCount(EventExecutor loop) {
+    return connectionCounts.computeIfAbsent(loop, unused -> new AtomicInteger());
+  }
+}
