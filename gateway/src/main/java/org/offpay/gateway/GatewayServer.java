@@ -29,6 +29,7 @@ import org.offpay.rpc.document.DocumentType;
 import org.offpay.rpc.document.DocumentWatcher;
 import org.offpay.rpc.ledger.LedgerClient;
 import org.offpay.rpc.monitoring.CertificateMetrics;
+import org.offpay.rpc.monitoring.DiskMetrics;
 import org.offpay.rpc.monitoring.MonitoringServer;
 import org.offpay.rpc.tls.Identity;
 import org.offpay.rpc.tls.TlsCredentials;
@@ -114,6 +115,7 @@ public final class GatewayServer implements AutoCloseable {
                 workers::queueRequestTask,
                 credentials));
     api.registerMetrics(registry);
+    DiskMetrics.registerGauges(registry, dataDirectory);
     Listeners listeners = addResource(new Listeners(credentials, EVENT_LOOP_COUNT));
 
     runWarmUp(

@@ -4,7 +4,6 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.io.File;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +16,7 @@ import org.offpay.ledger.api.query.ShardState;
 import org.offpay.node.proposal.AdmissionLimit;
 import org.offpay.node.replica.ShardReplica;
 import org.offpay.rpc.config.Topology;
+import org.offpay.rpc.monitoring.DiskMetrics;
 
 /** Registers a node's Prometheus metrics. A replica's metrics are 0 while it is not running. */
 final class NodeMetrics {
@@ -36,13 +36,7 @@ final class NodeMetrics {
             "offpay.raft.log.bytes", () -> DiskUsage.sumFileSizes(dataDirectory, "*/raft/*/log/**"))
         .description("Size of the Raft logs")
         .register(registry);
-    File volume = dataDirectory.toFile();
-    Gauge.builder("offpay.disk.free.bytes", volume::getUsableSpace)
-        .description("Usable space on the volume of the data directory")
-        .register(registry);
-    Gauge.builder("offpay.disk.capacity.bytes", volume::getTotalSpace)
-        .description("Size of the volume of the data directory")
-        .register(registry);
+    DiskMetrics.registerGauges(registry, dataDirectory);
   }
 
   /** Reports exactly {@code shards} from now on. */

@@ -11,6 +11,7 @@ import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.Date;
 import java.util.List;
 import java.util.UUID;
@@ -56,7 +57,7 @@ final class CertificateSigner {
     KeyPair keyPair = generateKeyPair();
     X500Name name = new X500Name("CN=offpay CA " + UUID.randomUUID());
     X509v3CertificateBuilder builder =
-        createBuilder(name, name, keyPair, AUTHORITY_LIFETIME)
+        createBuilder(name, name, keyPair, Instant.now().plus(AUTHORITY_LIFETIME))
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
     return signAndWrite(builder, keyPair.getPrivate(), keyPair, file);
@@ -72,7 +73,7 @@ final class CertificateSigner {
             ? new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth}
             : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth};
     X509v3CertificateBuilder builder =
-        createBuilder(authority.getSubject(), subject, keyPair, CERTIFICATE_LIFETIME)
+        createBuilder(authority.getSubject(), subject, keyPair, computeExpiry())
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -93,15 +94,21 @@ final class CertificateSigner {
     return authority;
   }
 
+  /** A certificate ends with its authority at the latest, so the expiry alert covers both. */
+  private Instant computeExpiry() {
+    return Collections.min(
+        List.of(Instant.now().plus(CERTIFICATE_LIFETIME), authority.getNotAfter().toInstant()));
+  }
+
   private static X509v3CertificateBuilder createBuilder(
-      X500Name issuer, X500Name subject, KeyPair keyPair, Duration lifetime) throws IOException {
+      X500Name issuer, X500Name subject, KeyPair keyPair, Instant expiry) throws IOException {
     SubjectPublicKeyInfo publicKey =
         SubjectPublicKeyInfo.getInstance(keyPair.getPublic().getEncoded());
     return new X509v3CertificateBuilder(
             issuer,
             new BigInteger(SERIAL_NUMBER_BITS, RANDOM).setBit(SERIAL_NUMBER_BITS - 1),
             Date.from(NOT_BEFORE),
-            Date.from(Instant.now().plus(lifetime)),
+            Date.from(expiry),
             subject,
             publicKey)
         .addExtension(

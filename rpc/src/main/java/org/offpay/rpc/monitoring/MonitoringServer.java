@@ -14,7 +14,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.offpay.rpc.config.Address;
 
@@ -23,11 +25,22 @@ import org.offpay.rpc.config.Address;
  * callers with a token that {@link MonitoringAccess} lists.
  */
 public final class MonitoringServer implements AutoCloseable {
+  /**
+   * A request holds a thread until it is complete, or for the timeout in {@code common.options}.
+   */
+  private static final int MAX_THREAD_COUNT = 64;
+
   private record Response(int status, String body) {}
 
   private final HttpServer server;
   private final ExecutorService executor =
-      Executors.newFixedThreadPool(4, new DefaultThreadFactory("monitoring", true));
+      new ThreadPoolExecutor(
+          0,
+          MAX_THREAD_COUNT,
+          1,
+          TimeUnit.MINUTES,
+          new SynchronousQueue<>(),
+          new DefaultThreadFactory("monitoring", true));
   private final TokenCheck tokenCheck;
   private final PrometheusMeterRegistry registry;
   private final Supplier<Optional<String>> readinessProblem;

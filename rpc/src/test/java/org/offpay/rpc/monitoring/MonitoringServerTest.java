@@ -5,17 +5,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -110,6 +115,25 @@ class MonitoringServerTest {
     assertThat(fetchPath("/health", "Bearer probe-1")).startsWith("200");
     assertThat(fetchPath("/health", "")).startsWith("401");
     assertThatThrownBy(this::startServer).hasMessageContaining(FileNames.MONITORING_ACCESS);
+  }
+
+  @Test
+  @Timeout(60)
+  void get_otherRequestsIncomplete_isAnswered() throws Exception {
+    ACCESS.write(directory);
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int index = 0; index < 16; index++) {
+        sockets.add(new Socket(InetAddress.getLoopbackAddress(), server.getPort()));
+        sockets.get(index).getOutputStream().write('G');
+      }
+
+      assertThat(fetchPath("/health", "Bearer probe-1")).startsWith("200");
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
   }
 
   private String fetchPath(String path, String authorization) throws Exception {

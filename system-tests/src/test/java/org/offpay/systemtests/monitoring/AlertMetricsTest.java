@@ -34,6 +34,8 @@ class AlertMetricsTest {
         .isNotEmpty()
         .allSatisfy(
             name -> assertThat(metrics).containsPattern("(?m)^" + name.group() + "(\\{.*})? \\d"));
+    assertThat(MonitoringClient.sumSeries(fetchMetrics(GATEWAY), "offpay_disk_free_bytes"))
+        .isPositive();
     assertThat(
             new CertificateAuthority(test.getCluster().getDirectory().getPath()).listCertificates())
         .filteredOn(certificate -> certificate.identity().equals(NODE.toIdentity()))
