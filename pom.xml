@@ -15,6 +15,7 @@
     <module>keyring</module>
     <module>ledger-api</module>
     <module>ledger</module>
+    <module>disk</module>
     <module>storage</module>
     <module>test-support</module>
     <module>rpc</module>

@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>org.offpay</groupId>
+      <artifactId>offpay-disk</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.offpay</groupId>
       <artifactId>offpay-ledger</artifactId>
       <version>${project.version}</version>
     </dependency>

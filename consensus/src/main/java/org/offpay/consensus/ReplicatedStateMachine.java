@@ -3,6 +3,7 @@ package org.offpay.consensus;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +36,10 @@ public interface ReplicatedStateMachine<P extends Proposal> {
    * <p>Once the future completes the files must never change, so immutable files may be hard links.
    * The group checksums and fsyncs each file that the previous snapshot does not hold under the
    * same name, and sends a follower only the files whose content it lacks.
+   *
+   * @return the {@code FileChecksum} values that are already known, by path in {@code directory}
    */
-  CompletableFuture<Void> saveSnapshot(Path directory);
+  CompletableFuture<Map<Path, Long>> saveSnapshot(Path directory);
 
   /**
    * Replaces the whole state with the verified snapshot in {@code directory}. The directory is

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -125,8 +126,8 @@ public final class ReplicationBenchmark {
     }
 
     @Override
-    public CompletableFuture<Void> saveSnapshot(Path directory) {
-      return CompletableFuture.completedFuture(null);
+    public CompletableFuture<Map<Path, Long>> saveSnapshot(Path directory) {
+      return CompletableFuture.completedFuture(Map.of());
     }
 
     @Override

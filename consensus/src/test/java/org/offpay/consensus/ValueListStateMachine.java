@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.offpay.consensus.format.FileIo;
 
@@ -41,9 +42,10 @@ final class ValueListStateMachine implements ReplicatedStateMachine<ValueListSta
   }
 
   @Override
-  public CompletableFuture<Void> saveSnapshot(Path directory) {
+  public CompletableFuture<Map<Path, Long>> saveSnapshot(Path directory) {
     List<String> lines = getValues().stream().map(String::valueOf).toList();
-    return CompletableFuture.runAsync(() -> writeFiles(directory.resolve("values"), lines));
+    return CompletableFuture.runAsync(() -> writeFiles(directory.resolve("values"), lines))
+        .thenApply(unused -> Map.of());
   }
 
   private static void writeFiles(Path directory, List<String> lines) {

@@ -2,6 +2,7 @@ package org.offpay.storage;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.commons.io.FileUtils;
@@ -92,20 +93,24 @@ public final class ShardStore implements AutoCloseable {
   /**
    * Captures all earlier writes, and saves them to the existing {@code snapshotDirectory} in the
    * background. It must not overlap a write. The caller fsyncs the files.
+   *
+   * @return the checksums of the files that were checksummed as they were written
    */
-  public CompletableFuture<Void> saveSnapshot(Path snapshotDirectory) {
+  public CompletableFuture<Map<Path, Long>> saveSnapshot(Path snapshotDirectory) {
     rows.startFlush();
     archive.startFlush();
     SnapshotManifest manifest =
         new SnapshotManifest(records.getEndPosition(), sweeper.getSweptPosition());
-    return CompletableFuture.allOf(
-        records.exportSegments(snapshotDirectory.resolve(ARCHIVE_DIRECTORY)),
-        writer.submitWrite(
-            "save a snapshot to " + snapshotDirectory,
-            () -> {
-              database.createCheckpoint(snapshotDirectory.resolve(DATABASE_DIRECTORY));
-              manifest.writeTo(snapshotDirectory);
-            }));
+    return records
+        .exportSegments(snapshotDirectory.resolve(ARCHIVE_DIRECTORY))
+        .thenCombine(
+            writer.submitWrite(
+                "save a snapshot to " + snapshotDirectory,
+                () -> {
+                  database.createCheckpoint(snapshotDirectory.resolve(DATABASE_DIRECTORY));
+                  manifest.writeTo(snapshotDirectory);
+                }),
+            (checksums, unused) -> checksums);
   }
 
   /**
@@ -113,7 +118,8 @@ public final class ShardStore implements AutoCloseable {
    * Thread-safe.
    */
   public CompletableFuture<Void> saveSnapshotAtCut(long epoch, Path snapshotDirectory) {
-    return cutTrigger.scheduleAction(epoch, () -> saveSnapshot(snapshotDirectory));
+    return cutTrigger.scheduleAction(
+        epoch, () -> saveSnapshot(snapshotDirectory).thenAccept(checksums -> {}));
   }
 
   /** Cancels {@link #saveSnapshotAtCut} unless the cut has happened. Thread-safe. */

@@ -72,7 +72,7 @@ class ArchiveTest extends StoreFixture {
   @Test
   void read_corruptRecord_failsStore() throws IOException {
     appendRecords(0, 100);
-    saveSnapshot();
+    restoreSnapshot(saveSnapshot());
     flipBit(listFiles(getWorkingDirectory(), ".segment").get(0), 300);
 
     assertThat(store.getArchive().read(0)).isEqualTo(createRecord(0));

@@ -131,7 +131,7 @@ class RowStoreTest extends StoreFixture {
     Random random = new Random(6);
     writeRandomRows(random, 400);
     Path snapshot = createSnapshotDirectory();
-    CompletableFuture<Void> saved = store.saveSnapshot(snapshot);
+    CompletableFuture<?> saved = store.saveSnapshot(snapshot);
     var expected = copyModel();
 
     for (int restoreCount = 0; restoreCount < 2; restoreCount++) {

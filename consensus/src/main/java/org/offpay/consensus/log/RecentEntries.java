@@ -10,10 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The last entries of the log. The library drops an entry from memory once it is applied, then
- * reads all of it back to learn its term or to send it to the slower follower.
+ * reads all of it back to learn its term or to send it to the slower follower. The log bypasses the
+ * page cache, so that would be a read from the device.
  */
 final class RecentEntries {
-  private static final long MAX_BYTES = 4 << 20;
+  private static final long MAX_BYTES = 16 << 20;
 
   private final Map<Long, LogEntry> entries = new HashMap<>();
   private long firstIndex;

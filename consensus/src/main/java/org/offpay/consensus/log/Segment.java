@@ -22,6 +22,7 @@ import org.offpay.consensus.format.CorruptStorageException;
 import org.offpay.consensus.format.Disk;
 import org.offpay.consensus.format.Encoding;
 import org.offpay.consensus.format.FileIo;
+import org.offpay.disk.FileAppender;
 
 /**
  * One log file, named after its first index: a checksummed {@code first_index:i64 salt:i32} header
@@ -120,19 +121,22 @@ final class Segment implements Closeable {
     return record.toEntry();
   }
 
-  /** Writes {@code entries} through the direct {@code writeBuffer} and makes them durable. */
-  void appendEntries(List<LogEntry> entries, ByteBuffer writeBuffer, Disk disk) throws IOException {
-    long offset = getSizeBytes();
+  /** Returns an appender at the end of the last record. */
+  FileAppender openAppender(ByteBuffer writeBuffer) throws IOException {
+    return new FileAppender(file, getSizeBytes(), FileAppender.CachePolicy.BYPASS, writeBuffer);
+  }
+
+  /** Writes {@code entries} through this segment's {@code appender} and makes them durable. */
+  void appendEntries(List<LogEntry> entries, FileAppender appender, Disk disk) throws IOException {
     int[] recordSizes = new int[entries.size()];
-    writeBuffer.clear();
     for (int i = 0; i < recordSizes.length; i++) {
       LogRecord record = LogRecord.encode(entries.get(i), header.salt());
       recordSizes[i] = record.getSizeBytes();
-      offset = bufferBytes(record.header(), writeBuffer, offset);
-      offset = bufferBytes(record.payload(), writeBuffer, offset);
+      appender.appendBytes(record.header());
+      appender.appendBytes(record.payload());
     }
-    FileIo.writeFully(channel, offset, writeBuffer.flip());
-    disk.syncData(channel);
+    appender.flush();
+    disk.syncData(appender.getChannel());
     for (int recordSize : recordSizes) {
       addRecord(recordSize);
     }
@@ -161,20 +165,6 @@ final class Segment implements Closeable {
   @Override
   public void close() throws IOException {
     channel.close();
-  }
-
-  /** Copies {@code source} and returns the file offset of the start of {@code writeBuffer}. */
-  private long bufferBytes(ByteBuffer source, ByteBuffer writeBuffer, long offset)
-      throws IOException {
-    while (source.remaining() > writeBuffer.remaining()) {
-      int byteCount = writeBuffer.remaining();
-      writeBuffer.put(source.slice(source.position(), byteCount));
-      source.position(source.position() + byteCount);
-      offset = FileIo.writeFully(channel, offset, writeBuffer.flip());
-      writeBuffer.clear();
-    }
-    writeBuffer.put(source);
-    return offset;
   }
 
   private @Nullable LogRecord readRecord(long index) throws IOException {

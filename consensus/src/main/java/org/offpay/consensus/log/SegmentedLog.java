@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.format.CorruptStorageException;
 import org.offpay.consensus.format.Disk;
+import org.offpay.disk.FileAppender;
 import org.offpay.rpc.config.DurableFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +24,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class SegmentedLog implements Closeable {
   private static final Logger logger = LoggerFactory.getLogger(SegmentedLog.class);
-  private static final int WRITE_BUFFER_BYTES = 512 << 10;
 
   /** Compacted segments that are kept for reuse: an overwrite syncs faster than an append. */
   private static final int MAX_OBSOLETE_SEGMENTS = 10;
@@ -31,10 +31,13 @@ public final class SegmentedLog implements Closeable {
   private final Path directory;
   private final long segmentBytes;
   private final Disk disk;
-  private final ByteBuffer writeBuffer = ByteBuffer.allocateDirect(WRITE_BUFFER_BYTES);
+  private final ByteBuffer writeBuffer = FileAppender.allocateBuffer();
 
   /** By first index. Every segment holds at least one entry. */
   private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
+
+  /** Open on the last segment from its first append until it is full or truncated. */
+  private @Nullable FileAppender appender;
 
   private long firstIndexKept;
   private volatile long lastIndex;
@@ -104,10 +107,14 @@ public final class SegmentedLog implements Closeable {
     }
     Segment segment = findSegment(lastIndex);
     if (segment == null || segment.getSizeBytes() >= segmentBytes) {
+      closeAppender();
       Segment obsolete = countObsoleteSegments() > 0 ? segments.pollFirstEntry().getValue() : null;
       segment = Segment.create(directory, firstIndex, obsolete);
     }
-    segment.appendEntries(entries, writeBuffer, disk);
+    if (appender == null) {
+      appender = segment.openAppender(writeBuffer);
+    }
+    segment.appendEntries(entries, appender, disk);
     publishSegment(segment);
   }
 
@@ -121,6 +128,7 @@ public final class SegmentedLog implements Closeable {
 
   /** Removes the entries after {@code index}; 0 empties the log. */
   public void truncateAfter(long index) throws IOException {
+    closeAppender();
     lastIndex = index < getFirstIndex() ? 0 : Math.min(index, lastIndex);
     while (segments.higherKey(lastIndex) != null) {
       segments.pollLastEntry().getValue().delete();
@@ -134,6 +142,14 @@ public final class SegmentedLog implements Closeable {
   public void close() throws IOException {
     for (Segment segment : segments.values()) {
       segment.close();
+    }
+    closeAppender();
+  }
+
+  private void closeAppender() throws IOException {
+    if (appender != null) {
+      appender.close();
+      appender = null;
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.offpay.consensus.Proposal;
 import org.offpay.consensus.ReplicatedStateMachine;
 import org.offpay.consensus.format.FailureHandler;
+import org.offpay.consensus.snapshot.JraftSnapshotWriter;
 import org.offpay.rpc.Futures;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,8 +93,10 @@ final class StateMachineDriver<P extends Proposal> extends StateMachineAdapter {
     CompletableFuture.completedFuture(Path.of(writer.getPath()))
         .thenCompose(stateMachine::saveSnapshot)
         .whenComplete(
-            (unused, error) -> {
-              if (error != null) {
+            (checksums, error) -> {
+              if (error == null) {
+                ((JraftSnapshotWriter) writer).setKnownChecksums(checksums);
+              } else {
                 failureHandler.failReplica(Futures.unwrapError(error));
               }
               done.run(error == null ? Status.OK() : createError());

@@ -12,6 +12,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +54,8 @@ public final class JraftSnapshotStorage implements SnapshotStorage {
   public @Nullable SnapshotWriter create() {
     try {
       Path filesDirectory = store.prepareSave();
-      return new JraftSnapshotWriter(filesDirectory, meta -> finishSave(filesDirectory, meta));
+      return new JraftSnapshotWriter(
+          filesDirectory, (meta, checksums) -> finishSave(filesDirectory, meta, checksums));
     } catch (IOException e) {
       failureHandler.failReplica(e);
       return null;
@@ -98,12 +100,13 @@ public final class JraftSnapshotStorage implements SnapshotStorage {
   @Override
   public void shutdown() {}
 
-  private void finishSave(Path filesDirectory, SnapshotMeta meta) throws IOException {
+  private void finishSave(Path filesDirectory, SnapshotMeta meta, Map<Path, Long> knownChecksums)
+      throws IOException {
     EntryId lastEntryId = new EntryId(meta.getLastIncludedTerm(), meta.getLastIncludedIndex());
     boolean isSaved =
         failureHandler.runOrFail(
             () -> {
-              store.finishSave(filesDirectory, lastEntryId, Members.from(meta));
+              store.finishSave(filesDirectory, lastEntryId, Members.from(meta), knownChecksums);
               tailListener.setSnapshotTail(lastEntryId);
             });
     if (!isSaved) {

@@ -5,21 +5,28 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Set;
-import org.apache.commons.io.function.IOConsumer;
+import org.apache.commons.io.function.IOBiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The library's handle on a snapshot that is being saved. The snapshot consists of whatever the
  * directory holds on close, so files are not registered one by one.
  */
-final class JraftSnapshotWriter extends SnapshotWriter {
+public final class JraftSnapshotWriter extends SnapshotWriter {
   private final Path filesDirectory;
-  private final IOConsumer<SnapshotMeta> publisher;
+  private final IOBiConsumer<SnapshotMeta, Map<Path, Long>> publisher;
+  private volatile Map<Path, Long> knownChecksums = Map.of();
 
-  JraftSnapshotWriter(Path filesDirectory, IOConsumer<SnapshotMeta> publisher) {
+  JraftSnapshotWriter(Path filesDirectory, IOBiConsumer<SnapshotMeta, Map<Path, Long>> publisher) {
     this.filesDirectory = filesDirectory;
     this.publisher = publisher;
+  }
+
+  /** Sets the checksums that the state machine computed while it wrote the files. */
+  public void setKnownChecksums(Map<Path, Long> checksums) {
+    knownChecksums = checksums;
   }
 
   @Override
@@ -30,7 +37,7 @@ final class JraftSnapshotWriter extends SnapshotWriter {
   @Override
   public void close() throws IOException {
     if (isOk()) {
-      publisher.accept(getCurrentMeta());
+      publisher.accept(getCurrentMeta(), knownChecksums);
     }
   }
 

@@ -60,7 +60,7 @@ public final class SnapshotStore {
     store.load();
     Path filesDirectory = store.prepareSave();
     PathUtils.copyDirectory(source, filesDirectory);
-    store.finishSave(filesDirectory, new EntryId(1, 1), members);
+    store.finishSave(filesDirectory, new EntryId(1, 1), members, Map.of());
   }
 
   /** Opens the latest snapshot, verifies its newest files, and deletes older snapshots. */
@@ -136,15 +136,25 @@ public final class SnapshotStore {
         directory.resolve("downloading").resolve(StoredSnapshot.FILES_NAME));
   }
 
-  /** Checksums and syncs the saved files that the latest snapshot lacks, and publishes them. */
-  void finishSave(Path filesDirectory, EntryId lastEntryId, Members members) throws IOException {
+  /**
+   * Checksums and syncs the saved files that the latest snapshot lacks, and publishes them.
+   *
+   * @param knownChecksums the checksums of the files that need not be read
+   */
+  void finishSave(
+      Path filesDirectory, EntryId lastEntryId, Members members, Map<Path, Long> knownChecksums)
+      throws IOException {
     StoredSnapshot previous = latest;
     Map<String, SnapshotFile> files = new TreeMap<>();
     for (Path path : findPaths(filesDirectory, Files::isRegularFile)) {
       String name = filesDirectory.relativize(path).toString();
       SnapshotFile file = previous == null ? null : previous.findLinkedFile(name, path);
       if (file == null) {
-        file = SnapshotFile.describeFile(filesDirectory, name);
+        Long checksum = knownChecksums.get(path);
+        file =
+            checksum == null
+                ? SnapshotFile.describeFile(filesDirectory, name)
+                : new SnapshotFile(name, Files.size(path), checksum);
         DurableFiles.sync(path);
       } else if (file.sizeBytes() != Files.size(path)) {
         throw new CorruptStorageException(path, "it was modified after the previous snapshot");

@@ -3,6 +3,7 @@ package org.offpay.node.replica;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.ReplicaUnavailableException;
@@ -93,7 +94,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
   }
 
   @Override
-  public CompletableFuture<Void> saveSnapshot(Path directory) {
+  public CompletableFuture<Map<Path, Long>> saveSnapshot(Path directory) {
     return ledger.flush(() -> store.saveSnapshot(directory));
   }
 

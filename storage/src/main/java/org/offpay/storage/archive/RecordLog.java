@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -19,8 +20,8 @@ import org.offpay.storage.engine.StoreHealth;
 
 /**
  * The archive's records. An append copies the record into a ring buffer; a background thread adds
- * checksums and writes the ring to segment files one chunk at a time. One thread appends; any
- * thread reads.
+ * checksums and writes the ring to segment files one chunk at a time. The ring also serves reads of
+ * recent records. One thread appends; any thread reads a position whose append happened before.
  */
 public final class RecordLog implements AutoCloseable {
   /** A record and its checksum. */
@@ -33,11 +34,14 @@ public final class RecordLog implements AutoCloseable {
   private final int chunkSlotCount;
   private final SegmentFiles segments;
   private final BackgroundWriter writer;
-  private final ByteBuffer ring;
+  private final byte[] ring;
   private final Queue<CompletableFuture<Void>> chunkWrites = new ArrayDeque<>();
   private long endPosition;
   private long submittedPosition;
-  private volatile long writtenPosition;
+  private long writtenPosition;
+
+  /** The first position that the ring still holds. Guarded by {@link #ring}. */
+  private long ringStartPosition;
 
   /** Opens the segments in {@code directory}, whose records end before {@code endPosition}. */
   public RecordLog(
@@ -53,8 +57,9 @@ public final class RecordLog implements AutoCloseable {
     this.endPosition = endPosition;
     submittedPosition = endPosition;
     writtenPosition = endPosition;
+    ringStartPosition = endPosition;
     segments = new SegmentFiles(directory, SLOT_LENGTH, maxSegmentBytes);
-    ring = ByteBuffer.allocateDirect(RING_CHUNK_COUNT * chunkSlotCount * SLOT_LENGTH);
+    ring = new byte[RING_CHUNK_COUNT * chunkSlotCount * SLOT_LENGTH];
     writer = new BackgroundWriter("store-archive", health);
   }
 
@@ -76,34 +81,41 @@ public final class RecordLog implements AutoCloseable {
     return endPosition;
   }
 
-  /** Starts to put immutable files with exactly the current records in {@code targetDirectory}. */
-  public CompletableFuture<Void> exportSegments(Path targetDirectory) {
+  /**
+   * Starts to put immutable files with exactly the current records in {@code targetDirectory}, and
+   * completes with the checksums that are known.
+   */
+  public CompletableFuture<Map<Path, Long>> exportSegments(Path targetDirectory) {
     submitRecords();
-    return writer.submitWrite(
+    return writer.submitCall(
         "export segments to " + targetDirectory, () -> segments.exportTo(targetDirectory));
   }
 
   long appendRecord(byte[] record) {
     long position = endPosition++;
-    synchronized (ring) {
-      ring.put(getRingOffset(position), record, 0, RECORD_LENGTH);
-    }
+    System.arraycopy(record, 0, ring, getRingOffset(position), RECORD_LENGTH);
     if (endPosition % chunkSlotCount == 0) {
-      chunkWrites.add(submitRecords());
-      if (chunkWrites.size() == RING_CHUNK_COUNT) {
-        // The next append reuses the oldest chunk.
-        writer.awaitWrite(chunkWrites.remove());
-      }
+      startChunk();
     }
     return position;
   }
 
+  private void startChunk() {
+    chunkWrites.add(submitRecords());
+    if (chunkWrites.size() == RING_CHUNK_COUNT) {
+      // The next append reuses the oldest chunk.
+      writer.awaitWrite(chunkWrites.remove());
+      synchronized (ring) {
+        ringStartPosition = endPosition - (RING_CHUNK_COUNT - 1L) * chunkSlotCount;
+      }
+    }
+  }
+
   byte @Nullable [] readRecord(long position) {
     synchronized (ring) {
-      if (position >= writtenPosition) {
-        byte[] record = new byte[RECORD_LENGTH];
-        ring.get(getRingOffset(Objects.checkIndex(position, endPosition)), record);
-        return record;
+      if (position >= ringStartPosition) {
+        int offset = getRingOffset(Objects.checkIndex(position, endPosition));
+        return Arrays.copyOfRange(ring, offset, offset + RECORD_LENGTH);
       }
     }
     try {
@@ -127,7 +139,7 @@ public final class RecordLog implements AutoCloseable {
       return null;
     }
     int storedChecksum = ByteBuffer.wrap(slot).getInt(RECORD_LENGTH);
-    if (storedChecksum != computeChecksum(position, ByteBuffer.wrap(slot, 0, RECORD_LENGTH))) {
+    if (storedChecksum != computeChecksum(position, slot, 0)) {
       throw new IOException("checksum mismatch");
     }
     return Arrays.copyOf(slot, RECORD_LENGTH);
@@ -146,21 +158,20 @@ public final class RecordLog implements AutoCloseable {
     if (recordCount == 0) {
       return;
     }
-    ByteBuffer slots = ring.slice(getRingOffset(fromPosition), recordCount * SLOT_LENGTH);
-    ByteBuffer record = slots.duplicate();
+    ByteBuffer slots =
+        ByteBuffer.wrap(ring, getRingOffset(fromPosition), recordCount * SLOT_LENGTH);
     for (int index = 0; index < recordCount; index++) {
-      int offset = index * SLOT_LENGTH;
-      record.limit(offset + RECORD_LENGTH).position(offset);
-      slots.putInt(offset + RECORD_LENGTH, computeChecksum(fromPosition + index, record));
+      int offset = slots.position() + index * SLOT_LENGTH;
+      slots.putInt(offset + RECORD_LENGTH, computeChecksum(fromPosition + index, ring, offset));
     }
     segments.appendSlots(fromPosition, slots);
     writtenPosition = fromPosition + recordCount;
   }
 
   /** Includes the position, so that an intact record at the wrong offset is detected too. */
-  private static int computeChecksum(long position, ByteBuffer record) {
+  private static int computeChecksum(long position, byte[] slots, int offset) {
     CRC32C checksum = new CRC32C();
-    checksum.update(record);
+    checksum.update(slots, offset, RECORD_LENGTH);
     return (int) (checksum.getValue() ^ position);
   }
 

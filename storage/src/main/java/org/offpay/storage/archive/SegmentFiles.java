@@ -2,6 +2,7 @@ package org.offpay.storage.archive;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,13 +12,17 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.offpay.disk.FileAppender;
+import org.offpay.disk.FileAppender.CachePolicy;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,16 +36,18 @@ final class SegmentFiles implements AutoCloseable {
   private static final String SUFFIX = ".segment";
   private static final int MAX_OPEN_FILES = 64;
 
-  /** Spreads writeback evenly, because a burst at a snapshot would delay the Raft log's fsync. */
-  private static final long SYNC_INTERVAL_BYTES = 4 << 20;
-
   private final Path directory;
   private final int slotLength;
   private final long maxSegmentBytes;
   private final NavigableSet<Long> firstPositions = new ConcurrentSkipListSet<>();
   private final LoadingCache<Long, FileChannel> readChannels;
-  private @Nullable FileChannel tailChannel;
-  private long unsyncedBytes;
+  private final ByteBuffer writeBuffer = FileAppender.allocateBuffer();
+
+  /** The checksums of the segments that this instance has sealed, by first position. */
+  private final Map<Long, Long> checksums = new HashMap<>();
+
+  private @Nullable SegmentWriter tail;
+  private CachePolicy cachePolicy = CachePolicy.CACHE;
 
   SegmentFiles(Path directory, int slotLength, long maxSegmentBytes) throws IOException {
     this.directory = Files.createDirectories(directory);
@@ -55,27 +62,17 @@ final class SegmentFiles implements AutoCloseable {
         Caffeine.newBuilder()
             .maximumSize(MAX_OPEN_FILES)
             .executor(Runnable::run)
-            .<Long, FileChannel>removalListener((position, channel, cause) -> closeChannel(channel))
+            .<Long, FileChannel>removalListener((position, channel, cause) -> closeFile(channel))
             .build(position -> FileChannel.open(resolveSegment(directory, position)));
   }
 
   /** Appends whole slots, of which the first has {@code position}. */
   void appendSlots(long position, ByteBuffer slots) throws IOException {
-    if (tailChannel == null) {
-      tailChannel =
-          FileChannel.open(
-              resolveSegment(directory, position),
-              StandardOpenOption.CREATE_NEW,
-              StandardOpenOption.WRITE);
+    if (tail == null) {
+      tail = new SegmentWriter(resolveSegment(directory, position), cachePolicy, writeBuffer);
       firstPositions.add(position);
     }
-    while (slots.hasRemaining()) {
-      unsyncedBytes += tailChannel.write(slots);
-    }
-    if (unsyncedBytes >= SYNC_INTERVAL_BYTES) {
-      tailChannel.force(false);
-      unsyncedBytes = 0;
-    }
+    tail.appendSlots(slots);
     sealTailIfAtLeast(maxSegmentBytes);
   }
 
@@ -116,30 +113,41 @@ final class SegmentFiles implements AutoCloseable {
         sealTailIfAtLeast(0);
       }
       firstPositions.remove(firstPosition);
+      checksums.remove(firstPosition);
       Files.delete(resolveSegment(directory, firstPosition));
       readChannels.invalidate(firstPosition);
     }
   }
 
-  /** Hard-links the segments. A short tail is copied, so that a quiet shard has few files. */
-  void exportTo(Path targetDirectory) throws IOException {
+  /**
+   * Hard-links the segments and returns the known checksums. A short tail is copied, so that a
+   * quiet shard has few files.
+   */
+  Map<Path, Long> exportTo(Path targetDirectory) throws IOException {
     sealTailIfAtLeast(maxSegmentBytes / 16);
     Files.createDirectories(targetDirectory);
     for (long firstPosition : firstPositions) {
       Path source = resolveSegment(directory, firstPosition);
       Path target = resolveSegment(targetDirectory, firstPosition);
-      if (tailChannel != null && firstPosition == firstPositions.last()) {
+      if (tail != null && firstPosition == firstPositions.last()) {
+        tail.trimPadding();
         Files.copy(source, target);
       } else {
         Files.createLink(target, source);
       }
     }
+    return checksums.entrySet().stream()
+        .collect(
+            Collectors.toMap(
+                entry -> resolveSegment(targetDirectory, entry.getKey()), Map.Entry::getValue));
   }
 
   private void sealTailIfAtLeast(long sizeBytes) throws IOException {
-    if (tailChannel != null && tailChannel.position() >= sizeBytes) {
-      tailChannel.close();
-      tailChannel = null;
+    if (tail != null && tail.getSizeBytes() >= sizeBytes) {
+      checksums.put(firstPositions.last(), tail.getChecksum());
+      cachePolicy = tail.selectNextCachePolicy();
+      tail.close();
+      tail = null;
     }
   }
 
@@ -156,10 +164,10 @@ final class SegmentFiles implements AutoCloseable {
     }
   }
 
-  private static void closeChannel(@Nullable FileChannel channel) {
+  private static void closeFile(@Nullable Closeable file) {
     try {
-      if (channel != null) {
-        channel.close();
+      if (file != null) {
+        file.close();
       }
     } catch (IOException e) {
       LOGGER.warn("Cannot close an archive segment", e);
@@ -168,7 +176,7 @@ final class SegmentFiles implements AutoCloseable {
 
   @Override
   public void close() {
-    closeChannel(tailChannel);
+    closeFile(tail);
     readChannels.invalidateAll();
   }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.apache.commons.io.function.IOSupplier;
 
 /**
  * One thread that runs disk writes in order, and none after the store has failed. Callers bound its
@@ -32,12 +33,22 @@ public final class BackgroundWriter implements AutoCloseable {
 
   /** Queues {@code write}; {@code operation} names it in the message of a failure. */
   public CompletableFuture<Void> submitWrite(String operation, Write write) {
+    return submitCall(
+        operation,
+        () -> {
+          write.run();
+          return null;
+        });
+  }
+
+  /** Queues a write that has a result. */
+  public <T> CompletableFuture<T> submitCall(String operation, IOSupplier<T> write) {
     health.requireHealthy();
-    return CompletableFuture.runAsync(
+    return CompletableFuture.supplyAsync(
         () -> {
           try {
             health.requireHealthy();
-            write.run();
+            return write.get();
           } catch (IOException | RuntimeException | Error e) {
             throw health.recordFailure(operation, e);
           }

@@ -1,0 +1,69 @@
+package org.offpay.storage.archive;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.offpay.disk.FileAppender;
+import org.offpay.disk.FileAppender.CachePolicy;
+import org.offpay.disk.FileChecksum;
+
+/** Writes one new segment and computes its checksum, so that a snapshot need not read it back. */
+final class SegmentWriter implements Closeable {
+  /** Spreads writeback evenly, because a burst at a snapshot would delay the Raft log's fsync. */
+  private static final long SYNC_INTERVAL_BYTES = 4 << 20;
+
+  /**
+   * The page cache serves late copies of recent payments, but above about 60,000 records a second
+   * filling it would be the replica's largest cost. See journal/settlement-tier.md.
+   */
+  private static final double MAX_CACHED_BYTES_PER_SECOND = 15e6;
+
+  private final FileAppender appender;
+  private final CachePolicy cachePolicy;
+  private final FileChecksum checksum = new FileChecksum();
+  private final long startNanos = System.nanoTime();
+  private long syncedBytes;
+
+  SegmentWriter(Path file, CachePolicy cachePolicy, ByteBuffer writeBuffer) throws IOException {
+    this.cachePolicy = cachePolicy;
+    appender = new FileAppender(Files.createFile(file), 0, cachePolicy, writeBuffer);
+  }
+
+  void appendSlots(ByteBuffer slots) throws IOException {
+    checksum.addBytes(slots);
+    appender.appendBytes(slots);
+    appender.flush();
+    if (cachePolicy == CachePolicy.CACHE && getSizeBytes() - syncedBytes >= SYNC_INTERVAL_BYTES) {
+      appender.getChannel().force(false);
+      syncedBytes = getSizeBytes();
+    }
+  }
+
+  /** Makes the file end with its last slot. */
+  void trimPadding() throws IOException {
+    appender.trimPadding();
+  }
+
+  long getSizeBytes() {
+    return appender.getEndOffset();
+  }
+
+  long getChecksum() {
+    return checksum.getValue();
+  }
+
+  /** Returns the policy that suits the rate at which this segment has been written. */
+  CachePolicy selectNextCachePolicy() {
+    double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
+    return getSizeBytes() > MAX_CACHED_BYTES_PER_SECOND * elapsedSeconds
+        ? CachePolicy.BYPASS
+        : CachePolicy.CACHE;
+  }
+
+  @Override
+  public void close() throws IOException {
+    appender.close();
+  }
+}
