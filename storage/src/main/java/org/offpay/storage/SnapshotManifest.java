@@ -15,18 +15,25 @@ record SnapshotManifest(long endPosition, long sweptPosition) {
   static final SnapshotManifest EMPTY = new SnapshotManifest(0, 0);
 
   private static final String FILE_NAME = "store.manifest";
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+
+  /** Version 1 is the subset of version 2 in which each row of the serial index has one entry. */
+  private static final int MIN_FORMAT_VERSION = 1;
+
   private static final int LENGTH = Integer.BYTES + 2 * Long.BYTES;
 
   static SnapshotManifest readFrom(Path snapshotDirectory) throws IOException {
     Path file = snapshotDirectory.resolve(FILE_NAME);
     ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
-    if (content.limit() >= Integer.BYTES && content.getInt() != FORMAT_VERSION) {
+    int version = content.limit() >= Integer.BYTES ? content.getInt() : FORMAT_VERSION;
+    if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
       throw new IOException(
           file
               + " has store format version "
-              + content.getInt(0)
-              + ", but this release reads version "
+              + version
+              + ", but this release reads versions "
+              + MIN_FORMAT_VERSION
+              + " to "
               + FORMAT_VERSION);
     }
     if (content.limit() != LENGTH) {

@@ -13,5 +13,6 @@ public record StoreLimits(
     int indexGenerationEntries,
     int archiveChunkRecords,
     long segmentBytes) {
-  public static final StoreLimits DEFAULT = new StoreLimits(24 << 20, 1 << 19, 4096, 64 << 20);
+  /** An index generation holds the payments of a whole Raft snapshot interval. */
+  public static final StoreLimits DEFAULT = new StoreLimits(24 << 20, 1_200_000, 4096, 64 << 20);
 }

@@ -43,12 +43,12 @@ public final class DiskArchive implements Archive {
     recentSerials =
         new Generations<>(
             writer,
-            SerialGeneration::new,
+            () -> new SerialGeneration(maxGenerationEntries),
             generation -> database.ingestRows(Table.SERIALS, generation::writeSorted));
     recentPostings =
         new Generations<>(
             writer,
-            PostingGeneration::new,
+            () -> new PostingGeneration(maxGenerationEntries),
             generation -> database.ingestRows(Table.POSTINGS, generation::writeSorted));
   }
 
@@ -94,8 +94,32 @@ public final class DiskArchive implements Archive {
         return position;
       }
     }
-    byte[] value = storedSerials.get(IndexCodec.encodeKey(payer, serial));
-    return value == null ? NO_POSITION : IndexCodec.decodeLastPosition(value);
+    return findStoredSerial(payer, serial);
+  }
+
+  private long findStoredSerial(long payer, long serial) {
+    long[] found = {NO_POSITION};
+    RowReader.RowVisitor search =
+        (key, value) -> {
+          SerialRows.decodeRow(
+              key,
+              value,
+              (other, position) -> {
+                if (other == serial) {
+                  found[0] = position;
+                }
+              });
+          return found[0] == NO_POSITION;
+        };
+    // Most rows hold one serial, and only a point lookup uses the Bloom filters.
+    byte[] key = IndexCodec.encodeKey(payer, serial);
+    byte[] value = storedSerials.get(key);
+    if (value != null) {
+      search.visit(key, value);
+    } else {
+      storedSerials.scan(key, SerialRows.encodeEndKey(payer, serial), search);
+    }
+    return found[0];
   }
 
   @Override
@@ -106,10 +130,16 @@ public final class DiskArchive implements Archive {
     }
     storedSerials.scan(
         IndexCodec.encodeKey(payer, fromSerial),
-        IndexCodec.encodeKey(payer, toSerial),
+        SerialRows.encodeEndKey(payer, toSerial),
         (key, value) -> {
-          positionsBySerial.put(
-              IndexCodec.decodeKeyNumber(key), IndexCodec.decodeLastPosition(value));
+          SerialRows.decodeRow(
+              key,
+              value,
+              (serial, position) -> {
+                if (serial >= fromSerial && serial < toSerial) {
+                  positionsBySerial.put(serial, position);
+                }
+              });
           return true;
         });
     return positionsBySerial.values().toLongArray();

@@ -5,12 +5,12 @@ import java.util.Arrays;
 import java.util.function.LongConsumer;
 
 /**
- * The rows of both archive indexes. A key is a wallet id and a second number. A value is a list of
+ * The rows of both archive indexes. A key is a wallet id and a second number. A posting row holds
  * ascending positions, each stored as an unsigned LEB128 difference from the one before.
  */
 final class IndexCodec {
-  private static final int KEY_LENGTH = 2 * Long.BYTES;
-  private static final int MAX_VARINT_LENGTH = 10;
+  static final int KEY_LENGTH = 2 * Long.BYTES;
+  static final int MAX_VARINT_LENGTH = 10;
 
   private IndexCodec() {}
 
@@ -33,11 +33,7 @@ final class IndexCodec {
     int length = 0;
     long previous = 0;
     for (int index = fromIndex; index < toIndex; index++) {
-      long delta = positions[index] - previous;
-      for (; delta >= 0x80; delta >>>= 7) {
-        encoded[length++] = (byte) (delta | 0x80);
-      }
-      encoded[length++] = (byte) delta;
+      length = writeVarint(positions[index] - previous, encoded, length);
       previous = positions[index];
     }
     return Arrays.copyOf(encoded, length);
@@ -45,13 +41,28 @@ final class IndexCodec {
 
   static void decodePositions(byte[] encoded, LongConsumer consumer) {
     long position = 0;
-    int shift = 0;
-    for (byte part : encoded) {
-      position += (part & 0x7FL) << shift;
-      shift += 7;
+    for (ByteBuffer deltas = ByteBuffer.wrap(encoded); deltas.hasRemaining(); ) {
+      position += readVarint(deltas);
+      consumer.accept(position);
+    }
+  }
+
+  /** Writes unsigned LEB128, and returns the offset after it. */
+  static int writeVarint(long value, byte[] target, int offset) {
+    for (; value >= 0x80; value >>>= 7) {
+      target[offset++] = (byte) (value | 0x80);
+    }
+    target[offset] = (byte) value;
+    return offset + 1;
+  }
+
+  static long readVarint(ByteBuffer source) {
+    long value = 0;
+    for (int shift = 0; ; shift += 7) {
+      byte part = source.get();
+      value |= (part & 0x7FL) << shift;
       if (part >= 0) {
-        consumer.accept(position);
-        shift = 0;
+        return value;
       }
     }
   }

@@ -1,6 +1,7 @@
 package org.offpay.storage.archive;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import org.offpay.ledger.store.RowReader;
 import org.offpay.storage.engine.BackgroundWriter;
 import org.offpay.storage.engine.Database;
@@ -44,25 +45,30 @@ public final class IndexSweeper implements AutoCloseable {
           writer.submitWrite(
               "sweep the archive indexes",
               () -> {
-                sweepTable(Table.SERIALS, startPosition);
-                sweepTable(Table.POSTINGS, startPosition);
+                sweepTable(
+                    Table.SERIALS,
+                    (key, value) -> SerialRows.decodeLastPosition(key, value) < startPosition);
+                sweepTable(
+                    Table.POSTINGS,
+                    (key, value) -> IndexCodec.decodeLastPosition(value) < startPosition);
                 sweptPosition = startPosition;
               });
     }
   }
 
-  private void sweepTable(Table table, long startPosition) {
-    database.ingestRows(table, tombstones -> writeTombstones(table, startPosition, tombstones));
+  private void sweepTable(Table table, BiPredicate<byte[], byte[]> isObsolete) {
+    database.ingestRows(table, tombstones -> writeTombstones(table, isObsolete, tombstones));
     database.compactTable(table);
   }
 
-  private void writeTombstones(Table table, long startPosition, SortedFileWriter tombstones) {
+  private void writeTombstones(
+      Table table, BiPredicate<byte[], byte[]> isObsolete, SortedFileWriter tombstones) {
     RowReader rows = database.createReader(table);
     rows.scan(
         new byte[0],
         IndexCodec.encodeKey(Long.MAX_VALUE, Long.MAX_VALUE),
         (key, value) -> {
-          if (IndexCodec.decodeLastPosition(value) < startPosition) {
+          if (isObsolete.test(key, value)) {
             tombstones.writeRow(key, null);
           }
           return true;

@@ -1,6 +1,5 @@
 package org.offpay.storage.archive;
 
-import java.util.Arrays;
 import java.util.function.LongConsumer;
 import org.offpay.storage.engine.SortedFileWriter;
 
@@ -9,44 +8,43 @@ final class PostingGeneration {
   /** Bounds what a statement page has to decode for a hot payee. */
   private static final int MAX_POSITIONS_PER_ROW = 1024;
 
-  private static final int INITIAL_CAPACITY = 1024;
+  private static final int WALLET = 0;
+  private static final int POSITION = 1;
 
-  private long[] wallets = new long[INITIAL_CAPACITY];
-  private long[] positions = new long[INITIAL_CAPACITY];
-  private int entryCount;
+  private final EntryColumns entries;
 
-  /** A prefix of the entries. It is immutable, because the arrays are append-only. */
-  private record Entries(long[] wallets, long[] positions, int count) {}
-
-  synchronized void addEntry(long wallet, long position) {
-    if (entryCount == wallets.length) {
-      wallets = Arrays.copyOf(wallets, 2 * entryCount);
-      positions = Arrays.copyOf(positions, 2 * entryCount);
-    }
-    wallets[entryCount] = wallet;
-    positions[entryCount++] = position;
+  PostingGeneration(int maxEntryCount) {
+    entries = new EntryColumns(POSITION + 1, maxEntryCount);
   }
 
-  /** Only for the writer. */
+  void addEntry(long wallet, long position) {
+    long[][] columns = entries.reserveEntry();
+    int index = entries.getCount();
+    columns[WALLET][index] = wallet;
+    columns[POSITION][index] = position;
+    entries.publishEntry();
+  }
+
   int getEntryCount() {
-    return entryCount;
+    return entries.getCount();
   }
 
   /** Scans linearly: statements are rare, and an index would cost the apply thread cache misses. */
   void visitPositions(long wallet, LongConsumer consumer) {
-    Entries entries = getEntries();
-    for (int index = 0; index < entries.count; index++) {
-      if (entries.wallets[index] == wallet) {
-        consumer.accept(entries.positions[index]);
+    EntryColumns.Prefix prefix = entries.getPrefix();
+    long[] wallets = prefix.columns()[WALLET];
+    for (int index = 0; index < prefix.count(); index++) {
+      if (wallets[index] == wallet) {
+        consumer.accept(prefix.columns()[POSITION][index]);
       }
     }
   }
 
   /** Keys each row by its last position, so that a seek finds the row that holds a position. */
   void writeSorted(SortedFileWriter writer) {
-    Entries entries = getEntries();
-    WalletGroups groups = new WalletGroups(entries.wallets, entries.count);
-    long[] sortedPositions = groups.arrangeColumn(entries.positions);
+    EntryColumns.Prefix prefix = entries.getPrefix();
+    WalletGroups groups = new WalletGroups(prefix.columns()[WALLET], prefix.count());
+    long[] sortedPositions = groups.arrangeColumn(prefix.columns()[POSITION]);
     groups.visitGroups(
         (wallet, fromIndex, toIndex) -> {
           for (int start = fromIndex; start < toIndex; start += MAX_POSITIONS_PER_ROW) {
@@ -56,9 +54,5 @@ final class PostingGeneration {
                 IndexCodec.encodePositions(sortedPositions, start, end));
           }
         });
-  }
-
-  private synchronized Entries getEntries() {
-    return new Entries(wallets, positions, entryCount);
   }
 }

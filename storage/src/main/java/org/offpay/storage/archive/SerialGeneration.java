@@ -2,103 +2,85 @@ package org.offpay.storage.archive;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
 import org.offpay.ledger.store.Archive;
 import org.offpay.storage.engine.SortedFileWriter;
 
-/** Recent entries of the serial index, in primitive arrays. One writer, concurrent readers. */
+/** Recent entries of the serial index. One writer, concurrent readers. */
 final class SerialGeneration {
-  private static final int INITIAL_CAPACITY = 1024;
+  private static final int PAYER = 0;
+  private static final int SERIAL = 1;
+  private static final int POSITION = 2;
 
-  private long[] payers = new long[INITIAL_CAPACITY];
-  private long[] serials = new long[INITIAL_CAPACITY];
-  private long[] positions = new long[INITIAL_CAPACITY];
-  private int entryCount;
+  private final EntryColumns entries;
 
   /**
    * An open-addressing hash table of entry index + 1. Only copies are looked up, so readers fill it
-   * on demand and the apply thread never pays for its cache misses.
+   * on demand and the apply thread never pays for its cache misses. Guarded by this.
    */
-  private int[] slots = new int[2 * INITIAL_CAPACITY];
+  private int[] slots = {};
 
   private int hashedCount;
-  private final Object slotsLock = new Object();
 
-  /** A prefix of the entries. It is immutable, because the arrays are append-only. */
-  private record Entries(long[] payers, long[] serials, long[] positions, int count) {}
-
-  synchronized void addEntry(long payer, long serial, long position) {
-    if (entryCount == payers.length) {
-      payers = Arrays.copyOf(payers, 2 * entryCount);
-      serials = Arrays.copyOf(serials, 2 * entryCount);
-      positions = Arrays.copyOf(positions, 2 * entryCount);
-    }
-    payers[entryCount] = payer;
-    serials[entryCount] = serial;
-    positions[entryCount++] = position;
+  SerialGeneration(int maxEntryCount) {
+    entries = new EntryColumns(POSITION + 1, maxEntryCount);
   }
 
-  /** Only for the writer. */
+  void addEntry(long payer, long serial, long position) {
+    long[][] columns = entries.reserveEntry();
+    int index = entries.getCount();
+    columns[PAYER][index] = payer;
+    columns[SERIAL][index] = serial;
+    columns[POSITION][index] = position;
+    entries.publishEntry();
+  }
+
   int getEntryCount() {
-    return entryCount;
+    return entries.getCount();
   }
 
-  long findPosition(long payer, long serial) {
-    synchronized (slotsLock) {
-      Entries entries = getEntries();
-      if (slots.length < 2 * entries.payers.length) {
-        slots = new int[2 * entries.payers.length];
-        hashedCount = 0;
-      }
-      for (; hashedCount < entries.count; hashedCount++) {
-        slots[findSlot(entries, entries.payers[hashedCount], entries.serials[hashedCount])] =
-            hashedCount + 1;
-      }
-      int index = slots[findSlot(entries, payer, serial)] - 1;
-      return index < 0 ? Archive.NO_POSITION : entries.positions[index];
+  synchronized long findPosition(long payer, long serial) {
+    EntryColumns.Prefix prefix = entries.getPrefix();
+    long[] payers = prefix.columns()[PAYER];
+    long[] serials = prefix.columns()[SERIAL];
+    if (slots.length < 2 * payers.length) {
+      slots = new int[HashCommon.nextPowerOfTwo(2 * payers.length)];
+      hashedCount = 0;
     }
+    for (; hashedCount < prefix.count(); hashedCount++) {
+      slots[findSlot(payers, serials, payers[hashedCount], serials[hashedCount])] = hashedCount + 1;
+    }
+    int index = slots[findSlot(payers, serials, payer, serial)] - 1;
+    return index < 0 ? Archive.NO_POSITION : prefix.columns()[POSITION][index];
   }
 
   void collectPositions(
       long payer, long fromSerial, long toSerial, Long2LongMap positionsBySerial) {
-    Entries entries = getEntries();
-    for (int index = 0; index < entries.count; index++) {
-      if (entries.payers[index] == payer
-          && entries.serials[index] >= fromSerial
-          && entries.serials[index] < toSerial) {
-        positionsBySerial.put(entries.serials[index], entries.positions[index]);
+    EntryColumns.Prefix prefix = entries.getPrefix();
+    long[] payers = prefix.columns()[PAYER];
+    long[] serials = prefix.columns()[SERIAL];
+    for (int index = 0; index < prefix.count(); index++) {
+      if (payers[index] == payer && serials[index] >= fromSerial && serials[index] < toSerial) {
+        positionsBySerial.put(serials[index], prefix.columns()[POSITION][index]);
       }
     }
   }
 
   void writeSorted(SortedFileWriter writer) {
-    Entries entries = getEntries();
-    WalletGroups groups = new WalletGroups(entries.payers, entries.count);
-    long[] sortedSerials = groups.arrangeColumn(entries.serials);
-    long[] sortedPositions = groups.arrangeColumn(entries.positions);
+    EntryColumns.Prefix prefix = entries.getPrefix();
+    WalletGroups groups = new WalletGroups(prefix.columns()[PAYER], prefix.count());
+    long[] serials = groups.arrangeColumn(prefix.columns()[SERIAL]);
+    long[] positions = groups.arrangeColumn(prefix.columns()[POSITION]);
     groups.visitGroups(
-        (payer, fromIndex, toIndex) -> {
-          LongArrays.quickSort(sortedSerials, sortedPositions, fromIndex, toIndex);
-          for (int index = fromIndex; index < toIndex; index++) {
-            writer.writeRow(
-                IndexCodec.encodeKey(payer, sortedSerials[index]),
-                IndexCodec.encodePositions(sortedPositions, index, index + 1));
-          }
-        });
-  }
-
-  private synchronized Entries getEntries() {
-    return new Entries(payers, serials, positions, entryCount);
+        (payer, fromIndex, toIndex) ->
+            SerialRows.writeRows(payer, serials, positions, fromIndex, toIndex, writer));
   }
 
   /** Returns the slot that holds the pair, or the empty slot where it belongs. */
-  private int findSlot(Entries entries, long payer, long serial) {
+  private int findSlot(long[] payers, long[] serials, long payer, long serial) {
     int mask = slots.length - 1;
     int slot = (int) HashCommon.mix(HashCommon.mix(payer) + serial) & mask;
     while (slots[slot] != 0
-        && (entries.payers[slots[slot] - 1] != payer
-            || entries.serials[slots[slot] - 1] != serial)) {
+        && (payers[slots[slot] - 1] != payer || serials[slots[slot] - 1] != serial)) {
       slot = (slot + 1) & mask;
     }
     return slot;

@@ -1,5 +1,6 @@
 package org.offpay.storage.archive;
 
+import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 
@@ -14,28 +15,41 @@ final class WalletGroups {
     void visitGroup(long wallet, int fromIndex, int toIndex);
   }
 
+  private static final int NO_GROUP = -1;
+
   private final long[] sortedWallets;
   private final int[] groupEnds;
   private final int[] targetIndexes;
 
   /** Groups the first {@code entryCount} elements of {@code wallets}. */
   WalletGroups(long[] wallets, int entryCount) {
-    Long2IntOpenHashMap counters = new Long2IntOpenHashMap();
+    // Groups are numbered in order of arrival, so that each entry is hashed once.
+    Long2IntOpenHashMap groupNumbers =
+        new Long2IntOpenHashMap(Hash.DEFAULT_INITIAL_SIZE, Hash.FAST_LOAD_FACTOR);
+    groupNumbers.defaultReturnValue(NO_GROUP);
+    targetIndexes = new int[entryCount];
     for (int index = 0; index < entryCount; index++) {
-      counters.addTo(wallets[index], 1);
+      int newGroup = groupNumbers.size();
+      int group = groupNumbers.putIfAbsent(wallets[index], newGroup);
+      targetIndexes[index] = group == NO_GROUP ? newGroup : group;
     }
-    sortedWallets = counters.keySet().toLongArray();
+    int[] counters = new int[groupNumbers.size()];
+    for (int group : targetIndexes) {
+      counters[group]++;
+    }
+    sortedWallets = groupNumbers.keySet().toLongArray();
     LongArrays.radixSort(sortedWallets);
     groupEnds = new int[sortedWallets.length];
     // Each counter changes from the size of its group to the group's next free index.
     int groupStart = 0;
-    for (int group = 0; group < sortedWallets.length; group++) {
-      groupStart += counters.put(sortedWallets[group], groupStart);
-      groupEnds[group] = groupStart;
+    for (int rank = 0; rank < sortedWallets.length; rank++) {
+      int group = groupNumbers.get(sortedWallets[rank]);
+      groupEnds[rank] = groupStart + counters[group];
+      counters[group] = groupStart;
+      groupStart = groupEnds[rank];
     }
-    targetIndexes = new int[entryCount];
     for (int index = 0; index < entryCount; index++) {
-      targetIndexes[index] = counters.addTo(wallets[index], 1);
+      targetIndexes[index] = counters[targetIndexes[index]]++;
     }
   }
 
