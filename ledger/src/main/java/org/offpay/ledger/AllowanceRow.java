@@ -15,7 +15,7 @@ import org.offpay.protocol.WalletId;
  */
 final class AllowanceRow {
   private static final int KEY_X_OFFSET = 1;
-  private static final int KEY_PARITY_OFFSET = Limits.PUBLIC_KEY_LENGTH - 1;
+  private static final int KEY_LAST_BYTE_OFFSET = Limits.PUBLIC_KEY_LENGTH - 1;
 
   final long wallet;
   final long firstSerial;
@@ -24,7 +24,8 @@ final class AllowanceRow {
   private final long maxPaymentAmount;
   private final long id0;
   private final long id1;
-  // The gateway has checked that the key is on the curve, where x and the parity of y identify it.
+  // The gateway has checked that the key is on the curve, where x and the last byte of y identify
+  // it.
   private final long keyX0;
   private final long keyX1;
   private final long keyX2;
@@ -62,7 +63,7 @@ final class AllowanceRow {
     keyX1 = key.getLong();
     keyX2 = key.getLong();
     keyX3 = key.getLong();
-    keyLastByte = key.get(KEY_PARITY_OFFSET);
+    keyLastByte = key.get(KEY_LAST_BYTE_OFFSET);
     unspent = terms.ceiling();
     window = new long[(serialCount + Long.SIZE - 1) / Long.SIZE];
   }
@@ -73,6 +74,11 @@ final class AllowanceRow {
 
   long getUnspent() {
     return unspent;
+  }
+
+  /** Returns a meaningless sum of fields from all parts of the row and its window. */
+  long readEachCacheLine() {
+    return wallet + keyX1 + (window.length == 0 ? 0 : window[window.length - 1]);
   }
 
   boolean covers(long serial) {
@@ -89,7 +95,7 @@ final class AllowanceRow {
         && payment.getLong(keyOffset + 8) == keyX1
         && payment.getLong(keyOffset + 16) == keyX2
         && payment.getLong(keyOffset + 24) == keyX3
-        && payment.getByte(PaymentLayout.PAYER_KEY_OFFSET + KEY_PARITY_OFFSET) == keyLastByte;
+        && payment.getByte(PaymentLayout.PAYER_KEY_OFFSET + KEY_LAST_BYTE_OFFSET) == keyLastByte;
   }
 
   boolean canPay(long amount) {

@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
@@ -102,12 +101,7 @@ public final class Ledger {
    */
   public long[] findStoredDecisions(ByteBuffer payments) {
     PaymentView payment = new PaymentView(payments);
-    int[] candidates =
-        callLocked(
-            () ->
-                IntStream.range(0, payment.getCount())
-                    .filter(index -> shard.settlement.mayBeDecided(payment.moveTo(index)))
-                    .toArray());
+    int[] candidates = callLocked(() -> shard.settlement.findPossibleCopies(payment));
     long[] decisions = new long[payment.getCount()];
     for (int index : candidates) {
       byte[] record = ArchiveQueries.findDecision(archive, payment.moveTo(index));

@@ -23,6 +23,10 @@ final class LiveAllowances {
   private final List<AllowanceRow> dirtyRows = new ArrayList<>();
   private long count;
 
+  /** Keeps the compiler from removing the reads of {@link #prefetchRows}. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSink;
+
   static LiveAllowances load(RowReader rows) {
     LiveAllowances allowances = new LiveAllowances();
     Rows.forEach(
@@ -64,6 +68,24 @@ final class LiveAllowances {
       row = row.next;
     }
     return row != null && row.covers(serial) ? row : null;
+  }
+
+  /**
+   * Loads the payers' newest allowances into the CPU's cache. These lookups are independent, so
+   * their cache misses overlap, which those of consecutive decisions do not.
+   */
+  void prefetchRows(PaymentView payments, int fromIndex, int toIndex) {
+    AllowanceRow[] rows = new AllowanceRow[toIndex - fromIndex];
+    long[] payers = new long[rows.length];
+    for (int index = 0; index < rows.length; index++) {
+      payers[index] = payments.moveTo(fromIndex + index).getPayer();
+    }
+    for (int index = 0; index < rows.length; index++) {
+      rows[index] = getNewest(payers[index]);
+    }
+    for (AllowanceRow row : rows) {
+      prefetchSink += row == null ? 0 : row.readEachCacheLine();
+    }
   }
 
   void add(AllowanceRow row) {

@@ -1,5 +1,6 @@
 package org.offpay.ledger;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.protocol.Outcome;
@@ -7,6 +8,9 @@ import org.offpay.protocol.WalletId;
 
 /** Decides payments. A new payment on a live allowance touches only memory. */
 final class Settlement {
+  /** The allowances of this many payments fit in the CPU's first-level cache. */
+  private static final int PREFETCH_COUNT = 64;
+
   private final ShardClock clock;
   private final Wallets wallets;
   private final LiveAllowances live;
@@ -39,8 +43,35 @@ final class Settlement {
     return paymentCount;
   }
 
+  /** Returns the packed decision for each of {@code payments}. */
+  long[] decideAll(PaymentView payments) {
+    long[] decisions = new long[payments.getCount()];
+    for (int index = 0; index < decisions.length; index++) {
+      decisions[index] = decide(moveWithPrefetch(payments, index));
+    }
+    return decisions;
+  }
+
+  /** Returns the indexes of the payments for whose serial the archive may hold a decision. */
+  int[] findPossibleCopies(PaymentView payments) {
+    IntArrayList indexes = new IntArrayList();
+    for (int index = 0; index < payments.getCount(); index++) {
+      if (mayBeDecided(moveWithPrefetch(payments, index))) {
+        indexes.add(index);
+      }
+    }
+    return indexes.toIntArray();
+  }
+
+  private PaymentView moveWithPrefetch(PaymentView payments, int index) {
+    if (index % PREFETCH_COUNT == 0) {
+      live.prefetchRows(payments, index, Math.min(index + PREFETCH_COUNT, payments.getCount()));
+    }
+    return payments.moveTo(index);
+  }
+
   /** The shard's rows of the decision table. The first match wins. Returns a packed decision. */
-  long decide(PaymentView payment) {
+  private long decide(PaymentView payment) {
     if (!transfers.canReach(payment.getPayee())) {
       return Decision.pack(Outcome.UNKNOWN_PAYEE);
     }
@@ -70,7 +101,7 @@ final class Settlement {
   }
 
   /** Returns false if the archive certainly has no unretired decision for the payment's serial. */
-  boolean mayBeDecided(PaymentView payment) {
+  private boolean mayBeDecided(PaymentView payment) {
     AllowanceRow allowance = live.find(payment.getPayer(), payment.getSerial());
     return allowance == null ? !isRetired(payment) : allowance.isDecided(payment.getSerial());
   }

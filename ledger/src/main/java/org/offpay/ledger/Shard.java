@@ -89,11 +89,7 @@ final class Shard {
     for (Command<?> command : entry.commands()) {
       replies.add(handlers.handle(command));
     }
-    PaymentView payments = new PaymentView(entry.payments());
-    long[] decisions = new long[payments.getCount()];
-    for (int index = 0; index < decisions.length; index++) {
-      decisions[index] = settlement.decide(payments.moveTo(index));
-    }
+    long[] decisions = settlement.decideAll(new PaymentView(entry.payments()));
     if (!entry.holdsExpiry()) {
       clock.advanceExpiry();
     }
