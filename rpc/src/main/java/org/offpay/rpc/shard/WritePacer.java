@@ -15,6 +15,9 @@ final class WritePacer {
   /** The interval is proportional to the load, up to this many items a second. */
   private static final double FULL_LOAD_ITEMS_PER_SECOND = 8_000;
 
+  /** A write of this many items costs no more per item than a larger one. */
+  private static final double FULL_WRITE_ITEMS = 2048;
+
   private static final long LOAD_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long MIN_DELAY_CAP_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
   private static final long MAX_DELAY_CAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -44,8 +47,11 @@ final class WritePacer {
             + itemCount * 1e9 / LOAD_WINDOW_NANOS;
     lastDispatchNanos = nowNanos;
     double load = Math.min(1, itemsPerSecond / FULL_LOAD_ITEMS_PER_SECOND);
+    double fullWriteNanos = 1e9 * FULL_WRITE_ITEMS / itemsPerSecond;
     long intervalNanos =
-        Math.max(MIN_WRITE_INTERVAL_NANOS, (long) (load * MAX_WRITE_INTERVAL_NANOS));
+        Math.max(
+            MIN_WRITE_INTERVAL_NANOS,
+            (long) Math.min(fullWriteNanos, load * MAX_WRITE_INTERVAL_NANOS));
     long creditNanos = Math.min(BURST_NANOS, nowNanos - nextDispatchNanos);
     nextDispatchNanos =
         nowNanos - creditNanos + Math.min(getDelayCapNanos(nodeCount), nodeCount * intervalNanos);
