@@ -5,7 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
@@ -13,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.offpay.disk.FileChecksum;
 import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.ledger.store.Archive;
 import org.offpay.storage.engine.StorageException;
@@ -66,6 +74,40 @@ class ArchiveTest extends StoreFixture {
           .isEqualTo(Archive.NO_POSITION);
       assertThat(store.getArchive().listPostings(0, savedCount, 10)).isEmpty();
       assertThat(sumSizes(snapshot, ".segment")).isEqualTo(snapshotBytes);
+    }
+  }
+
+  @Test
+  void findSerial_shuffledSerialsAcrossBlocksAndGenerations_matchesAMap() throws IOException {
+    List<Long> serials = new ArrayList<>(LongStream.range(0, 900).boxed().toList());
+    Collections.shuffle(serials, new Random(1));
+    NavigableMap<Long, Long> expected = new TreeMap<>();
+    for (long serial : serials.subList(0, 700)) {
+      long position = store.getArchive().append(createRecord(serial));
+      store.getArchive().indexSerial(5, serial, position);
+      expected.put(serial, position);
+    }
+    restoreSnapshot(saveSnapshot());
+
+    Archive archive = store.getArchive();
+    for (long serial : serials) {
+      assertThat(archive.findSerial(5, serial))
+          .isEqualTo(expected.getOrDefault(serial, Archive.NO_POSITION));
+      assertThat(archive.findSerial(4, serial)).isEqualTo(Archive.NO_POSITION);
+      assertThat(LongStream.of(archive.listSerials(5, serial, serial + 40)).boxed().toList())
+          .isEqualTo(List.copyOf(expected.subMap(serial, serial + 40).values()));
+    }
+  }
+
+  @Test
+  void saveSnapshot_sealedSegments_returnsTheChecksumsOfTheirFiles() throws IOException {
+    appendRecords(0, 500);
+    Path snapshot = createSnapshotDirectory();
+    Map<Path, Long> checksums = store.saveSnapshot(snapshot).join();
+
+    assertThat(checksums).hasSizeGreaterThan(1);
+    for (Path segment : listFiles(snapshot, ".segment")) {
+      assertThat(checksums).containsEntry(segment, FileChecksum.computeValue(segment));
     }
   }
 

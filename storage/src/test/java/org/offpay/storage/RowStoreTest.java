@@ -200,7 +200,7 @@ class RowStoreTest extends StoreFixture {
     flipBit(snapshot.resolve("store.manifest"), 3);
 
     assertThatThrownBy(() -> restoreSnapshot(snapshot))
-        .hasMessageContaining("format version 3, but this release reads version 1");
+        .hasMessageContaining("format version 0, but this release reads versions 1 to 2");
   }
 
   @Test
