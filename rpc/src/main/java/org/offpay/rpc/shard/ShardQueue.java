@@ -27,12 +27,6 @@ import org.offpay.rpc.transport.RpcException.Reason;
 final class ShardQueue {
   static final long MAX_QUEUED_BYTES = 32 << 20;
 
-  /**
-   * The window after a failure, so that a search for the leader does not resend a whole backlog.
-   */
-  private static final int MIN_WINDOW_BYTES = 64 << 10;
-
-  private static final int WINDOW_GROWTH_FACTOR = 4;
   private static final long OVERLOAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -45,6 +39,7 @@ final class ShardQueue {
     long timeoutNanos;
     int bodyBytes;
     int chargedBytes;
+    int inFlightBytesAtStart;
 
     void add(Operation<?> operation) {
       operations.add(operation);
@@ -63,7 +58,7 @@ final class ShardQueue {
   private final Queue<Operation<?>> submitted = new ConcurrentLinkedQueue<>();
   private final Queue<Operation<?>> retried = new ArrayDeque<>();
   private final Set<Attempt> attempts = new HashSet<>();
-  private int windowBytes;
+  private final SendWindow window;
   private int inFlightBytes;
   private long resumeNanos = System.nanoTime();
   private @Nullable RuntimeException lastError;
@@ -79,7 +74,7 @@ final class ShardQueue {
     this.leader = leader;
     this.links = links;
     this.dispatchRequest = dispatchRequest;
-    windowBytes = trafficClass.getMaxWindowBytes();
+    window = new SendWindow(trafficClass);
   }
 
   /** Queues {@code operation}, or fails it at once if the queue is full. */
@@ -109,7 +104,7 @@ final class ShardQueue {
   int dispatch(long nowNanos) {
     int sentCount = 0;
     while (nowNanos - resumeNanos >= 0
-        && inFlightBytes < windowBytes
+        && inFlightBytes < window.getLimitBytes()
         && !selectSource().isEmpty()) {
       Attempt attempt = takeBatch();
       sendAttempt(attempt);
@@ -125,7 +120,8 @@ final class ShardQueue {
 
   private Attempt takeBatch() {
     Attempt attempt = new Attempt();
-    int maxBytes = Math.min(trafficClass.getMaxBatchBytes(), windowBytes);
+    int maxBytes =
+        Math.min(trafficClass.getMaxBatchBytes(), window.getLimitBytes() - inFlightBytes);
     Operation<?> next;
     do {
       attempt.add(selectSource().remove());
@@ -143,6 +139,7 @@ final class ShardQueue {
     }
     attempts.add(attempt);
     inFlightBytes += attempt.chargedBytes;
+    attempt.inFlightBytesAtStart = inFlightBytes;
     long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(attempt.timeoutNanos) + 1;
     links
         .call(attempt.nodeId, trafficClass.getService(), request, timeoutMillis)
@@ -168,7 +165,7 @@ final class ShardQueue {
     if (error == null) {
       leader.recordSuccess();
       lastError = null;
-      windowBytes = Math.min(trafficClass.getMaxWindowBytes(), windowBytes * WINDOW_GROWTH_FACTOR);
+      window.recordAnswer(attempt.inFlightBytesAtStart, System.nanoTime() - attempt.startNanos);
       queuedBytes.addAndGet(-attempt.chargedBytes);
       attempt.operations.forEach(operation -> operation.complete(answer));
     } else if (Futures.unwrapError(error) instanceof NotLeaderException notLeader) {
@@ -186,7 +183,10 @@ final class ShardQueue {
       case UNREACHABLE, SILENT ->
           retryOnOtherNode(attempt, error, NotLeaderException.UNKNOWN_LEADER);
       case OVERLOADED -> retryAttempt(attempt, error, OVERLOAD_DELAY_NANOS);
-      case TIMEOUT -> failAttempt(attempt, createTimeoutError());
+      case TIMEOUT -> {
+        window.recordFailure();
+        failAttempt(attempt, createTimeoutError());
+      }
       case FORBIDDEN, FAILED -> failAttempt(attempt, error);
     }
   }
@@ -206,7 +206,7 @@ final class ShardQueue {
 
   private void retryAttempt(Attempt attempt, RuntimeException error, long delayNanos) {
     lastError = error;
-    windowBytes = MIN_WINDOW_BYTES;
+    window.recordFailure();
     resumeNanos = System.nanoTime() + delayNanos;
     retried.addAll(attempt.operations);
   }

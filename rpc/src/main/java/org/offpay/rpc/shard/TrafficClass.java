@@ -5,17 +5,22 @@ import org.offpay.rpc.transport.Service;
 
 /** The kinds of traffic to a shard. Each has its own queue, so that none can starve another. */
 enum TrafficClass {
-  PAYMENTS(8 << 20),
-  SPOOLED_PAYMENTS(2 << 20),
-  REQUESTS(2 << 20);
+  PAYMENTS(16 << 10, 8 << 20),
+  SPOOLED_PAYMENTS(16 << 10, 2 << 20),
+  REQUESTS(64 << 10, 2 << 20);
 
+  private final int minWindowBytes;
   private final int maxWindowBytes;
 
-  TrafficClass(int maxWindowBytes) {
+  TrafficClass(int minWindowBytes, int maxWindowBytes) {
+    this.minWindowBytes = minWindowBytes;
     this.maxWindowBytes = maxWindowBytes;
   }
 
-  /** Returns how many bytes may be sent and unanswered. */
+  int getMinWindowBytes() {
+    return minWindowBytes;
+  }
+
   int getMaxWindowBytes() {
     return maxWindowBytes;
   }

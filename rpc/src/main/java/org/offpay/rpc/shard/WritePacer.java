@@ -20,7 +20,7 @@ final class WritePacer {
 
   private static final long LOAD_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long MIN_DELAY_CAP_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
-  private static final long MAX_DELAY_CAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MAX_DELAY_CAP_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
   private static final long DELAY_CAP_NANOS_PER_NODE = TimeUnit.MILLISECONDS.toNanos(3);
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 

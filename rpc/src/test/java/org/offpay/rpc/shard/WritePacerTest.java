@@ -29,7 +29,8 @@ class WritePacerTest {
     "3,60000,30",
     "12,4000,40",
     "24,4000,72",
-    "48,60000,100"
+    "48,60000,144",
+    "96,60000,150"
   })
   void getDelayNanos_saturated_growsWithLoadAndNodeCountUpToCap(
       int nodeCount, long itemsPerSecond, long expectedMillis) {

@@ -1,0 +1,59 @@
+package org.offpay.rpc.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+import static org.offpay.rpc.shard.SendWindow.TARGET_ROUND_TRIP_NANOS;
+import static org.offpay.rpc.shard.TrafficClass.PAYMENTS;
+import static org.offpay.rpc.shard.TrafficClass.REQUESTS;
+
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class SendWindowTest {
+  private static final long SHORT_ROUND_TRIP_NANOS = 30_000_000;
+
+  @Property(seed = "1", tries = 100)
+  void recordAnswer_clientsSaturateLeader_queueDelayConvergesToTarget(
+      @ForAll @IntRange(min = 10, max = 120) int clientCount,
+      @ForAll @IntRange(min = 4_000_000, max = 30_000_000) int leaderBytesPerSecond,
+      @ForAll boolean isSpooled) {
+    SendWindow window = new SendWindow(isSpooled ? TrafficClass.SPOOLED_PAYMENTS : PAYMENTS);
+    long delayNanos = 0;
+    for (int round = 0; round < 5; round++) {
+      delayNanos = (long) (1e9 * clientCount * window.getLimitBytes() / leaderBytesPerSecond);
+      window.recordAnswer(window.getLimitBytes(), delayNanos);
+    }
+    assertThat(delayNanos).isCloseTo(TARGET_ROUND_TRIP_NANOS, withinPercentage(1));
+  }
+
+  @Test
+  void recordAnswer_smallCallWithShortRoundTrip_keepsLimit() {
+    SendWindow window = new SendWindow(PAYMENTS);
+    window.recordAnswer(500, SHORT_ROUND_TRIP_NANOS);
+    assertThat(window.getLimitBytes()).isEqualTo(PAYMENTS.getMaxWindowBytes());
+  }
+
+  @Test
+  void recordAnswer_slowRequest_keepsLimit() {
+    SendWindow window = new SendWindow(REQUESTS);
+    window.recordAnswer(500, 10 * TARGET_ROUND_TRIP_NANOS);
+    assertThat(window.getLimitBytes()).isEqualTo(REQUESTS.getMaxWindowBytes());
+  }
+
+  @ParameterizedTest
+  @EnumSource(TrafficClass.class)
+  void recordFailure_threeShortRoundTripsFollow_returnsFromMinimumToMaximum(
+      TrafficClass trafficClass) {
+    SendWindow window = new SendWindow(trafficClass);
+    window.recordFailure();
+    assertThat(window.getLimitBytes()).isEqualTo(trafficClass.getMinWindowBytes());
+    for (int round = 0; round < 3; round++) {
+      window.recordAnswer(window.getLimitBytes(), SHORT_ROUND_TRIP_NANOS);
+    }
+    assertThat(window.getLimitBytes()).isEqualTo(trafficClass.getMaxWindowBytes());
+  }
+}
