@@ -40,8 +40,8 @@ public final class BankConnection implements AutoCloseable {
   private final SslContext phoneTls;
   private final ClusterAdmin admin;
   private final Topology topology;
-  private final GatewayClient publicClient;
   private final GatewayClient bankClient;
+  private volatile GatewayClient publicClient;
 
   public BankConnection(ClusterDirectory directory) throws IOException {
     bankId = GatewayClients.load(directory.configFile()).bankId();
@@ -77,6 +77,12 @@ public final class BankConnection implements AutoCloseable {
   /** Returns the client of the public listener for untimed work. */
   public GatewayClient getPublicClient() {
     return publicClient;
+  }
+
+  /** Closes the idle connections that set-up has left on the gateways. No call may be running. */
+  public void replacePublicClient() {
+    publicClient.close();
+    publicClient = createPublicClient(ConnectionProfile.UNTIMED);
   }
 
   public GatewayClient getBankClient() {

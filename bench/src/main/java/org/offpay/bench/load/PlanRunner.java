@@ -55,6 +55,7 @@ public final class PlanRunner {
   public RunResult run(Task concurrentTask) throws IOException, InterruptedException {
     UploadLog uploadLog = history.addUploadLog(history.plan().timedUploads());
     Optional<SharedInstant> fixedStart = prepareLoad();
+    connection.replacePublicClient();
     MeasurementWindow window = new MeasurementWindow(fixture.getMeter());
     List<Long> initialTerms = readTerms();
     long retentionMillis = PolicyOverride.fetchPolicy(connection).policy().retentionMillis();
