@@ -3,6 +3,7 @@ package org.offpay.rpc.shard;
 import io.netty.channel.EventLoop;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -14,10 +15,12 @@ import java.util.function.IntSupplier;
 
 /**
  * Sends the queued work of all shards in one pass on one event loop, so that everything for a node
- * shares one socket write. {@link WritePacer} spaces the passes.
+ * shares one socket write. {@link WritePacer} spaces the passes, and a pass skips the nodes that
+ * have a backlog.
  */
 final class Dispatcher {
   private static final long CHECK_INTERVAL_MILLIS = 100;
+  private static final long DEFERRAL_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** A call to a node rather than to a shard. {@code sender} returns its item count. */
   record NodeCall(int nodeId, IntSupplier sender) {}
@@ -61,13 +64,22 @@ final class Dispatcher {
       return;
     }
     isDispatchRequested.set(false);
+    Set<Integer> deferredNodeIds = findDeferredNodes(nowNanos);
     Set<Integer> writtenNodeIds = new HashSet<>();
     int itemCount = 0;
-    for (NodeCall call = nodeCalls.poll(); call != null; call = nodeCalls.poll()) {
-      itemCount += call.sender().getAsInt();
-      writtenNodeIds.add(call.nodeId());
+    for (Iterator<NodeCall> iterator = nodeCalls.iterator(); iterator.hasNext(); ) {
+      NodeCall call = iterator.next();
+      if (!deferredNodeIds.contains(call.nodeId())) {
+        iterator.remove();
+        itemCount += call.sender().getAsInt();
+        writtenNodeIds.add(call.nodeId());
+      }
     }
     for (ShardRoute route : routes) {
+      if (deferredNodeIds.contains(route.getLeader().getTargetId())) {
+        scheduleRetry(DEFERRAL_CHECK_INTERVAL_NANOS);
+        continue;
+      }
       for (ShardQueue queue : route.getQueues()) {
         int sentCount = queue.dispatch(nowNanos);
         if (sentCount > 0) {
@@ -79,6 +91,16 @@ final class Dispatcher {
     }
     pacer.recordDispatch(nowNanos, writtenNodeIds.size(), itemCount);
     scheduleCheck();
+  }
+
+  private Set<Integer> findDeferredNodes(long nowNanos) {
+    Set<Integer> nodeIds = new HashSet<>();
+    for (ShardRoute route : routes) {
+      if (route.getQueue(TrafficClass.PAYMENTS).shouldDeferWrites(nowNanos)) {
+        nodeIds.add(route.getLeader().getTargetId());
+      }
+    }
+    return nodeIds;
   }
 
   private void scheduleRetry(long delayNanos) {

@@ -30,16 +30,26 @@ final class ShardQueue {
   private static final long OVERLOAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  private static final long BACKLOG_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(125);
+  private static final long BACKLOG_WRITE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  /** A write of this size costs the leader less than the payments in it. */
+  private static final int MAX_DEFERRED_BYTES = 128 << 10;
+
   /** One call to one node. Compared by identity. */
   private final class Attempt {
     final List<Operation<?>> operations = new ArrayList<>(1);
     final int nodeId = leader.getTargetId();
     final long generation = leader.getGeneration();
-    final long startNanos = System.nanoTime();
+    final long startNanos;
     long timeoutNanos;
     int bodyBytes;
     int chargedBytes;
     int inFlightBytesAtStart;
+
+    Attempt(long startNanos) {
+      this.startNanos = startNanos;
+    }
 
     void add(Operation<?> operation) {
       operations.add(operation);
@@ -100,13 +110,31 @@ final class ShardQueue {
     return selectSource().isEmpty() ? 0 : Math.max(0, resumeNanos - nowNanos);
   }
 
+  /**
+   * Returns whether the leader is late with an answer, so that another small write would only take
+   * CPU from its backlog. See journal/overload.md.
+   */
+  boolean shouldDeferWrites(long nowNanos) {
+    long maxAgeNanos = 0;
+    long minAgeNanos = Long.MAX_VALUE;
+    for (Attempt attempt : attempts) {
+      if (attempt.nodeId == leader.getTargetId()) {
+        maxAgeNanos = Math.max(maxAgeNanos, nowNanos - attempt.startNanos);
+        minAgeNanos = Math.min(minAgeNanos, nowNanos - attempt.startNanos);
+      }
+    }
+    return maxAgeNanos > BACKLOG_AGE_NANOS
+        && minAgeNanos < BACKLOG_WRITE_INTERVAL_NANOS
+        && queuedBytes.get() - inFlightBytes < MAX_DEFERRED_BYTES;
+  }
+
   /** Sends as much as the window allows, and returns the number of payments or requests. */
   int dispatch(long nowNanos) {
     int sentCount = 0;
     while (nowNanos - resumeNanos >= 0
         && inFlightBytes < window.getLimitBytes()
         && !selectSource().isEmpty()) {
-      Attempt attempt = takeBatch();
+      Attempt attempt = takeBatch(nowNanos);
       sendAttempt(attempt);
       sentCount +=
           trafficClass == TrafficClass.REQUESTS ? 1 : attempt.bodyBytes / Decision.PAYMENT_LENGTH;
@@ -118,8 +146,8 @@ final class ShardQueue {
     return retried.isEmpty() ? submitted : retried;
   }
 
-  private Attempt takeBatch() {
-    Attempt attempt = new Attempt();
+  private Attempt takeBatch(long nowNanos) {
+    Attempt attempt = new Attempt(nowNanos);
     int maxBytes =
         Math.min(trafficClass.getMaxBatchBytes(), window.getLimitBytes() - inFlightBytes);
     Operation<?> next;
