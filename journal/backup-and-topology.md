@@ -38,3 +38,18 @@ the leader is one that stays, and then publishes the target.
 Revoking superseded certificates before every host has its new file would cut nodes off, and the
 repair needs the shard that those nodes hold. So the command first makes a TLS handshake with every
 server and compares serial numbers.
+
+## Finding shard 0 after it has moved
+
+The topology is stored on shard 0, and names shard 0's replicas. A server that missed a move of all of them had to be replaced.
+A node with a new disk had the same problem, because it falls back to the topology that `init` wrote.
+
+| Option | Verdict |
+|---|---|
+| Former replicas redirect callers | They are usually the nodes that were removed. |
+| Always adopt the newest version that any node reports | Any stolen node could then undo revocations everywhere. |
+| Sign the topology with the root key | Closes that gap, but `rebalance` and `add-shards` would need the offline key. |
+| Ask the other nodes only while shard 0 does not answer | Chosen (`7a56c15`): 2 s after a start, otherwise after 30 s. |
+
+In a cluster grown from 3 to 7 nodes, a wiped node that knew only its first two peers, one of them removed, adopted the current
+topology 2 s after its start, and deleted the two empty replicas that the old topology had made it create.

@@ -62,6 +62,32 @@ We also blamed the nodes for the benchmark's set-up rate of 10,000 allowance iss
 on three replicas. That rate matches the generator's closed loop at the time: 768 calls in flight, each with two paced round trips
 of about 35 ms.
 
+## Margin for the import
+
+On 24 otherwise idle CPUs, a million wallets took 19 to 20 s, of which the single-threaded validation pass and JVM start took
+5.5 to 6.5 s. Regular expressions were most of that pass. A fast path for plain amounts would have been a second parser, so rows
+are now parsed in concurrent batches and checked for duplicates in file order (`83a6f90`). Six million then took 93 s.
+
+The rest is bound by the apply threads, at 32 microseconds per funded wallet: CBOR encoding 22%, decoding 21%, RocksDB lookups 20%.
+No single call dominates. With 3 shards there are 3 such threads on a node.
+
+## An import must not delay payments
+
+Nobody had timed payments during an import. At 60,000 uploads/s, importing 400,000 wallets broke the 250 ms target. The proposer
+already lets payments pass queued commands, so we suspected the RPC threads, on which each batch is a burst of 4,000 calls.
+
+| Rows in flight | Worst p99 of a second (118 ms without an import) | That import | A million wallets, idle cluster |
+|---|---|---|---|
+| 8 batches of 4,000 | 306, 301 ms | 8.6, 9.2 s | 17.8, 16.9 s |
+| 16 of 1,000 | 315 ms | 8.9 s | |
+| 8 of 1,000 | 209 ms | 10.9 s | 20.2, 20.1 s |
+| 16 of 500 | | | 22.6, 22.9 s |
+| 8 of 4,000, run in slices of 500 while the gateway submits payments | 174, 148, 154 ms | 11.8, 12.3, 12.5 s | as the first row |
+
+Smaller batches cost an idle import 15 to 30%, and do nothing about other clients of the API. So the gateway decides (`BatchPacer`):
+only it knows whether payments are flowing. The last row was measured after other changes to nodes and gateways, with 91 to 118 ms
+between the imports.
+
 ## Auditing a truncated feed
 
 Escrow can always be recomputed, because an unretired allowance pins its events. Balances need a starting point.
