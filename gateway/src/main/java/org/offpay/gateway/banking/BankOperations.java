@@ -2,6 +2,7 @@ package org.offpay.gateway.banking;
 
 /** All operations of the JSON APIs, grouped by resource. */
 public record BankOperations(
+    BatchPacer batches,
     BankContext context,
     Policies policies,
     Wallets wallets,
@@ -20,6 +21,8 @@ public record BankOperations(
     Wallets wallets = new Wallets(context);
     Payments payments = new Payments(context);
     return new BankOperations(
+        new BatchPacer(
+            () -> context.ledger().getShardClient().hasRecentPayments(), context.workers()),
         context,
         policies,
         wallets,

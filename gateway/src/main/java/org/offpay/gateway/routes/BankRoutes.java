@@ -8,6 +8,7 @@ import org.offpay.api.bank.DepositResults;
 import org.offpay.api.bank.RegistrationResults;
 import org.offpay.api.history.StatementPage;
 import org.offpay.gateway.banking.BankOperations;
+import org.offpay.gateway.banking.BatchPacer;
 import org.offpay.gateway.banking.ConsumerRegistry;
 import org.offpay.gateway.banking.Enrolments;
 import org.offpay.gateway.banking.LedgerSnapshots;
@@ -19,8 +20,8 @@ final class BankRoutes {
   private BankRoutes() {}
 
   static void addRoutes(RouteTable routes, BankOperations bank) {
-    addWalletRoutes(routes, bank.wallets(), bank.enrolments());
-    addTransactionRoutes(routes, bank.transactions());
+    addWalletRoutes(routes, bank.wallets(), bank.enrolments(), bank.batches());
+    addTransactionRoutes(routes, bank.transactions(), bank.batches());
     addHistoryRoutes(routes, bank);
     addSnapshotRoutes(routes, bank.snapshots());
     addConsumerRoutes(routes, bank.consumers());
@@ -37,13 +38,15 @@ final class BankRoutes {
         request -> bank.compensations().compensatePayee(request.parseBody().signedPayment()));
   }
 
-  private static void addWalletRoutes(RouteTable routes, Wallets wallets, Enrolments enrolments) {
+  private static void addWalletRoutes(
+      RouteTable routes, Wallets wallets, Enrolments enrolments, BatchPacer pacer) {
     routes.addRoute(
         BankEndpoints.REGISTER_WALLET, request -> wallets.registerWallet(request.parseBody()));
     routes.addRoute(
         BankEndpoints.REGISTER_WALLETS,
         request ->
-            ErrorMapping.executeBatch(request.parseBody().registrations(), wallets::registerWallet)
+            ErrorMapping.executeBatch(
+                    pacer, request.parseBody().registrations(), wallets::registerWallet)
                 .thenApply(RegistrationResults::new));
     routes.addRoute(
         BankEndpoints.FIND_WALLET,
@@ -61,13 +64,15 @@ final class BankRoutes {
         request -> enrolments.createCode(request.getWallet(), request.parseBody()));
   }
 
-  private static void addTransactionRoutes(RouteTable routes, Transactions transactions) {
+  private static void addTransactionRoutes(
+      RouteTable routes, Transactions transactions, BatchPacer pacer) {
     routes.addRoute(
         BankEndpoints.DEPOSIT, request -> transactions.depositFunds(request.parseBody()));
     routes.addRoute(
         BankEndpoints.DEPOSIT_BATCH,
         request ->
-            ErrorMapping.executeBatch(request.parseBody().deposits(), transactions::depositFunds)
+            ErrorMapping.executeBatch(
+                    pacer, request.parseBody().deposits(), transactions::depositFunds)
                 .thenApply(DepositResults::new));
     routes.addRoute(
         BankEndpoints.WITHDRAW, request -> transactions.withdrawFunds(request.parseBody()));

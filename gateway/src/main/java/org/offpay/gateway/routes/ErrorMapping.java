@@ -10,6 +10,7 @@ import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.Problem;
 import org.offpay.api.bank.BatchItem;
+import org.offpay.gateway.banking.BatchPacer;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.rpc.Futures;
@@ -48,11 +49,11 @@ final class ErrorMapping {
    * outcome fails the whole batch, which the client then repeats.
    */
   static <Q, R> CompletableFuture<List<BatchItem<R>>> executeBatch(
-      List<Q> requests, Function<Q, CompletableFuture<R>> operation) {
-    return Futures.collectResults(
-        requests.stream()
-            .map(request -> operation.apply(request).handle(ErrorMapping::toBatchItem))
-            .toList());
+      BatchPacer pacer, List<Q> requests, Function<Q, CompletableFuture<R>> operation) {
+    Function<Q, CompletableFuture<BatchItem<R>>> executeItem =
+        request -> operation.apply(request).handle(ErrorMapping::toBatchItem);
+    return pacer.executeBatch(
+        requests, slice -> Futures.collectResults(slice.stream().map(executeItem).toList()));
   }
 
   private static <R> BatchItem<R> toBatchItem(@Nullable R result, @Nullable Throwable error) {

@@ -52,7 +52,7 @@ class RouteTableTest {
   void mountRoutes_bothListeners_matchOpenApiDocument() throws IOException {
     BankOperations uncalled =
         new BankOperations(
-            null, null, null, null, null, null, null, null, null, null, null, null, null);
+            null, null, null, null, null, null, null, null, null, null, null, null, null, null);
     PublicRoutes.addRoutes(routes, uncalled);
     BankRoutes.addRoutes(routes, uncalled);
     routes.mountRoutes(router);

@@ -37,6 +37,7 @@ public final class ShardClient implements AutoCloseable {
   /** Covers several elections. */
   public static final long DEFAULT_TIMEOUT_MILLIS = 5_000;
 
+  private static final long RECENT_PAYMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long STATUS_TIMEOUT_MILLIS = 2_000;
   private static final long STATUS_RETRY_DELAY_MILLIS = 100;
 
@@ -47,6 +48,7 @@ public final class ShardClient implements AutoCloseable {
 
   private volatile Topology topology;
   private volatile boolean isClosed;
+  private volatile long lastPaymentNanos = System.nanoTime() - RECENT_PAYMENT_NANOS;
 
   /** {@code peerAddresses} overrides, by node id, the addresses in {@code topology}. */
   public ShardClient(Transport transport, Topology topology, Map<Integer, Address> peerAddresses) {
@@ -81,11 +83,17 @@ public final class ShardClient implements AutoCloseable {
    */
   public CompletableFuture<long[]> submitPayments(
       int shard, byte[] payments, boolean spooled, long timeoutMillis) {
+    lastPaymentNanos = System.nanoTime();
     int paymentCount = ShardMessages.validatePayments(shard, ByteBuffer.wrap(payments));
     return submitOperation(
         shard,
         spooled ? TrafficClass.SPOOLED_PAYMENTS : TrafficClass.PAYMENTS,
         new Operation<>(payments, timeoutMillis, answer -> readDecisions(answer, paymentCount)));
+  }
+
+  /** Returns whether payments are being submitted, so that bulk work should yield to them. */
+  public boolean hasRecentPayments() {
+    return System.nanoTime() - lastPaymentNanos < RECENT_PAYMENT_NANOS;
   }
 
   public <R> CompletableFuture<R> call(int shard, ShardRequest<R> request) {
