@@ -53,7 +53,7 @@ public record WarmUp(
   private static final int CACHE_CAPACITY = WarmUpClient.PACKET_COUNT / 4;
 
   /** Takes each request's methods past the optimizing compiler's threshold of 5,000 calls. */
-  private static final int ROUND_COUNT = 800;
+  private static final int ROUND_COUNT = 200;
 
   /** Stops early after {@code maxDuration}, and returns the percentage that was completed. */
   public int sendRequests(Duration maxDuration) throws IOException {

@@ -36,9 +36,11 @@ final class WarmUpClient implements AutoCloseable {
   static final int PACKET_COUNT = 1024;
 
   private static final long ROUND_TIMEOUT_SECONDS = 30;
-  private static final int UPLOADS_PER_ROUND = 16;
-  private static final int READS_PER_ROUND = 8;
-  private static final int HANDSHAKES_PER_ROUND = 2;
+
+  // A round waits about 20 ms for paced writes and polls, so small rounds leave the compiler idle.
+  private static final int UPLOADS_PER_ROUND = 64;
+  private static final int READS_PER_ROUND = 32;
+  private static final int HANDSHAKES_PER_ROUND = 8;
   private static final int MAX_PACKETS_PER_UPLOAD = 8;
   private static final int DAMAGED_PACKET_INTERVAL = 40;
 
