@@ -62,6 +62,7 @@ public final class RateSearch {
     } while (result.hasPassed()
         && failedRate > sustainedRate * RESOLUTION_FACTOR
         && trials.size() < MAX_TRIAL_COUNT);
+    progress.reportStep("highest sustained rate: " + Math.round(sustainedRate) + " uploads/s");
     return result.withDetail("sustained_uploads_per_s", sustainedRate).withDetail("trials", trials);
   }
 
