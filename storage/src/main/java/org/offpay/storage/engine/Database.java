@@ -131,8 +131,15 @@ public final class Database implements AutoCloseable {
             rowSource.accept(writer);
             if (writer.finishFile()) {
               ingestOptions.setMoveFiles(true).setWriteGlobalSeqno(false);
-              database.ingestExternalFile(
-                  handles.get(table), List.of(file.toString()), ingestOptions);
+              // Without a snapshot, a file that overlaps no row gets sequence number 0, and
+              // compaction does not protect the rows of a later snapshot with that number.
+              Snapshot snapshot = database.getSnapshot();
+              try {
+                database.ingestExternalFile(
+                    handles.get(table), List.of(file.toString()), ingestOptions);
+              } finally {
+                database.releaseSnapshot(snapshot);
+              }
               // A leftover link would let the next writer truncate a live table file.
               Files.deleteIfExists(file);
             }
