@@ -151,7 +151,7 @@ final class SnapshotQueries {
     long withdrawals;
 
     void addAccount(byte[] value) {
-      Account account = Cbor.decode(value, Account.class);
+      Account account = AccountCodec.decode(value);
       accountCount++;
       balance = Math.addExact(balance, account.balance());
       deposits = Math.addExact(deposits, account.depositTotal());

@@ -64,14 +64,14 @@ final class Wallets {
   }
 
   Account getAccount(WalletId wallet) {
-    Account account = Rows.read(rows, Table.ACCOUNT.createKey(wallet.value()), Account.class);
-    return account == null ? Account.EMPTY : account;
+    byte[] row = rows.get(Table.ACCOUNT.createKey(wallet.value()));
+    return row == null ? Account.EMPTY : AccountCodec.decode(row);
   }
 
   /** Applies {@code change}, which may refuse, and returns the account as it was before. */
   Account updateAccount(WalletId wallet, UnaryOperator<Account> change) {
     Account previous = getAccount(wallet);
-    rows.put(Table.ACCOUNT.createKey(wallet.value()), Cbor.encode(change.apply(previous)));
+    rows.put(Table.ACCOUNT.createKey(wallet.value()), AccountCodec.encode(change.apply(previous)));
     return previous;
   }
 }

@@ -1,0 +1,32 @@
+package org.offpay.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+import org.offpay.ledger.api.Cbor;
+
+class AccountCodecTest {
+  @Property(seed = "1")
+  void encodeAndDecode_fieldsAroundEveryPowerOfTwo_agreeWithCbor(
+      @ForAll("createAccounts") Account account) {
+    assertThat(AccountCodec.encode(account)).isEqualTo(Cbor.encode(account));
+    assertThat(AccountCodec.decode(Cbor.encode(account))).isEqualTo(account);
+  }
+
+  @Provide
+  Arbitrary<Account> createAccounts() {
+    return Arbitraries.integers()
+        .between(0, 62)
+        .flatMap(bit -> Arbitraries.longs().between((1L << bit) - 1, (1L << bit) + 9))
+        .array(long[].class)
+        .ofSize(5)
+        .map(
+            fields ->
+                new Account(
+                    fields[0], fields[1], fields[2], Math.max(fields[3], fields[4]), fields[4]));
+  }
+}
