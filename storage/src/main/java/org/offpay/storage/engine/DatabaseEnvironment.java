@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
@@ -19,7 +20,15 @@ import org.rocksdb.RocksDB;
 public final class DatabaseEnvironment implements AutoCloseable {
   private static final long BLOCK_CACHE_BYTES = 256L << 20;
   private static final int BLOOM_BITS_PER_KEY = 10;
-  private static final int SORTED_RUNS_BEFORE_COMPACTION = 8;
+
+  /**
+   * Merges sorted runs of similar size as soon as there are four. By default they would wait for a
+   * limit on all runs, and so a bulk import would leave its compactions to the next storm.
+   */
+  private static final int MIN_MERGE_WIDTH = 4;
+
+  private static final int SIZE_TOLERANCE_PERCENT = 30;
+  private static final int MAX_SORTED_RUNS = 16;
 
   static {
     RocksDB.loadLibrary();
@@ -61,19 +70,24 @@ public final class DatabaseEnvironment implements AutoCloseable {
       format.setFilterPolicy(bloomFilter);
     }
     // The archive indexes grow with every payment, so their filters are paged through the cache.
-    // Those
-    // of the rows stay resident, because a registration looks up several absent keys.
+    // Those of the rows stay resident, because a registration looks up several absent keys.
     if (table != Table.ROWS) {
       format
           .setCacheIndexAndFilterBlocks(true)
           .setIndexType(IndexType.kTwoLevelIndexSearch)
           .setPartitionFilters(true);
     }
-    return new ColumnFamilyOptions()
+    // The Java API has no setter for max_read_amp.
+    Properties properties = new Properties();
+    properties.setProperty(
+        "compaction_options_universal",
+        "{min_merge_width=%s;size_ratio=%s;max_read_amp=%s}"
+            .formatted(MIN_MERGE_WIDTH, SIZE_TOLERANCE_PERCENT, MAX_SORTED_RUNS));
+    return ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)
         .setTableFormatConfig(format)
         // Tiered compaction rewrites a row fewer times than leveled compaction.
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
-        .setLevel0FileNumCompactionTrigger(SORTED_RUNS_BEFORE_COMPACTION)
+        .setLevel0FileNumCompactionTrigger(MIN_MERGE_WIDTH)
         .setCompressionType(
             table == Table.ROWS ? CompressionType.LZ4_COMPRESSION : CompressionType.NO_COMPRESSION);
   }
