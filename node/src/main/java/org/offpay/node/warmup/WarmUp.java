@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class WarmUp {
   private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
   private static final int PAYER_COUNT = 500;
-  private static final int SERIAL_COUNT = 10;
+  private static final int SERIAL_COUNT = 70;
 
   private static final int COPY_INTERVAL = 5;
 

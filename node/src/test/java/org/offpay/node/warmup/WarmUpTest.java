@@ -13,7 +13,8 @@ class WarmUpTest {
   void settlePayments_newDirectory_settlesEveryPaymentAndLeavesNoFiles(@TempDir Path directory)
       throws IOException {
     try (DatabaseEnvironment environment = new DatabaseEnvironment()) {
-      assertThat(WarmUp.settlePayments(environment, directory.resolve("warm-up"))).isEqualTo(5_000);
+      assertThat(WarmUp.settlePayments(environment, directory.resolve("warm-up")))
+          .isEqualTo(35_000);
     }
     assertThat(directory).isEmptyDirectory();
   }
