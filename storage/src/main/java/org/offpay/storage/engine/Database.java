@@ -245,12 +245,12 @@ public final class Database implements AutoCloseable {
       runNative(
           "scan rows",
           () -> {
-            // An audit scans every pinned row once, which must not evict the working set.
+            // An audit or a sweep reads a whole table once, which must not fill the block cache.
             try (Slice upperBound = new Slice(toKey);
                 ReadOptions options =
                     new ReadOptions()
                         .setSnapshot(snapshot)
-                        .setFillCache(snapshot == null)
+                        .setFillCache(snapshot == null && fromKey.length > 0)
                         .setIterateUpperBound(upperBound);
                 RocksIterator iterator = database.newIterator(handle, options)) {
               iterator.seek(fromKey);
