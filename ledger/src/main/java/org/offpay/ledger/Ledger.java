@@ -95,6 +95,21 @@ public final class Ledger {
   }
 
   /**
+   * Returns true if no payment is a copy of a recorded one, and false if that cannot be shown
+   * without waiting for the lock or the disk.
+   */
+  public boolean tryExcludeCopies(ByteBuffer payments) {
+    if (!lock.tryLock()) {
+      return false;
+    }
+    try {
+      return callLocked(() -> shard.settlement.areAllUndecided(new PaymentView(payments)));
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /**
    * Returns the packed decision for each payment that is a copy of a recorded one, and {@link
    * Decision#NONE} for those that must go through the log. Recorded decisions are immutable, so
    * this needs no read index.

@@ -63,6 +63,20 @@ final class Settlement {
     return indexes.toIntArray();
   }
 
+  /**
+   * Returns whether each payment has an undecided serial of a live allowance. Reads only memory.
+   */
+  boolean areAllUndecided(PaymentView payments) {
+    for (int index = 0; index < payments.getCount(); index++) {
+      PaymentView payment = moveWithPrefetch(payments, index);
+      AllowanceRow allowance = live.find(payment.getPayer(), payment.getSerial());
+      if (allowance == null || allowance.isDecided(payment.getSerial())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private PaymentView moveWithPrefetch(PaymentView payments, int index) {
     if (index % PREFETCH_COUNT == 0) {
       live.prefetchRows(payments, index, Math.min(index + PREFETCH_COUNT, payments.getCount()));

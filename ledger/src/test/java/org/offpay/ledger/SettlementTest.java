@@ -177,6 +177,15 @@ class SettlementTest {
   }
 
   @Test
+  void tryExcludeCopies_batchWithAndWithoutACopy_isTrueOnlyWithout() {
+    ByteBuffer batch =
+        ByteBuffer.allocate(2 * Decision.PAYMENT_LENGTH).put(createNext(first, 1, 1).bytes());
+
+    assertThat(shard.ledger.tryExcludeCopies(batch.duplicate().flip())).isTrue();
+    assertThat(shard.ledger.tryExcludeCopies(batch.put(first.bytes()).flip())).isFalse();
+  }
+
+  @Test
   void decide_manyConflicts_keepsBoundedEvidenceAndBlocksTheWallet() {
     for (int nonce = 1; nonce <= 20; nonce++) {
       shard.settle(first.withField(NONCE_OFFSET, nonce));

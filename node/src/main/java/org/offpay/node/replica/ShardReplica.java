@@ -23,6 +23,7 @@ import org.offpay.consensus.RaftGroup;
 import org.offpay.consensus.RaftHost;
 import org.offpay.consensus.ReplicaUnavailableException;
 import org.offpay.ledger.Ledger;
+import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.FlushOutbox;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.Reply;
@@ -54,6 +55,9 @@ public final class ShardReplica implements AutoCloseable {
   private static final long TICK_INTERVAL_MILLIS = 1_000;
   private static final long CUT_POLL_INTERVAL_MILLIS = 20;
   private static final int MAX_CUT_POLLS = 150;
+
+  /** Checking this many payments on the network thread costs about as much as waking another. */
+  private static final int MAX_INLINE_CHECK_PAYMENTS = 512;
 
   private final int shard;
   private final ReplicaResources resources;
@@ -128,6 +132,11 @@ public final class ShardReplica implements AutoCloseable {
           requireLeader();
           byte[] copy = new byte[payments.remaining()];
           payments.get(copy);
+          int paymentCount = copy.length / Decision.PAYMENT_LENGTH;
+          if (paymentCount <= MAX_INLINE_CHECK_PAYMENTS
+              && stateMachine.getLedger().tryExcludeCopies(ByteBuffer.wrap(copy))) {
+            return proposer.submitPayments(copy, new long[paymentCount]);
+          }
           return readLedger(
                   ledger -> ledger.findStoredDecisions(ByteBuffer.wrap(copy)),
                   resources.copyExecutor)
