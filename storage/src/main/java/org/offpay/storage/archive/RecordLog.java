@@ -3,6 +3,7 @@ package org.offpay.storage.archive;
 import static org.offpay.ledger.api.feed.FeedCodec.RECORD_LENGTH;
 
 import java.io.IOException;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -40,8 +41,8 @@ public final class RecordLog implements AutoCloseable {
   private long submittedPosition;
   private long writtenPosition;
 
-  /** The first position that the ring still holds. Guarded by {@link #ring}. */
-  private long ringStartPosition;
+  /** The first position that the ring still holds. */
+  private volatile long ringStartPosition;
 
   /** Opens the segments in {@code directory}, whose records end before {@code endPosition}. */
   public RecordLog(
@@ -105,17 +106,19 @@ public final class RecordLog implements AutoCloseable {
     if (chunkWrites.size() == RING_CHUNK_COUNT) {
       // The next append reuses the oldest chunk.
       writer.awaitWrite(chunkWrites.remove());
-      synchronized (ring) {
-        ringStartPosition = endPosition - (RING_CHUNK_COUNT - 1L) * chunkSlotCount;
-      }
+      ringStartPosition = endPosition - (RING_CHUNK_COUNT - 1L) * chunkSlotCount;
+      VarHandle.storeStoreFence();
     }
   }
 
   byte @Nullable [] readRecord(long position) {
-    synchronized (ring) {
+    if (position >= ringStartPosition) {
+      int offset = getRingOffset(Objects.checkIndex(position, endPosition));
+      byte[] record = Arrays.copyOfRange(ring, offset, offset + RECORD_LENGTH);
+      // As in a sequence lock, the copy is valid if its slot has not been released since.
+      VarHandle.loadLoadFence();
       if (position >= ringStartPosition) {
-        int offset = getRingOffset(Objects.checkIndex(position, endPosition));
-        return Arrays.copyOfRange(ring, offset, offset + RECORD_LENGTH);
+        return record;
       }
     }
     try {

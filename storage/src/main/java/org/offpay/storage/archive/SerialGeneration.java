@@ -14,15 +14,57 @@ final class SerialGeneration {
   private final EntryColumns entries;
 
   /**
-   * An open-addressing hash table of entry index + 1. Only copies are looked up, so readers fill it
-   * on demand and the apply thread never pays for its cache misses. Guarded by this.
+   * Only copies are looked up, so readers fill the table on demand and the apply thread never pays
+   * for its cache misses.
    */
-  private int[] slots = {};
+  private volatile HashTable table;
 
-  private int hashedCount;
+  /**
+   * An open-addressing table over {@code prefix}. A slot is entry index + 1, with the hash's bits
+   * above the table's mask, which reject most other entries without reading them. A later table may
+   * share the slots and add entries.
+   */
+  private record HashTable(int[] slots, EntryColumns.Prefix prefix) {
+    long findPosition(long payer, long serial) {
+      long[][] columns = prefix.columns();
+      int hash = hashEntry(payer, serial);
+      int mask = slots.length - 1;
+      for (int slot = hash & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
+        int index = (slots[slot] ^ (hash & ~mask)) - 1;
+        if (index >= 0
+            && index < prefix.count()
+            && columns[PAYER][index] == payer
+            && columns[SERIAL][index] == serial) {
+          return columns[POSITION][index];
+        }
+      }
+      return Archive.NO_POSITION;
+    }
+
+    HashTable extendTo(EntryColumns.Prefix longer) {
+      long[][] columns = longer.columns();
+      int slotCount = HashCommon.nextPowerOfTwo(2 * columns[PAYER].length);
+      int[] extended = slotCount == slots.length ? slots : new int[slotCount];
+      int mask = slotCount - 1;
+      for (int index = extended == slots ? prefix.count() : 0; index < longer.count(); index++) {
+        int hash = hashEntry(columns[PAYER][index], columns[SERIAL][index]);
+        int slot = hash & mask;
+        while (extended[slot] != 0) {
+          slot = (slot + 1) & mask;
+        }
+        extended[slot] = (hash & ~mask) | (index + 1);
+      }
+      return new HashTable(extended, longer);
+    }
+
+    private static int hashEntry(long payer, long serial) {
+      return (int) HashCommon.mix(HashCommon.mix(payer) + serial);
+    }
+  }
 
   SerialGeneration(int maxEntryCount) {
     entries = new EntryColumns(POSITION + 1, maxEntryCount);
+    table = new HashTable(new int[1], entries.getPrefix());
   }
 
   void addEntry(long payer, long serial, long position) {
@@ -38,19 +80,13 @@ final class SerialGeneration {
     return entries.getCount();
   }
 
-  synchronized long findPosition(long payer, long serial) {
-    EntryColumns.Prefix prefix = entries.getPrefix();
-    long[] payers = prefix.columns()[PAYER];
-    long[] serials = prefix.columns()[SERIAL];
-    if (slots.length < 2 * payers.length) {
-      slots = new int[HashCommon.nextPowerOfTwo(2 * payers.length)];
-      hashedCount = 0;
+  long findPosition(long payer, long serial) {
+    if (table.prefix().count() < entries.getCount()) {
+      synchronized (this) {
+        table = table.extendTo(entries.getPrefix());
+      }
     }
-    for (; hashedCount < prefix.count(); hashedCount++) {
-      slots[findSlot(payers, serials, payers[hashedCount], serials[hashedCount])] = hashedCount + 1;
-    }
-    int index = slots[findSlot(payers, serials, payer, serial)] - 1;
-    return index < 0 ? Archive.NO_POSITION : prefix.columns()[POSITION][index];
+    return table.findPosition(payer, serial);
   }
 
   void collectPositions(
@@ -73,16 +109,5 @@ final class SerialGeneration {
     groups.visitGroups(
         (payer, fromIndex, toIndex) ->
             SerialRows.writeRows(payer, serials, positions, fromIndex, toIndex, writer));
-  }
-
-  /** Returns the slot that holds the pair, or the empty slot where it belongs. */
-  private int findSlot(long[] payers, long[] serials, long payer, long serial) {
-    int mask = slots.length - 1;
-    int slot = (int) HashCommon.mix(HashCommon.mix(payer) + serial) & mask;
-    while (slots[slot] != 0
-        && (payers[slots[slot] - 1] != payer || serials[slots[slot] - 1] != serial)) {
-      slot = (slot + 1) & mask;
-    }
-    return slot;
   }
 }
