@@ -6,4 +6,8 @@ import org.offpay.bench.report.Report.FaultFigures;
 import org.offpay.bench.report.TrafficStatistics;
 
 /** What a timed load yields besides its history. */
-record LoadResult(TrafficStatistics statistics, List<FaultFigures> faults, List<Outage> outages) {}
+record LoadResult(
+    TrafficStatistics statistics,
+    List<FaultFigures> faults,
+    List<Outage> outages,
+    double cryptoUnderLoadMicros) {}

@@ -81,7 +81,7 @@ public final class PlanRunner {
             load.faults(),
             window.computeFigures(),
             load.statistics().computeFigures(),
-            Map.of());
+            Map.of("crypto_under_load_us", load.cryptoUnderLoadMicros()));
     return new RunResult(report, history, model, load.statistics(), start, endMicros);
   }
 

@@ -3,6 +3,7 @@ package org.offpay.bench.load;
 import static org.offpay.bench.history.HistoryClock.MICROS_PER_SECOND;
 import static org.offpay.bench.history.HistoryClock.NEVER;
 
+import java.util.DoubleSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.offpay.bench.BackgroundTasks;
@@ -45,6 +46,7 @@ final class TimedLoad {
   private final UploadLog uploadLog;
   private final TrafficStatistics statistics;
   private final Pacer pacer;
+  private final DoubleSummaryStatistics cryptoMicros = new DoubleSummaryStatistics();
 
   TimedLoad(RunContext context, GatewayClient client, UploadLog uploadLog, long startMicros) {
     this.context = context;
@@ -74,6 +76,7 @@ final class TimedLoad {
     try (BackgroundTasks tasks = new BackgroundTasks("load")) {
       tasks.startTask(() -> sendMeasuredUploads(window));
       tasks.startTask(() -> sendUploads(selectRequests(false)));
+      tasks.startTask(this::sampleCryptoCost);
       tasks.startTask(this::sendReads);
       tasks.startTask(this::requestAllowances);
       if (fixture.getGenerator().isFirst()) {
@@ -91,7 +94,8 @@ final class TimedLoad {
     }
     sleepUntilSecond(workload.getDurationSeconds());
     summarizeUploads();
-    return new LoadResult(statistics, injector.listFaults(), injector.listOutages());
+    return new LoadResult(
+        statistics, injector.listFaults(), injector.listOutages(), cryptoMicros.getAverage());
   }
 
   private int[] selectRequests(boolean isMeasured) {
@@ -117,6 +121,14 @@ final class TimedLoad {
             UploadOperation.sendRequest(
                 client, history, uploadLog, requests[index], scheduledMicros),
         failure -> violations.add(Check.SETTLEMENT, failure));
+  }
+
+  private void sampleCryptoCost() throws InterruptedException {
+    double durationSeconds = workload.getDurationSeconds();
+    for (double second = Math.min(1, durationSeconds) / 2; second < durationSeconds; second++) {
+      sleepUntilSecond(second);
+      cryptoMicros.accept(fixture.measureCryptoMicros());
+    }
   }
 
   private void sendReads() throws InterruptedException {

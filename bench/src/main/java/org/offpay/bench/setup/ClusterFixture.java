@@ -27,6 +27,7 @@ public final class ClusterFixture implements AutoCloseable {
   private final BankConnection connection;
   private final GeneratorGroup group;
   private final ClusterMeter meter;
+  private final CryptoRoofline cryptoRoofline = new CryptoRoofline();
   private final double cryptoRooflineMicros;
   private Optional<PolicyOverride> policyOverride = Optional.empty();
   private Snapshot baseline = new Snapshot(0, 0, 0, 0);
@@ -40,7 +41,7 @@ public final class ClusterFixture implements AutoCloseable {
     group = new GeneratorGroup(connection, generator);
     meter = new ClusterMeter(connection, target.localCluster());
     progress.reportStep("measuring the crypto roofline");
-    cryptoRooflineMicros = CryptoRoofline.measureMicrosPerPayment();
+    cryptoRooflineMicros = cryptoRoofline.measureFastestRound();
   }
 
   /**
@@ -96,6 +97,11 @@ public final class ClusterFixture implements AutoCloseable {
 
   public ClusterMeter getMeter() {
     return meter;
+  }
+
+  /** Measures one round of the roofline's work under the machine's present load. */
+  public double measureCryptoMicros() {
+    return cryptoRoofline.measureRound();
   }
 
   public double getCryptoRooflineMicros() {
