@@ -15,7 +15,7 @@ Thread CPU time in microseconds, JDK 17, a shared 32-core machine, two runs (the
 | Ed25519 sign, new engine each time | 18 | 40 | |
 | X25519 | not exposed | **35 / 34** | Bouncy Castle: 90 / 119; OpenSSL: 52 / 37 |
 
-Chosen: Corretto for signatures, Conscrypt for X25519, one engine per thread, and `destroy()` after each verification so
+Chosen at first: Corretto for signatures, Conscrypt for X25519, one engine per thread, and `destroy()` after each verification so
 that no handle waits for the collector.
 
 Wrong guesses and dead ends:
@@ -29,15 +29,59 @@ Wrong guesses and dead ends:
 - One signature over a Merkle tree of receipts would save 10%, but gateways form different batches, so copies would
   get different receipts. Batch ECDSA verification would need our own curve code.
 
+## X25519 from Corretto after all
+
+The second dead end above was a wrong conclusion. Corretto 2.5.0, the latest release, registers no X25519 service, but the private
+JNI methods behind its ECDH take any AWS-LC key type. `CorrettoAgreement` calls four of them by reflection (2a7b1f6).
+
+| Microseconds | Conscrypt | Corretto |
+|---|---|---|
+| X25519 alone, a shared 32-core machine, medians of two runs | 42, 42 | 35, 32 |
+| Crypto threads at 30,000 payments/s, two gateways of one run | 141.5 | 132.7 |
+| Roofline, a dedicated 32-core machine, three runs | 115-117 | 107-109 |
+
+The price is a dependency on private methods of a pinned version. If they are missing, Conscrypt is used and a test fails.
+Corretto's main branch has a public X25519, which should replace this when it is released.
+
+Not built:
+
+- Corretto's AES-GCM for HPKE: 0.6 against the JDK's 1.3 us, too little to extend the protocol's provider interface.
+- P-256 through the same private methods. The JCA layer and the DER conversion are 1.5% of a gateway.
+- Multi-buffer AVX-512 code (Intel's `crypto_mb`). We found no Java, Debian 12 or conda-forge package of it, so it was not measured.
+
 ## Agreement
 
 `ProviderAgreementTest` compares the providers on reduced `r`, high and out-of-range `s`, the point at infinity, hybrid,
 compressed and unreduced points, and low-order X25519 points. The native Ed25519 verifier is used only for prime-order
 keys and only to accept; Bouncy Castle decides whatever it refuses.
 
-## The roofline
+## The roofline, and why the same calls are slower under load
 
-`CryptoRoofline` reports the fastest of 50 rounds on one thread of an otherwise idle cluster: 114-116 us on a dedicated
-32-core machine. At 60,000 payments/s there, the crypto threads take 151-162 us a payment, although profiles put about
-90% of their time in the calls that the roofline measures. The probable cause is that the virtual CPUs share physical cores; that
-was not verified. So the ratio of server CPU to the roofline overstates our overhead. It was left strict.
+`CryptoRoofline` reports the fastest of 50 rounds on one thread of an otherwise idle cluster. At 60,000 payments/s the crypto
+threads took 151-162 us a payment against a roofline of 115. The suspects were contention inside the libraries, the clock
+rate, wake-ups and shared physical cores. The VMs have no performance counters and report one thread for each core.
+
+So the three bare calls ran in a loop with no server, in bursts of 32 payments. After each burst a chain of dependent
+multiplications measured the clock. A dedicated 32-core machine, commit 1e756a9, three runs of 1.2 s:
+
+| Threads | Mean us of each run | 10th percentile of bursts | 90th percentile | GHz |
+|---|---|---|---|---|
+| 1 | 106, 109, 112 | 102-103 | 110-147 | 3.0-3.1 |
+| 1, sleeping 4 ms after a burst | 121, 118, 113 | 105-109 | 119-158 | 2.9-3.1 |
+| 8 | 135, 110, 108 | 102-104 | 117-178 | 3.1-3.2 |
+| 16, sleeping 4 ms after a burst | 145, 134, 127 | 106-110 | 166-172 | 3.1 |
+| 16 | 133, 124, 133 | 103-104 | 169-178 | 3.1-3.2 |
+| 32 | 159, 155, 149 | 105-140 | 179-180 | 3.1 |
+
+The clock is constant. The fastest bursts of 16 threads are as fast as one thread's, and on the shared machine even a single
+thread varied between 91 and 150 us, so locks are not the cause. That leaves two virtual CPUs, ours or another tenant's, on
+one physical core, where a burst costs about 175 instead of 103 us. The guest can neither see nor choose that placement.
+
+Two consequences:
+
+- The same work on 8 busy threads is cheaper than on 16 that sleep half the time (gateway-batching.md).
+- The ratio of server CPU to the roofline depends on the host as much as on our code. On the shared machine the roofline
+  of the same providers ranged from 82 to 124 us. Its definition is unchanged, and reports now also have `crypto_under_load_us` (8636eb1).
+
+In a profile of 1e756a9 at 30,000 payments/s, 79% of a gateway is inside AWS-LC, 6% is the rest of HPKE and JCA, 7% is HTTP and
+TLS, and 2% is node links.

@@ -13,6 +13,21 @@ The method is that of gateway-http.md: variants side by side, one run each, in m
 We expected more than 2%, which is within the noise of one run. It stays because it also halves the thread count, and
 gives one measure of overload. The same idea for the JSON routes' pool gained nothing (6.4 against 6.2) and was dropped.
 
+That pool still let every thread sleep whenever the queue ran empty, and sleeping threads are slower (crypto-providers.md).
+Now the last thread to be woken goes back to sleep while there is still a backlog, so the others run without a pause (8d22fce).
+
+| Backlog for each running thread, 30,000 uploads/s a gateway | Context switches/s | Crypto threads |
+|---|---|---|
+| Wake at 4 ms, sleep when empty | 356 | 133.0 |
+| Wake at 20 ms, sleep at 5 ms, in the same run | 47 | 129.2 |
+| **Wake at 12 ms, sleep at 3 ms**, another run, with wallets' requests | 49-53 | 130.6-132.4 |
+
+With one of two gateways at 20 ms, the run's p99 rose from 82 to 113 ms (that run also delayed the event loops). At 12 ms it was 92.
+
+Wallets' requests moved to the same threads in that commit. On their own pool, 275 requests a second cost 3.8 us for each
+upload, or 430 us each, since every one woke two cold threads. That pool now takes 0.3 us; what the crypto threads took
+over is within their noise. Requests and batches take turns, so that a flood of reads cannot starve uploads.
+
 ## Frames to the nodes
 
 The shard client first allowed one socket write every 4 ms (transport.md). That is too long for a quiet gateway once

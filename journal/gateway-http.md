@@ -18,8 +18,23 @@ factory has no options for the last two. `ListenerTls` builds the context itself
 
 Fewer loops are cheaper, probably because each wakes to more work with warmer caches. On a dedicated 32-core machine at 30,000
 uploads/s a gateway, 8 loops cost 12.0 us an upload and 2 cost 8.4 (that run also had huge pages); on the shared one, 22.8 and 16.1.
-We keep one loop for two processors all the same. The difference is 2% of the total, and with short connections three
-quarters of the work is on the loops.
+But with short connections three quarters of the work is on the loops, so there is still one for two processors.
+
+Instead, `ConnectionAcceptor` fills a loop with 128 connections before it uses the next (8d22fce). A connection has one request at a
+time, so the count also bounds a loop's queue, and no measure of utilization is needed. At 30,000 uploads/s a gateway:
+
+| | Event loops, us an upload | Context switches/s |
+|---|---|---|
+| 6 loops, round-robin | 13.8 | 1,877 |
+| 1 loop, in the same run | 8.9 | 1,031 |
+| 1 loop that polls at most every 5 ms | 7.5 | 198 |
+| 2 such loops, in the same run | 10.1 | 419 |
+| **6 loops, filled in turn**, three gateways in two runs | 8.4-9.6 | 1,359-1,458 |
+
+The delayed poll was a three-line experiment that parked the loop. It gains 1% for up to 10 ms of latency, and was not kept.
+
+The acceptor's first run gained nothing: the benchmark's set-up had left up to 2,048 idle connections open, which filled every loop.
+It now closes them (c421bda). So a gateway with more than 128 connections for each loop, idle or not, behaves as before.
 
 ## Found on the way
 

@@ -16,6 +16,15 @@ Four gateways of one cluster with different options, 4,000 first copies/s each f
 
 C1 alone lacks the SHA-256 and AES intrinsics. Disabling traps did not reduce compilation, so it was dropped.
 
+That was before the second warm-up, when first compilations hid everything else. With 12 nodes and 30 gateways, a compilation log
+showed about 20 hot methods discarded within 0.4 s of the first upload, at branches that warm-up had not taken. Fifteen gateways
+of each kind in one run, 40,000 first copies/s for 12 s on 24 CPUs of a shared 32-core machine:
+
+| | Total | C2 |
+|---|---|---|
+| Uncommon traps | 289 | 38 |
+| **None** (`PerMethodTrapLimit=0`) | 267 | 24 |
+
 ## Warm-up
 
 The first warm-up (d067df2) ran the packet path for at most 4 s against a fake ledger. With 30 gateways on one machine
@@ -27,8 +36,10 @@ fixed number of requests through the real client, against a loopback node.
 | First warm-up | 51 | 302 |
 | Second warm-up (and the parallel collector) | 20 | 255 |
 
-By itself, side by side at 8,000 uploads/s for 10 s: 217 with warm-up and 264 without. It costs about 25 s of CPU, and a
-gateway that is restarted under load takes about 20 s to be ready. Tests and the demo skip it.
+By itself, side by side at 8,000 uploads/s for 10 s: 217 with warm-up and 264 without. Tests and the demo skip it.
+
+Its 800 rounds each waited about 20 ms for paced writes and polls. The same requests in 200 rounds cut a gateway's start from
+21 to 14 s, and from 35 to 27 s of CPU, on 8 shared CPUs. Compilation is 10 s of that.
 
 ## Collector
 
@@ -45,7 +56,24 @@ Collection is cheap under either, and the differences in CPU are near the noise.
 A wrong guess followed: a fixed young generation of 128 MiB. At 120,000 first copies/s the queues filled, every collection
 copied them, GC rose to 10.7 and the cluster reached only 101,000/s. The young generation now grows with the machine (7878932).
 
-## Against the roofline
+A larger young generation had its own cost, found in a GC log. It fills so rarely that 45 MB of start-up state was still being
+copied in every collection of the timed run, by as many threads as processors. At 30,000 uploads/s a gateway, on a shared 32-core machine:
 
-The best run above cost 168 on gateways and 30 on nodes, 1.72 times the roofline of 115; the goal was 1.4. The crypto
-threads took 151, HTTP 8, balance reads 3 and node links 2. So the crypto threads alone use most of the allowance (crypto-providers.md).
+| | GC | Pause |
+|---|---|---|
+| 12 threads | 3.3 | |
+| 2 threads | 1.2 | 28-40 ms |
+| **2 threads, promotion after one collection** (6c2bd34) | 0.2 | 3-12 ms |
+| Serial collector, promotion after one collection | 0.2 | 5-10 ms |
+
+## All changes together
+
+These options, Corretto's X25519 (crypto-providers.md) and the use of fewer threads (gateway-batching.md, gateway-http.md). A
+dedicated 32-core machine, 3 nodes, 2 gateways, 55,000 wallets, 60,000 first copies/s for 15 s, three alternating runs:
+
+| | Gateways | Roofline | Ratio | p99 ms |
+|---|---|---|---|---|
+| bc9e9e9 | 188, 184, 177 | 115, 117, 115 | 1.63, 1.57, 1.54 | 112, 86, 84 |
+| 1e756a9 | 144, 149, 130 | 108, 109, 107 | 1.34, 1.37, 1.22 | 148, 166, 81 |
+
+The aim for the gateways alone was 1.15. The bare cryptography on 16 threads was at 1.14-1.25 in the same runs.
