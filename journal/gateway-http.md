@@ -40,3 +40,19 @@ It now closes them (c421bda). So a gateway with more than 128 connections for ea
 
 No gateway could start at first: Vert.x refuses one verticle instance for several loops, and the unit tests used one
 loop (cf2981c). `ListenersTest` now uses three.
+
+## Other workloads
+
+To check that these changes do not only suit the main workload: one 12 s run each on 24 CPUs of a shared 32-core machine, with 3 nodes, 2
+gateways and 55,000 wallets. The first two ran at c421bda and the others at 8636eb1. All passed every check.
+
+| Workload | Uploads/s | Gateways, us an upload | p99 ms |
+|---|---|---|---|
+| One packet for each connection | 8,000 | 547 | 78 |
+| 10,000 reads and 3,000 allowance requests a second | 60,000 | 84 | 116 |
+| 1,000 packets for each request | 60,000 | 33 | 120 |
+| 90% invalid | 60,000 | 21 | 116 |
+| One first copy for each request, persistent connections | 60,000 | 207, 215 | 298, 417 |
+
+The last was as bad at bc9e9e9 (371 ms), and only in its first seconds. The cause was in the generator: that load needs over 4,000
+connections, but it opened at most 3,000 beforehand, so requests waited for its handshakes. With a limit of 8,000, p99 was 145 ms.

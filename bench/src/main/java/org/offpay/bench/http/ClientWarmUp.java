@@ -24,7 +24,7 @@ public final class ClientWarmUp {
       """;
   private static final int KEY_FETCH_COUNT = 2_000;
   private static final int KEY_FETCHES_IN_FLIGHT = 64;
-  private static final int MAX_CONNECTION_COUNT = 3_000;
+  private static final int MAX_CONNECTION_COUNT = 8_000;
 
   /** Connections are opened for the requests of this much time. */
   private static final double EXPECTED_LATENCY_SECONDS = 0.1;
