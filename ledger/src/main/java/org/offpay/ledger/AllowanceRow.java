@@ -4,7 +4,6 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.AllowanceTerms;
-import org.offpay.ledger.api.Limits;
 import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.WalletId;
 
@@ -14,8 +13,9 @@ import org.offpay.protocol.WalletId;
  * bitmap window over the serials above it.
  */
 final class AllowanceRow {
+  static final long NO_GROUP = -1;
+
   private static final int KEY_X_OFFSET = 1;
-  private static final int KEY_LAST_BYTE_OFFSET = Limits.PUBLIC_KEY_LENGTH - 1;
 
   final long wallet;
   final long firstSerial;
@@ -24,13 +24,16 @@ final class AllowanceRow {
   private final long maxPaymentAmount;
   private final long id0;
   private final long id1;
-  // The gateway has checked that the key is on the curve, where x and the last byte of y identify
-  // it.
+  private final byte keyPrefix;
   private final long keyX0;
   private final long keyX1;
   private final long keyX2;
   private final long keyX3;
-  private final byte keyLastByte;
+  private final long keyY0;
+  private final long keyY1;
+  private final long keyY2;
+  private final long keyY3;
+
   private final short serialCount;
 
   private long unspent;
@@ -48,6 +51,12 @@ final class AllowanceRow {
 
   boolean released;
 
+  /**
+   * The group of its payments in this replica's archive. It is not stored, so a restart starts
+   * another.
+   */
+  long archiveGroup = NO_GROUP;
+
   AllowanceRow(AllowanceTerms terms) {
     wallet = terms.wallet().value();
     firstSerial = terms.firstSerial();
@@ -58,12 +67,16 @@ final class AllowanceRow {
     ByteBuffer id = ByteBuffer.wrap(terms.allowanceId());
     id0 = id.getLong();
     id1 = id.getLong();
-    ByteBuffer key = ByteBuffer.wrap(terms.payerKey()).position(KEY_X_OFFSET);
+    ByteBuffer key = ByteBuffer.wrap(terms.payerKey());
+    keyPrefix = key.get();
     keyX0 = key.getLong();
     keyX1 = key.getLong();
     keyX2 = key.getLong();
     keyX3 = key.getLong();
-    keyLastByte = key.get(KEY_LAST_BYTE_OFFSET);
+    keyY0 = key.getLong();
+    keyY1 = key.getLong();
+    keyY2 = key.getLong();
+    keyY3 = key.getLong();
     unspent = terms.ceiling();
     window = new long[(serialCount + Long.SIZE - 1) / Long.SIZE];
   }
@@ -95,7 +108,11 @@ final class AllowanceRow {
         && payment.getLong(keyOffset + 8) == keyX1
         && payment.getLong(keyOffset + 16) == keyX2
         && payment.getLong(keyOffset + 24) == keyX3
-        && payment.getByte(PaymentLayout.PAYER_KEY_OFFSET + KEY_LAST_BYTE_OFFSET) == keyLastByte;
+        && payment.getLong(keyOffset + 32) == keyY0
+        && payment.getLong(keyOffset + 40) == keyY1
+        && payment.getLong(keyOffset + 48) == keyY2
+        && payment.getLong(keyOffset + 56) == keyY3
+        && payment.getByte(PaymentLayout.PAYER_KEY_OFFSET) == keyPrefix;
   }
 
   boolean canPay(long amount) {

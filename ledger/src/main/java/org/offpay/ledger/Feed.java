@@ -47,9 +47,13 @@ final class Feed {
   }
 
   /** Appends a decision. The payer's statement finds it through the serial index. */
-  void appendPayment(PaymentView payment, long packedDecision, boolean isSettled) {
+  void appendPayment(
+      PaymentView payment, AllowanceRow allowance, long packedDecision, boolean isSettled) {
     payment.encodeRecord(packedDecision, paymentRecord);
-    long position = appendRecord(paymentRecord);
+    if (allowance.archiveGroup == AllowanceRow.NO_GROUP) {
+      allowance.archiveGroup = archive.allocateGroup();
+    }
+    long position = advanceEnd(archive.appendPayment(paymentRecord, allowance.archiveGroup));
     archive.indexSerial(payment.getPayer(), payment.getSerial(), position);
     if (isSettled) {
       archive.indexWallet(payment.getPayee(), position);
@@ -57,7 +61,7 @@ final class Feed {
   }
 
   long append(FeedEvent event) {
-    long position = appendRecord(FeedCodec.encode(event));
+    long position = advanceEnd(archive.append(FeedCodec.encode(event)));
     archive.indexWallet(event.wallet().value(), position);
     return position;
   }
@@ -129,8 +133,7 @@ final class Feed {
     return new Done();
   }
 
-  private long appendRecord(byte[] record) {
-    long position = archive.append(record);
+  private long advanceEnd(long position) {
     if (position != endPosition) {
       throw new IllegalStateException(
           "the archive appended at position " + position + ", but the feed ends at " + endPosition);

@@ -151,7 +151,7 @@ final class Settlement {
   private long recordDecision(PaymentView payment, AllowanceRow allowance, Outcome outcome) {
     long decision = Decision.pack(outcome, payment.getSigningKeyId(), clock.getTimeMillis());
     live.markDirty(allowance);
-    feed.appendPayment(payment, decision, outcome == Outcome.SETTLED);
+    feed.appendPayment(payment, allowance, decision, outcome == Outcome.SETTLED);
     return decision;
   }
 }

@@ -2,16 +2,21 @@ package org.offpay.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.ledger.store.Archive;
 import org.offpay.ledger.store.RowReader;
 import org.offpay.ledger.store.RowStore;
+import org.offpay.protocol.PaymentLayout;
 
 /** The storage interfaces in memory, promising no more than their contracts do. */
 final class MemoryStore implements RowStore, Archive {
@@ -21,6 +26,7 @@ final class MemoryStore implements RowStore, Archive {
   private final NavigableMap<Long, byte[]> records = new TreeMap<>();
   private final NavigableMap<IndexKey, Long> serials = new TreeMap<>();
   private final NavigableMap<IndexKey, Long> postings = new TreeMap<>();
+  private final List<Long> firstPositionsByGroup = new ArrayList<>();
   private long endPosition;
 
   private record IndexKey(long wallet, long number) implements Comparable<IndexKey> {
@@ -95,6 +101,28 @@ final class MemoryStore implements RowStore, Archive {
   public long append(byte[] record) {
     records.put(endPosition, record.clone());
     return endPosition++;
+  }
+
+  @Override
+  public long allocateGroup() {
+    firstPositionsByGroup.add(endPosition);
+    return firstPositionsByGroup.size() - 1L;
+  }
+
+  @Override
+  public long appendPayment(byte[] record, long group) {
+    long position = append(record);
+    byte[] first = records.get(firstPositionsByGroup.get((int) group));
+    assertThat(getSharedFields(record)).isEqualTo(getSharedFields(first));
+    return position;
+  }
+
+  private static byte[] getSharedFields(byte[] record) {
+    byte[] payment =
+        ByteBuffer.wrap(FeedCodec.getSignedPayment(record))
+            .putLong(PaymentLayout.SERIAL_OFFSET, 0)
+            .array();
+    return Arrays.copyOfRange(payment, PaymentLayout.PAYER_OFFSET, PaymentLayout.PAYEE_OFFSET);
   }
 
   @Override

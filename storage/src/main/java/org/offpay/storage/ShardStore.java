@@ -24,7 +24,6 @@ import org.offpay.storage.rows.DiskRowStore;
  */
 public final class ShardStore implements AutoCloseable {
   private static final String DATABASE_DIRECTORY = "database";
-  private static final String ARCHIVE_DIRECTORY = "archive";
 
   private final StoreHealth health = new StoreHealth();
   private final AtomicBoolean closed = new AtomicBoolean();
@@ -44,8 +43,8 @@ public final class ShardStore implements AutoCloseable {
       throws IOException {
     records =
         new RecordLog(
-            directory.resolve(ARCHIVE_DIRECTORY),
-            manifest.endPosition(),
+            directory,
+            manifest.archive(),
             limits.archiveChunkRecords(),
             limits.segmentBytes(),
             health);
@@ -72,8 +71,7 @@ public final class ShardStore implements AutoCloseable {
     FileUtils.deleteDirectory(directory.toFile());
     Database.restoreCheckpoint(
         snapshotDirectory.resolve(DATABASE_DIRECTORY), directory.resolve(DATABASE_DIRECTORY));
-    RecordLog.restoreSegments(
-        snapshotDirectory.resolve(ARCHIVE_DIRECTORY), directory.resolve(ARCHIVE_DIRECTORY));
+    RecordLog.restoreSegments(snapshotDirectory, directory);
     return new ShardStore(environment, limits, directory, manifest);
   }
 
@@ -100,9 +98,9 @@ public final class ShardStore implements AutoCloseable {
     rows.startFlush();
     archive.startFlush();
     SnapshotManifest manifest =
-        new SnapshotManifest(records.getEndPosition(), sweeper.getSweptPosition());
+        new SnapshotManifest(records.getState(), sweeper.getSweptPosition());
     return records
-        .exportSegments(snapshotDirectory.resolve(ARCHIVE_DIRECTORY))
+        .exportSegments(snapshotDirectory)
         .thenCombine(
             writer.submitWrite(
                 "save a snapshot to " + snapshotDirectory,

@@ -4,23 +4,23 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.offpay.storage.archive.ArchiveState;
 
 /**
  * The file that gives a snapshot's format version and the archive's positions.
  *
- * @param endPosition the position of the next archive record
  * @param sweptPosition the start of the archive as of the last index sweep
  */
-record SnapshotManifest(long endPosition, long sweptPosition) {
-  static final SnapshotManifest EMPTY = new SnapshotManifest(0, 0);
+record SnapshotManifest(ArchiveState archive, long sweptPosition) {
+  static final SnapshotManifest EMPTY = new SnapshotManifest(ArchiveState.ofWholeRecords(0), 0);
 
   private static final String FILE_NAME = "store.manifest";
   private static final int FORMAT_VERSION = 2;
 
-  /** Version 1 is the subset of version 2 in which each row of the serial index has one entry. */
   private static final int MIN_FORMAT_VERSION = 1;
 
-  private static final int LENGTH = Integer.BYTES + 2 * Long.BYTES;
+  private static final int VERSION_1_LENGTH = Integer.BYTES + 2 * Long.BYTES;
+  private static final int LENGTH = VERSION_1_LENGTH + 3 * Long.BYTES;
 
   static SnapshotManifest readFrom(Path snapshotDirectory) throws IOException {
     Path file = snapshotDirectory.resolve(FILE_NAME);
@@ -36,18 +36,30 @@ record SnapshotManifest(long endPosition, long sweptPosition) {
               + " to "
               + FORMAT_VERSION);
     }
-    if (content.limit() != LENGTH) {
-      throw new IOException(file + " must be " + LENGTH + " bytes long, but is " + content.limit());
+    int expectedLength = version == 1 ? VERSION_1_LENGTH : LENGTH;
+    if (content.limit() != expectedLength) {
+      throw new IOException(
+          file + " must be " + expectedLength + " bytes long, but is " + content.limit());
     }
-    return new SnapshotManifest(content.getLong(), content.getLong());
+    long endPosition = content.getLong();
+    long sweptPosition = content.getLong();
+    return new SnapshotManifest(
+        version == 1
+            ? ArchiveState.ofWholeRecords(endPosition)
+            : new ArchiveState(
+                endPosition, content.getLong(), content.getLong(), content.getLong()),
+        sweptPosition);
   }
 
   void writeTo(Path snapshotDirectory) throws IOException {
     ByteBuffer content =
         ByteBuffer.allocate(LENGTH)
             .putInt(FORMAT_VERSION)
-            .putLong(endPosition)
-            .putLong(sweptPosition);
+            .putLong(archive.endPosition())
+            .putLong(sweptPosition)
+            .putLong(archive.wholeRecordCount())
+            .putLong(archive.extensionCount())
+            .putLong(archive.maxExtensionDistance());
     Files.write(snapshotDirectory.resolve(FILE_NAME), content.array());
   }
 }

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.disk.FileChecksum;
 import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.ledger.store.Archive;
+import org.offpay.protocol.PaymentLayout;
 import org.offpay.storage.engine.StorageException;
 
 /** The record at position p is serial p / 7 of payer p % 7, and credits payee p % 3. */
@@ -109,6 +112,58 @@ class ArchiveTest extends StoreFixture {
     for (Path segment : listFiles(snapshot, ".segment")) {
       assertThat(checksums).containsEntry(segment, FileChecksum.computeValue(segment));
     }
+  }
+
+  /**
+   * 400 groups are open at a time, and the archive is truncated up to the first payment of the
+   * oldest.
+   */
+  @Test
+  void appendPayment_overlappingGroupsAndTruncation_keepsSharedFieldsOfRetainedRecords()
+      throws IOException {
+    record Group(long number, int firstPosition) {}
+    Random random = new Random(1);
+    List<Group> groups = new ArrayList<>();
+    List<byte[]> expected = new ArrayList<>();
+    Archive archive = store.getArchive();
+    for (int position = 0; position < 20_000; position++) {
+      byte[] record = createRecord(position);
+      if (position % 5 == 1) {
+        record[0] = FeedCodec.PAYMENT_TAG + 1;
+        Arrays.fill(record, random.nextInt(150, 160), record.length, (byte) 0);
+        archive.append(record);
+      } else {
+        if (position % 10 == 0) {
+          groups.add(new Group(archive.allocateGroup(), position));
+        }
+        Group group =
+            groups.get(position % 10 == 0 ? groups.size() - 1 : random.nextInt(groups.size()));
+        int payerOffset = FeedCodec.PAYMENT_OFFSET + PaymentLayout.PAYER_OFFSET;
+        ByteBuffer.wrap(record)
+            .put(0, (byte) FeedCodec.PAYMENT_TAG)
+            .put(
+                payerOffset,
+                createRecord(group.firstPosition()),
+                payerOffset,
+                PaymentLayout.PAYEE_OFFSET - PaymentLayout.PAYER_OFFSET)
+            .putLong(FeedCodec.PAYMENT_OFFSET + PaymentLayout.SERIAL_OFFSET, position);
+        archive.appendPayment(record, group.number());
+      }
+      expected.add(record);
+      if (groups.size() > 400) {
+        groups.remove(0);
+        archive.truncateBefore(groups.get(0).firstPosition());
+      }
+    }
+    Path snapshot = saveSnapshot();
+    restoreSnapshot(snapshot);
+
+    for (int position = groups.get(0).firstPosition(); position < expected.size(); position++) {
+      assertThat(store.getArchive().read(position)).isEqualTo(expected.get(position));
+    }
+    // A fifth of the records is retained, and they refer back over at most another fifth.
+    assertThat(sumSizes(snapshot.resolve("archive-bodies"), ".segment")).isLessThan(5_000 * 166);
+    assertThat(sumSizes(snapshot.resolve("archive-extensions"), ".segment")).isLessThan(1_600 * 93);
   }
 
   @Test

@@ -17,6 +17,16 @@ public interface Archive {
   /** Appends a copy of {@code record} and returns its position. */
   long append(byte[] record);
 
+  /** Returns the number of a new group of payments. The next append must be its first payment. */
+  long allocateGroup();
+
+  /**
+   * Appends a copy of a payment's {@code record} and returns its position. All payments of a {@code
+   * group} must have the same payer, allowance id and key, which the store then keeps once. A group
+   * takes no payment after its first has been truncated.
+   */
+  long appendPayment(byte[] record, long group);
+
   /** Indexes the decision for a serial. Called at most once for each pair of payer and serial. */
   void indexSerial(long payer, long serial, long position);
 

@@ -58,6 +58,16 @@ public final class DiskArchive implements Archive {
   }
 
   @Override
+  public long allocateGroup() {
+    return records.allocateExtension();
+  }
+
+  @Override
+  public long appendPayment(byte[] record, long group) {
+    return records.appendRecord(record, group);
+  }
+
+  @Override
   public void indexSerial(long payer, long serial, long position) {
     recentSerials.getActive().addEntry(payer, serial, position);
     if (recentSerials.getActive().getEntryCount() == maxGenerationEntries) {
@@ -180,7 +190,7 @@ public final class DiskArchive implements Archive {
     }
     // A sweep sees only stored rows, so it starts after the flush.
     long sweepPosition = startPosition;
-    long endPosition = records.getEndPosition();
+    long endPosition = records.getState().endPosition();
     writer.submitWrite("start a sweep", () -> sweeper.sweepIfDue(sweepPosition, endPosition));
   }
 }

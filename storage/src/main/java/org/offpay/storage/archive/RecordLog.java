@@ -4,9 +4,6 @@ import static org.offpay.ledger.api.feed.FeedCodec.RECORD_LENGTH;
 
 import java.io.IOException;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -14,40 +11,39 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.offpay.storage.engine.BackgroundWriter;
 import org.offpay.storage.engine.StoreHealth;
 
 /**
- * The archive's records. An append copies the record into a ring buffer; a background thread adds
- * checksums and writes the ring to segment files one chunk at a time. The ring also serves reads of
- * recent records. One thread appends; any thread reads a position whose append happened before.
+ * The archive's records. An append copies the record into a ring buffer, which a background thread
+ * writes to {@link RecordFiles} one chunk at a time. The ring also serves reads of recent records.
+ * One thread appends; any thread reads a position whose append happened before.
  */
 public final class RecordLog implements AutoCloseable {
-  /** A record and its checksum. */
-  private static final int SLOT_LENGTH = RECORD_LENGTH + Integer.BYTES;
-
   private static final int RING_CHUNK_COUNT = 16;
 
   private final Path directory;
   private final StoreHealth health;
   private final int chunkSlotCount;
-  private final SegmentFiles segments;
+  private final long wholeRecordCount;
+  private final RecordFiles files;
   private final BackgroundWriter writer;
   private final byte[] ring;
+  private final long[] extensionReferences;
   private final Queue<CompletableFuture<Void>> chunkWrites = new ArrayDeque<>();
   private long endPosition;
   private long submittedPosition;
-  private long writtenPosition;
+  private long extensionCount;
+  private long maxExtensionDistance;
 
   /** The first position that the ring still holds. */
   private volatile long ringStartPosition;
 
-  /** Opens the segments in {@code directory}, whose records end before {@code endPosition}. */
+  /** Opens the archive's subdirectories of {@code directory}, which {@code state} describes. */
   public RecordLog(
       Path directory,
-      long endPosition,
+      ArchiveState state,
       int chunkSlotCount,
       long maxSegmentBytes,
       StoreHealth health)
@@ -55,31 +51,26 @@ public final class RecordLog implements AutoCloseable {
     this.directory = directory;
     this.health = health;
     this.chunkSlotCount = chunkSlotCount;
-    this.endPosition = endPosition;
+    endPosition = state.endPosition();
+    wholeRecordCount = state.wholeRecordCount();
+    extensionCount = state.extensionCount();
+    maxExtensionDistance = state.maxExtensionDistance();
     submittedPosition = endPosition;
-    writtenPosition = endPosition;
     ringStartPosition = endPosition;
-    segments = new SegmentFiles(directory, SLOT_LENGTH, maxSegmentBytes);
-    ring = new byte[RING_CHUNK_COUNT * chunkSlotCount * SLOT_LENGTH];
+    files = new RecordFiles(directory, state, chunkSlotCount, maxSegmentBytes);
+    extensionReferences = new long[RING_CHUNK_COUNT * chunkSlotCount];
+    ring = new byte[extensionReferences.length * RECORD_LENGTH];
     writer = new BackgroundWriter("store-archive", health);
   }
 
-  /** Fills the new {@code directory} with hard links to exported segments. */
+  /** Adds hard links to the exported segments to {@code directory}. */
   public static void restoreSegments(Path exportDirectory, Path directory) throws IOException {
-    Files.createDirectories(directory);
-    // A snapshot transfer copies files only, so an empty export has no directory.
-    if (Files.exists(exportDirectory)) {
-      try (DirectoryStream<Path> files = Files.newDirectoryStream(exportDirectory)) {
-        for (Path file : files) {
-          Files.createLink(directory.resolve(file.getFileName()), file);
-        }
-      }
-    }
+    RecordFiles.restoreSegments(exportDirectory, directory);
   }
 
-  /** Returns the position of the next record. Only for the appending thread. */
-  public long getEndPosition() {
-    return endPosition;
+  /** Only for the appending thread. */
+  public ArchiveState getState() {
+    return new ArchiveState(endPosition, wholeRecordCount, extensionCount, maxExtensionDistance);
   }
 
   /**
@@ -89,16 +80,57 @@ public final class RecordLog implements AutoCloseable {
   public CompletableFuture<Map<Path, Long>> exportSegments(Path targetDirectory) {
     submitRecords();
     return writer.submitCall(
-        "export segments to " + targetDirectory, () -> segments.exportTo(targetDirectory));
+        "export segments to " + targetDirectory, () -> files.exportTo(targetDirectory));
+  }
+
+  /** Returns the number under which the next record's extension will be stored. */
+  long allocateExtension() {
+    return extensionCount++;
   }
 
   long appendRecord(byte[] record) {
+    return appendRecord(
+        record, RecordLayout.needsExtension(record) ? allocateExtension() : ~extensionCount);
+  }
+
+  long appendRecord(byte[] record, long extensionReference) {
+    if (extensionReference >= 0) {
+      maxExtensionDistance = Math.max(maxExtensionDistance, extensionCount - extensionReference);
+    }
     long position = endPosition++;
-    System.arraycopy(record, 0, ring, getRingOffset(position), RECORD_LENGTH);
+    int slot = getRingSlot(position);
+    System.arraycopy(record, 0, ring, slot * RECORD_LENGTH, RECORD_LENGTH);
+    extensionReferences[slot] = extensionReference;
     if (endPosition % chunkSlotCount == 0) {
       startChunk();
     }
     return position;
+  }
+
+  byte @Nullable [] readRecord(long position) {
+    if (position >= ringStartPosition) {
+      int offset = getRingSlot(Objects.checkIndex(position, endPosition)) * RECORD_LENGTH;
+      byte[] record = Arrays.copyOfRange(ring, offset, offset + RECORD_LENGTH);
+      // As in a sequence lock, the copy is valid if its slot has not been released since.
+      VarHandle.loadLoadFence();
+      if (position >= ringStartPosition) {
+        return record;
+      }
+    }
+    try {
+      byte[] record = files.readRecord(position);
+      // After close, the directory may already belong to another store.
+      health.requireHealthy();
+      return record;
+    } catch (IOException e) {
+      throw health.recordFailure("read record " + position + " in " + directory, e);
+    }
+  }
+
+  void deleteBefore(long position) {
+    long distance = maxExtensionDistance;
+    writer.submitWrite(
+        "delete segments in " + directory, () -> files.deleteBefore(position, distance));
   }
 
   private void startChunk() {
@@ -111,80 +143,29 @@ public final class RecordLog implements AutoCloseable {
     }
   }
 
-  byte @Nullable [] readRecord(long position) {
-    if (position >= ringStartPosition) {
-      int offset = getRingOffset(Objects.checkIndex(position, endPosition));
-      byte[] record = Arrays.copyOfRange(ring, offset, offset + RECORD_LENGTH);
-      // As in a sequence lock, the copy is valid if its slot has not been released since.
-      VarHandle.loadLoadFence();
-      if (position >= ringStartPosition) {
-        return record;
-      }
-    }
-    try {
-      byte[] record = readWrittenRecord(position);
-      // After close, the directory may already belong to another store.
-      health.requireHealthy();
-      return record;
-    } catch (IOException e) {
-      throw health.recordFailure("read record " + position + " in " + directory, e);
-    }
-  }
-
-  void deleteBefore(long position) {
-    writer.submitWrite(
-        "delete segments in " + directory, () -> segments.deleteBefore(position, writtenPosition));
-  }
-
-  private byte @Nullable [] readWrittenRecord(long position) throws IOException {
-    byte[] slot = new byte[SLOT_LENGTH];
-    if (!segments.readSlot(position, slot)) {
-      return null;
-    }
-    int storedChecksum = ByteBuffer.wrap(slot).getInt(RECORD_LENGTH);
-    if (storedChecksum != computeChecksum(position, slot, 0)) {
-      throw new IOException("checksum mismatch");
-    }
-    return Arrays.copyOf(slot, RECORD_LENGTH);
-  }
-
   /** Queues the records since the last call. They never span two chunks, so they are contiguous. */
   private CompletableFuture<Void> submitRecords() {
-    long fromPosition = submittedPosition;
-    int recordCount = (int) (endPosition - fromPosition);
+    int fromSlot = getRingSlot(submittedPosition);
+    int toSlot = fromSlot + (int) (endPosition - submittedPosition);
     submittedPosition = endPosition;
     return writer.submitWrite(
-        "append to a segment in " + directory, () -> writeRecords(fromPosition, recordCount));
+        "append to a segment in " + directory, () -> writeRecords(fromSlot, toSlot));
   }
 
-  private void writeRecords(long fromPosition, int recordCount) throws IOException {
-    if (recordCount == 0) {
-      return;
+  private void writeRecords(int fromSlot, int toSlot) throws IOException {
+    for (int slot = fromSlot; slot < toSlot; slot++) {
+      files.addRecord(ring, slot * RECORD_LENGTH, extensionReferences[slot]);
     }
-    ByteBuffer slots =
-        ByteBuffer.wrap(ring, getRingOffset(fromPosition), recordCount * SLOT_LENGTH);
-    for (int index = 0; index < recordCount; index++) {
-      int offset = slots.position() + index * SLOT_LENGTH;
-      slots.putInt(offset + RECORD_LENGTH, computeChecksum(fromPosition + index, ring, offset));
-    }
-    segments.appendSlots(fromPosition, slots);
-    writtenPosition = fromPosition + recordCount;
+    files.flush();
   }
 
-  /** Includes the position, so that an intact record at the wrong offset is detected too. */
-  private static int computeChecksum(long position, byte[] slots, int offset) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(slots, offset, RECORD_LENGTH);
-    return (int) (checksum.getValue() ^ position);
-  }
-
-  private int getRingOffset(long position) {
-    return (int) (position % ((long) RING_CHUNK_COUNT * chunkSlotCount)) * SLOT_LENGTH;
+  private int getRingSlot(long position) {
+    return (int) (position % extensionReferences.length);
   }
 
   @Override
   public void close() {
     writer.close();
-    segments.close();
+    files.close();
   }
 }

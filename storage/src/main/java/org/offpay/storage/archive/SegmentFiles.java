@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Collectors;
@@ -27,9 +28,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The archive's files. A segment is a run of fixed-size slots, named after the position of its
- * first one. Only the last segment is ever appended to, and never after it has been hard-linked.
- * One thread writes; any thread reads.
+ * The files of a {@link SlotLog}. A segment is a run of fixed-size slots, named after the position
+ * of its first one. Only the last segment is ever appended to, and never after it has been
+ * hard-linked. One thread writes; any thread reads.
  */
 final class SegmentFiles implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentFiles.class);
@@ -41,11 +42,11 @@ final class SegmentFiles implements AutoCloseable {
   private final long maxSegmentBytes;
   private final NavigableSet<Long> firstPositions = new ConcurrentSkipListSet<>();
   private final LoadingCache<Long, FileChannel> readChannels;
-  private final ByteBuffer writeBuffer = FileAppender.allocateBuffer();
 
   /** The checksums of the segments that this instance has sealed, by first position. */
   private final Map<Long, Long> checksums = new HashMap<>();
 
+  private @Nullable ByteBuffer writeBuffer;
   private @Nullable SegmentWriter tail;
   private CachePolicy cachePolicy = CachePolicy.CACHE;
 
@@ -69,6 +70,7 @@ final class SegmentFiles implements AutoCloseable {
   /** Appends whole slots, of which the first has {@code position}. */
   void appendSlots(long position, ByteBuffer slots) throws IOException {
     if (tail == null) {
+      writeBuffer = Objects.requireNonNullElseGet(writeBuffer, FileAppender::allocateBuffer);
       tail = new SegmentWriter(resolveSegment(directory, position), cachePolicy, writeBuffer);
       firstPositions.add(position);
     }

@@ -15,7 +15,7 @@ final class SegmentWriter implements Closeable {
   private static final long SYNC_INTERVAL_BYTES = 4 << 20;
 
   /**
-   * The page cache serves late copies of recent payments, but above about 60,000 records a second
+   * The page cache serves late copies of recent payments, but above about 90,000 records a second
    * filling it would be the replica's largest cost. See journal/settlement-tier.md.
    */
   private static final double MAX_CACHED_BYTES_PER_SECOND = 15e6;

@@ -12,7 +12,9 @@ import org.offpay.protocol.PaymentLayout;
  * decision and the signed payment, and for any other event {@link Cbor} padded with zeros.
  */
 public final class FeedCodec {
-  private static final int PAYMENT_TAG = 0;
+  /** The first byte of a payment's record. */
+  public static final int PAYMENT_TAG = 0;
+
   private static final int DECISION_OFFSET = 1;
 
   /** The offset of the signed payment in a payment's record. */
