@@ -83,6 +83,8 @@ public final class DatabaseEnvironment implements AutoCloseable {
         "compaction_options_universal",
         "{min_merge_width=%s;size_ratio=%s;max_read_amp=%s}"
             .formatted(MIN_MERGE_WIDTH, SIZE_TOLERANCE_PERCENT, MAX_SORTED_RUNS));
+    // Otherwise the blocks of compacted files stay in the cache until it is full.
+    properties.setProperty("uncache_aggressiveness", Integer.toString(Integer.MAX_VALUE));
     return ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)
         .setTableFormatConfig(format)
         // Tiered compaction rewrites a row fewer times than leveled compaction.
