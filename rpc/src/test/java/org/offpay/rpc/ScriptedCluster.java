@@ -8,6 +8,7 @@ import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -87,6 +88,7 @@ public final class ScriptedCluster {
     public volatile boolean isOverloaded;
     public volatile boolean isStalled;
     public volatile boolean omitsDecision;
+    public volatile long decisionDelayMillis;
     private final int id;
 
     Node(int id, Transport transport) throws IOException {
@@ -104,7 +106,7 @@ public final class ScriptedCluster {
         return new CompletableFuture<>();
       }
       checkAvailable(shard);
-      return CompletableFuture.completedFuture(
+      long[] decisions =
           IntStream.range(omitsDecision ? 1 : 0, paymentCount)
               .mapToLong(
                   index ->
@@ -112,7 +114,9 @@ public final class ScriptedCluster {
                           payments.position()
                               + index * Decision.PAYMENT_LENGTH
                               + PaymentLayout.SERIAL_OFFSET))
-              .toArray());
+              .toArray();
+      return new CompletableFuture<long[]>()
+          .completeOnTimeout(decisions, decisionDelayMillis, TimeUnit.MILLISECONDS);
     }
 
     @Override

@@ -23,7 +23,9 @@ import org.offpay.protocol.encoding.ByteWriter;
 import org.offpay.protocol.upload.PacketCheck;
 import org.offpay.protocol.upload.UploadResult.Decided;
 import org.offpay.protocol.upload.UploadResult.Undecided;
+import org.offpay.rpc.Futures;
 import org.offpay.rpc.cache.VerdictTable;
+import org.offpay.rpc.shard.ShardSaturatedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -199,6 +201,8 @@ final class PacketProcessor {
                       if (error == null) {
                         deferrer.recordSuccess(partition);
                         nextStep.accept(answer);
+                      } else if (Futures.unwrapError(error) instanceof ShardSaturatedException) {
+                        refuseTasks(tasks);
                       } else {
                         deferrer.recordFailure(partition, error);
                         deferrer.deferPackets(partition, tasks);
@@ -216,8 +220,12 @@ final class PacketProcessor {
       step.run();
     } catch (RuntimeException e) {
       logger.error("Processing a batch of {} packets failed", tasks.size(), e);
-      tasks.forEach(task -> task.result().complete(Undecided.RETRY));
+      refuseTasks(tasks);
     }
+  }
+
+  private static void refuseTasks(List<PacketTask> tasks) {
+    tasks.forEach(task -> task.result().complete(Undecided.RETRY));
   }
 
   private static int getPayerShard(PacketCheck.Verified payment) {

@@ -31,12 +31,14 @@ import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.keys.KeyPurpose;
 import org.offpay.rpc.cache.VerdictCacheService;
+import org.offpay.rpc.shard.ShardSaturatedException;
 import org.offpay.rpc.shard.ShardUnavailableException;
 import org.offpay.rpc.transport.RpcException;
 
 /** Shards that settle every payment once, and a key ring that a gateway may not have seen yet. */
 public final class FakeCluster implements Cluster {
   public final Set<Integer> downShards = ConcurrentHashMap.newKeySet();
+  public final Set<Integer> saturatedShards = ConcurrentHashMap.newKeySet();
   public final Map<PaymentId, Long> decisions = new ConcurrentHashMap<>();
   final AtomicInteger submittedPaymentCount = new AtomicInteger();
   final AtomicInteger spooledPaymentCount = new AtomicInteger();
@@ -136,6 +138,9 @@ public final class FakeCluster implements Cluster {
   @Override
   public CompletableFuture<long[]> decidePayments(
       int shard, byte[] payments, boolean isSpooled, long timeoutMillis) {
+    if (saturatedShards.contains(shard)) {
+      return CompletableFuture.failedFuture(new ShardSaturatedException(shard));
+    }
     if (downShards.contains(shard)) {
       return CompletableFuture.failedFuture(
           new ShardUnavailableException(shard, false, "it is down"));

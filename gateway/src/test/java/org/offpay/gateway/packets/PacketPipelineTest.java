@@ -167,6 +167,17 @@ class PacketPipelineTest {
   }
 
   @Test
+  void uploadPackets_shardSaturated_answersRetryWithoutSpooling() {
+    cluster.saturatedShards.add(1);
+    List<byte[]> packets = cluster.createPackets(1, 5);
+    assertThat(gateway.uploadPackets(packets)).containsOnly(RETRY);
+    assertThat(gateway.spool.isEmpty()).isTrue();
+
+    cluster.saturatedShards.clear();
+    assertThat(getVerdicts(cluster.createPackets(1, 5))).allMatch(Verdict::isReceipt);
+  }
+
+  @Test
   void uploadPackets_onePartitionFull_refusesOnlyThatShard() {
     cluster.downShards.add(1);
     List<UploadResult> results = gateway.uploadPackets(cluster.createPackets(1, 200));

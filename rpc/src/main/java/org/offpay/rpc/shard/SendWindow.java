@@ -15,6 +15,7 @@ final class SendWindow {
 
   private final TrafficClass trafficClass;
   private int limitBytes;
+  private long lastRoundTripNanos;
 
   SendWindow(TrafficClass trafficClass) {
     this.trafficClass = trafficClass;
@@ -29,13 +30,20 @@ final class SendWindow {
     return limitBytes;
   }
 
+  /** Returns the round trip of the last call, or 0 if that call has failed. */
+  long getLastRoundTripNanos() {
+    return lastRoundTripNanos;
+  }
+
   /** Keeps a search for the leader, or a retry after a timeout, from resending a whole backlog. */
   void recordFailure() {
+    lastRoundTripNanos = 0;
     setLimit(0);
   }
 
   /** Records the answer to a call. {@code inFlightBytes} were unanswered once it had been sent. */
   void recordAnswer(int inFlightBytes, long roundTripNanos) {
+    lastRoundTripNanos = roundTripNanos;
     if (trafficClass == TrafficClass.REQUESTS) {
       // A request may wait for a scan or for another shard, so its delay is no sign of overload.
       setLimit((double) limitBytes * MAX_GROWTH_FACTOR);

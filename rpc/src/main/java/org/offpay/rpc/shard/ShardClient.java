@@ -76,6 +76,7 @@ public final class ShardClient implements AutoCloseable {
 
   /**
    * Has {@code shard} decide payments, and returns one packed {@link Decision} for each, in order.
+   * The future fails with {@link ShardSaturatedException} if they were shed.
    *
    * @param payments 1 to {@link #MAX_BATCH_PAYMENTS} records of {@link Decision#PAYMENT_LENGTH}
    *     bytes. The array must not be modified unless the future has completed normally.

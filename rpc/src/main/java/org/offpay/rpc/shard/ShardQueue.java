@@ -36,6 +36,9 @@ final class ShardQueue {
   /** A write of this size costs the leader less than the payments in it. */
   private static final int MAX_DEFERRED_BYTES = 128 << 10;
 
+  /** A leader whose round trip is at least this long is saturated. */
+  private static final long SATURATED_ROUND_TRIP_NANOS = SendWindow.TARGET_ROUND_TRIP_NANOS / 2;
+
   /** One call to one node. Compared by identity. */
   private final class Attempt {
     final List<Operation<?>> operations = new ArrayList<>(1);
@@ -70,6 +73,7 @@ final class ShardQueue {
   private final Set<Attempt> attempts = new HashSet<>();
   private final SendWindow window;
   private int inFlightBytes;
+  private long lastAnswerNanos;
   private long resumeNanos = System.nanoTime();
   private @Nullable RuntimeException lastError;
 
@@ -193,7 +197,8 @@ final class ShardQueue {
     if (error == null) {
       leader.recordSuccess();
       lastError = null;
-      window.recordAnswer(attempt.inFlightBytesAtStart, System.nanoTime() - attempt.startNanos);
+      lastAnswerNanos = System.nanoTime();
+      window.recordAnswer(attempt.inFlightBytesAtStart, lastAnswerNanos - attempt.startNanos);
       queuedBytes.addAndGet(-attempt.chargedBytes);
       attempt.operations.forEach(operation -> operation.complete(answer));
     } else if (Futures.unwrapError(error) instanceof NotLeaderException notLeader) {
@@ -248,8 +253,28 @@ final class ShardQueue {
     operation.result().completeExceptionally(error);
   }
 
+  /**
+   * Refuses the unsent payments that a saturated leader would answer only after their timeout. They
+   * would be spooled and uploaded again, which multiplies its load. See journal/overload.md.
+   */
+  private void shedPayments(long nowNanos) {
+    long roundTripNanos = window.getLastRoundTripNanos();
+    boolean isSaturated =
+        inFlightBytes >= window.getLimitBytes()
+            && roundTripNanos >= SATURATED_ROUND_TRIP_NANOS
+            && nowNanos - lastAnswerNanos < 2 * SendWindow.TARGET_ROUND_TRIP_NANOS;
+    while (isSaturated
+        && !submitted.isEmpty()
+        && submitted.element().deadlineNanos() - nowNanos < 2 * roundTripNanos) {
+      discardOperation(submitted.remove(), new ShardSaturatedException(shard));
+    }
+  }
+
   /** Fails the operations whose deadline has passed. */
   void expireOperations(long nowNanos) {
+    if (trafficClass == TrafficClass.PAYMENTS) {
+      shedPayments(nowNanos);
+    }
     for (Queue<Operation<?>> source : List.of(retried, submitted)) {
       for (Iterator<Operation<?>> iterator = source.iterator(); iterator.hasNext(); ) {
         Operation<?> operation = iterator.next();

@@ -144,6 +144,20 @@ class ShardClientTest {
   }
 
   @Test
+  void submitPayments_slowLeaderAndFullWindow_shedsUnsentPayments() {
+    cluster.nodes.get(0).decisionDelayMillis = 700;
+    byte[] payments = createPayments(0, new long[100]);
+    // Each submission fills the smallest window, to which this slow answer reduces the limit.
+    assertAnswered(0);
+    IntStream.range(0, 50).forEach(index -> client.submitPayments(0, payments, false, 3_000));
+    CompletableFuture<long[]> last =
+        client.submitPayments(0, createPayments(0, 1, 2, 3), false, 3_000);
+
+    awaitFailure(last, ShardSaturatedException.class);
+    assertThat(cluster.batches).doesNotContain(new Batch(0, 3, false));
+  }
+
+  @Test
   void submitPayments_queueOfDeadShardFull_refusesOnlyThatShard() {
     cluster.leaders.set(0, -1);
     long[] serials = new long[ShardClient.MAX_BATCH_PAYMENTS];
