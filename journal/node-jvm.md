@@ -34,6 +34,11 @@ The Parallel collector is the cheapest and smallest, but it collects the old gen
 grows with the live allowances, and a pause of half a second starts an election. G1 stays. ZGC was not
 measured.
 
+C2 returned in `9b0f67f`, once [direct I/O](settlement-tier.md) had removed the kernel's share. On the dedicated machine, one
+run each, the settlement tier took 7.2 us per payment instead of 10.8. At 60,000 payments/s for 20 s both took 36 to 37 us, because C2
+spent 4.8 s compiling. Less inlining cut the compiler's time at saturation from 16 s to 5.5 s. Trap limits of 0, meant to avoid
+recompilation when set-up turns into a storm, were added with it: 5.6 s in a run of 30 s, so no clear gain.
+
 ## Heap
 
 `GCTimeRatio=4` did not stop the growth: G1 lowers its threshold for expanding while the heap is under half

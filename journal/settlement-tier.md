@@ -1,0 +1,91 @@
+# The settlement tier against PostgreSQL
+
+## Problem
+
+Release 0.1.0 settled 1.6 times as many payments as PostgreSQL on 12 cores, against a goal of 3, and left a third of the cores
+idle. A profile with kernel frames showed where a saturated node's CPU went:
+
+| Share | Work |
+|--:|---|
+| 23% | `write` calls of the log and the archive, nearly all of it zeroing new pages of the page cache. These virtual machines return free memory to their host, so every new page faults there. |
+| 18% | One serial index row per payment: sorting, JNI, the table file, compaction |
+| 12% | Cache misses in the lookup of the allowance |
+
+## Roofline of the disk
+
+`fio`, nine writers, `fdatasync` after each write; MB/s and CPU seconds per GB:
+
+| | Shared machine, 512 KiB | Dedicated machine, 1 MiB, two runs |
+|---|--:|--:|
+| Buffered append | 1,293 and 0.8 | 1,292 and 4.1; 2,214 and 0.5 |
+| Direct append | 985 and 0.6 | 2,471 and 0.2; 2,287 and 0.2 |
+| Direct overwrite | 1,609 and 0.3 | 2,731 and 0.1; 2,404 and 0.2 |
+
+Three replicas on one disk wrote 1.5 kB per payment, so these disks allow 0.7 to 1.7 million payments/s. The dedicated machine
+also slowed to about 750 MB/s after 10 GB of new data, which `fio` with deletions between its runs did not show.
+
+## Changes, each added to those above it
+
+One 15 s run each on 12 cores of a shared 32-core machine, 400,000 payers. Runs of one version differ by about 10%.
+
+| Change | Payments/s | us per payment | Disk busy |
+|---|--:|--:|--:|
+| 0.1.0 | 405,000 | 20.6 | 58% |
+| Direct I/O; segment checksums computed while writing (`693be31`) | 654,000 | 13.5 | 76% |
+| One index row per payer and generation; generations without locks (`297d169`) | 813,000 | 9.9 | 83% |
+| Prefetch of 64 allowances (`a3c16e9`); no pacing of full frames (`b8f6362`) | 763,000 | 10.1 | 95% |
+| C2 with less inlining | 853,000 | 8.2 | 97% |
+| Payer and key once per allowance: 166 bytes instead of 249 (`243bebe`), with the changes of the last section | 1,189,000 | 7.8 | 90% |
+
+C2 and huge pages on 0.1.0 alone gave 670,000 at 14.7 us. The prefetch took the apply threads from 3.8 to 3.5 us with C1, which
+is less than hoped for: the lookups still end in branches that depend on the loaded key. Paged primitive arrays would save at
+most the 13% that the prefetch now takes, and the disk is the limit, so they were again not built.
+
+From the fourth row on, the rate was the disk's bandwidth divided by the bytes. On the dedicated machine, before the last row, three
+runs gave 698,000, 722,000 and 1,117,000, depending on when the disk slowed; PostgreSQL gave 309,000.
+
+## Fewer bytes: the options
+
+| Option | Bytes per replica, from 500 | Decision |
+|---|--:|---|
+| The archive keeps the payer, allowance id and key once per allowance | 417 | Built. It is local to a replica, and also saves a third of the disk over 90 days of retention. |
+| Also omit them from the log | 335 | Not built. Followers of 0.1.0 could not read such entries, so it needs a cluster-wide version switch. It is the next step. |
+| The archive refers to retained log segments | 275 | Not built. A snapshot needs immutable files but a log's tail may be truncated, and forged payments would occupy the disk for 90 days. |
+| A dictionary in each segment | 445 | Not built. It gains only if a payer pays twice within minutes. |
+
+Referring to the allowance's issue record was the first idea. That record can be truncated while its payments are still retained
+for a feed consumer, so the shared fields have their own log. Sharing them also made the ledger compare all 65 bytes of the key:
+with only 33 compared, two replicas could have stored different bytes for one payment.
+
+## Wrong guesses
+
+- [storage.md](storage.md) dismissed direct I/O at 4 to 6% of a profile. That machine's memory had already been touched.
+- It also dismissed shared index rows. They cost nothing when a payer appears once, since a point lookup still finds such a row.
+  A late copy of one of 4 million stored payments costs 13 us, half of it the iterator.
+- Larger batches do not help a disk-bound tier. A 100 ms latency target with entries of 4,096 halved the flushes, and gave 688,000
+  at p99 287 ms against 1,066,000, in runs that the disk's slowdown dominated.
+
+## Copies
+
+With 5 to 40 copies, 11% of the CPU was contention on a generation's lock. Readers now share a table without one, and its slots
+carry hash bits (`a3666eb`): 57 us per new payment on the shared machine before, 40 on the dedicated one after. The rate stayed at 156,000 new
+payments/s, 3.4 million uploads/s, with half of the cores idle, so the single connection thread of the generator is the probable limit.
+
+## Nodes at 60,000 payments/s
+
+There a payment cost 36 to 42 us, five times its cost at saturation. Single runs on the shared machine:
+
+| Change | Effect |
+|---|---|
+| RocksDB merges four similar runs at once (`a8c04d3`). With a limit of eight runs, the first small write after a bulk import started that import's compactions. | Compaction 3.5 to 0.7 us |
+| C2 ([node-jvm.md](node-jvm.md)), and accounts encoded without a parser (`7f8d7c7`) | Apply and audit threads 10.0 to 6.7 us, network threads 7.3 to 6.1, compiler 0.3 to 3.1 |
+| Small frames are checked for copies on the network thread (`688275f`) | Aimed at 30 gateways, where waking a thread per frame took 0.7 to 1.0 cores. Not measured by itself. |
+
+Of the remaining 29 us, about 8 are the fixed cost of 130 log entries a second. Entries of 50 ms instead of 25 would save 2.5% of all
+server CPU, and add 25 ms to workloads whose p99 is already near 200 ms. That was not done.
+
+## A bug that the earlier compactions exposed
+
+`RowStoreTest` began to lose rows from a cut. A file that overlaps no row is ingested with sequence number 0, so the first snapshot of
+a young database has that number too, and compaction drops a deleted row that only such a snapshot needs. 0.1.0 had the same
+fault but compacted later. Ingestion now holds a snapshot, which forces a sequence number (`e67f833`); `DatabaseTest` failed before it.
