@@ -52,6 +52,7 @@ public final class TlsCommand {
     printLine(
         "Wrote the key and certificates to "
             + openOperations(cluster).issueClientCertificate(name, role));
+    printLine("To run offpay, its holder also needs cluster.json and monitoring-tokens/metrics.");
   }
 
   @Command(

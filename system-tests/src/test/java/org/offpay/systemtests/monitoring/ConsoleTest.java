@@ -12,7 +12,6 @@ import com.microsoft.playwright.options.ColorScheme;
 import com.microsoft.playwright.options.RequestOptions;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -27,7 +26,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.api.snapshot.AuditResult;
 import org.offpay.client.BankCalls;
-import org.offpay.launcher.ClusterDirectory;
 import org.offpay.launcher.LocalClusterOptions;
 import org.offpay.launcher.ServerId;
 import org.offpay.launcher.process.Distribution;
@@ -51,10 +49,7 @@ class ConsoleTest {
 
   @BeforeEach
   void startConsole(@TempDir Path auditorDirectory) throws IOException {
-    ClusterDirectory directory = test.getCluster().getDirectory();
-    test.runCommand("tls", "issue", "auditor", "--role=auditor");
-    Files.move(directory.getPath().resolve("auditor"), auditorDirectory.resolve("operator"));
-    Files.copy(directory.configFile(), auditorDirectory.resolve("cluster.json"));
+    test.createAuditorDirectory("auditor", auditorDirectory);
     console =
         Distribution.createProcessBuilder(List.of("console", "--cluster=" + auditorDirectory))
             .redirectError(ProcessBuilder.Redirect.INHERIT)

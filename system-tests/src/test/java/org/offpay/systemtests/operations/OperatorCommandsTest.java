@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -113,17 +112,8 @@ class OperatorCommandsTest {
 
   @Test
   void tlsRevoke_auditor_isRefusedByNodesAndGateways(@TempDir Path auditorHome) throws IOException {
-    Path clusterDirectory = test.getCluster().getDirectory().getPath();
-    test.runCommand("tls", "issue", "alice", "--role=auditor");
-    Files.copy(clusterDirectory.resolve("cluster.json"), auditorHome.resolve("cluster.json"));
-    FileUtils.copyDirectory(
-        clusterDirectory.resolve("alice").toFile(), auditorHome.resolve("operator").toFile());
+    test.createAuditorDirectory("alice", auditorHome);
     String auditorOption = "--cluster=" + auditorHome;
-    assertThat(CommandResult.runOffpay("status", auditorOption).output())
-        .contains("has no metrics token");
-    FileUtils.copyFile(
-        clusterDirectory.resolve("monitoring-tokens/metrics").toFile(),
-        auditorHome.resolve("monitoring-tokens/metrics").toFile());
     CommandResult.runOffpay("status", "--wait=60", auditorOption).requireSuccess();
     CommandResult.runOffpay("audit", auditorOption).requireSuccess();
 
@@ -138,6 +128,9 @@ class OperatorCommandsTest {
         () ->
             assertThat(CommandResult.runOffpay("audit", auditorOption).requireFailure())
                 .contains("revoked"));
+    Files.delete(auditorHome.resolve("monitoring-tokens/metrics"));
+    assertThat(CommandResult.runOffpay("status", auditorOption).output())
+        .contains("has no metrics token");
     assertThat(test.runCommand("tls", "list")).containsPattern("alice +auditor .* revoked");
     assertThat(test.tryCommand("tls", "revoke", "operator").requireFailure())
         .contains("tls renew operator");

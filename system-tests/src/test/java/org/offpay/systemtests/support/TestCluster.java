@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.extension.AfterEachCallback;
@@ -113,6 +114,16 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
   public CommandResult tryCommand(String... arguments) throws IOException {
     return CommandResult.runWithOption(
         "--cluster=" + cluster.getDirectory().configFile(), arguments);
+  }
+
+  /** Issues an auditor's credentials, and writes all that her commands need to {@code home}. */
+  public void createAuditorDirectory(String name, Path home) throws IOException {
+    runCommand("tls", "issue", name, "--role=auditor");
+    Path source = cluster.getDirectory().getPath();
+    FileUtils.moveDirectory(source.resolve(name).toFile(), home.resolve("operator").toFile());
+    for (String file : List.of("cluster.json", "monitoring-tokens/metrics")) {
+      FileUtils.copyFile(source.resolve(file).toFile(), home.resolve(file).toFile());
+    }
   }
 
   /** Registers wallets until one is on {@code shardId}, and returns that one. */
