@@ -77,3 +77,21 @@ dedicated 32-core machine, 3 nodes, 2 gateways, 55,000 wallets, 60,000 first cop
 | 1e756a9 | 144, 149, 130 | 108, 109, 107 | 1.34, 1.37, 1.22 | 148, 166, 81 |
 
 The aim for the gateways alone was 1.15. The bare cryptography on 16 threads was at 1.14-1.25 in the same runs.
+The two high p99 figures were not explained. At 5779af0, two more runs had 140 and 146 us, p99 85 and 90 ms, a roofline of 108,
+and `crypto_under_load_us` of 141 and 148.
+
+## Unsolved: the first second of 42 servers on one machine
+
+12 nodes, 30 gateways, 60,000 first copies/s for 15 s, a dedicated 32-core machine, commit 5779af0:
+
+| Gateways | Nodes | p99 of the run | First second | A snapshot's second | A steady second |
+|---|---|---|---|---|---|
+| 242, 235, 237 | 122, 112, 114 | 516, 408, 437 ms | 540-711 ms | 147-277 ms | about 90 ms |
+
+Before these changes it was 367 us in all and 674 ms. The diagnosis used 40,000 uploads/s on 24 shared CPUs. The steady load takes
+three quarters of them, because each of the 360 links carries frames of about three payments: the gateways' node links cost 58 us a
+payment, against 2.5 with two gateways. In the first second the 43 JVMs' compilers take another 5-7 CPUs, over 100 threads are runnable,
+and every gateway is equally late.
+
+Running the compiler threads at nice 12 made it worse (1,943 against 425-1,215 ms). Compilation during the run tripled, probably because
+warm-up ended before they had finished. Fewer frames on lightly loaded links would free the most CPU, at a cost in latency. That was not tried.

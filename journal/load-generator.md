@@ -59,3 +59,9 @@ On a dedicated 32-core machine with the cluster beside it, at `00cba83`, with 10
 90 million uploads (225 s at 400,000/s, 90% replays) ran and were checked in a 3 GiB heap (shared, load average about 120).
 
 At 0.65 ms a connection, one generator's 16 I/O threads cannot exceed about 24,000 connections/s. More needs several generators.
+
+## The rate search on a real cluster
+
+Its first run had 3 nodes and a gateway with two crypto threads, on 8 CPUs that other work shared. It needed no fix and took six
+trials and 210 s. Its first trial, at 8,000 uploads/s, had a p99 of 5.5 s, and its last, at 7,768, had 146 ms. The first was probably
+disturbed, and it bounded the result. Repeating failed trials would report the better of two runs, so the search stays conservative.
