@@ -86,9 +86,11 @@ public final class FileAppender implements Closeable {
   public void flush() throws IOException {
     int tailBytes = buffer.position() % BLOCK_BYTES;
     int wholeBlockBytes = buffer.position() - tailBytes;
-    buffer.put(PADDING, 0, Math.floorMod(-tailBytes, BLOCK_BYTES)).flip();
-    while (buffer.hasRemaining()) {
-      channel.write(buffer, bufferOffset + buffer.position());
+    // A failed write must not change the end offset, at which close truncates the file.
+    ByteBuffer blocks = buffer.duplicate();
+    blocks.put(PADDING, 0, Math.floorMod(-tailBytes, BLOCK_BYTES)).flip();
+    while (blocks.hasRemaining()) {
+      channel.write(blocks, bufferOffset + blocks.position());
     }
     bufferOffset += wholeBlockBytes;
     buffer.clear().put(0, buffer, wholeBlockBytes, tailBytes).position(tailBytes);

@@ -160,7 +160,7 @@ class SegmentedLogTest {
     return entries;
   }
 
-  private static LogEntry createEntry(long index, long term, int sizeBytes) {
+  static LogEntry createEntry(long index, long term, int sizeBytes) {
     byte[] data = new byte[sizeBytes];
     new Random(31 * index + term).nextBytes(data);
     LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
