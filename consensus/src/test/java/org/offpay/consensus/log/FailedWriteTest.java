@@ -2,6 +2,7 @@ package org.offpay.consensus.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,45 +13,45 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A child process with a file size limit gets a real write error, as on a full disk. */
+/** The writer is a child process, because a file size limit applies to a whole process. */
 @EnabledOnOs(OS.LINUX)
 class FailedWriteTest {
-  private static final int MAX_ENTRY_COUNT = 1_000;
+  private static final int ACKNOWLEDGED_ENTRY_COUNT = 30;
 
   @Test
   @Timeout(120)
   void close_afterFailedWrite_keepsAcknowledgedEntries(@TempDir Path directory) throws Exception {
-    Process writer =
-        new ProcessBuilder(
-                "sh",
-                "-c",
-                "ulimit -f 128 && exec \"$0\" \"$@\"",
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-cp",
-                System.getProperty("java.class.path"),
-                FailedWriteTest.class.getName(),
-                directory.toString())
-            .start();
-    String output = new String(writer.getInputStream().readAllBytes(), UTF_8);
-    assertThat(writer.waitFor()).isZero();
-    long acknowledgedIndex = Long.parseLong(output.substring(output.lastIndexOf('\n') + 1));
+    runCommand(
+        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        "-cp",
+        System.getProperty("java.class.path"),
+        FailedWriteTest.class.getName(),
+        directory.toString());
 
     try (SegmentedLog log = loadLog(directory)) {
-      assertThat(acknowledgedIndex).isStrictlyBetween(0L, (long) MAX_ENTRY_COUNT);
-      assertThat(log.getLastIndex()).isGreaterThanOrEqualTo(acknowledgedIndex);
+      assertThat(log.getLastIndex()).isEqualTo(ACKNOWLEDGED_ENTRY_COUNT);
     }
   }
 
-  /** Appends until a write fails, closes the log, and prints the last acknowledged index. */
-  public static void main(String[] arguments) {
-    long acknowledgedIndex = 0;
+  /** Appends entries, makes the next write fail, and closes the log. */
+  public static void main(String[] arguments) throws Exception {
     try (SegmentedLog log = loadLog(Path.of(arguments[0]))) {
-      for (; acknowledgedIndex < MAX_ENTRY_COUNT; acknowledgedIndex++) {
-        log.appendEntries(List.of(SegmentedLogTest.createEntry(acknowledgedIndex + 1, 1, 200)));
+      while (log.getLastIndex() < ACKNOWLEDGED_ENTRY_COUNT) {
+        appendEntry(log);
       }
-    } catch (IOException e) {
-      System.out.print(acknowledgedIndex);
+      runCommand("prlimit", "--pid=" + ProcessHandle.current().pid(), "--fsize=0");
+      assertThatIOException().isThrownBy(() -> appendEntry(log));
     }
+  }
+
+  private static void appendEntry(SegmentedLog log) throws IOException {
+    log.appendEntries(List.of(SegmentedLogTest.createEntry(log.getLastIndex() + 1, 1, 200)));
+  }
+
+  private static void runCommand(String... command) throws Exception {
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
   }
 
   private static SegmentedLog loadLog(Path directory) throws IOException {
