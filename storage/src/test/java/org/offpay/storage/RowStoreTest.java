@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -197,10 +198,11 @@ class RowStoreTest extends StoreFixture {
   @Test
   void restoreSnapshot_unknownFormatVersion_namesBothVersions() throws IOException {
     Path snapshot = saveSnapshot();
-    flipBit(snapshot.resolve("store.manifest"), 3);
+    Path manifest = snapshot.resolve("store.manifest");
+    Files.write(manifest, ByteBuffer.wrap(Files.readAllBytes(manifest)).putInt(3).array());
 
     assertThatThrownBy(() -> restoreSnapshot(snapshot))
-        .hasMessageContaining("format version 0, but this release reads versions 1 to 2");
+        .hasMessageContaining("format version 3, but this release reads versions 1 to 2");
   }
 
   @Test

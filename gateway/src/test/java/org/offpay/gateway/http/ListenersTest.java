@@ -107,6 +107,22 @@ class ListenersTest {
         .atMost(Duration.ofMinutes(1))
         .ignoreExceptions()
         .untilAsserted(() -> assertThat(sendRequest(port, otherDirectory, null)).isEqualTo(200));
+    // Each event loop has its own server, and gets connections only once the previous one is full.
+    for (int loopCount = 2; loopCount <= EVENT_LOOP_COUNT; loopCount++) {
+      for (int index = 0; index < ConnectionAcceptor.TARGET_CONNECTIONS_PER_LOOP; index++) {
+        connections.add(new Socket(FREE_PORT.host(), port));
+      }
+      int expectedCount = loopCount;
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreExceptions()
+          .untilAsserted(
+              () -> {
+                connections.add(new Socket(FREE_PORT.host(), port));
+                assertThat(sendRequest(port, otherDirectory, null)).isEqualTo(200);
+                assertThat(handlerThreads).hasSizeGreaterThanOrEqualTo(expectedCount);
+              });
+    }
   }
 
   @Test
