@@ -30,3 +30,13 @@ One run each, real processes, 3 nodes, on a shared 32-core machine at a load ave
 
 The longest wait of the run was 1.0 s. With three nodes and a gateway pinned together to two cores, 60 s at 5,000 uploads/s
 (p99 309 ms) left every group in its first term. One-way partitions and stalled disks are tested in one process, untimed.
+
+## Split votes
+
+One of three leader kills at 60,000 uploads/s, on a machine that ran fault tests at the same time, made clients wait 2.3 s instead
+of 1.1 s. Its logs were gone, but the time fits a split vote, after which the library waits another 0.8 to 1.6 s. In-process
+failovers confirmed that split votes still occur: 2 of 600, which took 1.8 and 2.0 s.
+
+A candidate's first election now times out after a quarter of that. Later ones keep the whole timeout, because a vote needs
+two disk syncs, and with slow disks no short election would ever succeed. Then 5 of 600 failovers needed a second term, and took 1.1, 1.1,
+1.2, 1.8 and 1.8 s. The last two were in a batch in which some single elections took 1.5 s.

@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.util.timer.TimerTask;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 
 /**
  * Shared timers that check for a lost leader or quorum once per heartbeat interval. The library
@@ -20,24 +21,30 @@ public final class JraftTimerFactory extends DefaultRaftTimerFactory {
 
   @Override
   public Timer getElectionTimer(boolean shared, String name) {
-    return new ScaledTimer(CHECKS_PER_TIMEOUT);
+    return new ScaledTimer(() -> CHECKS_PER_TIMEOUT);
   }
 
   @Override
   public Timer getStepDownTimer(boolean shared, String name) {
-    return new ScaledTimer(CHECKS_PER_TIMEOUT);
+    return new ScaledTimer(() -> CHECKS_PER_TIMEOUT);
+  }
+
+  @Override
+  public Timer getVoteTimer(boolean shared, String name) {
+    VoteBackoff backoff = new VoteBackoff(System.nanoTime());
+    return new ScaledTimer(() -> backoff.startElection(System.nanoTime()));
   }
 
   @Override
   public Timer createTimer(String name) {
-    return new ScaledTimer(1);
+    return new ScaledTimer(() -> 1);
   }
 
-  private record ScaledTimer(int delayDivisor) implements Timer {
+  private record ScaledTimer(IntSupplier delayDivisor) implements Timer {
     @Override
     public Timeout newTimeout(TimerTask task, long delay, TimeUnit unit) {
       ScheduledTimeout timeout = new ScheduledTimeout(this, task, new CompletableFuture<>());
-      JraftThreads.SCHEDULER.schedule(timeout::expire, delay / delayDivisor, unit);
+      JraftThreads.SCHEDULER.schedule(timeout::expire, delay / delayDivisor.getAsInt(), unit);
       return timeout;
     }
 
