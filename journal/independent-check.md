@@ -99,3 +99,43 @@ deliver buffered bytes when it heals. With the nodes killed instead, the packet 
 | No read index | `FailoverTest` | A deposed leader answers |
 | A read does not wait for its entry | `ProposerTest` | The read completes before the commit |
 | The recovery floor is not saved | `RecoveryTest` | A leader is elected behind the floor |
+
+## Release 0.2.0
+
+The check was repeated with the same tools and promises, after a review of every change since bc9e9e9. All runs used 12
+CPUs of a shared 32-core machine. The scripted client was not repeated.
+
+| Check | Commit | Result |
+|---|---|---|
+| Campaign, seeds 1 to 8 | ba5fa26 | 224 faults, 3,050,865 uploads, 369,373 settlements, 194,776 reads, no violation |
+| Mutations | ba5fa26 | 5 of 5 detected |
+| Ledger simulation | ba5fa26 | 10,000 seeds pass |
+| Wiped replica | ba5fa26 | no violation |
+| Outage of a saturated shard | ba5fa26 | **finding 7** |
+
+The longest upload of the ba5fa26 campaign took 58.4 s, in a run with 73.3 s of outages, which P2 does not count.
+
+**Wiped replica.** One shard on three nodes settled 4 million payments. Its leader was then killed and wiped under 5,000
+uploads/s, of which 80% were late copies. It downloaded a snapshot of 649 MB, led again 35 s after the kill, and answered
+the copies for the remaining 80 s. The benchmark's checks, the history check and `offpay audit --full` (4,191,419 events,
+three replicas compared) passed.
+
+### Findings
+
+6. **A failed log write could remove acknowledged entries.** `FileAppender.flush` left its buffer at position 0 when a write
+   failed, so `close` truncated the segment to the previous 4 KiB boundary. In `FailedWriteTest`, 12 of 30 durable entries
+   were lost. Fixed in d401a5d; 0.1.0 is not affected. The first version of the test passed without the fix, because its
+   file size limit caused a short write before the error. The test uses such a limit, not a full disk.
+7. **New uploads overtake the spool of a saturated shard.** Three nodes with one shard shared one CPU with 14 busy loops,
+   under 20,000 first copies/s for 60 s through two gateways, and were all paused for 3 s. A gateway then settled about
+   10,000 payments/s, but its spool shrank by about 2,000 packets/s, because a replay sends 512 KiB per round trip. The
+   spool's age reached 60 s, and check 1 counted 1,805 violations of P2's 30 s. The other checks passed. In the same run,
+   0.1.0 had 277,148 violations. Each figure is from one run.
+
+### Changed tests
+
+Every fault test that changed since bc9e9e9 is as strict as before. `FailoverTest`, `MembershipTest`, `RecoveryTest`,
+`ReplicationTest`, `SnapshotTest`, `NodeServerTest` and `QuorumFaultTest` only follow renamed types and helpers.
+`TestNetwork` now pauses both kinds of I/O thread. `ArchiveTest` corrupts a restored store instead of a running one, with
+the same assertions. Two other tests had become weaker, and were restored in fdacd94: `ListenersTest` checked a
+certificate reload on one event loop only, and `RowStoreTest` no longer offered a later format version.
