@@ -15,7 +15,8 @@ sends the next heartbeat 100 ms after the response. Round trips of 310 ms theref
 
 ba800a9 moves the connections of other nodes to their own thread after the handshake, so no second port is needed. da7a494
 counts the lease from the arrival of responses; a leader that hears nothing steps down as early as before. We did not
-measure the two separately. Since then, one run has lost a leader: the collapse below.
+measure the two separately. Since then we have seen two lost quorums: in the collapse below, and on a VM whose host took
+half of its CPU.
 
 ## 48 nodes and 120 gateways
 

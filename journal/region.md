@@ -100,3 +100,49 @@ The third had one node, 50,000 payers and 1.2 million payments per generation, a
 
 Disk is flat. Resident memory is not, although it grew only 2% over the last three. G1 expanding toward its 2.5 GiB limit
 would explain that, but we did not measure the live heap, so a slow leak is not ruled out.
+
+## The second campaign
+
+[overload.md](overload.md) and [node-memory.md](node-memory.md) have the causes of the misses above, and the runs that found them.
+At most 229 VMs ran at a time. Every run below passed every check, with the reports of several generators merged.
+
+### Scaling (bef9d79)
+
+The same 184 VMs ran one cluster of 48 nodes, then four of 12, then the smaller sizes side by side, then 48 again, so each size
+had similar neighbors. Payments/s per node, with p99 in ms; a cluster's runs are in order, and the first is cold:
+
+| Nodes | 12,000 offered | 20,000 | 23,000 | 26,000 |
+|--:|--:|--:|--:|--:|
+| 3 | 11,949 (201) | 19,833 (286) | 22,669 (546) | 25,345 (802) |
+| 3 | 11,970 (200) | 19,669 (510) | 22,524 (605) | 24,311 (1,510) |
+| 3 | 11,944 (141) | 19,898 (193) | 22,734 (346) | 25,589 (705) |
+| 6 | 11,936 (205) | 19,613 (606) | 21,360 (983) | 17,603 (15,229) |
+| 6 | 11,928 (239) | 19,472 (392) | 22,485 (814) | 17,878 (15,688) |
+| 12 | 11,912 (412) | 19,807 (575) | 22,451 (759) | 18,007 (15,942) |
+| 12 | 11,913 (320) | 19,725 (507) | 21,160 (1,032) | 18,011 (14,983) |
+| 12 | 11,807 (397) | 19,857 (840) | 22,256 (1,115) | 17,697 (14,819) |
+| 12 | 11,922 (701) | 19,735 (607) | 22,047 (852) | 17,658 (14,524) |
+| 24 | 11,899 (728) | 19,528 (586) | 21,576 (1,002) | 16,517 (17,875) |
+| 48 | 11,760 (1,043) | 19,314 (2,589) | 16,206 (11,551) | 16,403 (18,809) |
+| 48 | 11,779 (1,006) | 19,325 (918) | at 21,000: 19,654 (822) | at 20,000: 19,437 (802) |
+
+In the last row the median gateway used 166 to 174% of a core and the median node about 120%. Three nodes do better because they have
+2.67 gateways each. One leader lost its quorum, in the first run of 48 nodes at 20,000: its host took over half of the VM's CPU for
+6 s. We did not profile why saturated gateways lose a fifth of their rate.
+
+### 12 nodes and 30 gateways
+
+A rehearsal (0ca057d, C1 on nodes) gave a p99 of 162 ms with default copies and 125 ms with first copies, and a longest wait of
+1.1 s after a power loss. With that node down, default copies gave 158 ms with 100,000 payers and 230 ms with 400,000. The slow seconds
+began with a snapshot, whose flush, compaction and scan nearly saturated a surviving node that also held part of the verdict cache.
+That may also explain the 269 ms above. With C2 (9b0f67f) and earlier compactions (a8c04d3), which we did not separate, it was 147 to 167 ms.
+
+[docs/sizing.md](../docs/sizing.md) has the final runs (ba5fa26). On each cluster the first registered 6 million wallets, and each later one
+added its own payers. The failed node always held part of the cache, and was partitioned first, so that its peers got no reset.
+
+### The long drain
+
+On one 8-core VM (0ca057d), the median second of a minute had a p99 of either about 92 ms or 106 to 122 ms, with no trend: 111 in the
+first minute, 92 in the 23rd and 114 in the last. The earlier 91 against 102 lies within that. We suspect the relative phase of the two
+gateways' write intervals, but did not test it. On 42 VMs (488b92f) every minute was between 143 and 153 ms: 146 first and 144 last.
+Five of the 1,500 seconds exceeded 250 ms.
