@@ -11,15 +11,11 @@ final class SendWindow {
   /** Far above a normal round trip, and below the shortest timeout of a gateway. */
   static final long TARGET_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
-  /** A replay sends one batch per round trip, so new payments must keep that short meanwhile. */
-  static final long YIELDING_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
   private static final int MAX_GROWTH_FACTOR = 8;
 
   private final TrafficClass trafficClass;
   private int limitBytes;
   private long lastRoundTripNanos;
-  private long targetNanos = TARGET_ROUND_TRIP_NANOS;
 
   SendWindow(TrafficClass trafficClass) {
     this.trafficClass = trafficClass;
@@ -39,16 +35,6 @@ final class SendWindow {
     return lastRoundTripNanos;
   }
 
-  /** Returns whether the last round trip shows a queue on the leader. */
-  boolean isLeaderSaturated() {
-    return lastRoundTripNanos >= targetNanos / 2;
-  }
-
-  /** Sets whether to leave the leader's capacity to the replay of a spool. */
-  void setYielding(boolean isYielding) {
-    targetNanos = isYielding ? YIELDING_ROUND_TRIP_NANOS : TARGET_ROUND_TRIP_NANOS;
-  }
-
   /** Keeps a search for the leader, or a retry after a timeout, from resending a whole backlog. */
   void recordFailure() {
     lastRoundTripNanos = 0;
@@ -63,7 +49,7 @@ final class SendWindow {
       setLimit((double) limitBytes * MAX_GROWTH_FACTOR);
       return;
     }
-    double factor = Math.min(MAX_GROWTH_FACTOR, (double) targetNanos / roundTripNanos);
+    double factor = Math.min(MAX_GROWTH_FACTOR, (double) TARGET_ROUND_TRIP_NANOS / roundTripNanos);
     double targetBytes = inFlightBytes * factor;
     setLimit(factor < 1 ? Math.min(limitBytes, targetBytes) : Math.max(limitBytes, targetBytes));
   }

@@ -36,6 +36,9 @@ final class ShardQueue {
   /** A write of this size costs the leader less than the payments in it. */
   private static final int MAX_DEFERRED_BYTES = 128 << 10;
 
+  /** A leader whose round trip is at least this long is saturated. */
+  private static final long SATURATED_ROUND_TRIP_NANOS = SendWindow.TARGET_ROUND_TRIP_NANOS / 2;
+
   /** One call to one node. Compared by identity. */
   private final class Attempt {
     final List<Operation<?>> operations = new ArrayList<>(1);
@@ -100,10 +103,6 @@ final class ShardQueue {
     } else {
       submitted.add(operation);
     }
-  }
-
-  SendWindow getWindow() {
-    return window;
   }
 
   boolean isEmpty() {
@@ -259,15 +258,14 @@ final class ShardQueue {
    * would be spooled and uploaded again, which multiplies its load. See journal/overload.md.
    */
   private void shedPayments(long nowNanos) {
-    long minRemainingNanos =
-        Math.max(SendWindow.TARGET_ROUND_TRIP_NANOS, 2 * window.getLastRoundTripNanos());
+    long roundTripNanos = window.getLastRoundTripNanos();
     boolean isSaturated =
         inFlightBytes >= window.getLimitBytes()
-            && window.isLeaderSaturated()
+            && roundTripNanos >= SATURATED_ROUND_TRIP_NANOS
             && nowNanos - lastAnswerNanos < 2 * SendWindow.TARGET_ROUND_TRIP_NANOS;
     while (isSaturated
         && !submitted.isEmpty()
-        && submitted.element().deadlineNanos() - nowNanos < minRemainingNanos) {
+        && submitted.element().deadlineNanos() - nowNanos < 2 * roundTripNanos) {
       discardOperation(submitted.remove(), new ShardSaturatedException(shard));
     }
   }

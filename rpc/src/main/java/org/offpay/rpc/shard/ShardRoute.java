@@ -15,13 +15,9 @@ import org.offpay.rpc.transport.NodeLinks;
 final class ShardRoute {
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** Covers the time in which a gateway reads and verifies the next batch of its spool. */
-  private static final long REPLAY_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   private final int shard;
   private final LeaderTracker leader;
   private final Map<TrafficClass, ShardQueue> queues = new EnumMap<>(TrafficClass.class);
-  private long yieldUntilNanos = System.nanoTime();
   private long lastProbeNanos = System.nanoTime();
 
   ShardRoute(Topology.Shard placement, NodeLinks links, Runnable dispatchRequest) {
@@ -46,7 +42,6 @@ final class ShardRoute {
 
   /** Expires operations, and looks for a new leader if the current one has stalled. */
   void checkProgress(long nowNanos, IntFunction<CompletableFuture<NodeStatus>> statusReader) {
-    prioritizeReplay(nowNanos);
     boolean hasStalled = false;
     for (ShardQueue queue : queues.values()) {
       queue.expireOperations(nowNanos);
@@ -56,14 +51,6 @@ final class ShardRoute {
       lastProbeNanos = nowNanos;
       probeOtherReplicas(statusReader);
     }
-  }
-
-  /** Spooled payments are already delivered, so new ones must not delay them. */
-  private void prioritizeReplay(long nowNanos) {
-    if (!getQueue(TrafficClass.SPOOLED_PAYMENTS).isEmpty()) {
-      yieldUntilNanos = nowNanos + REPLAY_GAP_NANOS;
-    }
-    getQueue(TrafficClass.PAYMENTS).getWindow().setYielding(nowNanos - yieldUntilNanos < 0);
   }
 
   /** A leader that is blocked on its disk still answers pings; only its successor knows better. */

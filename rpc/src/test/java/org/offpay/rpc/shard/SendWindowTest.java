@@ -38,21 +38,6 @@ class SendWindowTest {
   }
 
   @Test
-  void recordAnswer_yieldingToReplay_shrinksUntilReplayEnds() {
-    SendWindow window = new SendWindow(PAYMENTS);
-    long roundTripNanos = 2 * SendWindow.YIELDING_ROUND_TRIP_NANOS;
-    window.setYielding(true);
-    window.recordAnswer(1_000_000, roundTripNanos);
-    assertThat(window.getLimitBytes()).isEqualTo(500_000);
-    assertThat(window.isLeaderSaturated()).isTrue();
-
-    window.setYielding(false);
-    window.recordAnswer(500_000, roundTripNanos);
-    assertThat(window.getLimitBytes()).isEqualTo(1_500_000);
-    assertThat(window.isLeaderSaturated()).isFalse();
-  }
-
-  @Test
   void recordAnswer_slowRequest_keepsLimit() {
     SendWindow window = new SendWindow(REQUESTS);
     window.recordAnswer(500, 10 * TARGET_ROUND_TRIP_NANOS);
