@@ -67,3 +67,12 @@ gateway answers `retry`, so the backlog stays on the phones. The last two rows d
 
 A shed payment has already been verified, so its cryptography is wasted: the shard is known only after the packet is opened.
 Payments that were sent and then time out are still spooled.
+
+## New uploads overtake a replay
+
+A replay sends one batch of 512 KiB per round trip, and on a saturated shard new payments hold that at 600 ms. With one shard, three nodes
+sharing a CPU with 14 busy loops, 20,000 first copies/s and a pause of 3 s, 1,805 receipts took over 30 s (277,148 in 0.1.0). That is one run
+each on a shared 32-core machine.
+
+Giving new payments a target of 100 ms during a replay (73b59c4, removed in e4ffc95) made it far worse: 341,843 late receipts. A gateway settled about
+a fifth as much, and its spool filled. Such nodes probably never answer in 100 ms, which leaves the window at its minimum.
