@@ -25,7 +25,6 @@ final class PacketDeferrer {
   /** Longer than one failed replay, which renews it. It lapses if the spool has failed too. */
   private static final long UNAVAILABLE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  private static final long MAX_REPLAY_LAG_MILLIS = 10_000;
   private static final int MAX_REMEMBERED_DIGESTS = 250_000;
 
   private final Spool spool;
@@ -46,12 +45,6 @@ final class PacketDeferrer {
   boolean isUnavailable(Partition partition) {
     Long failedAtNanos = failureTimesNanos.get(partition);
     return failedAtNanos != null && System.nanoTime() - failedAtNanos < UNAVAILABLE_NANOS;
-  }
-
-  /** Returns whether new uploads must yield the shard's capacity to its spooled packets. */
-  boolean isReplayOverdue(Partition partition) {
-    return !partition.equals(Partition.UNCONFIRMED)
-        && spool.getAgeMillis(partition) > MAX_REPLAY_LAG_MILLIS;
   }
 
   void recordFailure(Partition partition, Throwable error) {

@@ -190,10 +190,6 @@ final class PacketProcessor {
       deferrer.deferPackets(partition, tasks);
       return;
     }
-    if (first.source() == null && deferrer.isReplayOverdue(partition)) {
-      refuseTasks(tasks);
-      return;
-    }
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - first.receivedAtNanos());
     call.apply(Math.max(MIN_CALL_TIMEOUT_MILLIS, DECISION_TIMEOUT_MILLIS - elapsedMillis))
         .whenComplete(

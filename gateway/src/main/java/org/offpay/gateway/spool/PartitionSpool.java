@@ -22,10 +22,10 @@ final class PartitionSpool {
   private static final long RETRY_DELAY_MILLIS = 100;
   private static final long IO_ERROR_DELAY_MILLIS = 5_000;
   private static final long MAX_UNWRITTEN_BYTES = 16 << 20;
+  private static final long REPLAY_WINDOW_BYTES = 512 << 10;
 
   private final Partition partition;
   private final Spool.Environment environment;
-  private final ReplayWindow replayWindow = new ReplayWindow();
 
   // Guarded by this.
   private final Deque<SpoolFile> files = new ArrayDeque<>();
@@ -116,12 +116,12 @@ final class PartitionSpool {
 
   private synchronized List<SpoolFile> selectWindow() {
     List<SpoolFile> window = new ArrayList<>();
-    long remainingBytes = replayWindow.startRound(System.nanoTime());
+    long byteCount = 0;
     for (SpoolFile file : files) {
-      if (remainingBytes <= 0) {
+      byteCount += file.byteCount();
+      if (byteCount > REPLAY_WINDOW_BYTES && !window.isEmpty()) {
         break;
       }
-      remainingBytes -= file.byteCount();
       window.add(file);
     }
     isReplaying = !window.isEmpty();
@@ -145,10 +145,6 @@ final class PartitionSpool {
 
   /** Rewriting an undecided window merges its files, which bounds their count in a long outage. */
   private void finishWindow(List<SpoolFile> window, int packetCount, List<byte[]> remaining) {
-    replayWindow.finishRound(
-        System.nanoTime(),
-        window.stream().mapToLong(SpoolFile::byteCount).sum(),
-        remaining.isEmpty());
     try {
       if (remaining.isEmpty() || remaining.size() < packetCount || window.size() > 1) {
         replaceWindow(window, writeFiles(remaining, window.get(0).spooledAtMillis()));

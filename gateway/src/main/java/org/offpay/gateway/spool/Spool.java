@@ -72,12 +72,6 @@ public final class Spool implements AutoCloseable {
     return getPartition(partition).appendPackets(packets);
   }
 
-  /** Returns the age of the oldest packet in {@code partition}, or 0 if it is empty. */
-  public long getAgeMillis(Partition partition) {
-    PartitionSpool spool = partitions.get(partition);
-    return spool == null ? 0 : spool.getAgeMillis();
-  }
-
   public boolean isEmpty() {
     return partitions.values().stream().allMatch(partition -> partition.getByteCount() == 0);
   }
