@@ -76,3 +76,16 @@ each on a shared 32-core machine.
 
 Giving new payments a target of 100 ms during a replay (73b59c4, removed in e4ffc95) made it far worse: 341,843 late receipts. A gateway settled about
 a fifth as much, and its spool filled. Such nodes probably never answer in 100 ms, which leaves the window at its minimum.
+
+Two changes in the gateway followed (`aefa178`, removed in `3c44492`), one run each. The starved nodes' capacity varied several-fold
+between runs, so only the pattern is reliable.
+
+| Change | Oldest spooled packet | Check 1 |
+|---|--:|---|
+| New uploads get `retry` while their shard's spool is over 10 s old | 30 s | Failed |
+| The replay window grows from 512 KiB to 4 MiB until a round takes 1.2 s | 60 s | 176,842 late receipts |
+| Both | 29 s | 93,062 late receipts |
+
+Refusing new uploads does bound the spool's age. But it also refuses phones that return for their receipts, and it would refuse
+all traffic after every long outage, so it was not shipped. The next idea is to bound what a gateway spools by what the shard has recently
+answered in 30 s, and to replay several windows at once so that one timeout does not stop the replay.
