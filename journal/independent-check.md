@@ -108,6 +108,7 @@ CPUs of a shared 32-core machine. The scripted client was not repeated.
 | Check | Commit | Result |
 |---|---|---|
 | Campaign, seeds 1 to 8 | ba5fa26 | 224 faults, 3,050,865 uploads, 369,373 settlements, 194,776 reads, no violation |
+| Campaign, seeds 1 to 8, after the last fix | 97c3e7c | 224 faults, no violation |
 | Mutations | ba5fa26 | 5 of 5 detected |
 | Ledger simulation | ba5fa26 | 10,000 seeds pass |
 | Wiped replica | ba5fa26 | no violation |
