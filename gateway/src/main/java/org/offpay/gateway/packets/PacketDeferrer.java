@@ -5,14 +5,11 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import org.offpay.gateway.spool.Partition;
 import org.offpay.gateway.spool.Spool;
 import org.offpay.protocol.PacketDigest;
+import org.offpay.protocol.upload.UploadResult;
 import org.offpay.protocol.upload.UploadResult.Undecided;
-import org.offpay.rpc.Futures;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Spools the packets that got no decision in time, and is a circuit breaker for each partition.
@@ -20,15 +17,13 @@ import org.slf4j.LoggerFactory;
  * do not delay the packets of other shards in the same request. The spool's replay is the probe.
  */
 final class PacketDeferrer {
-  private static final Logger logger = LoggerFactory.getLogger(PacketDeferrer.class);
-
-  /** Longer than one failed replay, which renews it. It lapses if the spool has failed too. */
-  private static final long UNAVAILABLE_NANOS = TimeUnit.SECONDS.toNanos(3);
+  /** About 6,500 packets. A saturated shard could not decide a full partition within 30 s. */
+  private static final long MAX_SATURATED_PARTITION_BYTES = 2 << 20;
 
   private static final int MAX_REMEMBERED_DIGESTS = 250_000;
 
   private final Spool spool;
-  private final Map<Partition, Long> failureTimesNanos = new ConcurrentHashMap<>();
+  private final Map<Partition, PartitionHealth> healthByPartition = new ConcurrentHashMap<>();
   private final Cache<PacketDigest, Partition> spooledDigests =
       Caffeine.newBuilder().maximumSize(MAX_REMEMBERED_DIGESTS).build();
 
@@ -36,30 +31,25 @@ final class PacketDeferrer {
     this.spool = spool;
   }
 
-  /** Returns whether the packet is already spooled and still cannot be decided. */
+  /** Returns whether the packet is already spooled, and a copy could not overtake its replay. */
   boolean isWaiting(PacketDigest digest) {
-    Partition partition = failureTimesNanos.isEmpty() ? null : spooledDigests.getIfPresent(digest);
-    return partition != null && isUnavailable(partition);
+    Partition partition = spooledDigests.getIfPresent(digest);
+    return partition != null && (isUnavailable(partition) || getHealth(partition).isSaturated());
+  }
+
+  void recordReplay(PacketDigest digest, UploadResult result) {
+    if (result instanceof UploadResult.Decided) {
+      spooledDigests.invalidate(digest);
+    }
   }
 
   boolean isUnavailable(Partition partition) {
-    Long failedAtNanos = failureTimesNanos.get(partition);
-    return failedAtNanos != null && System.nanoTime() - failedAtNanos < UNAVAILABLE_NANOS;
+    return getHealth(partition).isUnavailable(System.nanoTime());
   }
 
-  void recordFailure(Partition partition, Throwable error) {
-    if (failureTimesNanos.put(partition, System.nanoTime()) == null) {
-      logger.warn(
-          "Spooling the packets of partition {}: {}",
-          partition,
-          Futures.unwrapError(error).toString());
-    }
-  }
-
-  void recordSuccess(Partition partition) {
-    if (!failureTimesNanos.isEmpty() && failureTimesNanos.remove(partition) != null) {
-      logger.info("Partition {} is available again", partition);
-    }
+  PartitionHealth getHealth(Partition partition) {
+    return healthByPartition.computeIfAbsent(
+        partition, key -> new PartitionHealth(key, System.nanoTime()));
   }
 
   /** Answers {@code tasks}, which have one source, with {@code pending} once they are durable. */
@@ -72,8 +62,10 @@ final class PacketDeferrer {
       }
       return;
     }
+    long maxBytes =
+        getHealth(partition).isSaturated() ? MAX_SATURATED_PARTITION_BYTES : Long.MAX_VALUE;
     spool
-        .appendPackets(partition, tasks.stream().map(PacketTask::packet).toList())
+        .appendPackets(partition, tasks.stream().map(PacketTask::packet).toList(), maxBytes)
         .thenAccept(
             isDurable -> {
               for (PacketTask task : tasks) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.gateway.packets.PacketMetrics.Handling;
@@ -33,8 +34,7 @@ public final class PacketPipeline {
   private static final CompletableFuture<UploadResult> RETRY =
       CompletableFuture.completedFuture(Undecided.RETRY);
 
-  private final Map<PacketDigest, CompletableFuture<UploadResult>> activeResults =
-      new ConcurrentHashMap<>();
+  private final Map<PacketDigest, PacketTask> activeTasks = new ConcurrentHashMap<>();
   private final Cluster cluster;
   private final CryptoWorkers workers;
   private final Spool spool;
@@ -64,7 +64,7 @@ public final class PacketPipeline {
     Gauge.builder("offpay.gateway.crypto.backlog", workers::getBacklogSeconds)
         .baseUnit("seconds")
         .register(registry);
-    Gauge.builder("offpay.gateway.packets.active", activeResults::size).register(registry);
+    Gauge.builder("offpay.gateway.packets.active", activeTasks::size).register(registry);
     spool.startReplay(this::replayPackets);
   }
 
@@ -89,7 +89,11 @@ public final class PacketPipeline {
 
   /** Completes when each packet that is now in progress has a verdict or is spooled. */
   public CompletableFuture<?> awaitActivePackets() {
-    return Futures.collectResults(List.copyOf(activeResults.values()));
+    return Futures.collectResults(
+        activeTasks.values().stream()
+            .filter(task -> task.source() == null)
+            .map(PacketTask::result)
+            .toList());
   }
 
   private void processUploads(List<PacketTask> tasks) {
@@ -117,7 +121,7 @@ public final class PacketPipeline {
     private final int cacheGeneration = PacketProcessor.getCacheGeneration(cluster.getKeys());
     private final boolean isOverloaded =
         workers.isOverloaded()
-            || activeResults.size() >= MAX_ACTIVE_PACKETS_PER_THREAD * workers.getThreadCount();
+            || activeTasks.size() >= MAX_ACTIVE_PACKETS_PER_THREAD * workers.getThreadCount();
     private final List<PacketTask> newTasks = new ArrayList<>();
 
     Submission(@Nullable Partition source) {
@@ -127,7 +131,12 @@ public final class PacketPipeline {
     CompletableFuture<List<UploadResult>> submitPackets(List<byte[]> packets) {
       List<CompletableFuture<UploadResult>> results = new ArrayList<>(packets.size());
       for (byte[] packet : packets) {
-        results.add(submitPacket(packet));
+        PacketDigest digest = PacketDigest.compute(packet);
+        CompletableFuture<UploadResult> result = submitPacket(packet, digest);
+        if (source != null) {
+          result.thenAccept(replayed -> deferrer.recordReplay(digest, replayed));
+        }
+        results.add(result);
       }
       if (source == null) {
         sharedCache.resolveTasks(newTasks);
@@ -137,10 +146,9 @@ public final class PacketPipeline {
       return Futures.collectResults(results);
     }
 
-    private CompletableFuture<UploadResult> submitPacket(byte[] packet) {
-      PacketDigest digest = PacketDigest.compute(packet);
-      // A verdict enters the cache before it leaves the active results, so this order misses none.
-      CompletableFuture<UploadResult> active = activeResults.get(digest);
+    private CompletableFuture<UploadResult> submitPacket(byte[] packet, PacketDigest digest) {
+      // A verdict enters the cache before it leaves the active tasks, so this order misses none.
+      PacketTask active = activeTasks.get(digest);
       if (active != null) {
         return isWaiting(digest) ? countUpload(Handling.SPOOLED, PENDING) : joinTask(active);
       }
@@ -160,21 +168,38 @@ public final class PacketPipeline {
     }
 
     private CompletableFuture<UploadResult> startTask(byte[] packet, PacketDigest digest) {
-      CompletableFuture<UploadResult> result = new CompletableFuture<>();
-      CompletableFuture<UploadResult> active = activeResults.putIfAbsent(digest, result);
+      PacketTask task =
+          new PacketTask(packet, digest, source, receivedAtNanos, new CompletableFuture<>());
+      PacketTask active = activeTasks.putIfAbsent(digest, task);
       if (active != null) {
         return joinTask(active);
       }
-      result.thenRun(() -> activeResults.remove(digest));
-      newTasks.add(new PacketTask(packet, digest, source, receivedAtNanos, result));
-      return result;
+      task.result().thenRun(() -> activeTasks.remove(digest));
+      newTasks.add(task);
+      return task.result();
     }
 
-    /** Another task's "pending" may refer to the very file that a replay is about to delete. */
-    private CompletableFuture<UploadResult> joinTask(CompletableFuture<UploadResult> active) {
-      return source == null
-          ? countUpload(Handling.JOINED, active)
-          : active.thenApply(result -> result instanceof Decided ? result : Undecided.RETRY);
+    private CompletableFuture<UploadResult> joinTask(PacketTask active) {
+      if (source != null) {
+        // Another task's "pending" may refer to the very file that this replay is about to delete.
+        return awaitVerdictOr(active, Undecided.RETRY);
+      }
+      if (active.source() == null) {
+        return countUpload(Handling.JOINED, active.result());
+      }
+      // A replayed packet is on disk, and waits for as long as its shard answers others.
+      return countUpload(
+          Handling.JOINED,
+          awaitVerdictOr(active, Undecided.PENDING)
+              .completeOnTimeout(
+                  Undecided.PENDING,
+                  PacketProcessor.DECISION_TIMEOUT_MILLIS,
+                  TimeUnit.MILLISECONDS));
+    }
+
+    private static CompletableFuture<UploadResult> awaitVerdictOr(
+        PacketTask task, Undecided fallback) {
+      return task.result().thenApply(result -> result instanceof Decided ? result : fallback);
     }
 
     private boolean isWaiting(PacketDigest digest) {

@@ -37,7 +37,7 @@ final class PacketProcessor {
   private static final Logger logger = LoggerFactory.getLogger(PacketProcessor.class);
 
   /** A packet that is undecided this long after its arrival is spooled. */
-  private static final long DECISION_TIMEOUT_MILLIS = 2_000;
+  static final long DECISION_TIMEOUT_MILLIS = 2_000;
 
   /** Time lost in this process must not count as a failure of a shard. */
   private static final long MIN_CALL_TIMEOUT_MILLIS = 1_000;
@@ -199,15 +199,21 @@ final class PacketProcessor {
                     tasks,
                     () -> {
                       if (error == null) {
-                        deferrer.recordSuccess(partition);
+                        deferrer.getHealth(partition).recordAnswer(System.nanoTime());
                         nextStep.accept(answer);
-                      } else if (Futures.unwrapError(error) instanceof ShardSaturatedException) {
-                        refuseTasks(tasks);
                       } else {
-                        deferrer.recordFailure(partition, error);
-                        deferrer.deferPackets(partition, tasks);
+                        handleFailure(partition, tasks, Futures.unwrapError(error));
                       }
                     }));
+  }
+
+  private void handleFailure(Partition partition, List<PacketTask> tasks, Throwable error) {
+    deferrer.getHealth(partition).recordFailure(error, System.nanoTime());
+    if (error instanceof ShardSaturatedException) {
+      refuseTasks(tasks);
+    } else {
+      deferrer.deferPackets(partition, tasks);
+    }
   }
 
   private void queueStep(Stage stage, List<PacketTask> tasks, Runnable step) {

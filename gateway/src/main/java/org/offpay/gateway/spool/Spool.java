@@ -30,7 +30,11 @@ public final class Spool implements AutoCloseable {
       ScheduledExecutorService ioThread,
       AtomicLong nextSequence,
       CompletableFuture<Replayer> replayer,
-      Counter errorCounter) {}
+      Counter errorCounter) {
+    void scheduleTask(Runnable task, long delayMillis) {
+      ioThread.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
+    }
+  }
 
   private final Map<Partition, PartitionSpool> partitions = new ConcurrentHashMap<>();
   private final Environment environment;
@@ -69,7 +73,13 @@ public final class Spool implements AutoCloseable {
 
   /** Completes with true after fsync, or with false if the partition is full or the disk fails. */
   public CompletableFuture<Boolean> appendPackets(Partition partition, List<byte[]> packets) {
-    return getPartition(partition).appendPackets(packets);
+    return appendPackets(partition, packets, Long.MAX_VALUE);
+  }
+
+  /** The same, and the partition is also full at {@code maxBytes}. */
+  public CompletableFuture<Boolean> appendPackets(
+      Partition partition, List<byte[]> packets, long maxBytes) {
+    return getPartition(partition).appendPackets(packets, maxBytes);
   }
 
   public boolean isEmpty() {

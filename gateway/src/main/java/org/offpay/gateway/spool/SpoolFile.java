@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -44,7 +43,7 @@ record SpoolFile(
     return new SpoolFile(path, partition, sequence, spooledAtMillis, content.length);
   }
 
-  /** Returns the spool files in {@code directory}, oldest first, and deletes unfinished writes. */
+  /** Returns the spool files in {@code directory}, and deletes unfinished writes. */
   static List<SpoolFile> recoverFiles(Path directory) throws IOException {
     List<SpoolFile> files = new ArrayList<>();
     try (var paths = Files.newDirectoryStream(directory)) {
@@ -63,7 +62,6 @@ record SpoolFile(
         }
       }
     }
-    files.sort(Comparator.comparingLong(SpoolFile::spooledAtMillis));
     return files;
   }
 

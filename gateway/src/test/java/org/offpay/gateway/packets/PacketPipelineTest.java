@@ -178,6 +178,35 @@ class PacketPipelineTest {
   }
 
   @Test
+  void uploadPackets_saturatedShardFails_spoolsOnlyUpToLowerLimit() throws IOException {
+    gateway.close();
+    gateway = new PipelineFixture(cluster, directory, 64 << 20);
+    cluster.saturatedShards.add(1);
+    assertThat(gateway.uploadPackets(cluster.createPackets(1, 1))).containsOnly(RETRY);
+    cluster.downShards.add(1);
+    cluster.saturatedShards.clear();
+
+    assertThat(gateway.uploadPackets(cluster.createPackets(1, 7_000))).containsOnly(PENDING, RETRY);
+  }
+
+  @Test
+  void uploadPackets_copyOfPacketInSlowReplay_isPendingThenSettles() throws IOException {
+    cluster.downShards.add(1);
+    List<byte[]> packets = cluster.createPackets(1, 1);
+    assertThat(gateway.uploadPackets(packets)).containsOnly(PENDING);
+    gateway.close();
+    cluster.commitGate = new CompletableFuture<>();
+    cluster.downShards.clear();
+    gateway = new PipelineFixture(cluster, directory, MAX_PARTITION_BYTES);
+    waitUntil(() -> gateway.registry.get("offpay.gateway.packets.active").gauge().value() == 1);
+
+    assertThat(gateway.uploadPackets(packets)).containsOnly(PENDING);
+
+    cluster.commitGate.complete(null);
+    assertThat(getVerdicts(packets)).allMatch(Verdict::isReceipt);
+  }
+
+  @Test
   void uploadPackets_onePartitionFull_refusesOnlyThatShard() {
     cluster.downShards.add(1);
     List<UploadResult> results = gateway.uploadPackets(cluster.createPackets(1, 200));

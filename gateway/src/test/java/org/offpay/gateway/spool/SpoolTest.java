@@ -1,6 +1,7 @@
 package org.offpay.gateway.spool;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.offpay.gateway.packets.PipelineFixture.waitUntil;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -9,12 +10,15 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -83,6 +87,42 @@ class SpoolTest {
     assertThat(decidedNumbers).containsExactly(2);
     assertThat(Path.of(damaged + ".unreadable")).hasBinaryContent(content);
     assertThat(registry.counter("offpay.gateway.spool.errors").count()).isEqualTo(1);
+  }
+
+  @Test
+  void replay_slowAnswersAfterSuccessfulProbe_overlapsWindowsUpToLimit() throws IOException {
+    int windowCount = PartitionReplay.MAX_ACTIVE_WINDOWS + 3;
+    for (int sequence = 0; sequence < windowCount; sequence++) {
+      byte[] packet = new byte[(int) PartitionReplay.WINDOW_BYTES / 16];
+      SpoolFile.write(directory, SHARD, sequence, sequence, Collections.nCopies(15, packet));
+    }
+    List<CompletableFuture<List<byte[]>>> replays = new CopyOnWriteArrayList<>();
+
+    try (Spool spool = new Spool(directory, Long.MAX_VALUE, new SimpleMeterRegistry())) {
+      spool.startReplay(
+          (partition, packets) -> {
+            CompletableFuture<List<byte[]>> replay = new CompletableFuture<>();
+            replays.add(replay);
+            return replay;
+          });
+      awaitStableSize(replays, 1);
+
+      replays.get(0).complete(List.of());
+      awaitStableSize(replays, 1 + PartitionReplay.MAX_ACTIVE_WINDOWS);
+
+      // After a failure, no window starts while another is unanswered.
+      replays.get(3).completeExceptionally(new IOException("the shard is down"));
+      awaitStableSize(replays, 1 + PartitionReplay.MAX_ACTIVE_WINDOWS);
+    }
+
+    assertThat(SpoolFile.recoverFiles(directory)).hasSize(windowCount - 1);
+  }
+
+  private static void awaitStableSize(List<?> list, int expectedSize) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .during(Duration.ofMillis(300))
+        .until(() -> list.size() == expectedSize);
   }
 
   private Spool openSpool() throws IOException {

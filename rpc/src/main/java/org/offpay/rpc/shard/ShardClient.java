@@ -80,7 +80,8 @@ public final class ShardClient implements AutoCloseable {
    *
    * @param payments 1 to {@link #MAX_BATCH_PAYMENTS} records of {@link Decision#PAYMENT_LENGTH}
    *     bytes. The array must not be modified unless the future has completed normally.
-   * @param spooled whether they are retried from a spool, which makes the leader defer expiry
+   * @param spooled whether they are retried from a spool, which makes the leader defer expiry. Such
+   *     payments go before new ones, and do not time out while the leader answers others of them.
    */
   public CompletableFuture<long[]> submitPayments(
       int shard, byte[] payments, boolean spooled, long timeoutMillis) {

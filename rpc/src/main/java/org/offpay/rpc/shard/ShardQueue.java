@@ -18,6 +18,7 @@ import org.offpay.rpc.Futures;
 import org.offpay.rpc.transport.NodeLinks;
 import org.offpay.rpc.transport.RpcException;
 import org.offpay.rpc.transport.RpcException.Reason;
+import org.offpay.rpc.transport.Service;
 
 /**
  * The unanswered operations of one traffic class for one shard: batches them, and resends them
@@ -37,7 +38,12 @@ final class ShardQueue {
   private static final int MAX_DEFERRED_BYTES = 128 << 10;
 
   /** A leader whose round trip is at least this long is saturated. */
-  private static final long SATURATED_ROUND_TRIP_NANOS = SendWindow.TARGET_ROUND_TRIP_NANOS / 2;
+  private static final long SATURATED_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  /** A leader that has not answered for this long may have failed. */
+  private static final long MAX_ANSWER_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(1_200);
+
+  private static final long REPLAY_IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** One call to one node. Compared by identity. */
   private final class Attempt {
@@ -56,7 +62,7 @@ final class ShardQueue {
 
     void add(Operation<?> operation) {
       operations.add(operation);
-      timeoutNanos = Math.max(timeoutNanos, operation.deadlineNanos() - startNanos);
+      timeoutNanos = Math.max(timeoutNanos, getDeadlineNanos(operation) - startNanos);
       bodyBytes += operation.body().length;
       chargedBytes += operation.getChargedBytes();
     }
@@ -73,7 +79,7 @@ final class ShardQueue {
   private final Set<Attempt> attempts = new HashSet<>();
   private final SendWindow window;
   private int inFlightBytes;
-  private long lastAnswerNanos;
+  private long lastAnswerNanos = System.nanoTime() - REPLAY_IDLE_TIMEOUT_NANOS;
   private long resumeNanos = System.nanoTime();
   private @Nullable RuntimeException lastError;
 
@@ -140,8 +146,7 @@ final class ShardQueue {
         && !selectSource().isEmpty()) {
       Attempt attempt = takeBatch(nowNanos);
       sendAttempt(attempt);
-      sentCount +=
-          trafficClass == TrafficClass.REQUESTS ? 1 : attempt.bodyBytes / Decision.PAYMENT_LENGTH;
+      sentCount += trafficClass.countItems(attempt.bodyBytes);
     }
     return sentCount;
   }
@@ -164,8 +169,7 @@ final class ShardQueue {
 
   private void sendAttempt(Attempt attempt) {
     ByteBuf request =
-        ShardMessages.allocateRequest(
-            shard, trafficClass == TrafficClass.SPOOLED_PAYMENTS, attempt.bodyBytes);
+        ShardMessages.allocateRequest(shard, trafficClass.isSpooled(), attempt.bodyBytes);
     for (Operation<?> operation : attempt.operations) {
       request.writeBytes(operation.body());
     }
@@ -182,7 +186,8 @@ final class ShardQueue {
   private ByteBuffer readAnswer(Attempt attempt, byte[] response) {
     ByteBuffer answer = ShardMessages.readAnswer(response);
     int paymentCount = attempt.bodyBytes / Decision.PAYMENT_LENGTH;
-    if (trafficClass != TrafficClass.REQUESTS && answer.remaining() != paymentCount * Long.BYTES) {
+    if (trafficClass.getService() == Service.PAYMENTS
+        && answer.remaining() != paymentCount * Long.BYTES) {
       throw new RpcException(
           Reason.FAILED,
           "got " + answer.remaining() + " bytes of decisions for " + paymentCount + " payments");
@@ -262,7 +267,7 @@ final class ShardQueue {
     boolean isSaturated =
         inFlightBytes >= window.getLimitBytes()
             && roundTripNanos >= SATURATED_ROUND_TRIP_NANOS
-            && nowNanos - lastAnswerNanos < 2 * SendWindow.TARGET_ROUND_TRIP_NANOS;
+            && nowNanos - lastAnswerNanos < MAX_ANSWER_GAP_NANOS;
     while (isSaturated
         && !submitted.isEmpty()
         && submitted.element().deadlineNanos() - nowNanos < 2 * roundTripNanos) {
@@ -272,13 +277,13 @@ final class ShardQueue {
 
   /** Fails the operations whose deadline has passed. */
   void expireOperations(long nowNanos) {
-    if (trafficClass == TrafficClass.PAYMENTS) {
+    if (trafficClass.isSheddable()) {
       shedPayments(nowNanos);
     }
     for (Queue<Operation<?>> source : List.of(retried, submitted)) {
       for (Iterator<Operation<?>> iterator = source.iterator(); iterator.hasNext(); ) {
         Operation<?> operation = iterator.next();
-        if (nowNanos - operation.deadlineNanos() >= 0) {
+        if (nowNanos - getDeadlineNanos(operation) >= 0) {
           iterator.remove();
           discardOperation(operation, createTimeoutError());
         }
@@ -286,11 +291,17 @@ final class ShardQueue {
     }
     for (Attempt attempt : attempts) {
       for (Operation<?> operation : attempt.operations) {
-        if (nowNanos - operation.deadlineNanos() >= 0 && !operation.result().isDone()) {
+        if (nowNanos - getDeadlineNanos(operation) >= 0 && !operation.result().isDone()) {
           operation.result().completeExceptionally(createTimeoutError());
         }
       }
     }
+  }
+
+  /** No client waits for a spooled payment, so it stays queued while the leader answers others. */
+  private long getDeadlineNanos(Operation<?> operation) {
+    long extensionNanos = lastAnswerNanos + REPLAY_IDLE_TIMEOUT_NANOS - operation.deadlineNanos();
+    return operation.deadlineNanos() + (trafficClass.isSpooled() ? Math.max(0, extensionNanos) : 0);
   }
 
   /** Resends what has stalled on a former leader, and returns whether any attempt has stalled. */
@@ -318,8 +329,11 @@ final class ShardQueue {
   }
 
   private ShardUnavailableException createTimeoutError() {
+    // An outage causes errors. Without any, the leader is alive and too slow.
     boolean overloaded =
-        lastError instanceof RpcException error && error.getReason() == Reason.OVERLOADED;
+        lastError == null
+            ? trafficClass.isSheddable()
+            : lastError instanceof RpcException error && error.getReason() == Reason.OVERLOADED;
     String cause =
         lastError == null
             ? "node-" + leader.getTargetId() + " has not answered"

@@ -2,7 +2,6 @@ package org.offpay.rpc.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
-import static org.offpay.rpc.shard.SendWindow.TARGET_ROUND_TRIP_NANOS;
 import static org.offpay.rpc.shard.TrafficClass.PAYMENTS;
 import static org.offpay.rpc.shard.TrafficClass.REQUESTS;
 
@@ -21,13 +20,31 @@ class SendWindowTest {
       @ForAll @IntRange(min = 10, max = 120) int clientCount,
       @ForAll @IntRange(min = 4_000_000, max = 30_000_000) int leaderBytesPerSecond,
       @ForAll boolean isSpooled) {
-    SendWindow window = new SendWindow(isSpooled ? TrafficClass.SPOOLED_PAYMENTS : PAYMENTS);
+    TrafficClass trafficClass = isSpooled ? TrafficClass.SPOOLED_PAYMENTS : PAYMENTS;
+    SendWindow window = new SendWindow(trafficClass);
     long delayNanos = 0;
     for (int round = 0; round < 5; round++) {
       delayNanos = (long) (1e9 * clientCount * window.getLimitBytes() / leaderBytesPerSecond);
       window.recordAnswer(window.getLimitBytes(), delayNanos);
     }
-    assertThat(delayNanos).isCloseTo(TARGET_ROUND_TRIP_NANOS, withinPercentage(1));
+    assertThat(delayNanos).isCloseTo(trafficClass.getTargetRoundTripNanos(), withinPercentage(1));
+  }
+
+  @Property(seed = "1", tries = 100)
+  void recordAnswer_oneReplayJoinsSaturatedLeader_takesMostOfItsCapacity(
+      @ForAll @IntRange(min = 1, max = 30) int clientCount,
+      @ForAll @IntRange(min = 2_000_000, max = 4_000_000) int leaderBytesPerSecond) {
+    SendWindow uploads = new SendWindow(PAYMENTS);
+    SendWindow replay = new SendWindow(TrafficClass.SPOOLED_PAYMENTS);
+
+    for (int round = 0; round < 16; round++) {
+      double queuedBytes = (double) clientCount * uploads.getLimitBytes() + replay.getLimitBytes();
+      long delayNanos = (long) (1e9 * queuedBytes / leaderBytesPerSecond);
+      uploads.recordAnswer(uploads.getLimitBytes(), delayNanos);
+      replay.recordAnswer(replay.getLimitBytes(), delayNanos);
+    }
+
+    assertThat(replay.getLimitBytes()).isGreaterThan(3 * clientCount * uploads.getLimitBytes());
   }
 
   @Test
@@ -40,7 +57,7 @@ class SendWindowTest {
   @Test
   void recordAnswer_slowRequest_keepsLimit() {
     SendWindow window = new SendWindow(REQUESTS);
-    window.recordAnswer(500, 10 * TARGET_ROUND_TRIP_NANOS);
+    window.recordAnswer(500, 10 * PAYMENTS.getTargetRoundTripNanos());
     assertThat(window.getLimitBytes()).isEqualTo(REQUESTS.getMaxWindowBytes());
   }
 

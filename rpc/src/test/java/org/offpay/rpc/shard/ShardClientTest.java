@@ -158,6 +158,21 @@ class ShardClientTest {
   }
 
   @Test
+  void submitPayments_spooledBacklogOutlastsTimeout_decidesAllWhileLeaderAnswers() {
+    assertAnswered(0);
+    // At this round trip, the window stays at one submission.
+    cluster.nodes.get(0).decisionDelayMillis = 1_000;
+    byte[] payments = createPayments(0, new long[100]);
+
+    List<CompletableFuture<long[]>> results =
+        IntStream.range(0, 4)
+            .mapToObj(index -> client.submitPayments(0, payments, true, 2_500))
+            .toList();
+
+    assertThat(awaitResult(Futures.collectResults(results))).hasSize(4);
+  }
+
+  @Test
   void submitPayments_queueOfDeadShardFull_refusesOnlyThatShard() {
     cluster.leaders.set(0, -1);
     long[] serials = new long[ShardClient.MAX_BATCH_PAYMENTS];
