@@ -15,6 +15,8 @@ final class AccountCodec {
   /** A lower header is the value itself. This header + n precedes a value of 2^n bytes. */
   private static final int FIRST_LENGTH_HEADER = 24;
 
+  private static final int LAST_LENGTH_HEADER = 27;
+
   private AccountCodec() {}
 
   static byte[] encode(Account account) {
@@ -43,16 +45,23 @@ final class AccountCodec {
     long[] fields = new long[FIELD_COUNT];
     int offset = 1;
     for (int index = 0; index < FIELD_COUNT; index++) {
-      int header = encoded[offset++];
+      int header = Byte.toUnsignedInt(encoded[offset++]);
+      if (header > LAST_LENGTH_HEADER) {
+        throw createMalformedError(encoded);
+      }
       fields[index] = header < FIRST_LENGTH_HEADER ? header : 0;
       for (int end = offset + getValueLength(header); offset < end; offset++) {
         fields[index] = (fields[index] << Byte.SIZE) | Byte.toUnsignedLong(encoded[offset]);
       }
     }
     if (encoded[0] != ARRAY_START || encoded[offset] != ARRAY_END) {
-      throw new IllegalArgumentException("malformed Account: " + HexFormat.of().formatHex(encoded));
+      throw createMalformedError(encoded);
     }
     return new Account(fields[0], fields[1], fields[2], fields[3], fields[4]);
+  }
+
+  private static IllegalArgumentException createMalformedError(byte[] encoded) {
+    return new IllegalArgumentException("malformed Account: " + HexFormat.of().formatHex(encoded));
   }
 
   private static int selectHeader(long value) {

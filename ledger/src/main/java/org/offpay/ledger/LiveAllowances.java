@@ -13,6 +13,9 @@ import org.offpay.protocol.WalletId;
 
 /** The allowances that hold escrow, in memory, with their usage written behind at each flush. */
 final class LiveAllowances {
+  /** This many rows fit in the CPU's first-level cache. */
+  static final int PREFETCH_COUNT = 64;
+
   /** Many small maps, because growing one map of millions of entries would stall the shard. */
   private static final int PARTITION_BITS = 6;
 
@@ -83,6 +86,10 @@ final class LiveAllowances {
     for (int index = 0; index < rows.length; index++) {
       rows[index] = getNewest(payers[index]);
     }
+    prefetchRows(rows);
+  }
+
+  private void prefetchRows(AllowanceRow[] rows) {
     for (AllowanceRow row : rows) {
       prefetchSink += row == null ? 0 : row.readEachCacheLine();
     }
@@ -116,13 +123,22 @@ final class LiveAllowances {
   }
 
   void flush(RowStore rows) {
-    for (AllowanceRow row : dirtyRows) {
+    for (int start = 0; start < dirtyRows.size(); start += PREFETCH_COUNT) {
+      List<AllowanceRow> batch =
+          dirtyRows.subList(start, Math.min(dirtyRows.size(), start + PREFETCH_COUNT));
+      flushRows(batch.toArray(AllowanceRow[]::new), rows);
+    }
+    dirtyRows.clear();
+  }
+
+  private void flushRows(AllowanceRow[] batch, RowStore rows) {
+    prefetchRows(batch);
+    for (AllowanceRow row : batch) {
       rows.writeDeferred(
           Table.USAGE.createKey(row.wallet, row.getLastSerial()),
           row.released ? null : row.encodeUsage());
       row.dirty = false;
     }
-    dirtyRows.clear();
   }
 
   private AllowanceRow get(long wallet, long serial) {

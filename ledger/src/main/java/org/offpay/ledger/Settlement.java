@@ -1,5 +1,7 @@
 package org.offpay.ledger;
 
+import static org.offpay.ledger.LiveAllowances.PREFETCH_COUNT;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.feed.FeedCodec;
@@ -8,8 +10,6 @@ import org.offpay.protocol.WalletId;
 
 /** Decides payments. A new payment on a live allowance touches only memory. */
 final class Settlement {
-  /** The allowances of this many payments fit in the CPU's first-level cache. */
-  private static final int PREFETCH_COUNT = 64;
 
   private final ShardClock clock;
   private final Wallets wallets;
@@ -55,8 +55,10 @@ final class Settlement {
   /** Returns the indexes of the payments for whose serial the archive may hold a decision. */
   int[] findPossibleCopies(PaymentView payments) {
     IntArrayList indexes = new IntArrayList();
-    for (int index = 0; index < payments.getCount(); index++) {
-      if (mayBeDecided(moveWithPrefetch(payments, index))) {
+    for (int index = skipUndecided(payments, 0);
+        index < payments.getCount();
+        index = skipUndecided(payments, index + 1)) {
+      if (live.find(payments.getPayer(), payments.getSerial()) != null || !isRetired(payments)) {
         indexes.add(index);
       }
     }
@@ -67,14 +69,21 @@ final class Settlement {
    * Returns whether each payment has an undecided serial of a live allowance. Reads only memory.
    */
   boolean areAllUndecided(PaymentView payments) {
-    for (int index = 0; index < payments.getCount(); index++) {
+    return skipUndecided(payments, 0) == payments.getCount();
+  }
+
+  /**
+   * Moves past the undecided serials of live allowances, and returns the index that follows them.
+   */
+  private int skipUndecided(PaymentView payments, int fromIndex) {
+    for (int index = fromIndex; index < payments.getCount(); index++) {
       PaymentView payment = moveWithPrefetch(payments, index);
       AllowanceRow allowance = live.find(payment.getPayer(), payment.getSerial());
       if (allowance == null || allowance.isDecided(payment.getSerial())) {
-        return false;
+        return index;
       }
     }
-    return true;
+    return payments.getCount();
   }
 
   private PaymentView moveWithPrefetch(PaymentView payments, int index) {
@@ -112,12 +121,6 @@ final class Settlement {
     return allowance.canPay(payment.getAmount())
         ? settle(payment, allowance)
         : rejectOverspend(payment, allowance);
-  }
-
-  /** Returns false if the archive certainly has no unretired decision for the payment's serial. */
-  private boolean mayBeDecided(PaymentView payment) {
-    AllowanceRow allowance = live.find(payment.getPayer(), payment.getSerial());
-    return allowance == null ? !isRetired(payment) : allowance.isDecided(payment.getSerial());
   }
 
   private boolean isRetired(PaymentView payment) {

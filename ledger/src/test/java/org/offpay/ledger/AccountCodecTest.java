@@ -1,9 +1,12 @@
 package org.offpay.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.HexFormat;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
@@ -15,6 +18,12 @@ class AccountCodecTest {
       @ForAll("createAccounts") Account account) {
     assertThat(AccountCodec.encode(account)).isEqualTo(Cbor.encode(account));
     assertThat(AccountCodec.decode(Cbor.encode(account))).isEqualTo(account);
+  }
+
+  @Example
+  void decode_fieldIsNotAnUnsignedInteger_throws() {
+    assertThatThrownBy(() -> AccountCodec.decode(HexFormat.of().parseHex("9f00f6000000ff")))
+        .hasMessage("malformed Account: 9f00f6000000ff");
   }
 
   @Provide
