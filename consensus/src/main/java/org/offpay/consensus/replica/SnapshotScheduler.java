@@ -20,6 +20,7 @@ final class SnapshotScheduler {
   private final ReplicaContext context;
   private final JraftNode node;
   private final Queue<CompletableFuture<Void>> requests = new ArrayBlockingQueue<>(64);
+  private final IdleSnapshotTrigger idleTrigger = new IdleSnapshotTrigger();
   private volatile boolean isSaving;
   private long lastStartNanos = System.nanoTime();
 
@@ -50,7 +51,8 @@ final class SnapshotScheduler {
     boolean isIntervalOver =
         replayCost > 0
             && System.nanoTime() - lastStartNanos >= options.snapshotInterval().toNanos();
-    if (!isSaving && (isDue || isIntervalOver || !requests.isEmpty())) {
+    boolean isIdle = idleTrigger.checkReplayCost(replayCost, System.nanoTime()) && !isLogNeeded;
+    if (!isSaving && (isDue || isIdle || isIntervalOver || !requests.isEmpty())) {
       isSaving = true;
       lastStartNanos = System.nanoTime();
       List<CompletableFuture<Void>> served = drainRequests();
