@@ -34,7 +34,8 @@ final class BatchSubmitter {
     this.statistics = statistics;
     this.violations = violations;
     this.loadStartMicros = loadStartMicros;
-    int minInFlight = 4 * BATCH_SIZE * client.getTopology().getActiveShardCount();
+    // With less, the shard client would wait for larger frames and the window would never grow.
+    int minInFlight = 8 * BATCH_SIZE * client.getTopology().getActiveShardCount();
     window = new InFlightWindow(minInFlight, MAX_PAYMENTS_IN_FLIGHT);
   }
 

@@ -34,6 +34,15 @@ final class SubmissionQueue {
 
   private static final int MAX_LINGERING_PAYMENTS = 1024;
 
+  /**
+   * Busy gateways send at the same instants. Their burst is over once nothing arrives for this
+   * long.
+   */
+  private static final long MAX_BURST_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+  private static final long BURST_GAP_NANOS_PER_PAYMENT = TimeUnit.MICROSECONDS.toNanos(250);
+  private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+
   /** The contents of one entry. A tick is proposed even if it has none. */
   record Batch(
       List<PendingCommand> commands,
@@ -51,6 +60,8 @@ final class SubmissionQueue {
   private boolean isTickRequested;
   private int entriesInFlight;
   private long lingerEndNanos = System.nanoTime();
+  private long burstStartNanos;
+  private long burstEndNanos;
   private boolean isLingering;
   private boolean isClosed;
 
@@ -73,6 +84,7 @@ final class SubmissionQueue {
           requireOpen();
           payments.add(submission);
           paymentCount += submission.getUndecidedCount();
+          extendBurst(System.nanoTime());
         });
   }
 
@@ -152,7 +164,17 @@ final class SubmissionQueue {
     boolean isCostAmortized =
         commands.size() + readBarriers.size() >= MAX_LINGERING_REQUESTS
             || paymentCount >= MAX_LINGERING_PAYMENTS;
-    return isCostAmortized ? 0 : lingerEndNanos - System.nanoTime();
+    long nowNanos = System.nanoTime();
+    long burstDelayNanos = payments.isEmpty() ? 0 : burstEndNanos - nowNanos;
+    return Math.max(burstDelayNanos, isCostAmortized ? 0 : lingerEndNanos - nowNanos);
+  }
+
+  private void extendBurst(long nowNanos) {
+    if (payments.size() == 1) {
+      burstStartNanos = nowNanos;
+    }
+    long gapNanos = Math.min(MAX_BURST_GAP_NANOS, (paymentCount - 1) * BURST_GAP_NANOS_PER_PAYMENT);
+    burstEndNanos = nowNanos + Math.min(gapNanos, burstStartNanos + MAX_BURST_NANOS - nowNanos);
   }
 
   private boolean hasWork() {

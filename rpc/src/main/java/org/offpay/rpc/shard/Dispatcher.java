@@ -1,6 +1,8 @@
 package org.offpay.rpc.shard;
 
 import io.netty.channel.EventLoop;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -58,14 +60,43 @@ final class Dispatcher {
 
   private void dispatch() {
     long nowNanos = System.nanoTime();
-    long delayNanos = pacer.getDelayNanos(nowNanos);
+    long delayNanos = pacer.getLookupDelayNanos(nowNanos);
     if (delayNanos > 0) {
       eventLoop.schedule(this::dispatch, delayNanos, TimeUnit.NANOSECONDS);
       return;
     }
+    if (pacer.getDelayNanos(nowNanos) > 0) {
+      pacer.recordLookups(sendNodeCalls(findDeferredNodes(nowNanos), new HashSet<>()));
+      eventLoop.execute(this::dispatch);
+      return;
+    }
     isDispatchRequested.set(false);
+    long wallClockNanos = ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now());
+    // Read second, so that the next dispatch is never just before its multiple of the period.
+    long startNanos = System.nanoTime();
+    pacer.recordDispatch(startNanos, wallClockNanos, sendQueuedWork(startNanos));
+    scheduleCheck();
+  }
+
+  private WritePacer.Dispatch sendQueuedWork(long nowNanos) {
     Set<Integer> deferredNodeIds = findDeferredNodes(nowNanos);
     Set<Integer> writtenNodeIds = new HashSet<>();
+    int lookupCount = sendNodeCalls(deferredNodeIds, writtenNodeIds);
+    int paymentCount = 0;
+    int requestCount = 0;
+    for (ShardRoute route : routes) {
+      if (deferredNodeIds.contains(route.getLeader().getTargetId())) {
+        scheduleRetry(DEFERRAL_CHECK_INTERVAL_NANOS);
+      } else {
+        paymentCount += sendQueue(route, TrafficClass.PAYMENTS, nowNanos, writtenNodeIds);
+        paymentCount += sendQueue(route, TrafficClass.SPOOLED_PAYMENTS, nowNanos, writtenNodeIds);
+        requestCount += sendQueue(route, TrafficClass.REQUESTS, nowNanos, writtenNodeIds);
+      }
+    }
+    return new WritePacer.Dispatch(writtenNodeIds.size(), paymentCount, requestCount, lookupCount);
+  }
+
+  private int sendNodeCalls(Set<Integer> deferredNodeIds, Set<Integer> writtenNodeIds) {
     int itemCount = 0;
     for (Iterator<NodeCall> iterator = nodeCalls.iterator(); iterator.hasNext(); ) {
       NodeCall call = iterator.next();
@@ -75,22 +106,18 @@ final class Dispatcher {
         writtenNodeIds.add(call.nodeId());
       }
     }
-    for (ShardRoute route : routes) {
-      if (deferredNodeIds.contains(route.getLeader().getTargetId())) {
-        scheduleRetry(DEFERRAL_CHECK_INTERVAL_NANOS);
-        continue;
-      }
-      for (ShardQueue queue : route.getQueues()) {
-        int sentCount = queue.dispatch(nowNanos);
-        if (sentCount > 0) {
-          itemCount += sentCount;
-          writtenNodeIds.add(route.getLeader().getTargetId());
-        }
-        scheduleRetry(queue.getBackoffNanos(nowNanos));
-      }
+    return itemCount;
+  }
+
+  private int sendQueue(
+      ShardRoute route, TrafficClass trafficClass, long nowNanos, Set<Integer> writtenNodeIds) {
+    ShardQueue queue = route.getQueue(trafficClass);
+    int itemCount = queue.dispatch(nowNanos);
+    if (itemCount > 0) {
+      writtenNodeIds.add(route.getLeader().getTargetId());
     }
-    pacer.recordDispatch(nowNanos, writtenNodeIds.size(), itemCount);
-    scheduleCheck();
+    scheduleRetry(queue.getBackoffNanos(nowNanos));
+    return itemCount;
   }
 
   private Set<Integer> findDeferredNodes(long nowNanos) {
