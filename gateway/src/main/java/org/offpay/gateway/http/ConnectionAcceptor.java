@@ -7,6 +7,8 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.EventExecutor;
 import io.vertx.core.impl.transports.EpollTransport;
 import io.vertx.core.impl.transports.TransportInternal;
@@ -33,13 +35,21 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
     this.config = config;
   }
 
-  /** Returns a transport whose servers use this acceptor, or plain NIO where epoll is missing. */
+  /**
+   * Returns a transport with this acceptor and a {@link PollCoalescer}, or plain NIO where epoll is
+   * missing.
+   */
   static Transport createTransport() {
     if (Transport.EPOLL == null || !Transport.EPOLL.available()) {
       return Transport.NIO;
     }
     EpollTransport implementation =
         new EpollTransport() {
+          @Override
+          public IoHandlerFactory ioHandlerFactory() {
+            return EpollIoHandler.newFactory(/* maxEvents= */ 0, PollCoalescer::new);
+          }
+
           @Override
           public void configure(TcpConfig tcp, boolean isDomainSocket, ServerBootstrap bootstrap) {
             super.configure(tcp, isDomainSocket, bootstrap);
