@@ -1,5 +1,7 @@
 package org.offpay.rpc.shard;
 
+import java.util.concurrent.TimeUnit;
+
 /**
  * How many bytes of one traffic class may be sent to a shard and unanswered. For payments it
  * follows the rate at which the leader answers, so that a backlog waits in the clients. There, a
@@ -9,11 +11,22 @@ final class SendWindow {
 
   private static final int MAX_GROWTH_FACTOR = 8;
 
+  /**
+   * A leader that is slow with less than this in flight from all clients probably has a slow disk.
+   * Smaller windows would then only waste its group commit, so they get a longer target.
+   */
+  private static final double SMALL_BACKLOG_BYTES = 2 << 20;
+
+  private static final long MAX_TARGET_EXTENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+
   private final TrafficClass trafficClass;
+  private final int clientCount;
   private int limitBytes;
   private long lastRoundTripNanos;
 
-  SendWindow(TrafficClass trafficClass) {
+  /** {@code clientCount} clients like this one share the leader. */
+  SendWindow(TrafficClass trafficClass, int clientCount) {
+    this.clientCount = clientCount;
     this.trafficClass = trafficClass;
     limitBytes = trafficClass.getInitialWindowBytes();
   }
@@ -36,9 +49,11 @@ final class SendWindow {
   /** Records the answer to a call. {@code inFlightBytes} were unanswered once it had been sent. */
   void recordAnswer(int inFlightBytes, long roundTripNanos) {
     lastRoundTripNanos = roundTripNanos;
-    double factor =
-        Math.min(
-            MAX_GROWTH_FACTOR, (double) trafficClass.getTargetRoundTripNanos() / roundTripNanos);
+    double backlogFraction =
+        Math.min(1, (double) clientCount * inFlightBytes / SMALL_BACKLOG_BYTES);
+    double targetNanos =
+        trafficClass.getTargetRoundTripNanos() + (1 - backlogFraction) * MAX_TARGET_EXTENSION_NANOS;
+    double factor = Math.min(MAX_GROWTH_FACTOR, targetNanos / roundTripNanos);
     double targetBytes = inFlightBytes * factor;
     setLimit(factor < 1 ? Math.min(limitBytes, targetBytes) : Math.max(limitBytes, targetBytes));
   }

@@ -65,10 +65,12 @@ public final class ShardClient implements AutoCloseable {
 
   public synchronized void updateTopology(Topology newTopology) {
     links.updateTopology(newTopology);
+    int clientCount = Math.max(1, newTopology.gateways().size());
     for (Topology.Shard shard : newTopology.shards()) {
       ShardRoute route =
           routes.computeIfAbsent(
-              shard.id(), id -> new ShardRoute(shard, links, dispatcher::requestDispatch));
+              shard.id(),
+              id -> new ShardRoute(shard, clientCount, links, dispatcher::requestDispatch));
       eventLoop.execute(() -> route.getLeader().setReplicas(shard.replicas()));
     }
     topology = newTopology;

@@ -43,7 +43,7 @@ final class ShardQueue {
   /** A leader that has not answered for this long may have failed. */
   private static final long MAX_ANSWER_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(1_200);
 
-  private static final long REPLAY_IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long REPLAY_IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** One call to one node. Compared by identity. */
   private final class Attempt {
@@ -86,6 +86,7 @@ final class ShardQueue {
   ShardQueue(
       int shard,
       TrafficClass trafficClass,
+      int clientCount,
       LeaderTracker leader,
       NodeLinks links,
       Runnable dispatchRequest) {
@@ -94,7 +95,7 @@ final class ShardQueue {
     this.leader = leader;
     this.links = links;
     this.dispatchRequest = dispatchRequest;
-    window = new SendWindow(trafficClass);
+    window = new SendWindow(trafficClass, clientCount);
   }
 
   /** Queues {@code operation}, or fails it at once if the queue is full. */

@@ -20,11 +20,13 @@ final class ShardRoute {
   private final Map<TrafficClass, ShardQueue> queues = new EnumMap<>(TrafficClass.class);
   private long lastProbeNanos = System.nanoTime();
 
-  ShardRoute(Topology.Shard placement, NodeLinks links, Runnable dispatchRequest) {
+  ShardRoute(Topology.Shard placement, int clientCount, NodeLinks links, Runnable dispatchRequest) {
     shard = placement.id();
     leader = new LeaderTracker(placement);
     for (TrafficClass trafficClass : TrafficClass.values()) {
-      queues.put(trafficClass, new ShardQueue(shard, trafficClass, leader, links, dispatchRequest));
+      queues.put(
+          trafficClass,
+          new ShardQueue(shard, trafficClass, clientCount, leader, links, dispatchRequest));
     }
   }
 

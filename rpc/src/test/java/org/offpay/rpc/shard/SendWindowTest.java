@@ -21,7 +21,7 @@ class SendWindowTest {
       @ForAll @IntRange(min = 4_000_000, max = 30_000_000) int leaderBytesPerSecond,
       @ForAll boolean isSpooled) {
     TrafficClass trafficClass = isSpooled ? TrafficClass.SPOOLED_PAYMENTS : PAYMENTS;
-    SendWindow window = new SendWindow(trafficClass);
+    SendWindow window = new SendWindow(trafficClass, clientCount);
     long delayNanos = 0;
     for (int round = 0; round < 5; round++) {
       delayNanos = (long) (1e9 * clientCount * window.getLimitBytes() / leaderBytesPerSecond);
@@ -31,32 +31,45 @@ class SendWindowTest {
   }
 
   @Property(seed = "1", tries = 100)
-  void recordAnswer_oneReplayJoinsSaturatedLeader_takesMostOfItsCapacity(
+  void recordAnswer_replaysJoinSaturatedLeader_takeMostOfItsCapacity(
       @ForAll @IntRange(min = 1, max = 30) int clientCount,
-      @ForAll @IntRange(min = 2_000_000, max = 4_000_000) int leaderBytesPerSecond) {
-    SendWindow uploads = new SendWindow(PAYMENTS);
-    SendWindow replay = new SendWindow(TrafficClass.SPOOLED_PAYMENTS);
+      @ForAll @IntRange(min = 1_000_000, max = 4_000_000) int leaderBytesPerSecond) {
+    SendWindow uploads = new SendWindow(PAYMENTS, clientCount);
+    SendWindow replay = new SendWindow(TrafficClass.SPOOLED_PAYMENTS, clientCount);
 
-    for (int round = 0; round < 16; round++) {
-      double queuedBytes = (double) clientCount * uploads.getLimitBytes() + replay.getLimitBytes();
+    for (int round = 0; round < 20; round++) {
+      double queuedBytes =
+          (double) clientCount * (uploads.getLimitBytes() + replay.getLimitBytes());
       long delayNanos = (long) (1e9 * queuedBytes / leaderBytesPerSecond);
       uploads.recordAnswer(uploads.getLimitBytes(), delayNanos);
       replay.recordAnswer(replay.getLimitBytes(), delayNanos);
     }
 
-    assertThat(replay.getLimitBytes()).isGreaterThan(3 * clientCount * uploads.getLimitBytes());
+    assertThat(replay.getLimitBytes()).isGreaterThan(3 * uploads.getLimitBytes() / 2);
+  }
+
+  @Test
+  void recordAnswer_slowCommitsWhateverTheLoad_growsFarAboveMinimum() {
+    SendWindow window = new SendWindow(PAYMENTS, 4);
+    window.recordFailure();
+
+    for (int round = 0; round < 20; round++) {
+      window.recordAnswer(window.getLimitBytes(), 1_000_000_000);
+    }
+
+    assertThat(window.getLimitBytes()).isGreaterThan(16 * PAYMENTS.getMinWindowBytes());
   }
 
   @Test
   void recordAnswer_smallCallWithShortRoundTrip_keepsLimit() {
-    SendWindow window = new SendWindow(PAYMENTS);
+    SendWindow window = new SendWindow(PAYMENTS, 1);
     window.recordAnswer(500, SHORT_ROUND_TRIP_NANOS);
     assertThat(window.getLimitBytes()).isEqualTo(PAYMENTS.getMaxWindowBytes());
   }
 
   @Test
   void recordAnswer_slowRequest_keepsLimit() {
-    SendWindow window = new SendWindow(REQUESTS);
+    SendWindow window = new SendWindow(REQUESTS, 1);
     window.recordAnswer(500, 10 * PAYMENTS.getTargetRoundTripNanos());
     assertThat(window.getLimitBytes()).isEqualTo(REQUESTS.getMaxWindowBytes());
   }
@@ -65,7 +78,7 @@ class SendWindowTest {
   @EnumSource(TrafficClass.class)
   void recordFailure_threeShortRoundTripsFollow_returnsFromMinimumToMaximum(
       TrafficClass trafficClass) {
-    SendWindow window = new SendWindow(trafficClass);
+    SendWindow window = new SendWindow(trafficClass, 1);
     window.recordFailure();
     assertThat(window.getLimitBytes()).isEqualTo(trafficClass.getMinWindowBytes());
     for (int round = 0; round < 3; round++) {

@@ -40,7 +40,7 @@ class ShardQueueTest {
     network.pauseTransport(transport);
     LeaderTracker leader = new LeaderTracker(topology.getShard(0));
     NodeLinks links = new NodeLinks(transport, topology, Map.of());
-    ShardQueue queue = new ShardQueue(0, TrafficClass.PAYMENTS, leader, links, () -> {});
+    ShardQueue queue = new ShardQueue(0, TrafficClass.PAYMENTS, 1, leader, links, () -> {});
     long startNanos = System.nanoTime();
     queue.offer(createOperation(1));
     queue.dispatch(startNanos);
