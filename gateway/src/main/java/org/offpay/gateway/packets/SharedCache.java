@@ -3,9 +3,7 @@ package org.offpay.gateway.packets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -28,10 +26,6 @@ final class SharedCache {
   private static final long CALL_TIMEOUT_MILLIS = 300;
   private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
   private static final long FAILED_NODE_BYPASS_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-  /** Polling without a delay would flood the node while the claimant works. */
-  private static final Executor POLL_TIMER =
-      CompletableFuture.delayedExecutor(15, TimeUnit.MILLISECONDS, Runnable::run);
 
   private enum LookupKind {
     FIRST,
@@ -128,7 +122,7 @@ final class SharedCache {
     private final NodeQueue queue;
     private final List<Lookup> lookups = new ArrayList<>();
     private final List<QueuedStore> stores = new ArrayList<>();
-    private final List<PacketTask> busyTasks = new ArrayList<>();
+
     private final int generation = PacketProcessor.getCacheGeneration(cluster.getKeys());
 
     Call(NodeQueue queue) {
@@ -172,9 +166,6 @@ final class SharedCache {
           misses.add(lookup.task());
         }
       }
-      if (!busyTasks.isEmpty()) {
-        POLL_TIMER.execute(this::pollBusyTasks);
-      }
       return misses;
     }
 
@@ -200,14 +191,7 @@ final class SharedCache {
       }
       return answer == Miss.BUSY
           && System.nanoTime() - task.receivedAtNanos() < MAX_WAIT_NANOS
-          && busyTasks.add(task);
-    }
-
-    private void pollBusyTasks() {
-      missHandler.accept(
-          busyTasks.stream()
-              .filter(task -> !queue.offerLookup(new Lookup(task, LookupKind.POLL)))
-              .toList());
+          && queue.offerLookup(new Lookup(task, LookupKind.POLL));
     }
 
     private List<PacketTask> abandonLookups() {

@@ -128,10 +128,11 @@ public final class FakeCluster implements Cluster {
     CompletableFuture<byte[]> response = new CompletableFuture<>();
     CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS, Runnable::run)
         .execute(
-            () -> {
-              response.complete(cacheService.answerRequest(request.get()));
-              answeredCacheCallCount.incrementAndGet();
-            });
+            () ->
+                cacheService
+                    .answerRequest(request.get())
+                    .thenAccept(response::complete)
+                    .thenRun(answeredCacheCallCount::incrementAndGet));
     return response;
   }
 

@@ -91,7 +91,7 @@ class SharedCacheTest {
     first.uploadPackets(packets);
     byte[] lookup =
         new CacheRequest(0, List.of(), List.of(PacketDigest.compute(packets.get(0)))).encode();
-    return CacheRequest.decodeAnswers(cluster.cacheService.answerRequest(lookup), 1).get(0)
+    return CacheRequest.decodeAnswers(cluster.cacheService.answerRequest(lookup).join(), 1).get(0)
         != CacheAnswer.Miss.CLAIMED;
   }
 
@@ -104,7 +104,8 @@ class SharedCacheTest {
             .encode();
     waitUntil(
         () ->
-            CacheRequest.decodeAnswers(cluster.cacheService.answerRequest(lookups), claimed.size())
+            CacheRequest.decodeAnswers(
+                    cluster.cacheService.answerRequest(lookups).join(), claimed.size())
                 .stream()
                 .allMatch(CacheAnswer.Hit.class::isInstance));
   }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.Protocol;
 import org.offpay.protocol.Verdict;
@@ -19,7 +20,14 @@ public final class VerdictCacheService implements ServiceHandler {
 
   private static final int WARM_UP_REQUEST_COUNT = 5_000;
 
+  /**
+   * Busy gateways call at the same instants, so a claimant's verdict may be just behind a poll for
+   * it. The delay also limits the rate of polls.
+   */
+  private static final long RECHECK_DELAY_MILLIS = 6;
+
   private final VerdictTable table;
+  private CompletableFuture<Void> nextRecheck = CompletableFuture.completedFuture(null);
 
   public VerdictCacheService(int capacity) {
     table = new VerdictTable(capacity);
@@ -45,12 +53,39 @@ public final class VerdictCacheService implements ServiceHandler {
 
   @Override
   public CompletableFuture<byte[]> handleCall(Identity caller, ByteBuf payload) {
-    return CompletableFuture.completedFuture(answerRequest(ByteBufUtil.getBytes(payload)));
+    return answerRequest(ByteBufUtil.getBytes(payload));
   }
 
   /** Executes an encoded {@link CacheRequest}. */
-  public byte[] answerRequest(byte[] encoded) {
+  public CompletableFuture<byte[]> answerRequest(byte[] encoded) {
     CacheRequest request = CacheRequest.decode(encoded);
+    List<CacheAnswer> answers = executeRequest(request);
+    if (!answers.contains(CacheAnswer.Miss.BUSY)) {
+      return CompletableFuture.completedFuture(CacheRequest.encodeAnswers(answers));
+    }
+    return scheduleRecheck()
+        .thenApply(
+            unused -> {
+              for (int index = 0; index < answers.size(); index++) {
+                if (answers.get(index) == CacheAnswer.Miss.BUSY) {
+                  answers.set(
+                      index, lookUpDigest(request.lookups().get(index), request.generation()));
+                }
+              }
+              return CacheRequest.encodeAnswers(answers);
+            });
+  }
+
+  private synchronized CompletableFuture<Void> scheduleRecheck() {
+    if (nextRecheck.isDone()) {
+      nextRecheck =
+          new CompletableFuture<Void>()
+              .completeOnTimeout(null, RECHECK_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+    return nextRecheck;
+  }
+
+  private List<CacheAnswer> executeRequest(CacheRequest request) {
     request
         .stores()
         .forEach(
@@ -59,7 +94,7 @@ public final class VerdictCacheService implements ServiceHandler {
     for (PacketDigest digest : request.lookups()) {
       answers.add(lookUpDigest(digest, request.generation()));
     }
-    return CacheRequest.encodeAnswers(answers);
+    return answers;
   }
 
   private CacheAnswer lookUpDigest(PacketDigest digest, int generation) {
