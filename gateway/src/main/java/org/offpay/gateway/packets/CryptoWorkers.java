@@ -12,19 +12,19 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The threads for public-key cryptography, with one queue for each priority. The length and delay
- * of the queues define overload.
+ * The threads for public-key cryptography, with one queue for each stage. The length and delay of
+ * the queues define overload.
  *
  * <p>Cryptography runs slower on a thread that has just been woken, so the backlog decides how many
  * threads run, and the last one to be woken is the first to sleep again. The others then never find
  * the queues empty. See journal/gateway-batching.md.
  */
 public final class CryptoWorkers implements AutoCloseable {
-  /** Kinds of work, the most urgent first, with their approximate cost for one packet. */
+  /** Kinds of work, with their approximate cost for one packet. */
   enum Stage {
     /** Work that is nearly done never waits behind work that has not started. */
     SIGN(12),
-    /** Spooled packets were delivered before any that is uploaded now. */
+    /** Takes turns with uploads, so that the replay of one shard does not block the others. */
     VERIFY_SPOOLED(110),
     VERIFY_UPLOADED(110);
 
@@ -63,6 +63,11 @@ public final class CryptoWorkers implements AutoCloseable {
   private final Queue<Runnable> requestTasks = new ArrayDeque<>();
   private int consecutiveRequestTaskCount;
   private long backlogMicros;
+  private long spooledBacklogMicros;
+
+  /** Positive while replays have had more CPU than the uploads that compete with them. */
+  private long spooledExcessMicros;
+
   private volatile boolean isClosed;
 
   public CryptoWorkers(int threadCount) {
@@ -82,7 +87,7 @@ public final class CryptoWorkers implements AutoCloseable {
   /** The delay limit applies when other processes take some of the processors. */
   synchronized boolean isOverloaded() {
     Batch oldest = getQueue(Stage.VERIFY_UPLOADED).peek();
-    return backlogMicros >= threadCount * MAX_BACKLOG_MICROS_PER_THREAD
+    return backlogMicros - spooledBacklogMicros >= threadCount * MAX_BACKLOG_MICROS_PER_THREAD
         || (oldest != null && System.nanoTime() - oldest.queuedAtNanos() > MAX_QUEUE_DELAY_NANOS);
   }
 
@@ -97,7 +102,7 @@ public final class CryptoWorkers implements AutoCloseable {
     queueWork(
         () -> {
           getQueue(stage).add(batch);
-          backlogMicros += batch.costMicros();
+          addBacklog(stage, batch.costMicros());
         });
   }
 
@@ -157,14 +162,29 @@ public final class CryptoWorkers implements AutoCloseable {
       return requestTasks.remove();
     }
     consecutiveRequestTaskCount = 0;
-    for (Queue<Batch> queue : queues.values()) {
-      Batch batch = queue.poll();
-      if (batch != null) {
-        backlogMicros -= batch.costMicros();
-        return batch.work();
-      }
+    Stage stage = getQueue(Stage.SIGN).isEmpty() ? takeVerificationTurn() : Stage.SIGN;
+    Batch batch = getQueue(stage).poll();
+    if (batch == null) {
+      return requestTasks.poll();
     }
-    return requestTasks.poll();
+    addBacklog(stage, -batch.costMicros());
+    return batch.work();
+  }
+
+  private Stage takeVerificationTurn() {
+    Batch spooled = getQueue(Stage.VERIFY_SPOOLED).peek();
+    Batch uploaded = getQueue(Stage.VERIFY_UPLOADED).peek();
+    if (spooled == null || uploaded == null) {
+      return spooled == null ? Stage.VERIFY_UPLOADED : Stage.VERIFY_SPOOLED;
+    }
+    boolean isSpooledNext = spooledExcessMicros <= 0;
+    spooledExcessMicros += isSpooledNext ? spooled.costMicros() : -uploaded.costMicros();
+    return isSpooledNext ? Stage.VERIFY_SPOOLED : Stage.VERIFY_UPLOADED;
+  }
+
+  private void addBacklog(Stage stage, long costMicros) {
+    backlogMicros += costMicros;
+    spooledBacklogMicros += stage == Stage.VERIFY_SPOOLED ? costMicros : 0;
   }
 
   private long getTotalBacklogMicros() {

@@ -5,9 +5,11 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.gateway.packets.PacketMetrics.Handling;
@@ -60,7 +62,7 @@ public final class PacketPipeline {
     deferrer = new PacketDeferrer(spool);
     metrics = new PacketMetrics(registry);
     processor = new PacketProcessor(cluster, workers, cache, deferrer, metrics);
-    sharedCache = new SharedCache(cluster, cache, this::processUploads, metrics);
+    sharedCache = new SharedCache(cluster, cache, this::processMisses, metrics);
     Gauge.builder("offpay.gateway.crypto.backlog", workers::getBacklogSeconds)
         .baseUnit("seconds")
         .register(registry);
@@ -96,9 +98,14 @@ public final class PacketPipeline {
             .toList());
   }
 
-  private void processUploads(List<PacketTask> tasks) {
-    metrics.countUploads(Handling.PROCESSED, tasks.size());
-    processor.processTasks(tasks);
+  private void processMisses(List<PacketTask> misses) {
+    misses.stream()
+        .collect(Collectors.groupingBy(task -> Optional.ofNullable(task.source())))
+        .forEach(
+            (source, tasks) -> {
+              metrics.countUploads(Handling.PROCESSED, source.isEmpty() ? tasks.size() : 0);
+              processor.processTasks(tasks);
+            });
   }
 
   private CompletableFuture<List<byte[]>> replayPackets(Partition partition, List<byte[]> packets) {
@@ -138,11 +145,7 @@ public final class PacketPipeline {
         }
         results.add(result);
       }
-      if (source == null) {
-        sharedCache.resolveTasks(newTasks);
-      } else {
-        processor.processTasks(newTasks);
-      }
+      sharedCache.resolveTasks(newTasks);
       return Futures.collectResults(results);
     }
 

@@ -58,9 +58,11 @@ final class SharedCache {
 
   /** Completes each task with another gateway's verdict, or passes it to the miss handler. */
   void resolveTasks(List<PacketTask> tasks) {
-    boolean isSharing = estimator.isSharingWorthwhile();
+    boolean isWorthwhile = estimator.isSharingWorthwhile();
     List<PacketTask> misses = new ArrayList<>();
     for (PacketTask task : tasks) {
+      // Phones take a pending packet to other gateways, which spool it too or need its verdict.
+      boolean isSharing = isWorthwhile || task.source() != null;
       if (!isSharing && HitRateEstimator.isSampled(task.digest())) {
         selectQueue(task.digest()).offerLookup(new Lookup(task, LookupKind.PROBE));
       }

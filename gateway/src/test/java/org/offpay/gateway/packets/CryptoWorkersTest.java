@@ -73,6 +73,25 @@ class CryptoWorkersTest {
   }
 
   @Test
+  void queueBatch_largeReplayBacklog_admitsUploadsAndSharesTimeEqually() {
+    List<String> order = new CopyOnWriteArrayList<>();
+    try (CryptoWorkers workers = new CryptoWorkers(1)) {
+      blockOneThread(workers);
+      for (int index = 0; index < 3; index++) {
+        workers.queueBatch(Stage.VERIFY_SPOOLED, 2_000, () -> order.add("s"));
+      }
+      assertThat(workers.isOverloaded()).isFalse();
+      for (int index = 0; index < 4; index++) {
+        workers.queueBatch(Stage.VERIFY_UPLOADED, 1_000, () -> order.add("u"));
+      }
+      resumeThreads();
+
+      await().atMost(TIMEOUT).until(() -> order.size() == 7);
+      assertThat(String.join("", order)).isEqualTo("suusuus");
+    }
+  }
+
+  @Test
   void queueBatch_randomBursts_runsAllWorkWithoutFurtherArrivals() throws InterruptedException {
     Random random = new Random(1);
     try (CryptoWorkers workers = new CryptoWorkers(4)) {

@@ -49,6 +49,20 @@ class SharedCacheTest {
   }
 
   @Test
+  void uploadPackets_spooledAndReplayedByOtherGateway_reusesVerdict() {
+    List<byte[]> packets = cluster.createPackets(1, 1);
+    cluster.downShards.add(1);
+    assertThat(first.uploadPackets(packets)).containsOnly(UploadResult.Undecided.PENDING);
+    cluster.downShards.clear();
+    waitUntil(first.spool::isEmpty);
+
+    assertThat(second.uploadPackets(packets))
+        .singleElement()
+        .isInstanceOf(UploadResult.Decided.class);
+    assertThat(cluster.submittedPaymentCount).hasValue(1);
+  }
+
+  @Test
   void uploadPackets_claimantNeverFinishes_pollsThenComputesVerdict() {
     List<byte[]> packets = cluster.createPackets(0, 1);
     cluster.cacheService.answerRequest(
