@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class IdleSnapshotTrigger {
   private static final double MIN_REPLAY_COST = 1 / 16.0;
-  private static final double MAX_IDLE_COST_CHANGE = 1 / 200.0;
+  private static final double MAX_IDLE_COST_CHANGE = 1 / 1_000.0;
   private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private double idleStartCost;

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class IdleSnapshotTriggerTest {
   @ParameterizedTest
-  @CsvSource({"0.1,0,3", "0.1,0.001,3", "0.1,0.002,-1", "0.05,0,-1"})
+  @CsvSource({"0.1,0,3", "0.1,0.0003,3", "0.1,0.0004,-1", "0.05,0,-1"})
   void checkReplayCost_steadyGrowth_triggersOnlyAfterLargeBurstHasEnded(
       double initialCost, double costPerSecond, int expectedSecond) {
     IdleSnapshotTrigger trigger = new IdleSnapshotTrigger();

@@ -13,10 +13,9 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.ReplicaUnavailableException;
 
 /**
- * The work that waits for a log entry, and the rule for when it gets one. An entry costs far more
- * CPU than a payment in it, so the more an entry holds, the longer the next one collects work. A
- * lone payment and a full entry never wait. Callers are admitted through {@link AdmissionLimit},
- * which bounds the queue.
+ * The work that waits for a log entry. A full entry is due at once, and {@link LingerPolicy}
+ * decides when a partial one is. Callers are admitted through {@link AdmissionLimit}, which bounds
+ * the queue.
  */
 final class SubmissionQueue {
   private static final int FULL_ENTRY_PAYMENTS = 4096;
@@ -24,24 +23,7 @@ final class SubmissionQueue {
   private static final int MAX_PARTIAL_ENTRIES_IN_FLIGHT = 2;
   private static final int MAX_ENTRIES_IN_FLIGHT = 8;
   private static final int FULL_ENTRY_COMMAND_BYTES = 256 << 10;
-  private static final long MAX_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
-
-  /** Above one item in this interval, each wait makes the next one longer, up to the maximum. */
-  private static final long LINGER_NANOS_PER_ITEM = TimeUnit.MILLISECONDS.toNanos(4);
-
-  /** This many requests pay for an entry, and their callers may be waiting in a closed loop. */
-  private static final int MAX_LINGERING_REQUESTS = 64;
-
-  private static final int MAX_LINGERING_PAYMENTS = 1024;
-
-  /**
-   * Busy gateways send at the same instants. Their burst is over once nothing arrives for this
-   * long.
-   */
-  private static final long MAX_BURST_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
-
-  private static final long BURST_GAP_NANOS_PER_PAYMENT = TimeUnit.MICROSECONDS.toNanos(250);
-  private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+  private static final long MIN_WAKE_UP_GAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   /** The contents of one entry. A tick is proposed even if it has none. */
   record Batch(
@@ -53,27 +35,30 @@ final class SubmissionQueue {
 
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition delayShortened = lock.newCondition();
+  private final LingerPolicy lingerPolicy = new LingerPolicy(System.nanoTime());
   private final Deque<PendingCommand> commands = new ArrayDeque<>();
   private final Queue<PendingPayments> payments = new ArrayDeque<>();
   private List<CompletableFuture<Void>> readBarriers = new ArrayList<>();
   private int paymentCount;
+  private int transferCount;
   private boolean isTickRequested;
   private int entriesInFlight;
-  private long lingerEndNanos = System.nanoTime();
-  private long burstStartNanos;
-  private long burstEndNanos;
-  private boolean isLingering;
+  private long wakeUpNanos = System.nanoTime();
   private boolean isClosed;
 
-  /** An urgent command goes before all others, so that a bulk import does not delay transfers. */
-  void addCommand(PendingCommand command, boolean isUrgent) {
+  /**
+   * A step of a transfer goes before all other commands, so that a bulk import does not delay it.
+   */
+  void addCommand(PendingCommand command, boolean isTransferStep) {
     updateState(
         () -> {
           requireOpen();
-          if (isUrgent) {
+          if (isTransferStep) {
             commands.addFirst(command);
+            transferCount++;
           } else {
             commands.addLast(command);
+            recordArrival(1);
           }
         });
   }
@@ -84,7 +69,7 @@ final class SubmissionQueue {
           requireOpen();
           payments.add(submission);
           paymentCount += submission.getUndecidedCount();
-          extendBurst(System.nanoTime());
+          recordArrival(submission.getUndecidedCount());
         });
   }
 
@@ -93,6 +78,7 @@ final class SubmissionQueue {
         () -> {
           requireOpen();
           readBarriers.add(barrier);
+          recordArrival(1);
         });
   }
 
@@ -115,7 +101,7 @@ final class SubmissionQueue {
     lock.lock();
     try {
       for (long delayNanos = getDelayNanos(); delayNanos > 0; delayNanos = getDelayNanos()) {
-        isLingering = delayNanos != Long.MAX_VALUE;
+        wakeUpNanos = System.nanoTime() + delayNanos;
         delayShortened.awaitNanos(delayNanos);
       }
       return hasWork() ? removeBatch() : null;
@@ -145,9 +131,9 @@ final class SubmissionQueue {
     paymentCount -= batchPaymentCount;
     isTickRequested = false;
     entriesInFlight++;
-    int extraItemCount = batchCommands.size() + batchPaymentCount + batch.readBarriers().size() - 1;
-    lingerEndNanos =
-        System.nanoTime() + Math.min(MAX_LINGER_NANOS, extraItemCount * LINGER_NANOS_PER_ITEM);
+    transferCount = Math.max(0, transferCount - batchCommands.size());
+    int itemCount = batchCommands.size() + batchPaymentCount + batch.readBarriers().size();
+    lingerPolicy.recordEntry(batchPaymentCount, itemCount, System.nanoTime());
     return batch;
   }
 
@@ -161,20 +147,16 @@ final class SubmissionQueue {
     if (!hasWork() || entriesInFlight >= MAX_PARTIAL_ENTRIES_IN_FLIGHT) {
       return Long.MAX_VALUE;
     }
-    boolean isCostAmortized =
-        commands.size() + readBarriers.size() >= MAX_LINGERING_REQUESTS
-            || paymentCount >= MAX_LINGERING_PAYMENTS;
-    long nowNanos = System.nanoTime();
-    long burstDelayNanos = payments.isEmpty() ? 0 : burstEndNanos - nowNanos;
-    return Math.max(burstDelayNanos, isCostAmortized ? 0 : lingerEndNanos - nowNanos);
+    return lingerPolicy.getDelayNanos(getBacklog(), System.nanoTime());
   }
 
-  private void extendBurst(long nowNanos) {
-    if (payments.size() == 1) {
-      burstStartNanos = nowNanos;
-    }
-    long gapNanos = Math.min(MAX_BURST_GAP_NANOS, (paymentCount - 1) * BURST_GAP_NANOS_PER_PAYMENT);
-    burstEndNanos = nowNanos + Math.min(gapNanos, burstStartNanos + MAX_BURST_NANOS - nowNanos);
+  private void recordArrival(int itemCount) {
+    lingerPolicy.recordArrival(itemCount, getBacklog(), System.nanoTime());
+  }
+
+  private LingerPolicy.Backlog getBacklog() {
+    return new LingerPolicy.Backlog(
+        paymentCount, commands.size() - transferCount + readBarriers.size());
   }
 
   private boolean hasWork() {
@@ -193,8 +175,8 @@ final class SubmissionQueue {
     lock.lock();
     try {
       update.run();
-      long delayNanos = getDelayNanos();
-      if (delayNanos <= 0 || (!isLingering && delayNanos != Long.MAX_VALUE)) {
+      if (getDelayNanos()
+          <= Math.max(0, wakeUpNanos - System.nanoTime() - MIN_WAKE_UP_GAIN_NANOS)) {
         delayShortened.signal();
       }
     } finally {

@@ -15,10 +15,13 @@ import java.util.concurrent.TimeUnit;
 final class WritePacer {
   private static final long MIN_WRITE_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
-  /** The interval at full load. Uploads count twice, since no closed loop waits for them. */
+  /** Full load adds this to the interval, and so does a full load of uploads alone. */
   private static final long FULL_LOAD_WRITE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private static final double FULL_LOAD_ITEMS_PER_SECOND = 8_000;
+
+  /** Lower, because uploads have no closed loop that a longer wait would slow down. */
+  private static final double FULL_LOAD_UPLOADS_PER_SECOND = 2_000;
 
   /** A write of this many items costs no more per item than a larger one. */
   private static final double FULL_WRITE_ITEMS = 1024;
@@ -105,14 +108,12 @@ final class WritePacer {
 
   private long computeWriteIntervalNanos() {
     double uploadsPerSecond = paymentsPerSecond + lookupsPerSecond;
-    double load = computeLoad(uploadsPerSecond + requestsPerSecond) + computeLoad(uploadsPerSecond);
+    double load =
+        Math.min(1, (uploadsPerSecond + requestsPerSecond) / FULL_LOAD_ITEMS_PER_SECOND)
+            + Math.min(1, uploadsPerSecond / FULL_LOAD_UPLOADS_PER_SECOND);
     double fullWriteNanos = 1e9 * FULL_WRITE_ITEMS / (paymentsPerSecond + requestsPerSecond);
     return Math.max(
         MIN_WRITE_INTERVAL_NANOS,
         (long) Math.min(fullWriteNanos, load * FULL_LOAD_WRITE_INTERVAL_NANOS));
-  }
-
-  private static double computeLoad(double itemsPerSecond) {
-    return Math.min(1, itemsPerSecond / FULL_LOAD_ITEMS_PER_SECOND);
   }
 }

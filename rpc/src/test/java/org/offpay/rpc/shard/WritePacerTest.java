@@ -16,7 +16,7 @@ class WritePacerTest {
       @ForAll long startNanos, @ForAll @IntRange(min = 1, max = 48) int nodeCount) {
     WritePacer pacer = new WritePacer(startNanos);
     for (long index = 0; index < 1_000; index++) {
-      long nowNanos = startNanos + index * nodeCount * TimeUnit.MILLISECONDS.toNanos(2);
+      long nowNanos = startNanos + index * nodeCount * TimeUnit.MILLISECONDS.toNanos(4);
       assertThat(pacer.getDelayNanos(nowNanos)).isZero();
       pacer.recordDispatch(nowNanos, nowNanos, new WritePacer.Dispatch(nodeCount, nodeCount, 0, 0));
     }
@@ -24,8 +24,8 @@ class WritePacerTest {
 
   @ParameterizedTest
   @CsvSource({
-    "3,800,0,6",
-    "3,4000,0,30",
+    "3,320,0,6",
+    "3,1500,0,30",
     "1,30000,0,15",
     "3,30000,0,60",
     "3,0,30000,30",
