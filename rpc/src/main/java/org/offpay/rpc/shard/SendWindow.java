@@ -1,7 +1,5 @@
 package org.offpay.rpc.shard;
 
-import java.util.concurrent.TimeUnit;
-
 /**
  * How many bytes of one traffic class may be sent to a shard and unanswered. For payments it
  * follows the rate at which the leader answers, so that a backlog waits in the clients. There, a
@@ -17,7 +15,10 @@ final class SendWindow {
    */
   private static final double SMALL_BACKLOG_BYTES = 2 << 20;
 
-  private static final long MAX_TARGET_EXTENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+  /** Never takes the target of new payments above that of a replay. */
+  private static final long MAX_TARGET_EXTENSION_NANOS =
+      TrafficClass.SPOOLED_PAYMENTS.getTargetRoundTripNanos()
+          - TrafficClass.PAYMENTS.getTargetRoundTripNanos();
 
   private final TrafficClass trafficClass;
   private final int clientCount;

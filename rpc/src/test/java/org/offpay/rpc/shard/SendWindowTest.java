@@ -31,21 +31,20 @@ class SendWindowTest {
   }
 
   @Property(seed = "1", tries = 100)
-  void recordAnswer_replaysJoinSaturatedLeader_takeMostOfItsCapacity(
+  void recordAnswer_oneReplayJoinsSaturatedLeader_takesMostOfItsCapacity(
       @ForAll @IntRange(min = 1, max = 30) int clientCount,
-      @ForAll @IntRange(min = 1_000_000, max = 4_000_000) int leaderBytesPerSecond) {
+      @ForAll @IntRange(min = 2_000_000, max = 4_000_000) int leaderBytesPerSecond) {
     SendWindow uploads = new SendWindow(PAYMENTS, clientCount);
     SendWindow replay = new SendWindow(TrafficClass.SPOOLED_PAYMENTS, clientCount);
 
-    for (int round = 0; round < 20; round++) {
-      double queuedBytes =
-          (double) clientCount * (uploads.getLimitBytes() + replay.getLimitBytes());
+    for (int round = 0; round < 30; round++) {
+      double queuedBytes = (double) clientCount * uploads.getLimitBytes() + replay.getLimitBytes();
       long delayNanos = (long) (1e9 * queuedBytes / leaderBytesPerSecond);
       uploads.recordAnswer(uploads.getLimitBytes(), delayNanos);
       replay.recordAnswer(replay.getLimitBytes(), delayNanos);
     }
 
-    assertThat(replay.getLimitBytes()).isGreaterThan(3 * uploads.getLimitBytes() / 2);
+    assertThat(replay.getLimitBytes()).isGreaterThan(3 * clientCount * uploads.getLimitBytes());
   }
 
   @Test
@@ -54,7 +53,7 @@ class SendWindowTest {
     window.recordFailure();
 
     for (int round = 0; round < 20; round++) {
-      window.recordAnswer(window.getLimitBytes(), 1_000_000_000);
+      window.recordAnswer(window.getLimitBytes(), 750_000_000);
     }
 
     assertThat(window.getLimitBytes()).isGreaterThan(16 * PAYMENTS.getMinWindowBytes());

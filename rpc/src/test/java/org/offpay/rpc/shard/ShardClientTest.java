@@ -145,13 +145,13 @@ class ShardClientTest {
 
   @Test
   void submitPayments_slowLeaderAndFullWindow_shedsUnsentPayments() {
-    cluster.nodes.get(0).decisionDelayMillis = 1_500;
+    cluster.nodes.get(0).decisionDelayMillis = 1_000;
     byte[] payments = createPayments(0, new long[100]);
     // Each submission fills the smallest window, to which this slow answer reduces the limit.
     assertAnswered(0);
-    IntStream.range(0, 50).forEach(index -> client.submitPayments(0, payments, false, 6_000));
+    IntStream.range(0, 50).forEach(index -> client.submitPayments(0, payments, false, 4_000));
     CompletableFuture<long[]> last =
-        client.submitPayments(0, createPayments(0, 1, 2, 3), false, 6_000);
+        client.submitPayments(0, createPayments(0, 1, 2, 3), false, 4_000);
 
     awaitFailure(last, ShardSaturatedException.class);
     assertThat(cluster.batches).doesNotContain(new Batch(0, 3, false));
@@ -161,15 +161,15 @@ class ShardClientTest {
   void submitPayments_spooledBacklogOutlastsTimeout_decidesAllWhileLeaderAnswers() {
     assertAnswered(0);
     // At this round trip, the window stays at one submission.
-    cluster.nodes.get(0).decisionDelayMillis = 1_900;
+    cluster.nodes.get(0).decisionDelayMillis = 1_400;
     byte[] payments = createPayments(0, new long[100]);
 
     List<CompletableFuture<long[]>> results =
-        IntStream.range(0, 3)
-            .mapToObj(index -> client.submitPayments(0, payments, true, 3_000))
+        IntStream.range(0, 4)
+            .mapToObj(index -> client.submitPayments(0, payments, true, 2_500))
             .toList();
 
-    assertThat(awaitResult(Futures.collectResults(results))).hasSize(3);
+    assertThat(awaitResult(Futures.collectResults(results))).hasSize(4);
   }
 
   @Test
