@@ -4,6 +4,7 @@ import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import java.security.Provider;
 import java.util.Optional;
 import java.util.function.Supplier;
+import javax.crypto.Cipher;
 import org.conscrypt.Conscrypt;
 import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.crypto.AgreementKey;
@@ -27,8 +28,10 @@ public final class NativeCryptoProvider implements CryptoProvider {
 
   private final @Nullable JcaSignatures signatures;
   private final @Nullable Agreement agreement;
+  private final @Nullable Provider cipherProvider;
 
   NativeCryptoProvider(Optional<Provider> corretto, Optional<Provider> conscrypt) {
+    cipherProvider = corretto.orElse(null);
     signatures = corretto.or(() -> conscrypt).map(JcaSignatures::new).orElse(null);
     agreement =
         corretto
@@ -52,6 +55,13 @@ public final class NativeCryptoProvider implements CryptoProvider {
     return agreement == null
         ? PORTABLE.importX25519Key(privateKey)
         : agreement.importKey(privateKey);
+  }
+
+  @Override
+  public Cipher createAesGcmCipher() {
+    return cipherProvider == null
+        ? PORTABLE.createAesGcmCipher()
+        : JcaCall.callUnchecked(() -> Cipher.getInstance("AES/GCM/NoPadding", cipherProvider));
   }
 
   @Override

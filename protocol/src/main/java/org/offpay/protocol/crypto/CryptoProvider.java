@@ -1,8 +1,11 @@
 package org.offpay.protocol.crypto;
 
+import javax.crypto.Cipher;
+
 /**
- * The public-key primitives. Implementations are thread-safe and agree on every input: a payee must
- * never accept a signature that the bank refuses. Verification never throws on bad input.
+ * The public-key primitives and AES-GCM. Implementations are thread-safe and agree on every input:
+ * a payee must never accept a signature that the bank refuses. Verification never throws on bad
+ * input.
  */
 public interface CryptoProvider {
   /** Imports an RFC 8032 private key. */
@@ -13,6 +16,11 @@ public interface CryptoProvider {
 
   /** Imports an RFC 7748 private key, which need not be clamped. */
   AgreementKey importX25519Key(SecretBytes privateKey);
+
+  /** Returns a new instance of AES-GCM, by default the platform's. */
+  default Cipher createAesGcmCipher() {
+    return Hpke.createCipher();
+  }
 
   boolean verifyEd25519(byte[] publicKey, byte[] message, byte[] signature);
 

@@ -37,7 +37,6 @@ public final class Hpke {
       concatenate("HPKE-v1KEM".getBytes(US_ASCII), new byte[] {0, 0x20});
   private static final byte[] SUITE_PREFIX =
       concatenate("HPKE-v1HPKE".getBytes(US_ASCII), new byte[] {0, 0x20, 0, 1, 0, 1});
-  private static final ThreadLocal<Cipher> DECRYPTORS = ThreadLocal.withInitial(Hpke::createCipher);
 
   private final byte[] scheduleContext;
 
@@ -84,6 +83,12 @@ public final class Hpke {
 
   /** Returns the plaintext of what {@link #seal} returned, or null if it is not authentic. */
   public byte @Nullable [] open(AgreementKey recipientKey, byte[] sealed, int headerLength) {
+    return open(recipientKey, sealed, headerLength, createCipher());
+  }
+
+  /** The same with an instance of AES-GCM that the calling thread reuses. */
+  public byte @Nullable [] open(
+      AgreementKey recipientKey, byte[] sealed, int headerLength, Cipher cipher) {
     if (sealed.length < headerLength + OVERHEAD_LENGTH) {
       return null;
     }
@@ -94,7 +99,6 @@ public final class Hpke {
       return null;
     }
     try {
-      Cipher cipher = DECRYPTORS.get();
       initializeCipher(
           cipher,
           Cipher.DECRYPT_MODE,
@@ -135,7 +139,7 @@ public final class Hpke {
         length);
   }
 
-  private static Cipher createCipher() {
+  static Cipher createCipher() {
     try {
       return Cipher.getInstance("AES/GCM/NoPadding");
     } catch (GeneralSecurityException e) {

@@ -2,6 +2,8 @@ package org.offpay.protocol.upload;
 
 import java.util.Arrays;
 import java.util.Map;
+import java.util.function.Supplier;
+import javax.crypto.Cipher;
 import org.offpay.protocol.BankId;
 import org.offpay.protocol.Domain;
 import org.offpay.protocol.Outcome;
@@ -24,6 +26,7 @@ public final class PacketVerifier {
   private final CryptoProvider crypto;
   private final BankId bankId;
   private final Hpke hpke;
+  private final Supplier<Cipher> threadCipher;
   private final Map<Integer, AgreementKey> sealingKeysById;
   private final Map<Integer, AddressKey> addressKeysByVersion;
 
@@ -35,6 +38,7 @@ public final class PacketVerifier {
     this.crypto = crypto;
     this.bankId = bankId;
     this.hpke = Domain.PACKET.createHpke(bankId);
+    this.threadCipher = ThreadLocal.withInitial(crypto::createAesGcmCipher)::get;
     this.sealingKeysById = Map.copyOf(sealingKeysById);
     this.addressKeysByVersion = Map.copyOf(addressKeysByVersion);
   }
@@ -47,7 +51,10 @@ public final class PacketVerifier {
           packet, Outcome.TAMPERED, packet.length > 0 && packet[0] != Protocol.VERSION);
     }
     AgreementKey sealingKey = sealingKeysById.get(header.sealingKeyId());
-    byte[] payment = sealingKey == null ? null : hpke.open(sealingKey, packet, PacketHeader.LENGTH);
+    byte[] payment =
+        sealingKey == null
+            ? null
+            : hpke.open(sealingKey, packet, PacketHeader.LENGTH, threadCipher.get());
     if (payment == null
         || !Payment.isWellFormed(payment)
         || !PaymentId.compute(payment, 0).equals(header.paymentId())) {
