@@ -2,6 +2,7 @@ package org.offpay.gateway.packets;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,10 +23,16 @@ final class PacketDeferrer {
 
   private static final int MAX_REMEMBERED_DIGESTS = 250_000;
 
+  /** Bounds how long a packet from a damaged spool file is still reported as pending. */
+  private static final Duration DIGEST_LIFETIME = Duration.ofMinutes(5);
+
   private final Spool spool;
   private final Map<Partition, PartitionHealth> healthByPartition = new ConcurrentHashMap<>();
   private final Cache<PacketDigest, Partition> spooledDigests =
-      Caffeine.newBuilder().maximumSize(MAX_REMEMBERED_DIGESTS).build();
+      Caffeine.newBuilder()
+          .maximumSize(MAX_REMEMBERED_DIGESTS)
+          .expireAfterWrite(DIGEST_LIFETIME)
+          .build();
 
   PacketDeferrer(Spool spool) {
     this.spool = spool;
