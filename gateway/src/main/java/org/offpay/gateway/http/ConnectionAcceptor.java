@@ -16,6 +16,8 @@ import io.vertx.core.net.TcpConfig;
 import io.vertx.core.transport.Transport;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -26,10 +28,15 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
   /** Bounds a loop's queueing delay: handshakes on all of these take about 40 ms. */
   static final int TARGET_CONNECTIONS_PER_LOOP = 128;
 
+  /** An established connection has weight 1, because a request costs far less than a handshake. */
+  static final int NEW_CONNECTION_WEIGHT = 4;
+
+  private static final long NEW_CONNECTION_MILLIS = 500;
+
   private final ServerBootstrapConfig config;
 
   /** The map is confined to the accepting thread. */
-  private final Map<EventExecutor, AtomicInteger> connectionCounts = new HashMap<>();
+  private final Map<EventExecutor, AtomicInteger> weightsByLoop = new HashMap<>();
 
   private ConnectionAcceptor(ServerBootstrapConfig config) {
     this.config = config;
@@ -63,13 +70,29 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     Channel connection = (Channel) message;
     EventLoop loop = selectLoop();
-    AtomicInteger connectionCount = getConnectionCount(loop);
-    connectionCount.incrementAndGet();
-    connection.closeFuture().addListener(unused -> connectionCount.decrementAndGet());
+    trackWeight(connection, loop);
     connection.pipeline().addLast(config.childHandler());
     loop.register(connection).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     // After registration, so that a failure here cannot leak the socket.
     loop.execute(() -> applyOptions(connection));
+  }
+
+  private void trackWeight(Channel connection, EventLoop loop) {
+    AtomicInteger loopWeight = getWeight(loop);
+    AtomicInteger handshakeWeight = new AtomicInteger(NEW_CONNECTION_WEIGHT - 1);
+    loopWeight.addAndGet(NEW_CONNECTION_WEIGHT);
+    Future<?> timer =
+        loop.schedule(
+            () -> loopWeight.addAndGet(-handshakeWeight.getAndSet(0)),
+            NEW_CONNECTION_MILLIS,
+            TimeUnit.MILLISECONDS);
+    connection
+        .closeFuture()
+        .addListener(
+            unused -> {
+              timer.cancel(false);
+              loopWeight.addAndGet(-1 - handshakeWeight.getAndSet(0));
+            });
   }
 
   private void applyOptions(Channel connection) {
@@ -78,21 +101,22 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Returns the first loop below the target, or else the one with the fewest connections. */
+  /** Returns the first loop below the target, or else the one with the lowest weight. */
   private EventLoop selectLoop() {
     EventExecutor selected = config.childGroup().next();
-    int selectedCount = Integer.MAX_VALUE;
+    int selectedWeight = Integer.MAX_VALUE;
     for (EventExecutor loop : config.childGroup()) {
-      int count = Math.max(TARGET_CONNECTIONS_PER_LOOP - 1, getConnectionCount(loop).get());
-      if (count < selectedCount) {
+      int weight =
+          Math.max(TARGET_CONNECTIONS_PER_LOOP * NEW_CONNECTION_WEIGHT - 1, getWeight(loop).get());
+      if (weight < selectedWeight) {
         selected = loop;
-        selectedCount = count;
+        selectedWeight = weight;
       }
     }
     return (EventLoop) selected;
   }
 
-  private AtomicInteger getConnectionCount(EventExecutor loop) {
-    return connectionCounts.computeIfAbsent(loop, unused -> new AtomicInteger());
+  private AtomicInteger getWeight(EventExecutor loop) {
+    return weightsByLoop.computeIfAbsent(loop, unused -> new AtomicInteger());
   }
 }

@@ -108,21 +108,7 @@ class ListenersTest {
         .ignoreExceptions()
         .untilAsserted(() -> assertThat(sendRequest(port, otherDirectory, null)).isEqualTo(200));
     // Each event loop has its own server, and gets connections only once the previous one is full.
-    for (int loopCount = 2; loopCount <= EVENT_LOOP_COUNT; loopCount++) {
-      for (int index = 0; index < ConnectionAcceptor.TARGET_CONNECTIONS_PER_LOOP; index++) {
-        connections.add(new Socket(FREE_PORT.host(), port));
-      }
-      int expectedCount = loopCount;
-      await()
-          .atMost(Duration.ofMinutes(1))
-          .ignoreExceptions()
-          .untilAsserted(
-              () -> {
-                connections.add(new Socket(FREE_PORT.host(), port));
-                assertThat(sendRequest(port, otherDirectory, null)).isEqualTo(200);
-                assertThat(handlerThreads).hasSizeGreaterThanOrEqualTo(expectedCount);
-              });
-    }
+    fillEachEventLoop(port, otherDirectory);
   }
 
   @Test
@@ -145,18 +131,20 @@ class ListenersTest {
     request.response().end();
   }
 
+  /** A loop is full after fewer connections if they are opened quickly. */
   private void fillEachEventLoop(int port, Path trustDirectory) throws IOException {
-    for (int loopCount = 1; loopCount <= EVENT_LOOP_COUNT; loopCount++) {
-      for (int index = 0; index < ConnectionAcceptor.TARGET_CONNECTIONS_PER_LOOP; index++) {
-        if (index < 2) {
-          HttpClient client = createClient(trustDirectory, null);
-          connections.add(client::close);
-          assertThat(sendRequest(client, port)).isEqualTo(200);
-        } else {
+    int stepSize = 16;
+    for (int fullLoopCount = 1; fullLoopCount < EVENT_LOOP_COUNT; fullLoopCount++) {
+      int minCount = fullLoopCount * ConnectionAcceptor.TARGET_CONNECTIONS_PER_LOOP;
+      while (handlerThreads.size() <= fullLoopCount) {
+        assertThat(connections)
+            .hasSizeLessThan(minCount * ConnectionAcceptor.NEW_CONNECTION_WEIGHT);
+        for (int index = 0; index < stepSize; index++) {
           connections.add(new Socket(FREE_PORT.host(), port));
         }
+        assertThat(sendRequest(port, trustDirectory, null)).isEqualTo(200);
       }
-      assertThat(handlerThreads).hasSize(loopCount);
+      assertThat(connections).hasSizeGreaterThanOrEqualTo(minCount);
     }
   }
 
