@@ -69,8 +69,9 @@ final class PacketDeferrer {
       }
       return;
     }
-    long maxBytes =
-        getHealth(partition).isSaturated() ? MAX_SATURATED_PARTITION_BYTES : Long.MAX_VALUE;
+    // A packet from another partition is already accepted, and would block that partition's replay.
+    boolean isLimited = tasks.get(0).source() == null && getHealth(partition).isSaturated();
+    long maxBytes = isLimited ? MAX_SATURATED_PARTITION_BYTES : Long.MAX_VALUE;
     spool
         .appendPackets(partition, tasks.stream().map(PacketTask::packet).toList(), maxBytes)
         .thenAccept(
