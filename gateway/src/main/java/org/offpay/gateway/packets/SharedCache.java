@@ -187,7 +187,7 @@ final class SharedCache {
     private boolean applyAnswer(PacketTask task, CacheAnswer answer) {
       if (answer instanceof Hit hit) {
         localCache.storeVerdict(task.digest(), generation, hit.verdict());
-        metrics.countUploads(PacketMetrics.Handling.SHARED_CACHE, 1);
+        metrics.countUploads(PacketMetrics.Handling.SHARED_CACHE, task.source() == null ? 1 : 0);
         task.result().complete(new Decided(hit.verdict()));
         return true;
       }

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.offpay.gateway.spool.Partition;
 import org.offpay.keyring.KeyKind;
 import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.Protocol;
@@ -60,6 +61,20 @@ class SharedCacheTest {
         .singleElement()
         .isInstanceOf(UploadResult.Decided.class);
     assertThat(cluster.submittedPaymentCount).hasValue(1);
+  }
+
+  @Test
+  void replay_verdictInSharedCache_countsNoUpload() {
+    List<byte[]> packets = cluster.createPackets(1, 1);
+    first.uploadPackets(packets);
+    waitUntil(() -> cluster.answeredCacheCallCount.get() == 2);
+
+    assertThat(second.spool.appendPackets(new Partition(1), packets).join()).isTrue();
+    waitUntil(second.spool::isEmpty);
+
+    assertThat(cluster.submittedPaymentCount).hasValue(1);
+    assertThat(second.registry.get("offpay.gateway.uploads").counters())
+        .allMatch(counter -> counter.count() == 0);
   }
 
   @Test
