@@ -3,6 +3,7 @@ package org.offpay.gateway.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumingThat;
 
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
@@ -87,6 +88,26 @@ class ListenersTest {
   }
 
   @Test
+  @EnabledOnOs(OS.LINUX)
+  void startPublicListener_connectionsEstablished_reusesFirstEventLoop() throws IOException {
+    int port = startPublicListener(FREE_PORT);
+    assertThat(sendRequest(port, directory, null)).isEqualTo(200);
+    Set<Thread> expectedThreads = Set.copyOf(handlerThreads);
+    handlerThreads.clear();
+    for (int index = 0; index < 2 * ConnectionAcceptor.TARGET_CONNECTIONS_PER_LOOP; index++) {
+      connections.add(new Socket(FREE_PORT.host(), port));
+    }
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () -> {
+              assertThat(sendRequest(port, directory, null)).isEqualTo(200);
+              assertThat(handlerThreads).containsAll(expectedThreads);
+            });
+  }
+
+  @Test
   void startPublicListener_portInUse_namesAddress() throws IOException {
     try (ServerSocket occupant = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       Address address = new Address(FREE_PORT.host(), occupant.getLocalPort());
@@ -108,7 +129,7 @@ class ListenersTest {
         .ignoreExceptions()
         .untilAsserted(() -> assertThat(sendRequest(port, otherDirectory, null)).isEqualTo(200));
     // Each event loop has its own server, and gets connections only once the previous one is full.
-    fillEachEventLoop(port, otherDirectory);
+    assumingThat(OS.LINUX.isCurrentOs(), () -> fillEachEventLoop(port, otherDirectory));
   }
 
   @Test

@@ -13,12 +13,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 class WritePacerTest {
   @Property(seed = "1", tries = 50)
   void getDelayNanos_rateBelowLimit_isZero(
-      @ForAll long startNanos, @ForAll @IntRange(min = 1, max = 48) int nodeCount) {
+      @ForAll long startNanos,
+      @ForAll @IntRange(min = 1, max = 48) int nodeCount,
+      @ForAll boolean isUpload) {
     WritePacer pacer = new WritePacer(startNanos);
+    long writeIntervalNanos = TimeUnit.MILLISECONDS.toNanos(isUpload ? 4 : 2);
+    WritePacer.Dispatch dispatch =
+        new WritePacer.Dispatch(nodeCount, isUpload ? nodeCount : 0, isUpload ? 0 : nodeCount, 0);
     for (long index = 0; index < 1_000; index++) {
-      long nowNanos = startNanos + index * nodeCount * TimeUnit.MILLISECONDS.toNanos(4);
+      long nowNanos = startNanos + index * nodeCount * writeIntervalNanos;
       assertThat(pacer.getDelayNanos(nowNanos)).isZero();
-      pacer.recordDispatch(nowNanos, nowNanos, new WritePacer.Dispatch(nodeCount, nodeCount, 0, 0));
+      pacer.recordDispatch(nowNanos, nowNanos, dispatch);
     }
   }
 
