@@ -140,3 +140,45 @@ Every fault test that changed since bc9e9e9 is as strict as before. `FailoverTes
 `TestNetwork` now pauses both kinds of I/O thread. `ArchiveTest` corrupts a restored store instead of a running one, with
 the same assertions. Two other tests had become weaker, and were restored in fdacd94: `ListenersTest` checked a
 certificate reload on one event loop only, and `RowStoreTest` no longer offered a later format version.
+
+## Release 0.3.0
+
+The check was repeated after a review of every change since d2b7c33, on a shared 32-core machine, with one run each. All
+runs used the production code of 2ed978e. The scripted client was not repeated.
+
+| Check | Result |
+|---|---|
+| Campaign, seeds 1 to 8 | 224 faults, 3,050,865 uploads, 368,733 settlements, 194,776 reads, no violation |
+| Mutations | 5 of 5 detected |
+| Ledger simulation | 10,000 seeds pass |
+| Rolling upgrade from 0.2.0, nodes first | 2,550,000 uploads, the longest 0.3 s, no violation |
+| Rolling upgrade from 0.2.0, gateways first | 2,550,000 uploads, the longest 0.5 s, no violation |
+| `poor-uplink` with 25,000 wallets | 1,800,000 uploads, no violation |
+| `gateway-faults` with 25,000 wallets | 6,600,000 uploads, no violation |
+| Two of three nodes paused, partitioned and killed, for 15 s each | 375,000 first copies; the benchmark's checks pass |
+| Outage of a saturated shard, two runs | check 1 fails: **finding 9** |
+
+Each upgrade restarted three nodes and three gateways, one at a time, under 15,000 uploads/s with the default copies.
+`offpay audit --full` passed afterwards.
+
+Two suspicions from the review were wrong. An ordinary outage does not count as saturation: in the three 15 s outages the
+spool grew to about 14 MiB or more over three shards, past the limit of 2 MiB each. A failed save does not make
+`IdleSnapshotTrigger` loop, because the replay cost is reset before the save, and the failure stops the replica.
+
+### Findings
+
+8. **Replays were counted as uploads** in `offpay.gateway.uploads` when the shared cache answered them. Fixed in 2ed978e.
+9. **After the outage of a saturated shard, a receipt can reach its client later than 30 s.** The scenario of finding 7
+   was repeated. New uploads no longer overtake the spool: its age, sampled every 2 s, peaked at 24.3 and 25.4 s instead of
+   60 s. But check 1, which times the receipt's arrival, counted 1,625 and 1,797 violations among 1,200,000 uploads. The
+   second run was a diagnosis that printed each late receipt's `decided_at`. All 1,797 payments were decided within
+   25.9 s of their delivery, while their receipts took up to 44.3 s. The probable cause is that a client must upload again
+   to get its receipt, backs off, and can be refused while the overload lasts. The remaining margin is small, because
+   each gateway had spooled over 30 MB before it detected saturation and applied the 2 MiB limit. Not fixed.
+
+### Changed tests
+
+No fault test has changed. `ShardClientTest` uses a slower leader and a longer timeout to cause shedding, which follows the
+send window's longer target; its assertions are the same. Two tests had become weaker, and were restored in 56c54e2.
+`WritePacerTest` had doubled the interval at which writes never wait, although only uploads need that. `ListenersTest`
+accepted 128 to 512 connections on a loop, and passed even if a connection never lost the weight of a new one.
