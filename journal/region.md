@@ -137,8 +137,16 @@ A rehearsal (0ca057d, C1 on nodes) gave a p99 of 162 ms with default copies and 
 began with a snapshot, whose flush, compaction and scan nearly saturated a surviving node that also held part of the verdict cache.
 That may also explain the 269 ms above. With C2 (9b0f67f) and earlier compactions (a8c04d3), which we did not separate, it was 147 to 167 ms.
 
-[docs/sizing.md](../docs/sizing.md) has the final runs (ba5fa26). On each cluster the first registered 6 million wallets, and each later one
+The table has the final runs (ba5fa26), one on each of three clusters. On each cluster the first registered 6 million wallets, and each later one
 added its own payers. The failed node always held part of the cache, and was partitioned first, so that its peers got no reset.
+The longest wait in three runs with a power loss was 1.3 s.
+
+| Workload | p50 ms | p99 ms |
+|---|--:|--:|
+| 5 to 40 copies | 98 to 104 | 155, 186, 175 |
+| All first copies | 66 to 67 | 116, 121, 121 |
+| 5 to 40 copies, one node down | 93 to 98 | 147, 167, 152 |
+| All first copies, one node down | 63 to 65 | 119, 123, 118 |
 
 ### The long drain
 
@@ -146,3 +154,42 @@ On one 8-core VM (0ca057d), the median second of a minute had a p99 of either ab
 first minute, 92 in the 23rd and 114 in the last. The earlier 91 against 102 lies within that. We suspect the relative phase of the two
 gateways' write intervals, but did not test it. On 42 VMs (488b92f) every minute was between 143 and 153 ms: 146 first and 144 last.
 Five of the 1,500 seconds exceeded 250 ms.
+
+## 0.3.0 against 0.2.0
+
+In 0.3.0, busy gateways dispatch at multiples of 60 ms on the wall clock, and nodes use transparent huge pages. Both had been
+measured only on one machine. Three sets of VMs (A, B and C; 12 nodes, 30 gateways and one 8-core generator each) ran 0.2.0 (d2b7c33) and
+0.3.0 (cb94ec7) in turn, each on a new cluster: A and C began with 0.2.0, and B with 0.3.0. Every run had 60,000 uploads/s for 30 s
+and 400,000 new payers, and a cluster's first run registered 6 million wallets. All 21 runs passed every check.
+
+First copies, with values in the order A, B, C. CPU is per payment, and RSS is the peak of the largest node.
+
+| Load | Version | p50 ms | p99 ms | max ms | Read p50 ms | Node CPU us | Gateway CPU us | RSS MiB |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| First | 0.2.0 | 67, 66, 70 | 206, 158, 176 | 442, 289, 306 | 100, 96, 100 | 82, 85, 84 | 210, 215, 220 | 1087, 1047, 1085 |
+| First | 0.3.0 | 79, 79, 80 | 129, 169, 135 | 228, 265, 239 | 121, 122, 122 | 70, 74, 71 | 199, 205, 202 | 1119, 1070, 1083 |
+| Second | 0.2.0 | 64, 65, 68 | 99, 104, 111 | 161, 172, 220 | 91, 96, 103 | 69, 70, 77 | 204, 208, 211 | 1255, 1238, 1241 |
+| Second | 0.3.0 | 77, 73, 77 | 119, 118, 116 | 165, 175, 234 | 119, 119, 119 | 57, 54, 59 | 189, 192, 198 | 1197, 1169, 1149 |
+
+0.3.0 saves 13 to 24% of node CPU and 5 to 8% of gateway CPU, and **is slower**: by 8 to 13 ms at p50, by 5 to 20 ms at p99 in
+the second load, and by 16 to 28 ms for the median read. That matches the dispatch period, which grew from 40 to 60 ms and so adds
+10 ms to the mean wait and 20 ms to the longest. We did not vary the period to confirm it.
+
+**The gateways were poorly aligned.** After the runs, the generator measured each clock with the fastest of ten UDP round trips,
+to within 2 ms. The gateways' offsets ranged from -11 to 53 ms in A, from -38 to 48 in B and from -40 to 44 in C, which is more than
+a period. So the nodes' saving probably comes from fewer frames and huge pages rather than from alignment. We did not separate
+these, count log entries, or run with synchronized clocks.
+
+Later runs on the same clusters, 0.3.0 only. The failed node held part of the cache and was partitioned before its power loss.
+
+| Run | Sets | p50 ms | p99 ms | Longest upload or read, ms |
+|---|---|--:|--:|--:|
+| First copies, one node down | A, B, C | 78, 74, 80 | 121, 115, 133 | 232, 238, 278 |
+| First copies, power loss after 6 s | A, B, C | 82, 76, 77 | 896, 757, 769 | 1333, 1208, 1176 |
+| First copies, power loss after the timed load | A | 79 | 130 | 271 |
+| Default copies | B | 117 | 161 | 207 |
+| Default copies, one node down | C | 120 | 163 | 239 |
+
+A power loss took the p99 of two seconds above 250 ms. In A we first injected it too late, during the final reads, so we
+restarted the node, waited until it led a shard, and repeated the run. With default copies, p50 is 13 to 27 ms above that of
+ba5fa26, which ran on other VMs, and p99 is within its range. Scaling, the long drain and the state runs were not repeated.
