@@ -46,6 +46,7 @@ Corretto's main branch has a public X25519, which should replace this when it is
 Not built:
 
 - Corretto's AES-GCM for HPKE: 0.6 against the JDK's 1.3 us, too little to extend the protocol's provider interface.
+  It was built later (`23cff66`): with the gateway's inlining limits, a loop over new keys takes 0.8 against 1.9 us.
 - P-256 through the same private methods. The JCA layer and the DER conversion are 1.5% of a gateway.
 - Multi-buffer AVX-512 code (Intel's `crypto_mb`). We found no Java, Debian 12 or conda-forge package of it, so it was not measured.
 

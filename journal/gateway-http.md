@@ -56,3 +56,17 @@ gateways and 55,000 wallets. The first two ran at c421bda and the others at 8636
 
 The last was as bad at bc9e9e9 (371 ms), and only in its first seconds. The cause was in the generator: that load needs over 4,000
 connections, but it opened at most 3,000 beforehand, so requests waited for its handshakes. With a limit of 8,000, p99 was 145 ms.
+
+## Fewer wake-ups after all
+
+Once the nodes' share had fallen, 1% mattered. Event loops in us an upload at 30,000 first copies/s a gateway, one run each on a shared 32-core machine:
+
+| Change | Before | After |
+|---|--:|--:|
+| A busy loop sleeps 5 ms when it has no work, as a Netty select strategy (`228fd61`), side by side | 8.3 | 7.3 |
+| The same and aligned dispatch at 300,000 uploads/s with copies, side by side | 4.9 | 3.8 |
+| 512 established connections on a loop instead of 128 (`35b5522`), separate runs | 6.4 | 4.8 |
+| A sleep of 10 ms, with huge pages for `malloc`, side by side; not kept | 4.8 | 4.4 |
+
+Longer waits at the nodes mean more open connections, which had spread the requests over three loops again. A connection counts four times
+during its first 500 ms, so a loop still takes at most 128 handshakes at once. Default inlining saved 0.4 us here and cost 1.4 in the compiler.

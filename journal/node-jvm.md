@@ -58,3 +58,12 @@ The warm-up first settled 100,000 payments before the replicas started, so that 
 not take leadership back cold. On a busy machine restarts then took 20 to 40 s, which is an outage when
 the other members wait for that node. With C1, 5,000 payments are enough to pass the compile thresholds,
 and they run beside the start of the replicas.
+
+## Huge pages
+
+Two clusters side by side on a shared 32-core machine, 60,000 first copies/s with 6 million wallets, one run: 23.0 us per payment without
+transparent huge pages and 19.1 with them (`2530b3c`). The p99 of a snapshot's second fell from 310 to 137 ms, although later runs with a profiler
+attached reached 269 again. An earlier pair had shown no gain, because a compaction took 5 us on that side.
+
+The compiler's 1.7 us is a long tail of methods that pass their threshold during the run. Thresholds eight times as high, and less than half
+as high, both left it unchanged.

@@ -82,10 +82,64 @@ between runs, so only the pattern is reliable.
 
 | Change | Oldest spooled packet | Check 1 |
 |---|--:|---|
-| New uploads get `retry` while their shard's spool is over 10 s old | 30 s | Failed |
+| New uploads get `retry` while their shard's spool is over 10 s old | 30 s | 24,658 late receipts |
+| A fixed replay window of 2 MiB | Not recorded | 35,346 late receipts |
 | The replay window grows from 512 KiB to 4 MiB until a round takes 1.2 s | 60 s | 176,842 late receipts |
 | Both | 29 s | 93,062 late receipts |
 
 Refusing new uploads does bound the spool's age. But it also refuses phones that return for their receipts, and it would refuse
-all traffic after every long outage, so it was not shipped. The next idea is to bound what a gateway spools by what the shard has recently
-answered in 30 s, and to replay several windows at once so that one timeout does not stop the replay.
+all traffic after every long outage, so it was not shipped.
+
+### The cause was the send window
+
+All four attempts assumed that the replay offered too little. But its send window starts at 16 KiB and is multiplied by the target
+over the round trip. New payments held the round trip at that same target, so the factor was 1 and the window never grew. The rest of
+each replay timed out, which marked the shard unavailable and spooled more uploads.
+
+`54cd171` changes four things, measured only together. A replay's target is 1 s against 600 ms, so it displaces new payments on every
+gateway without any change to the nodes. It does not time out while the leader answers. Its windows overlap. And a timeout between
+answers counts as saturation, which limits the spool to 2 MiB.
+
+The starved nodes again, three runs at a time on the shared machine:
+
+| Build | Oldest spooled packet, s | Late receipts |
+|---|--:|--:|
+| 0.2.0 | 59 and 61, still rising | 346,796; 311,293 |
+| The four changes | 6; 13 | 1; 70 |
+| Copies of spooled packets stay `pending` during saturation | 26; 30 | 4,698; 33,602 |
+| A timeout without any error is saturation too (`54cd171`) | 15; 10; 36 | 322; 2; 83,792 |
+
+The last three rows differ mostly by whether saturation was seen before the pause. These nodes also miss pings and lose elections, so
+they often look like an outage, and a gateway then spools up to 45 MB. A steadier case is a capped disk or link. Test VMs, 3 nodes, one shard,
+4 gateways, 12,000 first copies/s for 60 s, a pause of 4 s; three runs, but one of `2530b3c`:
+
+| Limit | Build | Settled/s | Oldest spooled packet, s | Late receipts |
+|---|---|--:|--:|--:|
+| Disk, 3 MiB/s | 0.2.0 | 6,100 to 6,200 | 89 to 91 | 302,000 to 308,000 |
+| | `54cd171` | 6,200 to 6,300 | 14 to 19 | 27,000 to 35,000 |
+| | `2530b3c` | 6,500 | 18 | 6,065 |
+| Link, 24 Mbit/s | 0.2.0 | 4,100 to 4,200 | 104 to 134 | 372,000 to 404,000 |
+| | `54cd171` | 3,400 to 3,600 | 24 to 33 | 62,000 to 79,000 |
+| | `2530b3c` | 4,100 | 26 | 32,792 |
+
+**Check 1 still fails in every one of these runs.** The late receipts that we traced belong to payments that the ledger had decided in
+time: the client returns to another gateway, which is overloaded and refuses it. Two aborted runs of `54cd171` at tenfold overload had spools 59 and 79 s old.
+The longer queue also costs elections on the capped link: 4 to 6 terms in 0.2.0, 21 to 26 in `54cd171`, 12 in `2530b3c`. The next idea is a
+lookup without a claim, which an overloaded gateway could make before it refuses a packet.
+
+Limiting every spool to 30 s of the shard's recent rate was rejected on paper: a quiet shard that fails would then spool almost nothing.
+
+### Replays and healthy shards
+
+After three of six shards were paused for 25 s at 8,000 uploads/s, the gateways held 3.4 copies of each spooled payment, and replays
+had priority for the CPU. The healthy shards fell from 4,000 payments/s to 500, with a p99 of 12 s. `5c9acab` replays through the shared
+cache and in turns with uploads: they kept 4,000/s, with a p99 of 5.7 s. We expected a shorter drain too, but it stayed at 11 s. One run each.
+
+## A slow disk is not a queue
+
+With 30 disk operations a second, a commit takes over 600 ms at any load. The windows fell to their minimum, and one run stayed at 420
+payments/s although the disks could do 4,600. `ca0b3a9` lengthens the target by up to 900 ms while little is in flight. The review of its
+tests showed that this put new payments above a single gateway's replay, so `90c29c8` limits it to 400 ms. At 20 operations a second and
+2,000 offered, one run each: 1,129 payments/s and 25,894 late receipts in 0.2.0, and 1,725 and none after. Commits that always take over 1 s
+still leave the window at its minimum. A target relative to the lowest recent round trip was rejected on paper, because it would
+rise without end under lasting saturation.

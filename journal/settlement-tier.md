@@ -89,3 +89,16 @@ server CPU, and add 25 ms to workloads whose p99 is already near 200 ms. That wa
 `RowStoreTest` began to lose rows from a cut. A file that overlaps no row is ingested with sequence number 0, so the first snapshot of
 a young database has that number too, and compaction drops a deleted row that only such a snapshot needs. 0.1.0 had the same
 fault but compacted later. Ingestion now holds a snapshot, which forces a sequence number (`e67f833`); `DatabaseTest` failed before it.
+
+## Work that set-up leaves behind
+
+In four runs at 60,000 payments/s with 6 million wallets, compaction took between 1.2 and 5.2 us per payment. The first audit cut flushed the last
+rows of the import, and that sorted run could start a cascade of merges. `e24e680` saves a Raft snapshot after 3 s of idleness, which does
+that work before a storm. Compaction then took 0.8 to 0.9 us in six runs, and 2.8 in one. It also moves the next Raft snapshot, which costs
+1 to 2 us, out of most runs of 30 s.
+
+Not built: direct I/O for the archives of followers. Filling the page cache takes 2.3 us per payment on machines that fault in fresh
+memory, and two thirds of that is on followers. But a new leader would then read every late copy from disk.
+
+With 0.3.0 the tier took 7.2 to 7.8 us per payment, and settled 1,249,000, 944,000 and 935,000 a second against PostgreSQL's 311,000, 348,000 and 343,000.
+The slower runs left 5 of the 12 cores idle, so omitting the payer's key from the log remains the next step.
