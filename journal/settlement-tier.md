@@ -92,10 +92,10 @@ fault but compacted later. Ingestion now holds a snapshot, which forces a sequen
 
 ## Work that set-up leaves behind
 
-In four runs at 60,000 payments/s with 6 million wallets, compaction took between 1.2 and 5.2 us per payment. The first audit cut flushed the last
+In five runs at 60,000 payments/s with 6 million wallets, compaction took between 1.2 and 5.2 us per payment. The first audit cut flushed the last
 rows of the import, and that sorted run could start a cascade of merges. `e24e680` saves a Raft snapshot after 3 s of idleness, which does
-that work before a storm. Compaction then took 0.8 to 0.9 us in six runs, and 2.8 in one. It also moves the next Raft snapshot, which costs
-1 to 2 us, out of most runs of 30 s.
+that work before a storm. Compaction then took 0.8 to 0.9 us in six runs, and 2.8 in one. It also moves the next Raft snapshot, which we estimate
+at 1 to 2 us, out of most runs of 30 s.
 
 Not built: direct I/O for the archives of followers. Filling the page cache takes 2.3 us per payment on machines that fault in fresh
 memory, and two thirds of that is on followers. But a new leader would then read every late copy from disk.
