@@ -1,5 +1,7 @@
 package org.offpay.gateway.packets;
 
+import static org.offpay.rpc.shard.ShardClient.MAX_ANSWER_GAP_NANOS;
+
 import java.util.concurrent.TimeUnit;
 import org.offpay.gateway.spool.Partition;
 import org.offpay.rpc.shard.ShardSaturatedException;
@@ -13,9 +15,6 @@ import org.slf4j.LoggerFactory;
  */
 final class PartitionHealth {
   private static final Logger logger = LoggerFactory.getLogger(PartitionHealth.class);
-
-  /** A call that fails this soon after another's answer shows saturation, not an outage. */
-  private static final long MAX_ANSWER_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(1_200);
 
   /** Longer than one failed replay, which renews it. It lapses if the spool has failed too. */
   private static final long UNAVAILABLE_NANOS = TimeUnit.SECONDS.toNanos(3);

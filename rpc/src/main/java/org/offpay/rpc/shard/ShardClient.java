@@ -37,6 +37,9 @@ public final class ShardClient implements AutoCloseable {
   /** Covers several elections. */
   public static final long DEFAULT_TIMEOUT_MILLIS = 5_000;
 
+  /** A slow leader that has answered within this time is saturated. Any other may have failed. */
+  public static final long MAX_ANSWER_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(1_200);
+
   private static final long RECENT_PAYMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long STATUS_TIMEOUT_MILLIS = 2_000;
   private static final long STATUS_RETRY_DELAY_MILLIS = 100;

@@ -40,9 +40,6 @@ final class ShardQueue {
   /** A leader whose round trip is at least this long is saturated. */
   private static final long SATURATED_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-  /** A leader that has not answered for this long may have failed. */
-  private static final long MAX_ANSWER_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(1_200);
-
   private static final long REPLAY_IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** One call to one node. Compared by identity. */
@@ -268,7 +265,7 @@ final class ShardQueue {
     boolean isSaturated =
         inFlightBytes >= window.getLimitBytes()
             && roundTripNanos >= SATURATED_ROUND_TRIP_NANOS
-            && nowNanos - lastAnswerNanos < MAX_ANSWER_GAP_NANOS;
+            && nowNanos - lastAnswerNanos < ShardClient.MAX_ANSWER_GAP_NANOS;
     while (isSaturated
         && !submitted.isEmpty()
         && submitted.element().deadlineNanos() - nowNanos < 2 * roundTripNanos) {
