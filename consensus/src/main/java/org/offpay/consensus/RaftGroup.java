@@ -13,6 +13,9 @@ public interface RaftGroup<P extends Proposal> extends AutoCloseable {
   /** The largest entry that {@link #proposeEntry} accepts. */
   int MAX_ENTRY_BYTES = 8 << 20;
 
+  /** The version of the entry format that every member reads. */
+  int FIRST_ENTRY_FORMAT = 1;
+
   /**
    * Appends the remaining bytes of the array-backed {@code data} to the log. The group keeps the
    * buffer without copying it, so the caller must not modify it afterwards.
@@ -39,6 +42,12 @@ public interface RaftGroup<P extends Proposal> extends AutoCloseable {
    * return less: the state machine keeps the maximum.
    */
   long getMajorityTimeMillis();
+
+  /**
+   * Returns the highest entry format that every member has reported in this leader's term, so that
+   * a rolling upgrade proposes nothing that an older member cannot apply.
+   */
+  int getCommonEntryFormat();
 
   GroupStatus getStatus();
 

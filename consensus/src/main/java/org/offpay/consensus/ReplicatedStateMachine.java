@@ -18,6 +18,14 @@ import org.jspecify.annotations.Nullable;
  */
 public interface ReplicatedStateMachine<P extends Proposal> {
   /**
+   * Returns the highest version of the entry format that {@link #applyEntry} reads. It is constant,
+   * and is called on any thread.
+   */
+  default int getLatestEntryFormat() {
+    return RaftGroup.FIRST_ENTRY_FORMAT;
+  }
+
+  /**
    * Applies a committed entry.
    *
    * @param index the log index; it increases, with gaps

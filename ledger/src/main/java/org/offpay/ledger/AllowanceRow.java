@@ -115,6 +115,25 @@ final class AllowanceRow {
         && payment.getByte(PaymentLayout.PAYER_KEY_OFFSET) == keyPrefix;
   }
 
+  /**
+   * Completes a payment from which a log entry has omitted the fields that {@link #matches} reads.
+   */
+  void writeIdAndKey(PaymentView payment) {
+    int idOffset = PaymentLayout.ALLOWANCE_ID_OFFSET;
+    int keyOffset = PaymentLayout.PAYER_KEY_OFFSET + KEY_X_OFFSET;
+    payment.setLong(idOffset, id0);
+    payment.setLong(idOffset + 8, id1);
+    payment.setByte(PaymentLayout.PAYER_KEY_OFFSET, keyPrefix);
+    payment.setLong(keyOffset, keyX0);
+    payment.setLong(keyOffset + 8, keyX1);
+    payment.setLong(keyOffset + 16, keyX2);
+    payment.setLong(keyOffset + 24, keyX3);
+    payment.setLong(keyOffset + 32, keyY0);
+    payment.setLong(keyOffset + 40, keyY1);
+    payment.setLong(keyOffset + 48, keyY2);
+    payment.setLong(keyOffset + 56, keyY3);
+  }
+
   boolean canPay(long amount) {
     return amount <= unspent && amount <= maxPaymentAmount;
   }

@@ -41,6 +41,7 @@ public final class Ledger {
   private final RowStore rows;
   private final Archive archive;
   private @Nullable Throwable failure;
+  private volatile int appliedFormatVersion = LogEntryEncoder.PLAIN_FORMAT;
 
   private Ledger(Shard shard, RowStore rows, Archive archive) {
     this.shard = shard;
@@ -73,9 +74,12 @@ public final class Ledger {
     return new Ledger(new Shard(stored, rows, archive), rows, archive);
   }
 
-  /** Applies the next committed {@link LogEntry}, the remaining bytes of {@code encodedEntry}. */
+  /**
+   * Applies the next committed entry, the remaining bytes of the array-backed {@code encodedEntry}.
+   */
   public EntryResult apply(ByteBuffer encodedEntry) {
     LogEntry entry = LogEntry.decode(encodedEntry);
+    appliedFormatVersion = entry.formatVersion();
     return callLocked(
         () -> {
           try {
@@ -87,6 +91,14 @@ public final class Ledger {
         });
   }
 
+  /**
+   * Returns the format of the last entry that this instance has applied. Does not wait for the
+   * lock.
+   */
+  public int getAppliedFormatVersion() {
+    return appliedFormatVersion;
+  }
+
   /** Answers from the entries applied so far. The caller waits for a read index first. */
   public Reply query(Query<?> query) {
     return query instanceof ScanQuery
@@ -94,16 +106,18 @@ public final class Ledger {
         : callLocked(() -> shard.handlers.handle(query));
   }
 
-  /**
-   * Returns true if no payment is a copy of a recorded one, and false if that cannot be shown
-   * without waiting for the lock or the disk.
-   */
-  public boolean tryExcludeCopies(ByteBuffer payments) {
+  /** Compares {@code payments} with the live allowances. */
+  public PaymentScreening screenPayments(ByteBuffer payments) {
+    return callLocked(() -> shard.settlement.screenPayments(new PaymentView(payments)));
+  }
+
+  /** Like {@link #screenPayments}, but returns null instead of waiting for the lock. */
+  public @Nullable PaymentScreening tryScreenPayments(ByteBuffer payments) {
     if (!lock.tryLock()) {
-      return false;
+      return null;
     }
     try {
-      return callLocked(() -> shard.settlement.areAllUndecided(new PaymentView(payments)));
+      return screenPayments(payments);
     } finally {
       lock.unlock();
     }
@@ -114,10 +128,12 @@ public final class Ledger {
    * Decision#NONE} for those that must go through the log. Recorded decisions are immutable, so
    * this needs no read index.
    */
-  public long[] findStoredDecisions(ByteBuffer payments) {
+  public long[] findStoredDecisions(ByteBuffer payments, PaymentScreening screening) {
     PaymentView payment = new PaymentView(payments);
-    int[] candidates = callLocked(() -> shard.settlement.findPossibleCopies(payment));
     long[] decisions = new long[payment.getCount()];
+
+    int[] candidates =
+        callLocked(() -> shard.settlement.excludeRetired(payment, screening.possibleCopyIndexes()));
     for (int index : candidates) {
       byte[] record = ArchiveQueries.findDecision(archive, payment.moveTo(index));
       if (record != null && payment.hasBodyOf(record)) {

@@ -59,6 +59,14 @@ final class PaymentView {
     return payments.get(offset + fieldOffset);
   }
 
+  void setLong(int fieldOffset, long value) {
+    payments.putLong(offset + fieldOffset, value);
+  }
+
+  void setByte(int fieldOffset, byte value) {
+    payments.put(offset + fieldOffset, value);
+  }
+
   /** Compares bodies, which are equal exactly if the payment ids are. Signatures may differ. */
   boolean hasBodyOf(byte[] record) {
     return payments

@@ -2,7 +2,8 @@ package org.offpay.ledger;
 
 import static org.offpay.ledger.LiveAllowances.PREFETCH_COUNT;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.protocol.Outcome;
@@ -18,6 +19,9 @@ final class Settlement {
   private final Transfers transfers;
   private final Feed feed;
   private final FraudEvidence evidence;
+  private final byte[] decodedBytes = new byte[PREFETCH_COUNT * Decision.PAYMENT_LENGTH];
+  private final PaymentView decoded = new PaymentView(ByteBuffer.wrap(decodedBytes));
+  private final boolean[] omitsAllowance = new boolean[PREFETCH_COUNT];
   private long paymentCount;
 
   Settlement(
@@ -44,57 +48,57 @@ final class Settlement {
   }
 
   /** Returns the packed decision for each of {@code payments}. */
-  long[] decideAll(PaymentView payments) {
+  long[] decideAll(PaymentDecoder payments) {
     long[] decisions = new long[payments.getCount()];
-    for (int index = 0; index < decisions.length; index++) {
-      decisions[index] = decide(moveWithPrefetch(payments, index));
+    for (int start = 0; start < decisions.length; start += PREFETCH_COUNT) {
+      decideRange(payments, decisions, start, Math.min(PREFETCH_COUNT, decisions.length - start));
     }
     return decisions;
   }
 
-  /** Returns the indexes of the payments for whose serial the archive may hold a decision. */
-  int[] findPossibleCopies(PaymentView payments) {
-    IntArrayList indexes = new IntArrayList();
-    for (int index = skipUndecided(payments, 0);
-        index < payments.getCount();
-        index = skipUndecided(payments, index + 1)) {
-      if (live.find(payments.getPayer(), payments.getSerial()) != null || !isRetired(payments)) {
-        indexes.add(index);
+  /** Reads only memory. */
+  PaymentScreening screenPayments(PaymentView payments) {
+    int count = payments.getCount();
+    PaymentScreening screening = new PaymentScreening(new BitSet(count), new BitSet());
+    for (int index = 0; index < count; index++) {
+      if (index % PREFETCH_COUNT == 0) {
+        live.prefetchRows(payments, index, Math.min(index + PREFETCH_COUNT, count));
       }
-    }
-    return indexes.toIntArray();
-  }
-
-  /**
-   * Returns whether each payment has an undecided serial of a live allowance. Reads only memory.
-   */
-  boolean areAllUndecided(PaymentView payments) {
-    return skipUndecided(payments, 0) == payments.getCount();
-  }
-
-  /**
-   * Moves past the undecided serials of live allowances, and returns the index that follows them.
-   */
-  private int skipUndecided(PaymentView payments, int fromIndex) {
-    for (int index = fromIndex; index < payments.getCount(); index++) {
-      PaymentView payment = moveWithPrefetch(payments, index);
+      PaymentView payment = payments.moveTo(index);
       AllowanceRow allowance = live.find(payment.getPayer(), payment.getSerial());
       if (allowance == null || allowance.isDecided(payment.getSerial())) {
-        return index;
+        screening.possibleCopyIndexes().set(index);
+      } else if (allowance.matches(payment)) {
+        screening.matchingIndexes().set(index);
       }
     }
-    return payments.getCount();
+    return screening;
   }
 
-  private PaymentView moveWithPrefetch(PaymentView payments, int index) {
-    if (index % PREFETCH_COUNT == 0) {
-      live.prefetchRows(payments, index, Math.min(index + PREFETCH_COUNT, payments.getCount()));
+  /** Returns those of {@code indexes} whose payments are not retired. */
+  int[] excludeRetired(PaymentView payments, BitSet indexes) {
+    return indexes.stream()
+        .filter(
+            index -> {
+              PaymentView payment = payments.moveTo(index);
+              return live.find(payment.getPayer(), payment.getSerial()) != null
+                  || !isRetired(payment);
+            })
+        .toArray();
+  }
+
+  private void decideRange(PaymentDecoder payments, long[] decisions, int start, int count) {
+    for (int index = 0; index < count; index++) {
+      omitsAllowance[index] = payments.readPayment(decodedBytes, index * Decision.PAYMENT_LENGTH);
     }
-    return payments.moveTo(index);
+    live.prefetchRows(decoded, 0, count);
+    for (int index = 0; index < count; index++) {
+      decisions[start + index] = decide(decoded.moveTo(index), omitsAllowance[index]);
+    }
   }
 
   /** The shard's rows of the decision table. The first match wins. Returns a packed decision. */
-  private long decide(PaymentView payment) {
+  private long decide(PaymentView payment, boolean isAllowanceOmitted) {
     if (!transfers.canReach(payment.getPayee())) {
       return Decision.pack(Outcome.UNKNOWN_PAYEE);
     }
@@ -102,6 +106,9 @@ final class Settlement {
     AllowanceRow allowance = allowances.find(payment.getPayer(), payment.getSerial());
     if (allowance == null && isRetired(payment)) {
       return Decision.pack(Outcome.RETIRED);
+    }
+    if (allowance != null && isAllowanceOmitted) {
+      allowance.writeIdAndKey(payment);
     }
     if (allowance == null || !allowance.matches(payment) || payment.getAmount() <= 0) {
       return Decision.pack(Outcome.FORGED);

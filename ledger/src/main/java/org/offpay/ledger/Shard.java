@@ -89,7 +89,7 @@ final class Shard {
     for (Command<?> command : entry.commands()) {
       replies.add(handlers.handle(command));
     }
-    long[] decisions = settlement.decideAll(new PaymentView(entry.payments()));
+    long[] decisions = settlement.decideAll(entry.payments());
     if (!entry.holdsExpiry()) {
       clock.advanceExpiry();
     }

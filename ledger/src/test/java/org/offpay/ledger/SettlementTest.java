@@ -33,6 +33,7 @@ import org.offpay.ledger.api.command.SetWalletStatus;
 import org.offpay.ledger.api.query.ListEvidence;
 import org.offpay.ledger.api.query.WalletState;
 import org.offpay.protocol.Outcome;
+import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.WalletId;
 
 /** Starts with an allowance of 100 over serials 0 to 199, whose serial 0 has paid 60. */
@@ -171,18 +172,26 @@ class SettlementTest {
             .put(createNext(first, 1, 1).bytes())
             .flip();
 
-    assertThat(shard.ledger.findStoredDecisions(batch))
+    assertThat(shard.ledger.findStoredDecisions(batch, shard.ledger.screenPayments(batch)))
         .containsExactly(
             Decision.pack(SETTLED, TestPayment.SIGNING_KEY_ID, NOW), Decision.NONE, Decision.NONE);
   }
 
   @Test
-  void tryExcludeCopies_batchWithAndWithoutACopy_isTrueOnlyWithout() {
+  void screenPayments_copyNewAndForgedPayments_matchesOnlyTheNewOne() {
+    TestPayment next = createNext(first, 1, 1);
     ByteBuffer batch =
-        ByteBuffer.allocate(2 * Decision.PAYMENT_LENGTH).put(createNext(first, 1, 1).bytes());
+        ByteBuffer.allocate(4 * Decision.PAYMENT_LENGTH)
+            .put(first.bytes())
+            .put(next.bytes())
+            .put(next.withFlippedBit(PaymentLayout.ALLOWANCE_ID_OFFSET).bytes())
+            .put(next.withFlippedBit(PaymentLayout.PAYEE_OFFSET - 1).bytes())
+            .flip();
 
-    assertThat(shard.ledger.tryExcludeCopies(batch.duplicate().flip())).isTrue();
-    assertThat(shard.ledger.tryExcludeCopies(batch.put(first.bytes()).flip())).isFalse();
+    PaymentScreening screening = shard.ledger.tryScreenPayments(batch);
+
+    assertThat(screening.possibleCopyIndexes().stream()).containsExactly(0);
+    assertThat(screening.matchingIndexes().stream()).containsExactly(1);
   }
 
   @Test

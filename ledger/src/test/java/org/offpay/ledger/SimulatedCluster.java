@@ -44,10 +44,13 @@ final class SimulatedCluster {
   private final double repeatProbability;
   private final List<Runnable> messages = new ArrayList<>();
   private final List<List<Command<?>>> proposedCommands = new ArrayList<>();
-  private final List<List<TestPayment>> proposedPayments = new ArrayList<>();
+  private final List<List<ScreenedPayment>> proposedPayments = new ArrayList<>();
   private final Set<ByteBuffer> appliedCommands = new HashSet<>();
   private final Map<ByteBuffer, Long> recordedDecisions = new HashMap<>();
   private long timeMillis = TestShard.START_MILLIS;
+
+  /** The screening may be long before the commit, and on a lagging replica. */
+  private record ScreenedPayment(TestPayment payment, boolean matchesAllowance) {}
 
   SimulatedCluster(int shardCount, Random random) {
     this.random = random;
@@ -77,13 +80,13 @@ final class SimulatedCluster {
     int shard = payment.getPayer().shard();
     send(
         () -> {
-          long stored =
-              groups
-                  .get(shard)
-                  .pickReplica()
-                  .findStoredDecisions(ByteBuffer.wrap(payment.bytes()))[0];
+          Ledger replica = groups.get(shard).pickReplica();
+          PaymentScreening screening = payment.screenOn(replica);
+          long stored = replica.findStoredDecisions(ByteBuffer.wrap(payment.bytes()), screening)[0];
           if (stored == Decision.NONE) {
-            proposedPayments.get(shard).add(payment);
+            proposedPayments
+                .get(shard)
+                .add(new ScreenedPayment(payment, screening.matchingIndexes().get(0)));
           } else {
             assertThat(stored).isEqualTo(recordedDecisions.get(payment.getBody()));
           }
@@ -133,7 +136,7 @@ final class SimulatedCluster {
                 outbox.hasOpenCredits() || outbox.acknowledgedSequence() < outbox.sealedSequence());
   }
 
-  private EntryResult commit(int shard, List<Command<?>> commands, List<TestPayment> payments) {
+  private EntryResult commit(int shard, List<Command<?>> commands, List<ScreenedPayment> payments) {
     long epoch =
         commands.stream()
             .mapToLong(command -> command instanceof EpochCommand<?> marked ? marked.epoch() : 0)
@@ -144,15 +147,18 @@ final class SimulatedCluster {
     }
     boolean holdsExpiry = random.nextInt(4) == 0;
     SimulatedGroup group = groups.get(shard);
-    EntryResult result =
-        group.commit(TestPayment.encodeEntry(timeMillis, holdsExpiry, commands, payments));
+    int formatVersion = 1 + random.nextInt(LogEntryEncoder.LATEST_FORMAT);
+    LogEntryEncoder entry =
+        TestPayment.startEntry(formatVersion, timeMillis, holdsExpiry, commands);
+    payments.forEach(item -> entry.addPayment(item.payment().bytes(), 0, item.matchesAllowance()));
+    EntryResult result = group.commit(entry.finishEntry());
     for (int index = 0; index < commands.size(); index++) {
       if (result.replies().get(index) instanceof Reply.Success success) {
         handleSuccess(shard, commands.get(index), success.result());
       }
     }
     for (int index = 0; index < payments.size(); index++) {
-      checkDecision(payments.get(index), result.decisions()[index]);
+      checkDecision(payments.get(index).payment(), result.decisions()[index]);
     }
     if (!holdsExpiry) {
       model.advanceExpiry(shard, timeMillis);

@@ -33,14 +33,27 @@ record TestPayment(byte[] bytes) {
       boolean holdsExpiry,
       List<? extends Command<?>> commands,
       List<TestPayment> payments) {
-    ByteBuffer entry =
-        LogEntry.allocate(
-            timeMillis,
-            holdsExpiry,
-            commands.stream().map(ShardCodec::encodeRequest).toList(),
-            payments.size());
-    payments.forEach(payment -> entry.put(payment.bytes));
-    return entry.flip();
+    LogEntryEncoder entry =
+        startEntry(LogEntryEncoder.LATEST_FORMAT, timeMillis, holdsExpiry, commands);
+    payments.forEach(payment -> entry.addPayment(payment.bytes, 0, false));
+    return entry.finishEntry();
+  }
+
+  static LogEntryEncoder startEntry(
+      int formatVersion,
+      long timeMillis,
+      boolean holdsExpiry,
+      List<? extends Command<?>> commands) {
+    return new LogEntryEncoder(
+        formatVersion,
+        timeMillis,
+        holdsExpiry,
+        commands.stream().map(ShardCodec::encodeRequest).toList(),
+        2);
+  }
+
+  PaymentScreening screenOn(Ledger ledger) {
+    return ledger.screenPayments(ByteBuffer.wrap(bytes));
   }
 
   long getField(int offset) {

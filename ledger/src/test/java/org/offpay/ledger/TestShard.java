@@ -77,9 +77,10 @@ final class TestShard {
   }
 
   Decision settle(TestPayment payment) {
-    return Decision.unpack(
-        ledger.apply(TestPayment.encodeEntry(timeMillis, false, List.of(), List.of(payment)))
-            .decisions()[0]);
+    LogEntryEncoder entry =
+        TestPayment.startEntry(LogEntryEncoder.LATEST_FORMAT, timeMillis, false, List.of());
+    entry.addPayment(payment.bytes(), 0, payment.screenOn(ledger).matchingIndexes().get(0));
+    return Decision.unpack(ledger.apply(entry.finishEntry()).decisions()[0]);
   }
 
   void advanceTo(long newTimeMillis) {

@@ -5,6 +5,7 @@ package org.offpay.consensus.leader;
  *
  * @param matchIndex the last index that it has acknowledged in {@code term}
  * @param acceptsLeadership whether it is caught up and has not recently resigned leadership
+ * @param latestEntryFormat the highest entry format that its state machine reads
  */
 public record FollowerProgress(
     int nodeId,
@@ -12,6 +13,7 @@ public record FollowerProgress(
     long matchIndex,
     long appliedIndex,
     boolean acceptsLeadership,
+    int latestEntryFormat,
     long receivedNanos) {
 
   /** Keeps the highest match of a term: a heartbeat names index 0 during a snapshot transfer. */
@@ -23,6 +25,7 @@ public record FollowerProgress(
         highestMatch,
         later.appliedIndex,
         later.acceptsLeadership,
+        later.latestEntryFormat,
         later.receivedNanos);
   }
 }

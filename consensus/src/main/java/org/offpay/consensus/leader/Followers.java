@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.offpay.consensus.RaftGroup;
 import org.offpay.consensus.jraft.JraftOptions;
 
 /** The leader's view of its followers. Thread-safe. */
@@ -24,6 +25,14 @@ public final class Followers {
     return progress != null && progress.matchIndex() > lastIndex
         ? Optional.ofNullable(progressByNodeId.remove(nodeId))
         : Optional.empty();
+  }
+
+  /** Returns the entry format that {@code nodeId} reported in {@code term}, or else the first. */
+  public int getLatestEntryFormat(int nodeId, long term) {
+    FollowerProgress progress = progressByNodeId.get(nodeId);
+    return progress != null && progress.term() == term
+        ? progress.latestEntryFormat()
+        : RaftGroup.FIRST_ENTRY_FORMAT;
   }
 
   /** Returns the followers that have answered within the last few heartbeat intervals. */

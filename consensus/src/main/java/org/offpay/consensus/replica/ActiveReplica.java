@@ -43,6 +43,7 @@ final class ActiveReplica<P extends Proposal> {
   private final LeadershipBalancer balancer;
   private final MembershipReconciler reconciler;
   private final SnapshotScheduler snapshots;
+  private final int latestEntryFormat;
 
   /** As of the last periodic check, to keep the library's locks off the proposal path. */
   private volatile Members members = Members.NONE;
@@ -51,6 +52,7 @@ final class ActiveReplica<P extends Proposal> {
       ReplicaContext context, ReplicaStorage storage, ReplicatedStateMachine<P> stateMachine) {
     this.context = context;
     this.storage = storage;
+    latestEntryFormat = stateMachine.getLatestEntryFormat();
     int groupId = context.options().groupId();
     node = new JraftNode(groupId, context.host().nodeId());
     proposals = new PendingProposals<>(node);
@@ -122,6 +124,16 @@ final class ActiveReplica<P extends Proposal> {
     return members;
   }
 
+  int getCommonEntryFormat() {
+    int format = latestEntryFormat;
+    for (int nodeId : members.getAllIds()) {
+      if (nodeId != context.host().nodeId()) {
+        format = Math.min(format, followers.getLatestEntryFormat(nodeId, driver.getLeaderTerm()));
+      }
+    }
+    return format;
+  }
+
   void proposeEntry(ByteBuffer data, P proposal) {
     proposals.submitProposal(data, proposal, driver.getLeaderTerm());
   }
@@ -145,7 +157,9 @@ final class ActiveReplica<P extends Proposal> {
         .thenApply(
             message -> {
               boolean acceptsLeadership = isCaughtUp() && balancer.acceptsLeadership();
-              return new RaftResponse(getAppliedIndex(), acceptsLeadership, message).encode();
+              return new RaftResponse(
+                      getAppliedIndex(), acceptsLeadership, latestEntryFormat, message)
+                  .encode();
             });
   }
 

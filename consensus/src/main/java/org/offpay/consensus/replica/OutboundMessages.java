@@ -104,6 +104,7 @@ final class OutboundMessages implements MessageSender {
               getLastIndex(append),
               response.appliedIndex(),
               response.acceptsLeadership(),
+              response.latestEntryFormat(),
               System.nanoTime()));
     }
     return response.message();

@@ -137,6 +137,12 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
   }
 
   @Override
+  public int getCommonEntryFormat() {
+    ActiveReplica<P> replica = active;
+    return replica == null ? FIRST_ENTRY_FORMAT : replica.getCommonEntryFormat();
+  }
+
+  @Override
   public GroupStatus getStatus() {
     Stop stop = stopRequest.getNow(null);
     if (stop != null) {

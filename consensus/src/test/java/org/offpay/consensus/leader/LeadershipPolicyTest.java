@@ -33,7 +33,7 @@ class LeadershipPolicyTest {
     for (int i = 1; i <= 30; i++) {
       FollowerProgress follower =
           new FollowerProgress(
-              FOLLOWER_ID, 1, i * followerMatchRate, i * followerApplyRate, true, 0);
+              FOLLOWER_ID, 1, i * followerMatchRate, i * followerApplyRate, true, 1, 0);
       policy.addSample(
           new LeadershipPolicy.Sample(
               i * leaderDurableRate, i * leaderApplyRate, List.of(follower)),

@@ -2,6 +2,7 @@ package org.offpay.node.proposal;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -11,11 +12,13 @@ import org.offpay.ledger.api.Decision;
 final class PendingPayments {
   private final byte[] payments;
   private final long[] decisions;
+  private final BitSet matchingIndexes;
   private final int undecidedCount;
   private final CompletableFuture<CompletableFuture<long[]>> assignment = new CompletableFuture<>();
 
   /** {@code decisions} has {@link Decision#NONE} for each payment to propose. */
-  PendingPayments(byte[] payments, long[] decisions) {
+  PendingPayments(byte[] payments, long[] decisions, BitSet matchingIndexes) {
+    this.matchingIndexes = matchingIndexes;
     this.payments = payments;
     this.decisions = decisions;
     undecidedCount =
@@ -53,7 +56,7 @@ final class PendingPayments {
       }
       if (sourceIndex == ProposedEntry.NOT_FOUND) {
         sources[index] = entry;
-        sourceIndex = entry.addPaymentIfAbsent(payments, offset, hash);
+        sourceIndex = entry.addPaymentIfAbsent(payments, offset, hash, matchingIndexes.get(index));
       }
       sourceIndexes[index] = sourceIndex;
       if (!dependencies.contains(sources[index])) {

@@ -1,16 +1,15 @@
 package org.offpay.node.proposal;
 
-import static org.offpay.ledger.api.Decision.PAYMENT_LENGTH;
 import static org.offpay.protocol.PaymentLayout.BODY_LENGTH;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
-import java.util.List;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.offpay.consensus.Proposal;
 import org.offpay.consensus.ReplicaUnavailableException;
 import org.offpay.ledger.EntryResult;
-import org.offpay.ledger.LogEntry;
+import org.offpay.ledger.LogEntryEncoder;
 import org.offpay.protocol.PaymentLayout;
 
 /**
@@ -20,17 +19,21 @@ public final class ProposedEntry implements Proposal {
   static final int NOT_FOUND = -1;
 
   private final CompletableFuture<EntryResult> result = new CompletableFuture<>();
-  private final ByteBuffer buffer;
-  private final int paymentsOffset;
+  private final LogEntryEncoder encoder;
+
+  // For each payment, the caller's batch and the offset in it.
+  private final byte[][] batches;
+  private final int[] offsets;
 
   /** An open-addressing hash table. A slot is a payment's hash, then its index + 1. */
   private final long[] slots;
 
   private int paymentCount;
 
-  ProposedEntry(long timeMillis, boolean holdsExpiry, List<byte[]> commands, int maxPaymentCount) {
-    buffer = LogEntry.allocate(timeMillis, holdsExpiry, commands, maxPaymentCount);
-    paymentsOffset = buffer.position();
+  ProposedEntry(LogEntryEncoder encoder, int maxPaymentCount) {
+    this.encoder = encoder;
+    batches = new byte[maxPaymentCount][];
+    offsets = new int[maxPaymentCount];
     slots = new long[HashCommon.nextPowerOfTwo(2 * maxPaymentCount + 1)];
   }
 
@@ -48,10 +51,12 @@ public final class ProposedEntry implements Proposal {
   }
 
   /** Returns the index of the payment in this entry. */
-  int addPaymentIfAbsent(byte[] payments, int offset, int hash) {
+  int addPaymentIfAbsent(byte[] payments, int offset, int hash, boolean matchesAllowance) {
     int slot = findSlot(payments, offset, hash);
     if (slots[slot] == 0) {
-      buffer.put(payments, offset, PAYMENT_LENGTH);
+      encoder.addPayment(payments, offset, matchesAllowance);
+      batches[paymentCount] = payments;
+      offsets[paymentCount] = offset;
       slots[slot] = ((long) hash << Integer.SIZE) | ++paymentCount;
     }
     return getIndexIn(slot);
@@ -62,7 +67,7 @@ public final class ProposedEntry implements Proposal {
   }
 
   ByteBuffer getEncodedEntry() {
-    return buffer.duplicate().flip();
+    return encoder.finishEntry();
   }
 
   CompletableFuture<EntryResult> getResult() {
@@ -95,8 +100,12 @@ public final class ProposedEntry implements Proposal {
   }
 
   private boolean hasBody(int index, byte[] payments, int offset) {
-    return buffer
-        .slice(paymentsOffset + index * PAYMENT_LENGTH, BODY_LENGTH)
-        .equals(ByteBuffer.wrap(payments, offset, BODY_LENGTH));
+    return Arrays.equals(
+        batches[index],
+        offsets[index],
+        offsets[index] + BODY_LENGTH,
+        payments,
+        offset,
+        offset + BODY_LENGTH);
   }
 }

@@ -1,12 +1,16 @@
 package org.offpay.node.proposal;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.offpay.consensus.RaftGroup;
 import org.offpay.consensus.ReplicaUnavailableException;
+import org.offpay.ledger.LogEntryEncoder;
+import org.offpay.ledger.PaymentScreening;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.command.Command;
@@ -35,9 +39,12 @@ public final class Proposer implements AutoCloseable {
     this.readExecutor = readExecutor;
   }
 
-  /** Starts the thread that proposes to {@code group}. */
-  public void start(String threadName, RaftGroup<ProposedEntry> group) {
-    Thread thread = new Thread(() -> proposeUntilClosed(group), threadName);
+  /**
+   * Starts the thread that proposes to {@code group}, in the format that {@code formatVersion}
+   * gives.
+   */
+  public void start(String threadName, RaftGroup<ProposedEntry> group, IntSupplier formatVersion) {
+    Thread thread = new Thread(() -> proposeUntilClosed(group, formatVersion), threadName);
     thread.setDaemon(true);
     thread.start();
   }
@@ -52,9 +59,12 @@ public final class Proposer implements AutoCloseable {
   /**
    * Decides the payments for which {@code storedDecisions} has {@link Decision#NONE}, and returns
    * all decisions.
+   *
+   * @param matchingIndexes see {@link PaymentScreening}
    */
-  public CompletableFuture<long[]> submitPayments(byte[] payments, long[] storedDecisions) {
-    PendingPayments pending = new PendingPayments(payments, storedDecisions);
+  public CompletableFuture<long[]> submitPayments(
+      byte[] payments, long[] storedDecisions, BitSet matchingIndexes) {
+    PendingPayments pending = new PendingPayments(payments, storedDecisions, matchingIndexes);
     if (pending.getUndecidedCount() == 0) {
       return CompletableFuture.completedFuture(storedDecisions);
     }
@@ -84,27 +94,30 @@ public final class Proposer implements AutoCloseable {
     expiryHold.restartHold(System.nanoTime());
   }
 
-  private void proposeUntilClosed(RaftGroup<ProposedEntry> group) {
+  private void proposeUntilClosed(RaftGroup<ProposedEntry> group, IntSupplier formatVersion) {
     try {
       for (SubmissionQueue.Batch batch = queue.takeBatch();
           batch != null;
           batch = queue.takeBatch()) {
-        proposeBatch(group, batch);
+        proposeBatch(group, formatVersion.getAsInt(), batch);
       }
     } catch (InterruptedException e) {
       LOGGER.error("The proposer was interrupted", e);
     }
   }
 
-  private void proposeBatch(RaftGroup<ProposedEntry> group, SubmissionQueue.Batch batch)
+  private void proposeBatch(
+      RaftGroup<ProposedEntry> group, int formatVersion, SubmissionQueue.Batch batch)
       throws InterruptedException {
     List<PendingCommand> commands = batch.commands();
-    ProposedEntry entry =
-        new ProposedEntry(
+    LogEntryEncoder encoder =
+        new LogEntryEncoder(
+            formatVersion,
             awaitMajorityTime(group),
             expiryHold.recordEntry(System.nanoTime()),
             commands.stream().map(PendingCommand::encoded).toList(),
             batch.paymentCount());
+    ProposedEntry entry = new ProposedEntry(encoder, batch.paymentCount());
     recentEntries.removeIf(recent -> recent.getResult().isCompletedExceptionally());
     batch.payments().forEach(payments -> payments.assignTo(entry, recentEntries));
     recentEntries.removeIf(recent -> recent.getResult().isDone());

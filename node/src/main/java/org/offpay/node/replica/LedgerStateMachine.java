@@ -10,6 +10,7 @@ import org.offpay.consensus.ReplicaUnavailableException;
 import org.offpay.consensus.ReplicatedStateMachine;
 import org.offpay.ledger.EntryResult;
 import org.offpay.ledger.Ledger;
+import org.offpay.ledger.LogEntryEncoder;
 import org.offpay.ledger.api.query.ShardState;
 import org.offpay.node.proposal.ProposedEntry;
 import org.offpay.node.proposal.Proposer;
@@ -61,6 +62,11 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
   /** Returns the state after the last run of entries, without waiting for the ledger's lock. */
   ShardState getState() {
     return state;
+  }
+
+  @Override
+  public int getLatestEntryFormat() {
+    return LogEntryEncoder.LATEST_FORMAT;
   }
 
   @Override

@@ -23,6 +23,7 @@ import org.offpay.consensus.RaftGroup;
 import org.offpay.consensus.RaftHost;
 import org.offpay.consensus.ReplicaUnavailableException;
 import org.offpay.ledger.Ledger;
+import org.offpay.ledger.PaymentScreening;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.FlushOutbox;
 import org.offpay.ledger.api.RefusalException;
@@ -56,8 +57,8 @@ public final class ShardReplica implements AutoCloseable {
   private static final long CUT_POLL_INTERVAL_MILLIS = 20;
   private static final int MAX_CUT_POLLS = 150;
 
-  /** Checking this many payments on the network thread costs about as much as waking another. */
-  private static final int MAX_INLINE_CHECK_PAYMENTS = 512;
+  /** Screening this many payments delays the network thread by about 0.2 ms. */
+  private static final int MAX_INLINE_CHECK_PAYMENTS = 1024;
 
   private final int shard;
   private final ReplicaResources resources;
@@ -109,7 +110,7 @@ public final class ShardReplica implements AutoCloseable {
       throw e;
     }
     backup = new ReplicaBackup(directory.getBackupDirectory(), stateMachine::getStore);
-    proposer.start("proposer-" + shard, group);
+    proposer.start("proposer-" + shard, group, this::selectEntryFormat);
     scheduler =
         Executors.newSingleThreadScheduledExecutor(
             new DefaultThreadFactory("transfers-" + shard, true));
@@ -132,15 +133,8 @@ public final class ShardReplica implements AutoCloseable {
           requireLeader();
           byte[] copy = new byte[payments.remaining()];
           payments.get(copy);
-          int paymentCount = copy.length / Decision.PAYMENT_LENGTH;
-          if (paymentCount <= MAX_INLINE_CHECK_PAYMENTS
-              && stateMachine.getLedger().tryExcludeCopies(ByteBuffer.wrap(copy))) {
-            return proposer.submitPayments(copy, new long[paymentCount]);
-          }
-          return readLedger(
-                  ledger -> ledger.findStoredDecisions(ByteBuffer.wrap(copy)),
-                  resources.copyExecutor)
-              .thenCompose(storedDecisions -> proposer.submitPayments(copy, storedDecisions));
+          return screenPayments(ByteBuffer.wrap(copy))
+              .thenCompose(screening -> decideScreenedPayments(copy, screening));
         });
   }
 
@@ -202,6 +196,33 @@ public final class ShardReplica implements AutoCloseable {
         state.paymentCount(),
         state.creditCount(),
         state.outboxAgeMillis());
+  }
+
+  private CompletableFuture<PaymentScreening> screenPayments(ByteBuffer payments) {
+    boolean isSmall = payments.remaining() <= MAX_INLINE_CHECK_PAYMENTS * Decision.PAYMENT_LENGTH;
+    PaymentScreening screening =
+        isSmall ? stateMachine.getLedger().tryScreenPayments(payments) : null;
+    return screening != null
+        ? CompletableFuture.completedFuture(screening)
+        : readLedger(ledger -> ledger.screenPayments(payments), resources.copyExecutor);
+  }
+
+  private CompletableFuture<long[]> decideScreenedPayments(
+      byte[] payments, PaymentScreening screening) {
+    CompletableFuture<long[]> storedDecisions =
+        screening.possibleCopyIndexes().isEmpty()
+            ? CompletableFuture.completedFuture(new long[payments.length / Decision.PAYMENT_LENGTH])
+            : readLedger(
+                ledger -> ledger.findStoredDecisions(ByteBuffer.wrap(payments), screening),
+                resources.copyExecutor);
+    return storedDecisions.thenCompose(
+        decisions -> proposer.submitPayments(payments, decisions, screening.matchingIndexes()));
+  }
+
+  /** A format that is in the log already stays in use while a member is down. */
+  private int selectEntryFormat() {
+    return Math.max(
+        stateMachine.getLedger().getAppliedFormatVersion(), group.getCommonEntryFormat());
   }
 
   private <T> CompletableFuture<T> serveCall(

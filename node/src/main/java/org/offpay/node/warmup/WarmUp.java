@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -11,7 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.offpay.ledger.Ledger;
-import org.offpay.ledger.LogEntry;
+import org.offpay.ledger.LogEntryEncoder;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.Reply;
@@ -96,24 +97,32 @@ public final class WarmUp {
   }
 
   private static void settleSerial(Ledger ledger, List<SyntheticPayer> payers, int serial) {
-    ByteBuffer payments = ByteBuffer.allocate(PAYER_COUNT * Decision.PAYMENT_LENGTH);
+    byte[] batch = new byte[PAYER_COUNT * Decision.PAYMENT_LENGTH];
+    ByteBuffer payments = ByteBuffer.wrap(batch);
     SplittableRandom random = new SplittableRandom(serial);
     payers.forEach(
         payer ->
             payer.appendPayment(
                 payments, serial, payers.get(random.nextInt(PAYER_COUNT)).wallet()));
-    ledger.findStoredDecisions(payments.flip());
+    BitSet matchingIndexes = ledger.screenPayments(payments.flip()).matchingIndexes();
     List<byte[]> seal = List.of(ShardCodec.encodeRequest(new SealOutbox(0)));
-    ledger.apply(LogEntry.allocate(1, false, seal, PAYER_COUNT).put(payments.duplicate()).flip());
+    LogEntryEncoder entry = startEntry(seal, PAYER_COUNT);
+    for (int index = 0; index < PAYER_COUNT; index++) {
+      entry.addPayment(batch, index * Decision.PAYMENT_LENGTH, matchingIndexes.get(index));
+    }
+    ledger.apply(entry.finishEntry());
     if (serial % COPY_INTERVAL == COPY_INTERVAL - 1) {
-      ledger.findStoredDecisions(payments);
+      ledger.findStoredDecisions(payments, ledger.screenPayments(payments));
     }
   }
 
   private static List<Reply> applyCommands(Ledger ledger, Stream<Command<?>> commands) {
     return ledger
-        .apply(
-            LogEntry.allocate(1, false, commands.map(ShardCodec::encodeRequest).toList(), 0).flip())
+        .apply(startEntry(commands.map(ShardCodec::encodeRequest).toList(), 0).finishEntry())
         .replies();
+  }
+
+  private static LogEntryEncoder startEntry(List<byte[]> commands, int paymentCount) {
+    return new LogEntryEncoder(LogEntryEncoder.LATEST_FORMAT, 1, false, commands, paymentCount);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Timeout;
 import org.offpay.consensus.RaftGroup;
 import org.offpay.consensus.ReplicaUnavailableException;
 import org.offpay.ledger.EntryResult;
+import org.offpay.ledger.LogEntryEncoder;
 import org.offpay.ledger.api.Decision;
 import org.offpay.node.warmup.SyntheticPayer;
 import org.offpay.protocol.WalletId;
@@ -33,7 +35,10 @@ class ProposerTest {
 
   @Test
   void submitPayments_allHaveStoredDecisions_needsNoEntry() {
-    assertThat(proposer.submitPayments(encodePayments(1, 0, 1), new long[] {7, 8}).getNow(null))
+    assertThat(
+            proposer
+                .submitPayments(encodePayments(1, 0, 1), new long[] {7, 8}, new BitSet())
+                .getNow(null))
         .containsExactly(7, 8);
   }
 
@@ -144,11 +149,13 @@ class ProposerTest {
                       }
                       case "proposeEntry" -> proposed.add((ProposedEntry) arguments[1]);
                       default -> throw new UnsupportedOperationException(method.getName());
-                    }));
+                    }),
+        () -> LogEntryEncoder.LATEST_FORMAT);
   }
 
   private CompletableFuture<long[]> submitPayments(long payee, long... serials) {
-    return proposer.submitPayments(encodePayments(payee, serials), new long[serials.length]);
+    return proposer.submitPayments(
+        encodePayments(payee, serials), new long[serials.length], new BitSet());
   }
 
   private static byte[] encodePayments(long payee, long... serials) {

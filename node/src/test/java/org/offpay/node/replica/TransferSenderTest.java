@@ -23,7 +23,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.offpay.ledger.EntryResult;
-import org.offpay.ledger.LogEntry;
+import org.offpay.ledger.LogEntryEncoder;
+import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.ShardRequest;
@@ -178,17 +179,22 @@ class TransferSenderTest {
     EntryResult result =
         shards
             .get(shard)
-            .commitEntry(
-                LogEntry.allocate(1, false, List.of(ShardCodec.encodeRequest(command)), 0).flip());
+            .commitEntry(startEntry(List.of(ShardCodec.encodeRequest(command))).finishEntry());
     return CompletableFuture.completedFuture(decodeReply(command, result.replies().get(0)));
   }
 
   private void settlePayments(int count) {
-    ByteBuffer entry = LogEntry.allocate(1, false, List.of(), count);
-    while (entry.hasRemaining()) {
-      payer.appendPayment(entry, paymentCount++, hotPayee);
+    LogEntryEncoder entry = startEntry(List.of());
+    byte[] payment = new byte[Decision.PAYMENT_LENGTH];
+    for (int index = 0; index < count; index++) {
+      payer.appendPayment(ByteBuffer.wrap(payment), paymentCount++, hotPayee);
+      entry.addPayment(payment, 0, false);
     }
-    shards.get(SOURCE).commitEntry(entry.flip());
+    shards.get(SOURCE).commitEntry(entry.finishEntry());
+  }
+
+  private static LogEntryEncoder startEntry(List<byte[]> commands) {
+    return new LogEntryEncoder(LogEntryEncoder.LATEST_FORMAT, 1, false, commands, 0);
   }
 
   private WalletState readPayee() {

@@ -1,0 +1,12 @@
+package org.offpay.ledger;
+
+import java.util.BitSet;
+
+/**
+ * What a replica's memory shows about a batch of payments, before they are proposed.
+ *
+ * @param matchingIndexes payments that have the id and the key of the allowance that covers their
+ *     serial. No other allowance will ever cover it, so a log entry can omit both fields.
+ * @param possibleCopyIndexes payments for whose serial the archive may hold a decision
+ */
+public record PaymentScreening(BitSet matchingIndexes, BitSet possibleCopyIndexes) {}
