@@ -45,6 +45,7 @@ public final class PacketPipeline {
   private final PacketMetrics metrics;
   private final PacketProcessor processor;
   private final SharedCache sharedCache;
+  private final RefusalLookups refusalLookups;
   private final RetrySchedule retrySchedule;
 
   /** Creates the pipeline and starts to replay {@code spool} through it. */
@@ -63,6 +64,7 @@ public final class PacketPipeline {
     metrics = new PacketMetrics(registry);
     processor = new PacketProcessor(cluster, workers, cache, deferrer, metrics);
     sharedCache = new SharedCache(cluster, cache, this::processMisses, metrics);
+    refusalLookups = new RefusalLookups(cluster);
     Gauge.builder("offpay.gateway.crypto.backlog", workers::getBacklogSeconds)
         .baseUnit("seconds")
         .register(registry);
@@ -72,7 +74,10 @@ public final class PacketPipeline {
 
   /** Returns one result for each packet, in order. It never fails, and nothing cancels its work. */
   public CompletableFuture<List<UploadResult>> uploadPackets(List<byte[]> packets) {
-    return new Submission(null).submitPackets(packets);
+    Submission submission = new Submission(null);
+    return submission
+        .submitPackets(packets)
+        .thenCompose(results -> refusalLookups.replaceRefusals(submission.digests, results));
   }
 
   /**
@@ -129,6 +134,7 @@ public final class PacketPipeline {
     private final boolean isOverloaded =
         workers.isOverloaded()
             || activeTasks.size() >= MAX_ACTIVE_PACKETS_PER_THREAD * workers.getThreadCount();
+    private final List<PacketDigest> digests = new ArrayList<>();
     private final List<PacketTask> newTasks = new ArrayList<>();
 
     Submission(@Nullable Partition source) {
@@ -139,9 +145,14 @@ public final class PacketPipeline {
       List<CompletableFuture<UploadResult>> results = new ArrayList<>(packets.size());
       for (byte[] packet : packets) {
         PacketDigest digest = PacketDigest.compute(packet);
+        digests.add(digest);
         CompletableFuture<UploadResult> result = submitPacket(packet, digest);
         if (source != null) {
-          result.thenAccept(replayed -> deferrer.recordReplay(digest, replayed));
+          result.thenAccept(
+              replayed -> {
+                deferrer.recordReplay(digest, replayed);
+                refusalLookups.storeReplayResult(digest, replayed, cacheGeneration);
+              });
         }
         results.add(result);
       }

@@ -6,6 +6,7 @@ import static org.offpay.gateway.packets.PipelineFixture.waitUntil;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -13,6 +14,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.gateway.spool.Partition;
 import org.offpay.keyring.KeyKind;
 import org.offpay.protocol.PacketDigest;
@@ -61,6 +64,35 @@ class SharedCacheTest {
         .singleElement()
         .isInstanceOf(UploadResult.Decided.class);
     assertThat(cluster.submittedPaymentCount).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void uploadPackets_overloadAfterReplayByOtherGateway_refusesOnlyTheNewPacket(
+      boolean isShardSaturated) {
+    List<byte[]> packets = cluster.createPackets(1, 2);
+    first.spool.appendPackets(new Partition(1), packets.subList(0, 1)).join();
+    waitUntil(first.spool::isEmpty);
+    UploadResult receipt = first.uploadPackets(packets.subList(0, 1)).get(0);
+    cluster.saturatedShards.addAll(isShardSaturated ? List.of(1) : List.of());
+    CompletableFuture<Void> overload =
+        isShardSaturated ? new CompletableFuture<>() : second.overloadWorkers();
+
+    List<UploadResult> results = second.uploadPackets(packets);
+    overload.complete(null);
+
+    assertThat(receipt).isInstanceOf(UploadResult.Decided.class);
+    assertThat(results)
+        .usingRecursiveComparison()
+        .isEqualTo(List.of(receipt, UploadResult.Undecided.RETRY));
+  }
+
+  @Test
+  void uploadPackets_refusedByOverloadedGateway_makesNoClaim() {
+    CompletableFuture<Void> overload = first.overloadWorkers();
+
+    assertThat(isLookedUp(cluster.createPackets(0, 1))).isFalse();
+    overload.complete(null);
   }
 
   @Test

@@ -10,6 +10,8 @@ public sealed interface CacheAnswer {
     /** The caller should compute the verdict and store it. */
     CLAIMED,
     /** Another gateway is computing it, so the caller should ask again. */
-    BUSY
+    BUSY,
+    /** The request made no claim. */
+    ABSENT
   }
 }

@@ -13,18 +13,29 @@ import org.offpay.rpc.cache.CacheAnswer.Miss;
 /**
  * One call to a node's verdict cache: {@code version:u8 generation:u16 count:u16 (digest verdict)*
  * count:u16 digest*}. The response is {@code count:u16 (code:u8 verdict?)*}, one for each lookup.
+ *
+ * @param claimsMisses whether a lookup that misses claims its digest; version 1 does, version 2
+ *     does not
  */
-public record CacheRequest(int generation, List<Store> stores, List<PacketDigest> lookups) {
+public record CacheRequest(
+    boolean claimsMisses, int generation, List<Store> stores, List<PacketDigest> lookups) {
   /** The most stores, and the most lookups, in a request. */
   public static final int MAX_ITEM_COUNT = 16_384;
 
-  private static final int VERSION = 1;
+  private static final int CLAIMING_VERSION = 1;
+  private static final int UNCLAIMING_VERSION = 2;
   private static final byte HIT = 0;
   private static final byte CLAIMED = 1;
   private static final byte BUSY = 2;
+  private static final byte ABSENT = 3;
 
   /** A verdict for other gateways. */
   public record Store(PacketDigest digest, byte[] verdict) {}
+
+  /** Creates a request whose lookups make claims. */
+  public CacheRequest(int generation, List<Store> stores, List<PacketDigest> lookups) {
+    this(true, generation, stores, lookups);
+  }
 
   public byte[] encode() {
     ByteWriter writer =
@@ -33,7 +44,10 @@ public record CacheRequest(int generation, List<Store> stores, List<PacketDigest
                 + 3 * Short.BYTES
                 + stores.size() * (PacketDigest.LENGTH + Verdict.LENGTH)
                 + lookups.size() * PacketDigest.LENGTH);
-    writer.writeUint8(VERSION).writeUint16(generation).writeUint16(stores.size());
+    writer
+        .writeUint8(claimsMisses ? CLAIMING_VERSION : UNCLAIMING_VERSION)
+        .writeUint16(generation)
+        .writeUint16(stores.size());
     stores.forEach(store -> writer.writeBytes(store.digest()).writeBytes(store.verdict()));
     writer.writeUint16(lookups.size());
     lookups.forEach(writer::writeBytes);
@@ -41,12 +55,16 @@ public record CacheRequest(int generation, List<Store> stores, List<PacketDigest
   }
 
   static CacheRequest decode(byte[] encoded) {
+    boolean claimsMisses = encoded.length > 0 && encoded[0] == CLAIMING_VERSION;
     return ByteReader.parseMessage(
         "verdict cache request",
         encoded,
         reader ->
             new CacheRequest(
-                reader.requireVersion(VERSION).readUint16(),
+                claimsMisses,
+                reader
+                    .requireVersion(claimsMisses ? CLAIMING_VERSION : UNCLAIMING_VERSION)
+                    .readUint16(),
                 reader.readList(
                     MAX_ITEM_COUNT,
                     item -> new Store(readDigest(item), item.readBytes(Verdict.LENGTH))),
@@ -59,7 +77,12 @@ public record CacheRequest(int generation, List<Store> stores, List<PacketDigest
       if (answer instanceof Hit hit) {
         writer.writeUint8(HIT).writeBytes(hit.verdict());
       } else {
-        writer.writeUint8(answer == Miss.CLAIMED ? CLAIMED : BUSY);
+        writer.writeUint8(
+            switch ((Miss) answer) {
+              case CLAIMED -> CLAIMED;
+              case BUSY -> BUSY;
+              case ABSENT -> ABSENT;
+            });
       }
     }
     return writer.toBytes();
@@ -82,6 +105,7 @@ public record CacheRequest(int generation, List<Store> stores, List<PacketDigest
       case HIT -> new Hit(reader.readBytes(Verdict.LENGTH));
       case CLAIMED -> Miss.CLAIMED;
       case BUSY -> Miss.BUSY;
+      case ABSENT -> Miss.ABSENT;
       default ->
           throw new MalformedMessageException("verdict cache response has unknown code " + code);
     };

@@ -68,8 +68,7 @@ public final class VerdictCacheService implements ServiceHandler {
             unused -> {
               for (int index = 0; index < answers.size(); index++) {
                 if (answers.get(index) == CacheAnswer.Miss.BUSY) {
-                  answers.set(
-                      index, lookUpDigest(request.lookups().get(index), request.generation()));
+                  answers.set(index, lookUpDigest(request.lookups().get(index), request));
                 }
               }
               return CacheRequest.encodeAnswers(answers);
@@ -92,15 +91,19 @@ public final class VerdictCacheService implements ServiceHandler {
             store -> table.storeVerdict(store.digest(), request.generation(), store.verdict()));
     List<CacheAnswer> answers = new ArrayList<>(request.lookups().size());
     for (PacketDigest digest : request.lookups()) {
-      answers.add(lookUpDigest(digest, request.generation()));
+      answers.add(lookUpDigest(digest, request));
     }
     return answers;
   }
 
-  private CacheAnswer lookUpDigest(PacketDigest digest, int generation) {
+  private CacheAnswer lookUpDigest(PacketDigest digest, CacheRequest request) {
+    int generation = request.generation();
     byte[] verdict = table.findVerdict(digest, generation);
     if (verdict != null) {
       return new CacheAnswer.Hit(verdict);
+    }
+    if (!request.claimsMisses()) {
+      return CacheAnswer.Miss.ABSENT;
     }
     return table.claimDigest(digest, generation) ? CacheAnswer.Miss.CLAIMED : CacheAnswer.Miss.BUSY;
   }

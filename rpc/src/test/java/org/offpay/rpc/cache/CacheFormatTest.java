@@ -10,7 +10,7 @@ import org.offpay.protocol.Verdict;
 import org.offpay.rpc.cache.CacheAnswer.Hit;
 import org.offpay.rpc.cache.CacheAnswer.Miss;
 
-/** Fixes the bytes of version 1, which servers exchange during a rolling upgrade. */
+/** Fixes the bytes that servers exchange during a rolling upgrade. */
 class CacheFormatTest {
   private static final HexFormat HEX = HexFormat.of();
   private static final String DIGEST_HEX = "dd".repeat(PacketDigest.LENGTH);
@@ -28,5 +28,16 @@ class CacheFormatTest {
     assertThat(HEX.formatHex(request.encode()))
         .isEqualTo("0100070001" + DIGEST_HEX + VERDICT_HEX + "0001" + DIGEST_HEX);
     assertThat(HEX.formatHex(response)).isEqualTo("0003010200" + VERDICT_HEX);
+  }
+
+  @Test
+  void answerRequest_version2_hasTheReleasedBytes() {
+    byte[] request =
+        new CacheRequest(false, 7, List.of(), List.of(new PacketDigest(HEX.parseHex(DIGEST_HEX))))
+            .encode();
+
+    assertThat(HEX.formatHex(request)).isEqualTo("02000700000001" + DIGEST_HEX);
+    assertThat(HEX.formatHex(new VerdictCacheService(1).answerRequest(request).join()))
+        .isEqualTo("000103");
   }
 }
