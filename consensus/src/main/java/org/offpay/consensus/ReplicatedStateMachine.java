@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * The application state of one replica. It starts empty; the group loads the latest snapshot, if
  * any, and applies the entries after it.
  *
- * <p>Calls never overlap and each happens before the next, except for {@link #onFailure}. An
- * exception from {@link #applyEntry} or {@link #finishBatch} stops the replica.
+ * <p>Calls never overlap and each happens before the next, except where stated. An exception from
+ * {@link #applyEntry} or {@link #finishBatch} stops the replica.
  *
  * @param <P> the leader-side attachment of an entry
  */
@@ -60,6 +60,12 @@ public interface ReplicatedStateMachine<P extends Proposal> {
 
   /** This replica no longer leads. */
   void onLeaderStop();
+
+  /**
+   * Called periodically while the replica has applied little for seconds and saves no snapshot. It
+   * runs on another thread, and must neither block nor throw.
+   */
+  default void onIdle() {}
 
   /** The replica has stopped after a disk or state machine error. Called once, on any thread. */
   default void onFailure(Throwable cause) {}

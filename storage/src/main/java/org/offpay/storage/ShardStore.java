@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.commons.io.FileUtils;
+import org.offpay.disk.FileAppender.CachePolicy;
 import org.offpay.ledger.store.Archive;
 import org.offpay.ledger.store.RowStore;
 import org.offpay.storage.archive.DiskArchive;
@@ -17,6 +18,7 @@ import org.offpay.storage.engine.DatabaseEnvironment;
 import org.offpay.storage.engine.StorageException;
 import org.offpay.storage.engine.StoreHealth;
 import org.offpay.storage.rows.DiskRowStore;
+import org.offpay.storage.rows.RowCompactor;
 
 /**
  * The rows and the archive of one replica. Its working directory is disposable: a store starts
@@ -32,6 +34,7 @@ public final class ShardStore implements AutoCloseable {
   private final BackgroundWriter writer;
   private final RecordLog records;
   private final IndexSweeper sweeper;
+  private final RowCompactor compactor;
   private final DiskRowStore rows;
   private final DiskArchive archive;
 
@@ -52,6 +55,7 @@ public final class ShardStore implements AutoCloseable {
     writer = new BackgroundWriter("store-writer", health);
     sweeper =
         new IndexSweeper(database, manifest.sweptPosition(), limits.archiveChunkRecords(), health);
+    compactor = new RowCompactor(database, limits.rowGenerationBytes(), health);
     rows = new DiskRowStore(database, writer, limits.rowGenerationBytes(), cutTrigger::recordCut);
     archive = new DiskArchive(records, sweeper, database, writer, limits.indexGenerationEntries());
   }
@@ -81,6 +85,21 @@ public final class ShardStore implements AutoCloseable {
 
   public Archive getArchive() {
     return archive;
+  }
+
+  /**
+   * Sets whether new archive records stay in the page cache. That costs CPU, and pays only on the
+   * replica that answers copies. Thread-safe.
+   */
+  public void setArchiveCached(boolean isCached) {
+    records.setCachePolicy(isCached ? CachePolicy.CACHE : CachePolicy.BYPASS);
+  }
+
+  /**
+   * Starts to merge the table files of the rows if many are new. Thread-safe, and does not block.
+   */
+  public void compactRowsIfDue() {
+    compactor.compactIfDue(rows.getWrittenBytes());
   }
 
   /** Throws {@link StorageException} if a read or a background write has failed. */
@@ -133,6 +152,7 @@ public final class ShardStore implements AutoCloseable {
       database.close();
       writer.close();
       sweeper.close();
+      compactor.close();
       records.close();
     }
   }

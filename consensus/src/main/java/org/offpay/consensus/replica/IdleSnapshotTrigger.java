@@ -18,10 +18,16 @@ final class IdleSnapshotTrigger {
 
   /** Records the current {@code replayCost}, and returns whether to save a snapshot now. */
   boolean checkReplayCost(double replayCost, long nowNanos) {
-    if (Math.abs(replayCost - idleStartCost) > MAX_IDLE_COST_CHANGE) {
+    // A snapshot lowers the cost, and does not end idleness.
+    idleStartCost = Math.min(idleStartCost, replayCost);
+    if (replayCost - idleStartCost > MAX_IDLE_COST_CHANGE) {
       idleStartCost = replayCost;
       idleStartNanos = nowNanos;
     }
-    return replayCost >= MIN_REPLAY_COST && nowNanos - idleStartNanos >= IDLE_NANOS;
+    return replayCost >= MIN_REPLAY_COST && isIdle(nowNanos);
+  }
+
+  boolean isIdle(long nowNanos) {
+    return nowNanos - idleStartNanos >= IDLE_NANOS;
   }
 }

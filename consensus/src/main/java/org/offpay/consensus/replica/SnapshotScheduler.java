@@ -19,12 +19,14 @@ final class SnapshotScheduler {
 
   private final ReplicaContext context;
   private final JraftNode node;
+  private final Runnable idleListener;
   private final Queue<CompletableFuture<Void>> requests = new ArrayBlockingQueue<>(64);
   private final IdleSnapshotTrigger idleTrigger = new IdleSnapshotTrigger();
   private volatile boolean isSaving;
   private long lastStartNanos = System.nanoTime();
 
-  SnapshotScheduler(ReplicaContext context, JraftNode node) {
+  SnapshotScheduler(ReplicaContext context, JraftNode node, Runnable idleListener) {
+    this.idleListener = idleListener;
     this.context = context;
     this.node = node;
   }
@@ -57,6 +59,8 @@ final class SnapshotScheduler {
       lastStartNanos = System.nanoTime();
       List<CompletableFuture<Void>> served = drainRequests();
       context.workers().execute(() -> node.snapshot(status -> finishSnapshot(served, status)));
+    } else if (!isSaving && idleTrigger.isIdle(System.nanoTime())) {
+      idleListener.run();
     }
   }
 

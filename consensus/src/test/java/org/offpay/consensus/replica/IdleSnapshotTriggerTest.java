@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,5 +25,17 @@ class IdleSnapshotTriggerTest {
             .orElse(-1);
 
     assertThat(triggerSecond).isEqualTo(expectedSecond);
+  }
+
+  @Test
+  void isIdle_snapshotThenWrites_endsOnlyWithTheWrites() {
+    IdleSnapshotTrigger trigger = new IdleSnapshotTrigger();
+    trigger.checkReplayCost(0.5, 0);
+
+    trigger.checkReplayCost(0, SECONDS.toNanos(4));
+    assertThat(trigger.isIdle(SECONDS.toNanos(4))).isTrue();
+
+    trigger.checkReplayCost(0.01, SECONDS.toNanos(5));
+    assertThat(trigger.isIdle(SECONDS.toNanos(5))).isFalse();
   }
 }

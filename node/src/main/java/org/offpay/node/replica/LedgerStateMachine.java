@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.ReplicaUnavailableException;
 import org.offpay.consensus.ReplicatedStateMachine;
@@ -17,6 +18,7 @@ import org.offpay.node.proposal.Proposer;
 import org.offpay.storage.ShardStore;
 import org.offpay.storage.StoreLimits;
 import org.offpay.storage.engine.DatabaseEnvironment;
+import org.offpay.storage.engine.StorageException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -114,6 +116,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
   @Override
   public void onLeaderStart(long term) {
     isLeader = true;
+    store.setArchiveCached(true);
     proposer.holdExpiry();
     proposer.requestTick();
   }
@@ -121,6 +124,16 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
   @Override
   public void onLeaderStop() {
     isLeader = false;
+    store.setArchiveCached(false);
+  }
+
+  @Override
+  public void onIdle() {
+    try {
+      store.compactRowsIfDue();
+    } catch (StorageException | RejectedExecutionException e) {
+      LOGGER.debug("The store of shard {} is being replaced, or has failed", shard, e);
+    }
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.offpay.disk.FileAppender.CachePolicy;
 
 /**
  * The archive's records on disk, divided by {@link RecordLayout}. A body is stored with an
@@ -88,9 +89,9 @@ final class RecordFiles implements AutoCloseable {
     bodies.addSlot(content.array());
   }
 
-  void flush() throws IOException {
-    extensions.flush();
-    bodies.flush();
+  void flush(CachePolicy cachePolicy) throws IOException {
+    extensions.flush(cachePolicy);
+    bodies.flush(cachePolicy);
   }
 
   /** Returns a flushed record, or null if it has been deleted. */

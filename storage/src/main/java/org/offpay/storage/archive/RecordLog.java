@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.offpay.disk.FileAppender.CachePolicy;
 import org.offpay.storage.engine.BackgroundWriter;
 import org.offpay.storage.engine.StoreHealth;
 
@@ -40,6 +41,8 @@ public final class RecordLog implements AutoCloseable {
   /** The first position that the ring still holds. */
   private volatile long ringStartPosition;
 
+  private volatile CachePolicy cachePolicy = CachePolicy.BYPASS;
+
   /** Opens the archive's subdirectories of {@code directory}, which {@code state} describes. */
   public RecordLog(
       Path directory,
@@ -66,6 +69,11 @@ public final class RecordLog implements AutoCloseable {
   /** Adds hard links to the exported segments to {@code directory}. */
   public static void restoreSegments(Path exportDirectory, Path directory) throws IOException {
     RecordFiles.restoreSegments(exportDirectory, directory);
+  }
+
+  /** Applies to later writes. Any thread may call it. */
+  public void setCachePolicy(CachePolicy policy) {
+    cachePolicy = policy;
   }
 
   /** Only for the appending thread. */
@@ -156,7 +164,7 @@ public final class RecordLog implements AutoCloseable {
     for (int slot = fromSlot; slot < toSlot; slot++) {
       files.addRecord(ring, slot * RECORD_LENGTH, extensionReferences[slot]);
     }
-    files.flush();
+    files.flush(cachePolicy);
   }
 
   private int getRingSlot(long position) {

@@ -48,7 +48,7 @@ final class SegmentFiles implements AutoCloseable {
 
   private @Nullable ByteBuffer writeBuffer;
   private @Nullable SegmentWriter tail;
-  private CachePolicy cachePolicy = CachePolicy.CACHE;
+  private boolean exceedsCachedRate;
 
   SegmentFiles(Path directory, int slotLength, long maxSegmentBytes) throws IOException {
     this.directory = Files.createDirectories(directory);
@@ -68,13 +68,15 @@ final class SegmentFiles implements AutoCloseable {
   }
 
   /** Appends whole slots, of which the first has {@code position}. */
-  void appendSlots(long position, ByteBuffer slots) throws IOException {
+  void appendSlots(long position, ByteBuffer slots, CachePolicy preferredPolicy)
+      throws IOException {
+    CachePolicy cachePolicy = exceedsCachedRate ? CachePolicy.BYPASS : preferredPolicy;
     if (tail == null) {
       writeBuffer = Objects.requireNonNullElseGet(writeBuffer, FileAppender::allocateBuffer);
       tail = new SegmentWriter(resolveSegment(directory, position), cachePolicy, writeBuffer);
       firstPositions.add(position);
     }
-    tail.appendSlots(slots);
+    tail.appendSlots(slots, cachePolicy);
     sealTailIfAtLeast(maxSegmentBytes);
   }
 
@@ -147,7 +149,7 @@ final class SegmentFiles implements AutoCloseable {
   private void sealTailIfAtLeast(long sizeBytes) throws IOException {
     if (tail != null && tail.getSizeBytes() >= sizeBytes) {
       checksums.put(firstPositions.last(), tail.getChecksum());
-      cachePolicy = tail.selectNextCachePolicy();
+      exceedsCachedRate = tail.exceedsCachedRate();
       tail.close();
       tail = null;
     }

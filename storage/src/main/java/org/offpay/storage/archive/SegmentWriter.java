@@ -20,18 +20,27 @@ final class SegmentWriter implements Closeable {
    */
   private static final double MAX_CACHED_BYTES_PER_SECOND = 15e6;
 
-  private final FileAppender appender;
-  private final CachePolicy cachePolicy;
+  private final Path file;
+  private final ByteBuffer writeBuffer;
   private final FileChecksum checksum = new FileChecksum();
   private final long startNanos = System.nanoTime();
+  private FileAppender appender;
+  private CachePolicy cachePolicy;
   private long syncedBytes;
 
   SegmentWriter(Path file, CachePolicy cachePolicy, ByteBuffer writeBuffer) throws IOException {
+    this.file = file;
+    this.writeBuffer = writeBuffer;
     this.cachePolicy = cachePolicy;
     appender = new FileAppender(Files.createFile(file), 0, cachePolicy, writeBuffer);
   }
 
-  void appendSlots(ByteBuffer slots) throws IOException {
+  void appendSlots(ByteBuffer slots, CachePolicy policy) throws IOException {
+    if (policy != cachePolicy) {
+      appender.close();
+      appender = new FileAppender(file, getSizeBytes(), policy, writeBuffer);
+      cachePolicy = policy;
+    }
     checksum.addBytes(slots);
     appender.appendBytes(slots);
     appender.flush();
@@ -54,12 +63,10 @@ final class SegmentWriter implements Closeable {
     return checksum.getValue();
   }
 
-  /** Returns the policy that suits the rate at which this segment has been written. */
-  CachePolicy selectNextCachePolicy() {
+  /** Returns whether this segment has been written too fast for the page cache. */
+  boolean exceedsCachedRate() {
     double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
-    return getSizeBytes() > MAX_CACHED_BYTES_PER_SECOND * elapsedSeconds
-        ? CachePolicy.BYPASS
-        : CachePolicy.CACHE;
+    return getSizeBytes() > MAX_CACHED_BYTES_PER_SECOND * elapsedSeconds;
   }
 
   @Override

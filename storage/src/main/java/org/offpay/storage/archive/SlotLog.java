@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.offpay.disk.FileAppender.CachePolicy;
 
 /** A sequence of fixed-size slots, each with a checksum. One thread writes; any thread reads. */
 final class SlotLog implements AutoCloseable {
@@ -40,9 +41,9 @@ final class SlotLog implements AutoCloseable {
   }
 
   /** Writes the added slots, which makes them readable. */
-  void flush() throws IOException {
+  void flush(CachePolicy cachePolicy) throws IOException {
     if (endPosition > writtenPosition) {
-      segments.appendSlots(writtenPosition, pendingSlots.flip());
+      segments.appendSlots(writtenPosition, pendingSlots.flip(), cachePolicy);
       pendingSlots.clear();
       writtenPosition = endPosition;
     }

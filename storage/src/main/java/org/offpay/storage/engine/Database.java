@@ -23,6 +23,7 @@ import org.offpay.ledger.store.RowReader.RowVisitor;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyMetaData;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.IngestExternalFileOptions;
@@ -33,6 +34,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
+import org.rocksdb.SstFileMetaData;
 import org.rocksdb.SstFileWriter;
 
 /**
@@ -147,11 +149,26 @@ public final class Database implements AutoCloseable {
         });
   }
 
-  /** Rewrites {@code table} without its deleted rows. */
+  /** Rewrites {@code table} as one sorted run, without its deleted rows. */
   public void compactTable(Table table) {
     runNative(
         "compact rows",
         () -> database.compactRange(handles.get(table), null, null, compactionOptions));
+  }
+
+  /** Returns the share of the bytes of {@code table} that are outside its largest sorted run. */
+  public double getUnmergedShare(Table table) {
+    ColumnFamilyMetaData metadata =
+        callNative("list table files", () -> database.getColumnFamilyMetaData(handles.get(table)));
+    long largestRunBytes =
+        metadata.levels().stream()
+            .flatMap(
+                level ->
+                    level.level() == 0
+                        ? level.files().stream().map(SstFileMetaData::size)
+                        : Stream.of(level.size()))
+            .reduce(0L, Math::max);
+    return (metadata.size() - largestRunBytes) / Math.max(1.0, (double) metadata.size());
   }
 
   /** Creates {@code checkpointDirectory} with hard links to the table files. */
