@@ -31,7 +31,7 @@ final class CacheBatcher<L extends CacheBatcher.Lookup> {
     void handleAnswers(List<L> lookups, List<CacheAnswer> answers, int generation);
   }
 
-  private record QueuedStore(Store store, int generation) {}
+  private record QueuedStore(Store store, int generation, Runnable failureHandler) {}
 
   private final Map<Integer, NodeQueue> queuesByNodeId = new ConcurrentHashMap<>();
   private final Cluster cluster;
@@ -52,9 +52,12 @@ final class CacheBatcher<L extends CacheBatcher.Lookup> {
     return selectQueue(lookup.digest()).offerItem(call -> call.lookups, lookup);
   }
 
-  void offerStore(PacketDigest digest, byte[] verdict, int generation) {
-    selectQueue(digest)
-        .offerItem(call -> call.stores, new QueuedStore(new Store(digest, verdict), generation));
+  /** Runs {@code failureHandler} if the digest's node is being skipped, or its call fails. */
+  void offerStore(Store store, int generation, Runnable failureHandler) {
+    if (!selectQueue(store.digest())
+        .offerItem(call -> call.stores, new QueuedStore(store, generation, failureHandler))) {
+      failureHandler.run();
+    }
   }
 
   private NodeQueue selectQueue(PacketDigest digest) {
@@ -128,6 +131,7 @@ final class CacheBatcher<L extends CacheBatcher.Lookup> {
     private List<CacheAnswer> abandonLookups() {
       queue.bypassUntilNanos = System.nanoTime() + FAILED_NODE_BYPASS_NANOS;
       queue.closeCall(this);
+      stores.forEach(store -> store.failureHandler().run());
       return Collections.nCopies(lookups.size(), Miss.ABSENT);
     }
   }

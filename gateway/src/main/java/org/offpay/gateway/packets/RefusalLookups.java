@@ -3,13 +3,16 @@ package org.offpay.gateway.packets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.upload.UploadResult;
 import org.offpay.protocol.upload.UploadResult.Decided;
 import org.offpay.protocol.upload.UploadResult.Undecided;
 import org.offpay.rpc.Futures;
 import org.offpay.rpc.cache.CacheAnswer;
+import org.offpay.rpc.cache.CacheRequest.Store;
 
 /**
  * Looks in the shared cache before a packet is refused, and stores the verdicts of replays there. A
@@ -21,11 +24,21 @@ final class RefusalLookups {
   private static final long CALL_TIMEOUT_MILLIS = 2_000;
 
   private static final int MAX_WAITING_LOOKUPS = 1 << 16;
+  private static final int MAX_WAITING_STORES = 1 << 16;
+
+  /**
+   * A replay starts as soon as a majority has recovered, so the digest's node may still be down.
+   */
+  private static final int MAX_STORE_RETRIES = 5;
+
+  private static final Executor RETRY_EXECUTOR =
+      CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Runnable::run);
 
   private record Lookup(PacketDigest digest, CompletableFuture<UploadResult> result)
       implements CacheBatcher.Lookup {}
 
-  private final Semaphore permits = new Semaphore(MAX_WAITING_LOOKUPS);
+  private final Semaphore lookupPermits = new Semaphore(MAX_WAITING_LOOKUPS);
+  private final Semaphore storePermits = new Semaphore(MAX_WAITING_STORES);
   private final CacheBatcher<Lookup> batcher;
 
   RefusalLookups(Cluster cluster) {
@@ -39,7 +52,7 @@ final class RefusalLookups {
 
   void storeReplayResult(PacketDigest digest, UploadResult result, int generation) {
     if (result instanceof Decided decided) {
-      batcher.offerStore(digest, decided.encodedVerdict(), generation);
+      offerStore(new Store(digest, decided.encodedVerdict()), generation, MAX_STORE_RETRIES);
     }
   }
 
@@ -60,11 +73,25 @@ final class RefusalLookups {
     return Futures.collectResults(replaced);
   }
 
+  private void offerStore(Store store, int generation, int remainingRetries) {
+    batcher.offerStore(store, generation, () -> retryStore(store, generation, remainingRetries));
+  }
+
+  private void retryStore(Store store, int generation, int remainingRetries) {
+    if (remainingRetries > 0 && storePermits.tryAcquire()) {
+      RETRY_EXECUTOR.execute(
+          () -> {
+            storePermits.release();
+            offerStore(store, generation, remainingRetries - 1);
+          });
+    }
+  }
+
   private boolean offerLookup(Lookup lookup) {
-    if (!permits.tryAcquire()) {
+    if (!lookupPermits.tryAcquire()) {
       return false;
     }
-    lookup.result().thenRun(permits::release);
+    lookup.result().thenRun(lookupPermits::release);
     return batcher.offerLookup(lookup);
   }
 

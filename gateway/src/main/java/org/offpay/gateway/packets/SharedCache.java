@@ -9,6 +9,7 @@ import org.offpay.protocol.upload.UploadResult.Decided;
 import org.offpay.rpc.cache.CacheAnswer;
 import org.offpay.rpc.cache.CacheAnswer.Hit;
 import org.offpay.rpc.cache.CacheAnswer.Miss;
+import org.offpay.rpc.cache.CacheRequest.Store;
 import org.offpay.rpc.cache.VerdictTable;
 
 /**
@@ -97,7 +98,8 @@ final class SharedCache {
         .thenAccept(
             result -> {
               if (result instanceof Decided decided) {
-                batcher.offerStore(task.digest(), decided.encodedVerdict(), generation);
+                batcher.offerStore(
+                    new Store(task.digest(), decided.encodedVerdict()), generation, () -> {});
               }
             });
   }

@@ -88,6 +88,20 @@ class SharedCacheTest {
   }
 
   @Test
+  void replay_cacheNodeReturnsAfterShard_storesVerdictLater() {
+    List<byte[]> packets = cluster.createPackets(1, 1);
+    cluster.isCacheUp = false;
+    first.spool.appendPackets(new Partition(1), packets).join();
+    waitUntil(first.spool::isEmpty);
+
+    cluster.isCacheUp = true;
+    cluster.saturatedShards.add(1);
+
+    waitUntil(() -> second.uploadPackets(packets).get(0) instanceof UploadResult.Decided);
+    assertThat(cluster.submittedPaymentCount).hasValue(1);
+  }
+
+  @Test
   void uploadPackets_refusedByOverloadedGateway_makesNoClaim() {
     CompletableFuture<Void> overload = first.overloadWorkers();
 
