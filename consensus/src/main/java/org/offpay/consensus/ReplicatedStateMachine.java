@@ -64,8 +64,12 @@ public interface ReplicatedStateMachine<P extends Proposal> {
   /**
    * Called periodically while the replica has applied little for seconds and saves no snapshot. It
    * runs on another thread, and must neither block nor throw.
+   *
+   * @return whether to save a snapshot, because the last one links to files that are now obsolete
    */
-  default void onIdle() {}
+  default boolean onIdle() {
+    return false;
+  }
 
   /** The replica has stopped after a disk or state machine error. Called once, on any thread. */
   default void onFailure(Throwable cause) {}

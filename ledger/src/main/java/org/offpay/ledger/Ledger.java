@@ -107,12 +107,12 @@ public final class Ledger {
   }
 
   /** Compares {@code payments} with the live allowances. */
-  public PaymentScreening screenPayments(ByteBuffer payments) {
+  public PaymentScreening screenPayments(byte[] payments) {
     return callLocked(() -> shard.settlement.screenPayments(new PaymentView(payments)));
   }
 
   /** Like {@link #screenPayments}, but returns null instead of waiting for the lock. */
-  public @Nullable PaymentScreening tryScreenPayments(ByteBuffer payments) {
+  public @Nullable PaymentScreening tryScreenPayments(byte[] payments) {
     if (!lock.tryLock()) {
       return null;
     }
@@ -128,7 +128,7 @@ public final class Ledger {
    * Decision#NONE} for those that must go through the log. Recorded decisions are immutable, so
    * this needs no read index.
    */
-  public long[] findStoredDecisions(ByteBuffer payments, PaymentScreening screening) {
+  public long[] findStoredDecisions(byte[] payments, PaymentScreening screening) {
     PaymentView payment = new PaymentView(payments);
     long[] decisions = new long[payment.getCount()];
 

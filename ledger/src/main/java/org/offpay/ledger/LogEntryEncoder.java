@@ -1,10 +1,7 @@
 package org.offpay.ledger;
 
-import static org.offpay.ledger.PackedPayment.LONG_FIELD;
 import static org.offpay.ledger.PackedPayment.OMITS_ALLOWANCE;
 import static org.offpay.ledger.PackedPayment.PAYEE_DISTANCE_SHIFT;
-import static org.offpay.ledger.PackedPayment.VARINT_BITS;
-import static org.offpay.ledger.PackedPayment.VARINT_MASK;
 import static org.offpay.ledger.api.Decision.PAYMENT_LENGTH;
 import static org.offpay.protocol.PaymentLayout.ALLOWANCE_ID_OFFSET;
 import static org.offpay.protocol.PaymentLayout.AMOUNT_OFFSET;
@@ -15,11 +12,11 @@ import static org.offpay.protocol.PaymentLayout.REQUEST_ID_OFFSET;
 import static org.offpay.protocol.PaymentLayout.SERIAL_OFFSET;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.offpay.ledger.api.ShardCodec;
+import org.offpay.ledger.store.ByteCursor;
 import org.offpay.protocol.PayeeAddress;
 
 /** Encodes one {@link LogEntry}. Not thread-safe. */
@@ -42,8 +39,7 @@ public final class LogEntryEncoder {
   /** By hash of the payee, the offset of an address in this entry, or 0. */
   private final int[] payeeOffsets;
 
-  private byte[] bytes;
-  private int length;
+  private final ByteCursor output;
   private int paymentCount;
 
   /** Each of {@code commands} is as {@link ShardCodec#encodeRequest} returns it. */
@@ -58,8 +54,8 @@ public final class LogEntryEncoder {
     payeeOffsets = new int[HashCommon.nextPowerOfTwo(expectedPaymentCount + 1)];
     countOffset =
         HEADER_LENGTH + commands.stream().mapToInt(command -> Integer.BYTES + command.length).sum();
-    length = countOffset + (isPacked ? Integer.BYTES : 0);
-    bytes =
+    int length = countOffset + (isPacked ? Integer.BYTES : 0);
+    byte[] bytes =
         new byte
             [length
                 + expectedPaymentCount * (isPacked ? EXPECTED_PACKED_LENGTH : PAYMENT_LENGTH)
@@ -71,6 +67,7 @@ public final class LogEntryEncoder {
             .putLong(timeMillis)
             .putInt(commands.size());
     commands.forEach(command -> header.putInt(command.length).put(command));
+    output = new ByteCursor(bytes, length);
   }
 
   /**
@@ -80,7 +77,7 @@ public final class LogEntryEncoder {
    *     shard
    */
   public void addPayment(byte[] payments, int offset, boolean matchesAllowance) {
-    bytes = ByteArrays.grow(bytes, length + PackedPayment.MAX_LENGTH);
+    output.reserveBytes(PackedPayment.MAX_LENGTH);
     paymentCount++;
     if (isPacked) {
       packPayment(payments, offset, matchesAllowance);
@@ -91,54 +88,43 @@ public final class LogEntryEncoder {
 
   /** Returns the entry in an array-backed buffer. */
   public ByteBuffer finishEntry() {
-    ByteBuffer entry = ByteBuffer.wrap(bytes, 0, length);
+    ByteBuffer entry = ByteBuffer.wrap(output.getArray(), 0, output.getPosition());
     return isPacked ? entry.putInt(countOffset, paymentCount) : entry;
   }
 
   private void packPayment(byte[] payments, int offset, boolean omitsAllowance) {
     int payeeSlot =
-        (int) HashCommon.mix(getLong(payments, offset + PAYEE_OFFSET)) & (payeeOffsets.length - 1);
+        (int) HashCommon.mix(PaymentView.getLong(payments, offset + PAYEE_OFFSET))
+            & (payeeOffsets.length - 1);
     int knownOffset = payeeOffsets[payeeSlot];
     boolean isPayeeKnown =
         knownOffset != 0
             && Arrays.equals(
-                bytes,
+                output.getArray(),
                 knownOffset,
                 knownOffset + PayeeAddress.LENGTH,
                 payments,
                 offset + PAYEE_OFFSET,
                 offset + AMOUNT_OFFSET);
-    long payeeDistance = isPayeeKnown ? length - knownOffset : 0;
-    writeVarint((payeeDistance << PAYEE_DISTANCE_SHIFT) | (omitsAllowance ? OMITS_ALLOWANCE : 0));
+    long payeeDistance = isPayeeKnown ? output.getPosition() - knownOffset : 0;
+    output.writeVarint(
+        (payeeDistance << PAYEE_DISTANCE_SHIFT) | (omitsAllowance ? OMITS_ALLOWANCE : 0));
     writeFields(payments, offset, 0, ALLOWANCE_ID_OFFSET);
     if (!omitsAllowance) {
       writeFields(payments, offset, ALLOWANCE_ID_OFFSET, SERIAL_OFFSET);
       writeFields(payments, offset, PAYER_KEY_OFFSET, PAYEE_OFFSET);
     }
     if (!isPayeeKnown) {
-      payeeOffsets[payeeSlot] = length;
+      payeeOffsets[payeeSlot] = output.getPosition();
       writeFields(payments, offset, PAYEE_OFFSET, AMOUNT_OFFSET);
     }
-    writeVarint(getLong(payments, offset + SERIAL_OFFSET));
-    writeVarint(getLong(payments, offset + AMOUNT_OFFSET));
-    writeVarint(getLong(payments, offset + CREATED_AT_OFFSET) ^ timeMillis);
+    output.writeVarint(PaymentView.getLong(payments, offset + SERIAL_OFFSET));
+    output.writeVarint(PaymentView.getLong(payments, offset + AMOUNT_OFFSET));
+    output.writeVarint(PaymentView.getLong(payments, offset + CREATED_AT_OFFSET) ^ timeMillis);
     writeFields(payments, offset, REQUEST_ID_OFFSET, PAYMENT_LENGTH);
   }
 
   private void writeFields(byte[] payments, int offset, int fieldStart, int fieldEnd) {
-    System.arraycopy(payments, offset + fieldStart, bytes, length, fieldEnd - fieldStart);
-    length += fieldEnd - fieldStart;
-  }
-
-  private void writeVarint(long value) {
-    long remaining = value;
-    for (; remaining >>> VARINT_BITS != 0; remaining >>>= VARINT_BITS) {
-      bytes[length++] = (byte) (remaining | ~VARINT_MASK);
-    }
-    bytes[length++] = (byte) remaining;
-  }
-
-  private static long getLong(byte[] payments, int offset) {
-    return (long) LONG_FIELD.get(payments, offset);
+    output.writeBytes(payments, offset + fieldStart, fieldEnd - fieldStart);
   }
 }

@@ -1,8 +1,5 @@
 package org.offpay.ledger;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import org.offpay.ledger.api.Decision;
 
 /**
@@ -19,12 +16,6 @@ final class PackedPayment {
 
   /** The first varint takes up to 5 bytes, and each of three others up to 2 more than its field. */
   static final int MAX_LENGTH = Decision.PAYMENT_LENGTH + 5 + 3 * 2;
-
-  static final int VARINT_BITS = 7;
-  static final int VARINT_MASK = (1 << VARINT_BITS) - 1;
-
-  static final VarHandle LONG_FIELD =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private PackedPayment() {}
 }

@@ -1,10 +1,7 @@
 package org.offpay.ledger;
 
-import static org.offpay.ledger.PackedPayment.LONG_FIELD;
 import static org.offpay.ledger.PackedPayment.OMITS_ALLOWANCE;
 import static org.offpay.ledger.PackedPayment.PAYEE_DISTANCE_SHIFT;
-import static org.offpay.ledger.PackedPayment.VARINT_BITS;
-import static org.offpay.ledger.PackedPayment.VARINT_MASK;
 import static org.offpay.ledger.api.Decision.PAYMENT_LENGTH;
 import static org.offpay.protocol.PaymentLayout.ALLOWANCE_ID_OFFSET;
 import static org.offpay.protocol.PaymentLayout.AMOUNT_OFFSET;
@@ -15,6 +12,7 @@ import static org.offpay.protocol.PaymentLayout.REQUEST_ID_OFFSET;
 import static org.offpay.protocol.PaymentLayout.SERIAL_OFFSET;
 
 import java.nio.ByteBuffer;
+import org.offpay.ledger.store.ByteCursor;
 import org.offpay.protocol.PayeeAddress;
 
 /** Reads the payments that a {@link LogEntryEncoder} wrote, in order. */
@@ -22,16 +20,14 @@ final class PaymentDecoder {
   private final boolean isPacked;
   private final long timeMillis;
   private final int count;
-  private final byte[] bytes;
-  private int position;
+  private final ByteCursor input;
 
   @SuppressWarnings("ByteBufferBackingArray") // The position includes the array offset.
   PaymentDecoder(int formatVersion, long timeMillis, ByteBuffer payments) {
     this.timeMillis = timeMillis;
     isPacked = formatVersion != LogEntryEncoder.PLAIN_FORMAT;
-    count = isPacked ? payments.getInt() : new PaymentView(payments).getCount();
-    bytes = payments.array();
-    position = payments.arrayOffset() + payments.position();
+    count = isPacked ? payments.getInt() : PaymentView.countPayments(payments.remaining());
+    input = new ByteCursor(payments.array(), payments.arrayOffset() + payments.position());
   }
 
   int getCount() {
@@ -47,8 +43,8 @@ final class PaymentDecoder {
       readFields(target, offset, 0, PAYMENT_LENGTH);
       return false;
     }
-    int start = position;
-    int header = (int) readVarint();
+    int start = input.getPosition();
+    int header = (int) input.readVarint();
     boolean omitsAllowance = (header & OMITS_ALLOWANCE) != 0;
     int payeeDistance = header >>> PAYEE_DISTANCE_SHIFT;
     readFields(target, offset, 0, ALLOWANCE_ID_OFFSET);
@@ -60,28 +56,20 @@ final class PaymentDecoder {
       readFields(target, offset, PAYEE_OFFSET, AMOUNT_OFFSET);
     } else {
       System.arraycopy(
-          bytes, start - payeeDistance, target, offset + PAYEE_OFFSET, PayeeAddress.LENGTH);
+          input.getArray(),
+          start - payeeDistance,
+          target,
+          offset + PAYEE_OFFSET,
+          PayeeAddress.LENGTH);
     }
-    LONG_FIELD.set(target, offset + SERIAL_OFFSET, readVarint());
-    LONG_FIELD.set(target, offset + AMOUNT_OFFSET, readVarint());
-    LONG_FIELD.set(target, offset + CREATED_AT_OFFSET, readVarint() ^ timeMillis);
+    PaymentView.setLong(target, offset + SERIAL_OFFSET, input.readVarint());
+    PaymentView.setLong(target, offset + AMOUNT_OFFSET, input.readVarint());
+    PaymentView.setLong(target, offset + CREATED_AT_OFFSET, input.readVarint() ^ timeMillis);
     readFields(target, offset, REQUEST_ID_OFFSET, PAYMENT_LENGTH);
     return omitsAllowance;
   }
 
   private void readFields(byte[] target, int offset, int fieldStart, int fieldEnd) {
-    System.arraycopy(bytes, position, target, offset + fieldStart, fieldEnd - fieldStart);
-    position += fieldEnd - fieldStart;
-  }
-
-  private long readVarint() {
-    long value = 0;
-    for (int shift = 0; ; shift += VARINT_BITS) {
-      byte next = bytes[position++];
-      value |= (long) (next & VARINT_MASK) << shift;
-      if (next >= 0) {
-        return value;
-      }
-    }
+    input.readBytes(target, offset + fieldStart, fieldEnd - fieldStart);
   }
 }

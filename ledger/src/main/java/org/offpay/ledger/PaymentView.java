@@ -1,25 +1,37 @@
 package org.offpay.ledger;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.protocol.PaymentLayout;
 
 /** Reads one payment after another from a batch, without decoding or allocating. */
 final class PaymentView {
-  private final ByteBuffer payments;
+  private static final VarHandle LONG_FIELD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle UINT16_FIELD =
+      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.BIG_ENDIAN);
+
+  private final byte[] payments;
   private int offset;
 
-  PaymentView(ByteBuffer payments) {
-    if (payments.remaining() % Decision.PAYMENT_LENGTH != 0) {
+  PaymentView(byte[] payments) {
+    this.payments = payments;
+  }
+
+  static int countPayments(int batchBytes) {
+    if (batchBytes % Decision.PAYMENT_LENGTH != 0) {
       throw new IllegalArgumentException(
-          "a batch of " + payments.remaining() + " bytes does not hold a whole number of payments");
+          "a batch of " + batchBytes + " bytes does not hold a whole number of payments");
     }
-    this.payments = payments.slice();
+    return batchBytes / Decision.PAYMENT_LENGTH;
   }
 
   int getCount() {
-    return payments.limit() / Decision.PAYMENT_LENGTH;
+    return countPayments(payments.length);
   }
 
   PaymentView moveTo(int index) {
@@ -48,36 +60,46 @@ final class PaymentView {
   }
 
   int getSigningKeyId() {
-    return Short.toUnsignedInt(payments.getShort(offset + PaymentLayout.SIGNED_LENGTH));
+    return (char) UINT16_FIELD.get(payments, offset + PaymentLayout.SIGNED_LENGTH);
   }
 
   long getLong(int fieldOffset) {
-    return payments.getLong(offset + fieldOffset);
+    return getLong(payments, offset + fieldOffset);
+  }
+
+  static long getLong(byte[] payments, int offset) {
+    return (long) LONG_FIELD.get(payments, offset);
   }
 
   byte getByte(int fieldOffset) {
-    return payments.get(offset + fieldOffset);
+    return payments[offset + fieldOffset];
   }
 
   void setLong(int fieldOffset, long value) {
-    payments.putLong(offset + fieldOffset, value);
+    setLong(payments, offset + fieldOffset, value);
+  }
+
+  static void setLong(byte[] payments, int offset, long value) {
+    LONG_FIELD.set(payments, offset, value);
   }
 
   void setByte(int fieldOffset, byte value) {
-    payments.put(offset + fieldOffset, value);
+    payments[offset + fieldOffset] = value;
   }
 
   /** Compares bodies, which are equal exactly if the payment ids are. Signatures may differ. */
   boolean hasBodyOf(byte[] record) {
-    return payments
-        .slice(offset, PaymentLayout.BODY_LENGTH)
-        .equals(ByteBuffer.wrap(record, FeedCodec.PAYMENT_OFFSET, PaymentLayout.BODY_LENGTH));
+    return Arrays.equals(
+        payments,
+        offset,
+        offset + PaymentLayout.BODY_LENGTH,
+        record,
+        FeedCodec.PAYMENT_OFFSET,
+        FeedCodec.PAYMENT_OFFSET + PaymentLayout.BODY_LENGTH);
   }
 
   byte[] copySignedPayment() {
-    byte[] signedPayment = new byte[PaymentLayout.SIGNED_LENGTH];
-    payments.get(offset, signedPayment);
-    return signedPayment;
+    return Arrays.copyOfRange(payments, offset, offset + PaymentLayout.SIGNED_LENGTH);
   }
 
   void encodeRecord(long packedDecision, byte[] record) {

@@ -2,7 +2,6 @@ package org.offpay.ledger;
 
 import static org.offpay.ledger.LiveAllowances.PREFETCH_COUNT;
 
-import java.nio.ByteBuffer;
 import java.util.BitSet;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.feed.FeedCodec;
@@ -20,7 +19,7 @@ final class Settlement {
   private final Feed feed;
   private final FraudEvidence evidence;
   private final byte[] decodedBytes = new byte[PREFETCH_COUNT * Decision.PAYMENT_LENGTH];
-  private final PaymentView decoded = new PaymentView(ByteBuffer.wrap(decodedBytes));
+  private final PaymentView decoded = new PaymentView(decodedBytes);
   private final boolean[] omitsAllowance = new boolean[PREFETCH_COUNT];
   private long paymentCount;
 
@@ -107,11 +106,13 @@ final class Settlement {
     if (allowance == null && isRetired(payment)) {
       return Decision.pack(Outcome.RETIRED);
     }
-    if (allowance != null && isAllowanceOmitted) {
-      allowance.writeIdAndKey(payment);
-    }
-    if (allowance == null || !allowance.matches(payment) || payment.getAmount() <= 0) {
+    if (allowance == null
+        || !(isAllowanceOmitted || allowance.matches(payment))
+        || payment.getAmount() <= 0) {
       return Decision.pack(Outcome.FORGED);
+    }
+    if (isAllowanceOmitted) {
+      allowance.writeIdAndKey(payment);
     }
     if (payment.getCreatedAtMillis() > allowance.expiresAtMillis) {
       return Decision.pack(Outcome.EXPIRED);

@@ -165,12 +165,12 @@ class SettlementTest {
 
   @Test
   void findStoredDecisions_copyConflictAndNewPayment_answersOnlyTheCopy() {
-    ByteBuffer batch =
+    byte[] batch =
         ByteBuffer.allocate(3 * Decision.PAYMENT_LENGTH)
             .put(first.bytes())
             .put(first.withFlippedBit(NONCE_OFFSET).bytes())
             .put(createNext(first, 1, 1).bytes())
-            .flip();
+            .array();
 
     assertThat(shard.ledger.findStoredDecisions(batch, shard.ledger.screenPayments(batch)))
         .containsExactly(
@@ -180,13 +180,13 @@ class SettlementTest {
   @Test
   void screenPayments_copyNewAndForgedPayments_matchesOnlyTheNewOne() {
     TestPayment next = createNext(first, 1, 1);
-    ByteBuffer batch =
+    byte[] batch =
         ByteBuffer.allocate(4 * Decision.PAYMENT_LENGTH)
             .put(first.bytes())
             .put(next.bytes())
             .put(next.withFlippedBit(PaymentLayout.ALLOWANCE_ID_OFFSET).bytes())
             .put(next.withFlippedBit(PaymentLayout.PAYEE_OFFSET - 1).bytes())
-            .flip();
+            .array();
 
     PaymentScreening screening = shard.ledger.tryScreenPayments(batch);
 

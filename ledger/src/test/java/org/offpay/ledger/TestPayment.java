@@ -53,7 +53,7 @@ record TestPayment(byte[] bytes) {
   }
 
   PaymentScreening screenOn(Ledger ledger) {
-    return ledger.screenPayments(ByteBuffer.wrap(bytes));
+    return ledger.screenPayments(bytes);
   }
 
   long getField(int offset) {

@@ -96,10 +96,11 @@ public final class ShardStore implements AutoCloseable {
   }
 
   /**
-   * Starts to merge the table files of the rows if many are new. Thread-safe, and does not block.
+   * Starts to merge the table files of the rows if many are new, and returns whether such a merge
+   * has finished since the last call. Thread-safe, and does not block.
    */
-  public void compactRowsIfDue() {
-    compactor.compactIfDue(rows.getWrittenBytes());
+  public boolean compactRowsIfDue() {
+    return compactor.compactIfDue(rows.getWrittenBytes());
   }
 
   /** Throws {@link StorageException} if a read or a background write has failed. */

@@ -42,6 +42,20 @@ class ArchiveTest extends StoreFixture {
   }
 
   @Test
+  void setArchiveCached_changedWithinSegments_keepsEveryRecord() throws IOException {
+    int stepCount = 12;
+    // More than the ring holds, so that each step reaches the files.
+    long stepRecordCount = 185;
+    for (int step = 0; step < stepCount; step++) {
+      store.setArchiveCached(step % 2 == 0);
+      appendRecords(step * stepRecordCount, (step + 1) * stepRecordCount);
+    }
+    restoreSnapshot(saveSnapshot());
+
+    verifyRecords(0, stepCount * stepRecordCount);
+  }
+
+  @Test
   void readAndIndexes_concurrentWithWriter_seeEveryEarlierWrite() {
     AtomicLong endPosition = new AtomicLong(1);
     appendRecords(0, 1);

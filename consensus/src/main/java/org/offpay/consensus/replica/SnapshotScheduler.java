@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.offpay.consensus.GroupOptions;
 import org.offpay.consensus.ReplicaUnavailableException;
@@ -19,13 +20,13 @@ final class SnapshotScheduler {
 
   private final ReplicaContext context;
   private final JraftNode node;
-  private final Runnable idleListener;
+  private final BooleanSupplier idleListener;
   private final Queue<CompletableFuture<Void>> requests = new ArrayBlockingQueue<>(64);
   private final IdleSnapshotTrigger idleTrigger = new IdleSnapshotTrigger();
   private volatile boolean isSaving;
   private long lastStartNanos = System.nanoTime();
 
-  SnapshotScheduler(ReplicaContext context, JraftNode node, Runnable idleListener) {
+  SnapshotScheduler(ReplicaContext context, JraftNode node, BooleanSupplier idleListener) {
     this.idleListener = idleListener;
     this.context = context;
     this.node = node;
@@ -53,14 +54,17 @@ final class SnapshotScheduler {
     boolean isIntervalOver =
         replayCost > 0
             && System.nanoTime() - lastStartNanos >= options.snapshotInterval().toNanos();
-    boolean isIdle = idleTrigger.checkReplayCost(replayCost, System.nanoTime()) && !isLogNeeded;
-    if (!isSaving && (isDue || isIdle || isIntervalOver || !requests.isEmpty())) {
+    boolean isBurstOver = idleTrigger.checkReplayCost(replayCost, System.nanoTime());
+    boolean isIdle = idleTrigger.isIdle(System.nanoTime()) && !isLogNeeded;
+    if (!isSaving
+        && (isDue
+            || isIntervalOver
+            || !requests.isEmpty()
+            || (isIdle && (isBurstOver || idleListener.getAsBoolean())))) {
       isSaving = true;
       lastStartNanos = System.nanoTime();
       List<CompletableFuture<Void>> served = drainRequests();
       context.workers().execute(() -> node.snapshot(status -> finishSnapshot(served, status)));
-    } else if (!isSaving && idleTrigger.isIdle(System.nanoTime())) {
-      idleListener.run();
     }
   }
 

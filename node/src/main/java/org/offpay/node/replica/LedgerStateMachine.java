@@ -128,11 +128,12 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
   }
 
   @Override
-  public void onIdle() {
+  public boolean onIdle() {
     try {
-      store.compactRowsIfDue();
+      return store.compactRowsIfDue();
     } catch (StorageException | RejectedExecutionException e) {
       LOGGER.debug("The store of shard {} is being replaced, or has failed", shard, e);
+      return false;
     }
   }
 

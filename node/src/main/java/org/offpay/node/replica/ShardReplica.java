@@ -133,7 +133,7 @@ public final class ShardReplica implements AutoCloseable {
           requireLeader();
           byte[] copy = new byte[payments.remaining()];
           payments.get(copy);
-          return screenPayments(ByteBuffer.wrap(copy))
+          return screenPayments(copy)
               .thenCompose(screening -> decideScreenedPayments(copy, screening));
         });
   }
@@ -198,8 +198,8 @@ public final class ShardReplica implements AutoCloseable {
         state.outboxAgeMillis());
   }
 
-  private CompletableFuture<PaymentScreening> screenPayments(ByteBuffer payments) {
-    boolean isSmall = payments.remaining() <= MAX_INLINE_CHECK_PAYMENTS * Decision.PAYMENT_LENGTH;
+  private CompletableFuture<PaymentScreening> screenPayments(byte[] payments) {
+    boolean isSmall = payments.length <= MAX_INLINE_CHECK_PAYMENTS * Decision.PAYMENT_LENGTH;
     PaymentScreening screening =
         isSmall ? stateMachine.getLedger().tryScreenPayments(payments) : null;
     return screening != null
@@ -213,8 +213,7 @@ public final class ShardReplica implements AutoCloseable {
         screening.possibleCopyIndexes().isEmpty()
             ? CompletableFuture.completedFuture(new long[payments.length / Decision.PAYMENT_LENGTH])
             : readLedger(
-                ledger -> ledger.findStoredDecisions(ByteBuffer.wrap(payments), screening),
-                resources.copyExecutor);
+                ledger -> ledger.findStoredDecisions(payments, screening), resources.copyExecutor);
     return storedDecisions.thenCompose(
         decisions -> proposer.submitPayments(payments, decisions, screening.matchingIndexes()));
   }

@@ -104,7 +104,7 @@ public final class WarmUp {
         payer ->
             payer.appendPayment(
                 payments, serial, payers.get(random.nextInt(PAYER_COUNT)).wallet()));
-    BitSet matchingIndexes = ledger.screenPayments(payments.flip()).matchingIndexes();
+    BitSet matchingIndexes = ledger.screenPayments(batch).matchingIndexes();
     List<byte[]> seal = List.of(ShardCodec.encodeRequest(new SealOutbox(0)));
     LogEntryEncoder entry = startEntry(seal, PAYER_COUNT);
     for (int index = 0; index < PAYER_COUNT; index++) {
@@ -112,7 +112,7 @@ public final class WarmUp {
     }
     ledger.apply(entry.finishEntry());
     if (serial % COPY_INTERVAL == COPY_INTERVAL - 1) {
-      ledger.findStoredDecisions(payments, ledger.screenPayments(payments));
+      ledger.findStoredDecisions(batch, ledger.screenPayments(batch));
     }
   }
 

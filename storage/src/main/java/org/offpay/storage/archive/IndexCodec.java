@@ -1,8 +1,8 @@
 package org.offpay.storage.archive;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.function.LongConsumer;
+import org.offpay.ledger.store.ByteCursor;
 
 /**
  * The rows of both archive indexes. A key is a wallet id and a second number. A posting row holds
@@ -10,7 +10,6 @@ import java.util.function.LongConsumer;
  */
 final class IndexCodec {
   static final int KEY_LENGTH = 2 * Long.BYTES;
-  static final int MAX_VARINT_LENGTH = 10;
 
   private IndexCodec() {}
 
@@ -29,41 +28,21 @@ final class IndexCodec {
   }
 
   static byte[] encodePositions(long[] positions, int fromIndex, int toIndex) {
-    byte[] encoded = new byte[(toIndex - fromIndex) * MAX_VARINT_LENGTH];
-    int length = 0;
+    ByteCursor encoded =
+        new ByteCursor(new byte[(toIndex - fromIndex) * ByteCursor.MAX_VARINT_LENGTH], 0);
     long previous = 0;
     for (int index = fromIndex; index < toIndex; index++) {
-      length = writeVarint(positions[index] - previous, encoded, length);
+      encoded.writeVarint(positions[index] - previous);
       previous = positions[index];
     }
-    return Arrays.copyOf(encoded, length);
+    return encoded.copyWrittenBytes();
   }
 
   static void decodePositions(byte[] encoded, LongConsumer consumer) {
     long position = 0;
-    for (ByteBuffer deltas = ByteBuffer.wrap(encoded); deltas.hasRemaining(); ) {
-      position += readVarint(deltas);
+    for (ByteCursor deltas = new ByteCursor(encoded, 0); deltas.hasRemaining(); ) {
+      position += deltas.readVarint();
       consumer.accept(position);
-    }
-  }
-
-  /** Writes unsigned LEB128, and returns the offset after it. */
-  static int writeVarint(long value, byte[] target, int offset) {
-    for (; value >= 0x80; value >>>= 7) {
-      target[offset++] = (byte) (value | 0x80);
-    }
-    target[offset] = (byte) value;
-    return offset + 1;
-  }
-
-  static long readVarint(ByteBuffer source) {
-    long value = 0;
-    for (int shift = 0; ; shift += 7) {
-      byte part = source.get();
-      value |= (part & 0x7FL) << shift;
-      if (part >= 0) {
-        return value;
-      }
     }
   }
 

@@ -11,8 +11,11 @@ import org.offpay.disk.FileChecksum;
 
 /** Writes one new segment and computes its checksum, so that a snapshot need not read it back. */
 final class SegmentWriter implements Closeable {
-  /** Spreads writeback evenly, because a burst at a snapshot would delay the Raft log's fsync. */
-  private static final long SYNC_INTERVAL_BYTES = 4 << 20;
+  /**
+   * Spreads writeback as evenly as direct I/O does. A larger burst would delay the leader's log
+   * behind its followers' on a slow disk, and it would resign.
+   */
+  private static final long SYNC_INTERVAL_BYTES = 512 << 10;
 
   /**
    * The page cache serves late copies of recent payments, but above about 90,000 records a second

@@ -1,8 +1,8 @@
 package org.offpay.storage.archive;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.offpay.ledger.store.ByteCursor;
 import org.offpay.storage.engine.SortedFileWriter;
 
 /**
@@ -42,26 +42,27 @@ final class SerialRows {
     for (int start = fromIndex; start < toIndex; ) {
       int end = findBlockEnd(serials, start, toIndex);
       int keyIndex = findMaxIndex(serials, start, end);
-      byte[] value = new byte[(end - start) * (1 + IndexCodec.MAX_VARINT_LENGTH)];
-      int length = IndexCodec.writeVarint(positions[keyIndex], value, 0);
+      ByteCursor value =
+          new ByteCursor(new byte[(end - start) * (1 + ByteCursor.MAX_VARINT_LENGTH)], 0);
+      value.writeVarint(positions[keyIndex]);
       for (int index = start; index < end; index++) {
         if (index != keyIndex) {
-          value[length] = (byte) serials[index];
-          length = IndexCodec.writeVarint(positions[index], value, length + 1);
+          value.writeByte((byte) serials[index]);
+          value.writeVarint(positions[index]);
         }
       }
-      writer.writeRow(IndexCodec.encodeKey(payer, serials[keyIndex]), Arrays.copyOf(value, length));
+      writer.writeRow(IndexCodec.encodeKey(payer, serials[keyIndex]), value.copyWrittenBytes());
       start = end;
     }
   }
 
   static void decodeRow(byte[] key, byte[] value, EntryVisitor visitor) {
     long keySerial = IndexCodec.decodeKeyNumber(key);
-    ByteBuffer entries = ByteBuffer.wrap(value);
-    visitor.visitEntry(keySerial, IndexCodec.readVarint(entries));
+    ByteCursor entries = new ByteCursor(value, 0);
+    visitor.visitEntry(keySerial, entries.readVarint());
     while (entries.hasRemaining()) {
-      long serial = (keySerial & ~BLOCK_MASK) | Byte.toUnsignedLong(entries.get());
-      visitor.visitEntry(serial, IndexCodec.readVarint(entries));
+      long serial = (keySerial & ~BLOCK_MASK) | Byte.toUnsignedLong(entries.readByte());
+      visitor.visitEntry(serial, entries.readVarint());
     }
   }
 

@@ -96,8 +96,9 @@ public final class DiskRowStore implements RowStore {
   }
 
   private void writeGeneration(RowGeneration generation) {
+    long sizeBytes = generation.getSizeBytes();
     generation.writeTo(database);
-    writtenBytes.addAndGet(generation.getSizeBytes());
+    writtenBytes.addAndGet(sizeBytes);
   }
 
   private RowGeneration getWritableGeneration() {

@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.offpay.storage.engine.SortedFileWriter;
 
 /**
  * Packed rows with a hash index for lookups. Most tables are never scanned, so a key enters the
@@ -68,8 +67,8 @@ final class IndexedRows {
     return rows.getSizeBytes() + (long) rowsBySlot.size() * INDEX_BYTES_PER_KEY;
   }
 
-  void writeSorted(SortedFileWriter writer) {
-    rows.writeSorted(writer);
+  PackedRows getRows() {
+    return rows;
   }
 
   private int findRow(byte[] key) {

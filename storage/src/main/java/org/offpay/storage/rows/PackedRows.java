@@ -39,6 +39,13 @@ final class PackedRows {
     return rowCount++;
   }
 
+  /** Appends all rows of {@code other}. */
+  void addAll(PackedRows other) {
+    for (int row = 0; row < other.rowCount; row++) {
+      addRow(other.getKey(row), other.getValue(row).orElse(null));
+    }
+  }
+
   long getSizeBytes() {
     return byteCount + (long) rowCount * OFFSETS_PER_ROW * Integer.BYTES;
   }

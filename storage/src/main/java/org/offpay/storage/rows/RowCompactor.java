@@ -1,5 +1,6 @@
 package org.offpay.storage.rows;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.offpay.storage.engine.BackgroundWriter;
 import org.offpay.storage.engine.Database;
 import org.offpay.storage.engine.StoreHealth;
@@ -17,6 +18,7 @@ public final class RowCompactor implements AutoCloseable {
   private final Database database;
   private final long checkIntervalBytes;
   private final BackgroundWriter writer;
+  private final AtomicBoolean hasCompacted = new AtomicBoolean();
   private long checkedBytes;
 
   public RowCompactor(Database database, long checkIntervalBytes, StoreHealth health) {
@@ -25,8 +27,11 @@ public final class RowCompactor implements AutoCloseable {
     writer = new BackgroundWriter("store-compactor", health);
   }
 
-  /** {@code writtenBytes} counts the rows that the store has written since it was opened. */
-  public synchronized void compactIfDue(long writtenBytes) {
+  /**
+   * {@code writtenBytes} counts the rows that the store has written since it was opened. Returns
+   * whether a compaction has finished since the last call.
+   */
+  public synchronized boolean compactIfDue(long writtenBytes) {
     if (writtenBytes - checkedBytes >= checkIntervalBytes) {
       checkedBytes = writtenBytes;
       writer.submitWrite(
@@ -34,9 +39,11 @@ public final class RowCompactor implements AutoCloseable {
           () -> {
             if (database.getUnmergedShare(Table.ROWS) >= MIN_UNMERGED_SHARE) {
               database.compactTable(Table.ROWS);
+              hasCompacted.set(true);
             }
           });
     }
+    return hasCompacted.getAndSet(false);
   }
 
   @Override

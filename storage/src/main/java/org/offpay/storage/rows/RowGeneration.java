@@ -25,8 +25,14 @@ final class RowGeneration {
     return overlay.getSizeBytes() + deferredRows.getSizeBytes();
   }
 
+  /** Writes a single file, because each file is a sorted run that compaction must merge. */
   void writeTo(Database database) {
-    database.ingestRows(Table.ROWS, overlay::writeSorted);
-    database.ingestRows(Table.ROWS, deferredRows::writeSorted);
+    PackedRows rows = overlay.getRows();
+    if (deferredRows.getSizeBytes() > 0) {
+      // Other threads still read the overlay, but never the deferred rows.
+      deferredRows.addAll(rows);
+      rows = deferredRows;
+    }
+    database.ingestRows(Table.ROWS, rows::writeSorted);
   }
 }

@@ -37,9 +37,9 @@ public final class FeedCodec {
 
   /** Overwrites {@code record} with the signed payment at {@code offset} and its decision. */
   public static void encodePayment(
-      long packedDecision, ByteBuffer payments, int offset, byte[] record) {
+      long packedDecision, byte[] payments, int offset, byte[] record) {
     ByteBuffer.wrap(record).put((byte) PAYMENT_TAG).putLong(packedDecision);
-    payments.get(offset, record, PAYMENT_OFFSET, PaymentLayout.SIGNED_LENGTH);
+    System.arraycopy(payments, offset, record, PAYMENT_OFFSET, PaymentLayout.SIGNED_LENGTH);
   }
 
   /** Returns the packed decision in a payment's record. */
@@ -59,7 +59,7 @@ public final class FeedCodec {
       Decision decision = payment.decision();
       long packed =
           Decision.pack(decision.outcome(), decision.signingKeyId(), decision.decidedAtMillis());
-      encodePayment(packed, ByteBuffer.wrap(payment.signedPayment()), 0, record);
+      encodePayment(packed, payment.signedPayment(), 0, record);
     } else {
       ByteBuffer.wrap(record)
           .put((byte) EVENT_TYPES.indexOf(event.getClass()))
