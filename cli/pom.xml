@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.offpay</groupId>
     <artifactId>offpay-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>offpay-cli</artifactId>
   <description>The offpay command</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.offpay</groupId>
     <artifactId>offpay-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>offpay-ledger</artifactId>
   <description>The deterministic state machine of one shard</description>
