@@ -24,6 +24,6 @@ public record GroupOptions(
 
   /** Uses the production snapshot triggers. */
   public GroupOptions(int groupId, Path directory, Membership membership) {
-    this(groupId, directory, membership, 256L << 20, Duration.ofMinutes(10));
+    this(groupId, directory, membership, 128L << 20, Duration.ofMinutes(10));
   }
 }

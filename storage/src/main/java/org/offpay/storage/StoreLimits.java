@@ -13,6 +13,6 @@ public record StoreLimits(
     int indexGenerationEntries,
     int archiveChunkRecords,
     long segmentBytes) {
-  /** An index generation holds over half of the payments of a Raft snapshot interval. */
+  /** An index generation holds the payments of a whole Raft snapshot interval. */
   public static final StoreLimits DEFAULT = new StoreLimits(24 << 20, 1_200_000, 4096, 64 << 20);
 }

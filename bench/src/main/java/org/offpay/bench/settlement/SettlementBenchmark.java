@@ -52,7 +52,7 @@ public final class SettlementBenchmark {
           "allowance_issues_per_s",
           "invalid_fractions");
 
-  private static final int MAX_STREAM_COUNT = 4;
+  private static final int MAX_STREAM_COUNT = 8;
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(5);
 
   private final Workload workload;
