@@ -70,7 +70,7 @@ class RaftHostTest {
   }
 
   private static Member startMember(TlsCluster cluster, int nodeId, int groupId) {
-    ValueListStateMachine stateMachine = new ValueListStateMachine();
+    ValueListStateMachine stateMachine = new ValueListStateMachine(RaftGroup.FIRST_ENTRY_FORMAT);
     GroupOptions options = cluster.createOptions(nodeId, groupId);
     return new Member(cluster.hosts.get(nodeId).startGroup(options, stateMachine), stateMachine);
   }

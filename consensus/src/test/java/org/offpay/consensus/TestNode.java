@@ -28,6 +28,9 @@ final class TestNode {
   volatile Duration clockOffset = Duration.ZERO;
   volatile NodeProcess process;
 
+  /** Takes effect at the next start. */
+  volatile int latestEntryFormat = RaftGroup.FIRST_ENTRY_FORMAT;
+
   /** What one start of the node creates. */
   record NodeProcess(
       RaftHost host,
@@ -52,7 +55,7 @@ final class TestNode {
                 this::syncData,
                 () -> cluster.recordDirectory));
     cluster.network.attachHost(id, host);
-    ValueListStateMachine stateMachine = new ValueListStateMachine();
+    ValueListStateMachine stateMachine = new ValueListStateMachine(latestEntryFormat);
     GroupOptions options =
         new GroupOptions(
             GROUP_ID,

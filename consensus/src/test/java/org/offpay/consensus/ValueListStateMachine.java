@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.offpay.consensus.format.FileIo;
 
 /** Appends the first 8 bytes of each entry to a list. Snapshots hold one file per 100 values. */
@@ -24,10 +26,22 @@ final class ValueListStateMachine implements ReplicatedStateMachine<ValueListSta
 
   final Gate applyGate = new Gate();
   final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  final AtomicInteger idleCallCount = new AtomicInteger();
+  final AtomicBoolean needsIdleSnapshot = new AtomicBoolean();
   private final List<Long> values = new ArrayList<>();
+  private final int latestEntryFormat;
+
+  ValueListStateMachine(int latestEntryFormat) {
+    this.latestEntryFormat = latestEntryFormat;
+  }
 
   synchronized List<Long> getValues() {
     return List.copyOf(values);
+  }
+
+  @Override
+  public int getLatestEntryFormat() {
+    return latestEntryFormat;
   }
 
   @Override
@@ -73,6 +87,12 @@ final class ValueListStateMachine implements ReplicatedStateMachine<ValueListSta
 
   @Override
   public void onLeaderStop() {}
+
+  @Override
+  public boolean onIdle() {
+    idleCallCount.incrementAndGet();
+    return needsIdleSnapshot.getAndSet(false);
+  }
 
   @Override
   public void onFailure(Throwable cause) {
