@@ -182,3 +182,43 @@ No fault test has changed. `ShardClientTest` uses a slower leader and a longer t
 send window's longer target; its assertions are the same. Two tests had become weaker, and were restored in 56c54e2.
 `WritePacerTest` had doubled the interval at which writes never wait, although only uploads need that. `ListenersTest`
 accepted 128 to 512 connections on a loop, and passed even if a connection never lost the weight of a new one.
+
+## Release 0.4.0
+
+The check was repeated after a review of every change since 8548032, on a shared 32-core machine, with one run each. The
+runs used f5ad0fc unless stated. The scripted client and the scenario of finding 9 were not repeated.
+
+| Check | Result |
+|---|---|
+| Campaign, seeds 1 to 8 | 224 faults, 3,050,865 uploads, 368,638 settlements, 194,776 reads, no violation |
+| The same on the production code of 1eec512 | 224 faults, 368,654 settlements, no violation |
+| Mutations | 5 of 5 detected |
+| Ledger simulation | 10,000 seeds pass |
+| Rolling upgrade from 0.3.0, nodes first and gateways first | 1,920,000 uploads each, no violation |
+| 1.5 million wallets, then a kill, a wipe and six pauses, with 30% late copies | 800,000 uploads, no violation |
+| Overloaded gateways and a 3 s outage, with 0.3.0 nodes and with 0.4.0 nodes | 600,000 uploads each, the longest 25.2 and 23.9 s, no violation |
+
+**Upgrades.** A script read each entry's format from all nine Raft logs. Every entry had format 1 until the last node started
+as 0.4.0, also while that node was down across an election, and after it returned as 0.3.0. From the switch on, every
+entry had format 2, also after a leader was killed. On that data a 0.3.0 node keeps running, but its replicas fail with
+`unknown log entry format version 2`. After all three nodes had run 0.3.0 twice and then 0.4.0 again, `offpay audit --full`
+passed with unchanged totals.
+
+**Feeds.** The audit's digest covers rows, so the archive files were compared separately. Their bytes can differ, because
+replicas do not always share the same extensions between records. The decoded records were equal on all replicas of
+all four clusters, as far as each had flushed them.
+
+### Findings
+
+No wrong answer, lost data or divergence. Two effects of the cache lookup before a refusal were found by reading:
+
+10. **A silent cache node can delay a refusal by up to 2 s**, and with it the request's other verdicts and the spooling of
+    refused packets whose sender hung up.
+11. **An upload that this lookup answers still counts as refused** in `offpay.gateway.uploads`, if the gateway was overloaded.
+
+### Changed tests
+
+No fault test has changed, and no test is weaker. The simulation now draws each entry's format, so a seed gives another
+schedule than before. `EntryFormatTest` and one case of `SnapshotTest` were added in 64b2a19. Eight more mutations, of the
+negotiation, the idle snapshot, the restored payer key, the cache lookups, the cache policy switch and the single table
+file, each failed a test. Only the upgrades above check that a node selects format 2 and keeps it while a member is down.
