@@ -79,6 +79,29 @@ class NodeServerTest {
   }
 
   @Test
+  void decidePayments_allReplicasOfThisRelease_packsTheLog() {
+    // A follower that has applied a payment has also reported its format.
+    settlePayments(0, 1);
+    waitUntil(
+        () ->
+            Stream.of(0, 1, 2)
+                .allMatch(
+                    node ->
+                        nodes.getStatus(node).findReplica(0).orElseThrow().paymentCount() == 1));
+    settlePayments(1, 2);
+
+    settlePayments(2, 4_000);
+
+    long longestLogBytes =
+        Stream.of(0, 1, 2)
+            .map(
+                node ->
+                    DiskUsage.sumFileSizes(nodes.getDataDirectory(node), "shard-0/raft/*/log/**"))
+            .reduce(0L, Math::max);
+    assertThat(longestLogBytes / 4_000).isBetween(100L, 150L);
+  }
+
+  @Test
   void start_dataDirectoryInUseOrOfAnotherNode_isRefused() {
     assertThatThrownBy(() -> NodeServer.start(nodes.getDirectory(3), nodes.getDataDirectory(2)))
         .hasMessageContaining("in use by another node process");
