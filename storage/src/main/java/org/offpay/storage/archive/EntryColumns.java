@@ -1,50 +1,51 @@
 package org.offpay.storage.archive;
 
-import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Append-only index entries, one primitive array per field. One writer, lock-free readers. */
+/**
+ * Append-only index entries with a fixed number of fields. They are stored in small pages, because
+ * growing one large array would stall the apply thread. One writer, lock-free readers.
+ */
 final class EntryColumns {
-  private static final int GROWTH_FACTOR = 4;
-  private static final int MAX_TOTAL_GROWTH = 1024;
-
-  /** The published entries, which never change. The columns may be longer than {@code count}. */
-  record Prefix(int count, long[][] columns) {}
+  private static final int PAGE_BITS = 10;
+  private static final int PAGE_MASK = (1 << PAGE_BITS) - 1;
 
   private final AtomicInteger count = new AtomicInteger();
-  private final int maxCount;
-  private volatile long[][] columns;
+  private final int columnCount;
+
+  /** A page holds its entries' first fields, then their second fields, and so on. */
+  private final long[][] pages;
 
   EntryColumns(int columnCount, int maxCount) {
-    this.maxCount = maxCount;
-    columns = new long[columnCount][maxCount / MAX_TOTAL_GROWTH + 1];
+    this.columnCount = columnCount;
+    pages = new long[(maxCount >>> PAGE_BITS) + 1][];
   }
 
+  /** Returns the number of published entries, which never change. */
   int getCount() {
     return count.get();
   }
 
-  /** Returns the columns, in which the writer sets index {@link #getCount}. */
-  long[][] reserveEntry() {
-    long[][] current = columns;
-    if (count.getPlain() == current[0].length) {
-      int capacity = Math.min(maxCount, GROWTH_FACTOR * current[0].length);
-      current =
-          Arrays.stream(current)
-              .map(column -> Arrays.copyOf(column, capacity))
-              .toArray(long[][]::new);
-      columns = current;
-    }
-    return current;
+  /** {@code index} must be below a result of {@link #getCount} that happened before. */
+  long getField(int index, int column) {
+    return pages[index >>> PAGE_BITS][getOffset(index, column)];
   }
 
-  /** Makes the reserved entry visible to readers. */
+  /** Sets a field of the entry that follows the published ones. */
+  void setNextField(int column, long value) {
+    int index = count.getPlain();
+    if (pages[index >>> PAGE_BITS] == null) {
+      pages[index >>> PAGE_BITS] = new long[columnCount << PAGE_BITS];
+    }
+    pages[index >>> PAGE_BITS][getOffset(index, column)] = value;
+  }
+
+  /** Makes the next entry visible to readers. */
   void publishEntry() {
     count.lazySet(count.getPlain() + 1);
   }
 
-  Prefix getPrefix() {
-    // The count is read first, so that the columns hold at least that many entries.
-    return new Prefix(count.get(), columns);
+  private static int getOffset(int index, int column) {
+    return (column << PAGE_BITS) | (index & PAGE_MASK);
   }
 }
