@@ -3,22 +3,26 @@ package org.offpay.storage.archive;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Append-only index entries with a fixed number of fields. They are stored in small pages, because
+ * Append-only index entries with a fixed number of fields. They are stored in pages, because
  * growing one large array would stall the apply thread. One writer, lock-free readers.
  */
 final class EntryColumns {
-  private static final int PAGE_BITS = 10;
-  private static final int PAGE_MASK = (1 << PAGE_BITS) - 1;
+  /**
+   * A page fills one of the node's G1 regions of 4 MiB, so the collector never copies it and frees
+   * it early. See journal/settlement-tier.md.
+   */
+  private static final int PAGE_FIELD_COUNT = ((4 << 20) - 64) / Long.BYTES;
 
   private final AtomicInteger count = new AtomicInteger();
   private final int columnCount;
 
-  /** A page holds its entries' first fields, then their second fields, and so on. */
+  private final int pageLength;
   private final long[][] pages;
 
   EntryColumns(int columnCount, int maxCount) {
     this.columnCount = columnCount;
-    pages = new long[(maxCount >>> PAGE_BITS) + 1][];
+    pageLength = Math.min(PAGE_FIELD_COUNT, maxCount * columnCount);
+    pages = new long[maxCount * columnCount / PAGE_FIELD_COUNT + 1][];
   }
 
   /** Returns the number of published entries, which never change. */
@@ -28,24 +32,22 @@ final class EntryColumns {
 
   /** {@code index} must be below a result of {@link #getCount} that happened before. */
   long getField(int index, int column) {
-    return pages[index >>> PAGE_BITS][getOffset(index, column)];
+    int field = index * columnCount + column;
+    return pages[field / PAGE_FIELD_COUNT][field % PAGE_FIELD_COUNT];
   }
 
   /** Sets a field of the entry that follows the published ones. */
   void setNextField(int column, long value) {
-    int index = count.getPlain();
-    if (pages[index >>> PAGE_BITS] == null) {
-      pages[index >>> PAGE_BITS] = new long[columnCount << PAGE_BITS];
+    int field = count.getPlain() * columnCount + column;
+    int page = field / PAGE_FIELD_COUNT;
+    if (pages[page] == null) {
+      pages[page] = new long[pageLength];
     }
-    pages[index >>> PAGE_BITS][getOffset(index, column)] = value;
+    pages[page][field % PAGE_FIELD_COUNT] = value;
   }
 
   /** Makes the next entry visible to readers. */
   void publishEntry() {
     count.lazySet(count.getPlain() + 1);
-  }
-
-  private static int getOffset(int index, int column) {
-    return (column << PAGE_BITS) | (index & PAGE_MASK);
   }
 }
