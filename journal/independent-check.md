@@ -192,6 +192,7 @@ runs used f5ad0fc unless stated. The scripted client and the scenario of finding
 |---|---|
 | Campaign, seeds 1 to 8 | 224 faults, 3,050,865 uploads, 368,638 settlements, 194,776 reads, no violation |
 | The same on the production code of 1eec512 | 224 faults, 368,654 settlements, no violation |
+| The same on f16a44c, with paged index entries | 224 faults, 3,050,865 uploads, 368,743 settlements, no violation |
 | Mutations | 5 of 5 detected |
 | Ledger simulation | 10,000 seeds pass |
 | Rolling upgrade from 0.3.0, nodes first and gateways first | 1,920,000 uploads each, no violation |
@@ -221,4 +222,5 @@ No wrong answer, lost data or divergence. Two effects of the cache lookup before
 No fault test has changed, and no test is weaker. The simulation now draws each entry's format, so a seed gives another
 schedule than before. `EntryFormatTest` and one case of `SnapshotTest` were added in 64b2a19. Eight more mutations, of the
 negotiation, the idle snapshot, the restored payer key, the cache lookups, the cache policy switch and the single table
-file, each failed a test. Only the upgrades above check that a node selects format 2 and keeps it while a member is down.
+file, each failed a test. `NodeServerTest` covers the selection of format 2: with format 1 forced, it fails at 238 log
+bytes per payment against a limit of 150. Only the upgrades above check that a node keeps format 2 while a member is down.
