@@ -1,53 +1,50 @@
 package org.offpay.storage.archive;
 
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/**
- * Append-only index entries with a fixed number of fields. They are stored in pages, because
- * growing one large array would stall the apply thread. One writer, lock-free readers.
- */
+/** Append-only index entries, one primitive array per field. One writer, lock-free readers. */
 final class EntryColumns {
-  /**
-   * A page fills one of the node's G1 regions of 4 MiB, so the collector never copies it and frees
-   * it early. See journal/settlement-tier.md.
-   */
-  private static final int PAGE_FIELD_COUNT = ((4 << 20) - 64) / Long.BYTES;
+  private static final int GROWTH_FACTOR = 4;
+  private static final int MAX_TOTAL_GROWTH = 1024;
+
+  /** The published entries, which never change. The columns may be longer than {@code count}. */
+  record Prefix(int count, long[][] columns) {}
 
   private final AtomicInteger count = new AtomicInteger();
-  private final int columnCount;
-
-  private final int pageLength;
-  private final long[][] pages;
+  private final int maxCount;
+  private volatile long[][] columns;
 
   EntryColumns(int columnCount, int maxCount) {
-    this.columnCount = columnCount;
-    pageLength = Math.min(PAGE_FIELD_COUNT, maxCount * columnCount);
-    pages = new long[maxCount * columnCount / PAGE_FIELD_COUNT + 1][];
+    this.maxCount = maxCount;
+    columns = new long[columnCount][maxCount / MAX_TOTAL_GROWTH + 1];
   }
 
-  /** Returns the number of published entries, which never change. */
   int getCount() {
     return count.get();
   }
 
-  /** {@code index} must be below a result of {@link #getCount} that happened before. */
-  long getField(int index, int column) {
-    int field = index * columnCount + column;
-    return pages[field / PAGE_FIELD_COUNT][field % PAGE_FIELD_COUNT];
-  }
-
-  /** Sets a field of the entry that follows the published ones. */
-  void setNextField(int column, long value) {
-    int field = count.getPlain() * columnCount + column;
-    int page = field / PAGE_FIELD_COUNT;
-    if (pages[page] == null) {
-      pages[page] = new long[pageLength];
+  /** Returns the columns, in which the writer sets index {@link #getCount}. */
+  long[][] reserveEntry() {
+    long[][] current = columns;
+    if (count.getPlain() == current[0].length) {
+      int capacity = Math.min(maxCount, GROWTH_FACTOR * current[0].length);
+      current =
+          Arrays.stream(current)
+              .map(column -> Arrays.copyOf(column, capacity))
+              .toArray(long[][]::new);
+      columns = current;
     }
-    pages[page][field % PAGE_FIELD_COUNT] = value;
+    return current;
   }
 
-  /** Makes the next entry visible to readers. */
+  /** Makes the reserved entry visible to readers. */
   void publishEntry() {
     count.lazySet(count.getPlain() + 1);
+  }
+
+  Prefix getPrefix() {
+    // The count is read first, so that the columns hold at least that many entries.
+    return new Prefix(count.get(), columns);
   }
 }

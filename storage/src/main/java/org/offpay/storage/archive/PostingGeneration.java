@@ -18,8 +18,10 @@ final class PostingGeneration {
   }
 
   void addEntry(long wallet, long position) {
-    entries.setNextField(WALLET, wallet);
-    entries.setNextField(POSITION, position);
+    long[][] columns = entries.reserveEntry();
+    int index = entries.getCount();
+    columns[WALLET][index] = wallet;
+    columns[POSITION][index] = position;
     entries.publishEntry();
   }
 
@@ -29,18 +31,20 @@ final class PostingGeneration {
 
   /** Scans linearly: statements are rare, and an index would cost the apply thread cache misses. */
   void visitPositions(long wallet, LongConsumer consumer) {
-    int count = entries.getCount();
-    for (int index = 0; index < count; index++) {
-      if (entries.getField(index, WALLET) == wallet) {
-        consumer.accept(entries.getField(index, POSITION));
+    EntryColumns.Prefix prefix = entries.getPrefix();
+    long[] wallets = prefix.columns()[WALLET];
+    for (int index = 0; index < prefix.count(); index++) {
+      if (wallets[index] == wallet) {
+        consumer.accept(prefix.columns()[POSITION][index]);
       }
     }
   }
 
   /** Keys each row by its last position, so that a seek finds the row that holds a position. */
   void writeSorted(SortedFileWriter writer) {
-    WalletGroups groups = new WalletGroups(entries, WALLET);
-    long[] sortedPositions = groups.arrangeColumn(POSITION);
+    EntryColumns.Prefix prefix = entries.getPrefix();
+    WalletGroups groups = new WalletGroups(prefix.columns()[WALLET], prefix.count());
+    long[] sortedPositions = groups.arrangeColumn(prefix.columns()[POSITION]);
     groups.visitGroups(
         (wallet, fromIndex, toIndex) -> {
           for (int start = fromIndex; start < toIndex; start += MAX_POSITIONS_PER_ROW) {

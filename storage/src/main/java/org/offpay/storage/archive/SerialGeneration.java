@@ -20,40 +20,41 @@ final class SerialGeneration {
   private volatile HashTable table;
 
   /**
-   * An open-addressing table over the first {@code count} entries. A slot is entry index + 1, with
-   * the hash's bits above the table's mask, which reject most other entries without reading them. A
-   * later table may share the slots and add entries.
+   * An open-addressing table over {@code prefix}. A slot is entry index + 1, with the hash's bits
+   * above the table's mask, which reject most other entries without reading them. A later table may
+   * share the slots and add entries.
    */
-  private record HashTable(int[] slots, EntryColumns entries, int count) {
+  private record HashTable(int[] slots, EntryColumns.Prefix prefix) {
     long findPosition(long payer, long serial) {
-
+      long[][] columns = prefix.columns();
       int hash = hashEntry(payer, serial);
       int mask = slots.length - 1;
       for (int slot = hash & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
         int index = (slots[slot] ^ (hash & ~mask)) - 1;
         if (index >= 0
-            && index < count
-            && entries.getField(index, PAYER) == payer
-            && entries.getField(index, SERIAL) == serial) {
-          return entries.getField(index, POSITION);
+            && index < prefix.count()
+            && columns[PAYER][index] == payer
+            && columns[SERIAL][index] == serial) {
+          return columns[POSITION][index];
         }
       }
       return Archive.NO_POSITION;
     }
 
-    HashTable extendTo(int newCount) {
-      int slotCount = HashCommon.nextPowerOfTwo(2 * newCount);
+    HashTable extendTo(EntryColumns.Prefix longer) {
+      long[][] columns = longer.columns();
+      int slotCount = HashCommon.nextPowerOfTwo(2 * columns[PAYER].length);
       int[] extended = slotCount == slots.length ? slots : new int[slotCount];
       int mask = slotCount - 1;
-      for (int index = extended == slots ? count : 0; index < newCount; index++) {
-        int hash = hashEntry(entries.getField(index, PAYER), entries.getField(index, SERIAL));
+      for (int index = extended == slots ? prefix.count() : 0; index < longer.count(); index++) {
+        int hash = hashEntry(columns[PAYER][index], columns[SERIAL][index]);
         int slot = hash & mask;
         while (extended[slot] != 0) {
           slot = (slot + 1) & mask;
         }
         extended[slot] = (hash & ~mask) | (index + 1);
       }
-      return new HashTable(extended, entries, newCount);
+      return new HashTable(extended, longer);
     }
 
     private static int hashEntry(long payer, long serial) {
@@ -63,13 +64,15 @@ final class SerialGeneration {
 
   SerialGeneration(int maxEntryCount) {
     entries = new EntryColumns(POSITION + 1, maxEntryCount);
-    table = new HashTable(new int[1], entries, 0);
+    table = new HashTable(new int[1], entries.getPrefix());
   }
 
   void addEntry(long payer, long serial, long position) {
-    entries.setNextField(PAYER, payer);
-    entries.setNextField(SERIAL, serial);
-    entries.setNextField(POSITION, position);
+    long[][] columns = entries.reserveEntry();
+    int index = entries.getCount();
+    columns[PAYER][index] = payer;
+    columns[SERIAL][index] = serial;
+    columns[POSITION][index] = position;
     entries.publishEntry();
   }
 
@@ -78,9 +81,9 @@ final class SerialGeneration {
   }
 
   long findPosition(long payer, long serial) {
-    if (table.count() < entries.getCount()) {
+    if (table.prefix().count() < entries.getCount()) {
       synchronized (this) {
-        table = table.extendTo(entries.getCount());
+        table = table.extendTo(entries.getPrefix());
       }
     }
     return table.findPosition(payer, serial);
@@ -88,21 +91,21 @@ final class SerialGeneration {
 
   void collectPositions(
       long payer, long fromSerial, long toSerial, Long2LongMap positionsBySerial) {
-    int count = entries.getCount();
-    for (int index = 0; index < count; index++) {
-      if (entries.getField(index, PAYER) == payer) {
-        long serial = entries.getField(index, SERIAL);
-        if (serial >= fromSerial && serial < toSerial) {
-          positionsBySerial.put(serial, entries.getField(index, POSITION));
-        }
+    EntryColumns.Prefix prefix = entries.getPrefix();
+    long[] payers = prefix.columns()[PAYER];
+    long[] serials = prefix.columns()[SERIAL];
+    for (int index = 0; index < prefix.count(); index++) {
+      if (payers[index] == payer && serials[index] >= fromSerial && serials[index] < toSerial) {
+        positionsBySerial.put(serials[index], prefix.columns()[POSITION][index]);
       }
     }
   }
 
   void writeSorted(SortedFileWriter writer) {
-    WalletGroups groups = new WalletGroups(entries, PAYER);
-    long[] serials = groups.arrangeColumn(SERIAL);
-    long[] positions = groups.arrangeColumn(POSITION);
+    EntryColumns.Prefix prefix = entries.getPrefix();
+    WalletGroups groups = new WalletGroups(prefix.columns()[PAYER], prefix.count());
+    long[] serials = groups.arrangeColumn(prefix.columns()[SERIAL]);
+    long[] positions = groups.arrangeColumn(prefix.columns()[POSITION]);
     groups.visitGroups(
         (payer, fromIndex, toIndex) ->
             SerialRows.writeRows(payer, serials, positions, fromIndex, toIndex, writer));

@@ -17,15 +17,12 @@ final class WalletGroups {
 
   private static final int NO_GROUP = -1;
 
-  private final EntryColumns entries;
   private final long[] sortedWallets;
   private final int[] groupEnds;
   private final int[] targetIndexes;
 
-  /** Groups the published {@code entries}. */
-  WalletGroups(EntryColumns entries, int walletColumn) {
-    this.entries = entries;
-    int entryCount = entries.getCount();
+  /** Groups the first {@code entryCount} elements of {@code wallets}. */
+  WalletGroups(long[] wallets, int entryCount) {
     // Groups are numbered in order of arrival, so that each entry is hashed once.
     Long2IntOpenHashMap groupNumbers =
         new Long2IntOpenHashMap(Hash.DEFAULT_INITIAL_SIZE, Hash.FAST_LOAD_FACTOR);
@@ -33,7 +30,7 @@ final class WalletGroups {
     targetIndexes = new int[entryCount];
     for (int index = 0; index < entryCount; index++) {
       int newGroup = groupNumbers.size();
-      int group = groupNumbers.putIfAbsent(entries.getField(index, walletColumn), newGroup);
+      int group = groupNumbers.putIfAbsent(wallets[index], newGroup);
       targetIndexes[index] = group == NO_GROUP ? newGroup : group;
     }
     int[] counters = new int[groupNumbers.size()];
@@ -57,10 +54,10 @@ final class WalletGroups {
   }
 
   /** Returns a copy of one field of the entries, in order of wallet. */
-  long[] arrangeColumn(int column) {
+  long[] arrangeColumn(long[] column) {
     long[] arranged = new long[targetIndexes.length];
     for (int index = 0; index < arranged.length; index++) {
-      arranged[targetIndexes[index]] = entries.getField(index, column);
+      arranged[targetIndexes[index]] = column[index];
     }
     return arranged;
   }

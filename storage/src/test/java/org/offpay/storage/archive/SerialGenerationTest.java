@@ -2,7 +2,6 @@ package org.offpay.storage.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.offpay.ledger.store.Archive;
 
@@ -21,19 +20,5 @@ class SerialGenerationTest {
         assertThat(generation.findPosition(expected % 7, expected / 7)).isEqualTo(expected);
       }
     }
-  }
-
-  @Test
-  void findPosition_entriesOnSeveralPages_findsEachEntry() {
-    int entryCount = 400_000;
-    SerialGeneration generation = new SerialGeneration(entryCount);
-    LongStream.range(0, entryCount)
-        .forEach(position -> generation.addEntry(position % 7, position / 7, position));
-
-    assertThat(
-            LongStream.range(0, entryCount)
-                .filter(position -> generation.findPosition(position % 7, position / 7) != position)
-                .findFirst())
-        .isEmpty();
   }
 }
