@@ -86,3 +86,18 @@ Two consequences:
 
 In a profile of 1e756a9 at 30,000 payments/s, 79% of a gateway is inside AWS-LC, 6% is the rest of HPKE and JCA, 7% is HTTP and
 TLS, and 2% is node links.
+
+### Moving work away from a slow processor
+
+If a slow burst means a busy sibling, another thread might land on a free core. We tried that with P-256 verifications alone, in bursts of 32 on
+8 of 32 threads, on a shared machine. Microseconds of CPU each, three runs of 2 s:
+
+| After a burst that is 30% slower than the fastest | |
+|---|--:|
+| Continue | 63, 66, 63 |
+| Wake the thread that has slept longest, and sleep | 72, 70, 65 |
+| Sleep for 400 us | 69, 58, 66 |
+| Sleep for 50 us | 60, 65, 68 |
+
+Nothing was gained, so it was not built. A single thread on that otherwise idle machine took either 49 or about 70 us, for seconds at a time,
+and mostly 70. The roofline reports the first state, and a gateway runs mostly in the second.

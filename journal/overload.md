@@ -143,3 +143,22 @@ tests showed that this put new payments above a single gateway's replay, so `90c
 2,000 offered, one run each: 1,129 payments/s and 25,894 late receipts in 0.2.0, and 1,725 and none after. Commits that always take over 1 s
 still leave the window at its minimum. A target relative to the lowest recent round trip was rejected on paper, because it would
 rise without end under lasting saturation.
+
+## Receipts for phones that return
+
+`5fcdf72` looks a packet up in the shared cache before refusing it, and replays store their verdicts there. The lookup makes no claim,
+because a claim would make other gateways wait for a verdict that nobody computes, and would evict real verdicts. The scenarios above again:
+
+| Limit | Build | Offered/s | Settled/s | Oldest spooled packet, s | Late receipts |
+|---|---|--:|--:|--:|--:|
+| Disk, 3 MiB/s | 0.3.0 | 12,000 | 6,600 | 17 | 5,566 |
+| | `3b8f759` | 16,000; 18,000 | 7,400; 7,600 | 14; 11 | 0; 0 |
+| | With smaller archive syncs | 16,000 | 8,400 to 8,800 | 8 to 9 | 0; 75; 0 |
+| Link, 24 Mbit/s | The same | 12,000 | 3,700 to 4,000 | 20 to 33 | 520; 822; 105 |
+| Starved nodes | The same | 20,000 | | 6 to 16 | 0; some at 32 s; 0 |
+
+The 20 of the 75 that we traced were spooled as the pause began. Their cache node had probably resumed after the other two, so their stores
+were dropped. `861c04f` retries a store five times; only a unit test covers that.
+
+The capped link still fails check 1, and is no faster although entries are half as long. Probably the leader's inbound direction is now full
+too, so that Raft responses queue behind payments: one node lost its quorum 12 times in a run. A send window that yields to Raft's round trip is the next idea.

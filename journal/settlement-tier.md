@@ -102,3 +102,58 @@ memory, and two thirds of that is on followers. But a new leader would then read
 
 With 0.3.0 the tier took 7.2 to 7.8 us per payment, and settled 1,249,000, 944,000 and 935,000 a second against PostgreSQL's 311,000, 348,000 and 343,000.
 The slower runs left 5 of the 12 cores idle, so omitting the payer's key from the log remains the next step.
+
+## Packed log entries (0.4.0)
+
+`b1ee490` omits the allowance id and the key, uses varints, and refers back to a payee that the entry already names. The leader
+looks up each allowance anyway to find copies, and a serial never moves to another allowance, so even a stale comparison stays valid.
+Followers report their format in an extra protobuf field, which older leaders ignore. That needs no step by the operator, unlike a version document.
+
+The disk now takes 0.92 kB per payment instead of 1.25. We expected 1.36 times the rate, and got about 1.1:
+
+| Dedicated machine, three runs | Thousands of payments/s | PostgreSQL beside it |
+|---|--:|--:|
+| 0.3.0 | 755, 1,146, 871 | 277, 288, 306 |
+| `f5ad0fc`, alternating with it | 1,027, 1,023, 957 | the same runs |
+| Snapshots after 128 MiB of log instead of 256, and eight generator threads instead of four (`1eec512`), another machine | 1,229, 1,687, 1,499 | 368, 321, 371 |
+
+**The wrong guess was that the limit is bandwidth.** Nine direct writers appended 2,000 MB/s for 7 s and then 470 MB/s, while
+overwriting 4.5 GB recovered to 2,800 MB/s. So the virtual disk probably limits how many distinct blocks are dirty on its host. The log
+reuses its segments, so shorter entries saved no blocks until the snapshot interval was halved too. One run also sat at 1,030,000/s for
+eight seconds with a p99 of 31 to 83 ms, which pointed to the generator. The two changes of the last row were measured only together.
+
+With `f5ad0fc`, an even spread gave 979, 1,253 and 1,123, and a 90% payee 1,014, 1,201 and 1,040. With `1eec512` the even spread was
+the slowest. The rates follow the disk; CPU per payment was highest with the even spread both times.
+
+## Node CPU at 60,000 payments/s (0.4.0)
+
+CPU seconds of the three nodes' threads for 1.8 million payments, single runs on the shared machine:
+
+| Change | Before | After |
+|---|--:|--:|
+| Followers write their archives with direct I/O (`3b8f759`) | 3.8, 5.2 | 1.6 to 2.2 |
+| Packed entries: the threads of the links between nodes | 4.6, 4.7 | 2.7 to 4.1 |
+| Idle replicas merge their rows (`3b8f759`), and a generation is one file (`a4dd7aa`): compaction | 1.2, 11.5 | 0.5, 4.5 |
+
+The idle snapshot had not been enough: in the run with 11.5 s, compaction still rewrote much of the import under load.
+In the run with 4.5 s, the idle merge had probably not finished when the load started. Without a snapshot after the merge, the old files stayed
+linked, and the benchmark reported 2 bytes of disk per payment when they were freed.
+
+Direct I/O on followers had a price. On disks capped at 3 MiB/s, only the leader still synced its archive in bursts of 4 MiB, fell
+behind and resigned: 30 and 34 elections in a run, against 10. Syncing every 512 KiB gave 10, 17 and 17.
+
+## A stall at 300,000 payments
+
+At 120,000 payments/s on the shared machine, p99 was 133, 184, 280, 329 and 402 ms (0.3.0: 148 and 377). We had taken such runs for host
+noise, and then blamed the first audit cut. But the slow second was always the eighth, and the sixteenth at 60,000/s: the 300,000th payment of a shard.
+There the index arrays grew fourfold, and the apply thread touched 48 MB of new memory.
+
+| Index entries | p99 at 120,000/s | Settlement tier: thousands/s, p99 ms |
+|---|--:|--:|
+| Growing arrays | see above | 1,384, 165; 1,423, 158 |
+| Pages of 1,024 entries (`f16a44c`) | 133, 134, 145 | 1,140, 197; 1,338, 234 |
+| Pages of one heap region (`507139b`) | 154, 173, 193 | 1,272, 270; 1,243, 248 |
+
+The collector copied and promoted the small pages, and its threads' system time doubled. We expected whole regions to avoid that,
+but the tier's tail grew further, and we have not found why. Both variants remove the stall and cost the tier its margin, so `1ea23b7` removed them.
+The next idea is to keep the arrays, and allocate the next size on the background thread.
