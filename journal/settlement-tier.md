@@ -127,7 +127,8 @@ the slowest. The rates follow the disk; CPU per payment was highest with the eve
 
 ## Node CPU at 60,000 payments/s (0.4.0)
 
-CPU seconds of the three nodes' threads for 1.8 million payments, single runs on the shared machine:
+CPU seconds of the three nodes' threads for 1.8 million payments, single runs on the shared machine. The changes ran
+together, so each row shows only the threads that its change affects:
 
 | Change | Before | After |
 |---|--:|--:|

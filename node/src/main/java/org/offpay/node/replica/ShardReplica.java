@@ -57,7 +57,7 @@ public final class ShardReplica implements AutoCloseable {
   private static final long CUT_POLL_INTERVAL_MILLIS = 20;
   private static final int MAX_CUT_POLLS = 150;
 
-  /** Screening this many payments delays the network thread by about 0.2 ms. */
+  /** Bounds how long screening a frame can occupy the network thread. */
   private static final int MAX_INLINE_CHECK_PAYMENTS = 1024;
 
   private final int shard;
