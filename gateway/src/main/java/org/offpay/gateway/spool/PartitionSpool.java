@@ -45,8 +45,9 @@ final class PartitionSpool {
     return groupResult;
   }
 
-  void addFile(SpoolFile file) {
-    files.addFile(file);
+  /** Takes all files at once: a replay that began earlier would not start with the oldest. */
+  void addRecoveredFiles(List<SpoolFile> recovered) {
+    recovered.forEach(files::addFile);
     replay.requestReplay();
   }
 

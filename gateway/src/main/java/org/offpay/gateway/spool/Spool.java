@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.offpay.rpc.config.DurableFiles;
 
 /**
@@ -60,7 +61,9 @@ public final class Spool implements AutoCloseable {
             Counter.builder("offpay.gateway.spool.errors")
                 .description("Failed spool writes and unreadable spool files")
                 .register(registry));
-    files.forEach(file -> getPartition(file.partition()).addFile(file));
+    files.stream()
+        .collect(Collectors.groupingBy(SpoolFile::partition))
+        .forEach((partition, recovered) -> getPartition(partition).addRecoveredFiles(recovered));
     Gauge.builder("offpay.gateway.spool.age", this::getAgeSeconds)
         .baseUnit("seconds")
         .description("Age of the oldest spooled packet")

@@ -75,6 +75,29 @@ class SpoolTest {
     assertThat(decidedNumbers).containsExactly(0, 1, 2, 3, 4);
   }
 
+  @Test
+  void replay_manyFilesAfterRestart_startsWithOldest() throws IOException {
+    int fileCount = 200;
+    for (int sequence = 0; sequence < fileCount; sequence++) {
+      SpoolFile.write(directory, SHARD, sequence, sequence, createPackets(sequence, 1));
+    }
+    List<Integer> expectedNumbers = IntStream.range(0, fileCount).boxed().toList();
+
+    for (int restart = 0; restart < 100; restart++) {
+      CompletableFuture<List<byte[]>> firstWindow = new CompletableFuture<>();
+      try (Spool spool = openSpool()) {
+        spool.startReplay(
+            (partition, packets) -> {
+              firstWindow.complete(packets);
+              return new CompletableFuture<>();
+            });
+        assertThat(firstWindow.join())
+            .map(packet -> ByteBuffer.wrap(packet).getInt())
+            .isEqualTo(expectedNumbers);
+      }
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 2, 4, 6, 12})
   void replay_damagedFile_keepsItAsideAndContinues(int damagedOffset) throws IOException {
