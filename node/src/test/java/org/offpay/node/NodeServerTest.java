@@ -17,6 +17,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.FlushOutbox;
 import org.offpay.ledger.api.Limits;
@@ -78,8 +80,9 @@ class NodeServerTest {
                 .contains("offpay_shard_payments_total{shard=\"0\"} 100.0"));
   }
 
-  @Test
-  void decidePayments_allReplicasOfThisRelease_packsTheLog() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void decidePayments_allReplicasOfThisRelease_packsTheLog(boolean isMemberDown) {
     // A follower that has applied a payment has also reported its format.
     settlePayments(0, 1);
     waitUntil(
@@ -89,6 +92,11 @@ class NodeServerTest {
                     node ->
                         nodes.getStatus(node).findReplica(0).orElseThrow().paymentCount() == 1));
     settlePayments(1, 2);
+    if (isMemberDown) {
+      // The next leader never learns the format of node 0.
+      nodes.stopNodes(0, 1, 2);
+      nodes.startNodes(1, 2);
+    }
 
     settlePayments(2, 4_000);
 
