@@ -82,7 +82,8 @@ final class SharedCache {
           && HitRateEstimator.isSampled(lookup.digest())) {
         estimator.recordSample(answers.get(index) != Miss.CLAIMED);
       }
-      if (answers.get(index) == Miss.CLAIMED) {
+      // RefusalLookups stores the verdict of every replayed packet.
+      if (answers.get(index) == Miss.CLAIMED && lookup.task().source() == null) {
         storeWhenDecided(lookup.task(), generation);
       }
       if (lookup.kind() != LookupKind.PROBE
