@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -146,18 +147,29 @@ public final class PacketPipeline {
       for (byte[] packet : packets) {
         PacketDigest digest = PacketDigest.compute(packet);
         digests.add(digest);
-        CompletableFuture<UploadResult> result = submitPacket(packet, digest);
-        if (source != null) {
-          result.thenAccept(
-              replayed -> {
-                deferrer.recordReplay(digest, replayed);
-                refusalLookups.storeReplayResult(digest, replayed, cacheGeneration);
-              });
-        }
-        results.add(result);
+        CompletableFuture<UploadResult> result =
+            source != null && results.isEmpty()
+                ? submitUncached(packet, digest)
+                : submitPacket(packet, digest);
+        results.add(
+            source == null ? result : result.thenApply(value -> recordReplay(digest, value)));
       }
       sharedCache.resolveTasks(newTasks);
       return Futures.collectResults(results);
+    }
+
+    /**
+     * A leader holds expiry back only while spooled payments arrive. So the first packet of each
+     * replay goes to its shard, even if the caches could answer all of them.
+     */
+    private CompletableFuture<UploadResult> submitUncached(byte[] packet, PacketDigest digest) {
+      return startTask(packet, digest, task -> processor.processTasks(List.of(task)));
+    }
+
+    private UploadResult recordReplay(PacketDigest digest, UploadResult result) {
+      deferrer.recordReplay(digest, result);
+      refusalLookups.storeReplayResult(digest, result, cacheGeneration);
+      return result;
     }
 
     private CompletableFuture<UploadResult> submitPacket(byte[] packet, PacketDigest digest) {
@@ -178,10 +190,11 @@ public final class PacketPipeline {
       if (source == null && isOverloaded) {
         return countUpload(Handling.REFUSED, RETRY);
       }
-      return startTask(packet, digest);
+      return startTask(packet, digest, newTasks::add);
     }
 
-    private CompletableFuture<UploadResult> startTask(byte[] packet, PacketDigest digest) {
+    private CompletableFuture<UploadResult> startTask(
+        byte[] packet, PacketDigest digest, Consumer<PacketTask> taskHandler) {
       PacketTask task =
           new PacketTask(packet, digest, source, receivedAtNanos, new CompletableFuture<>());
       PacketTask active = activeTasks.putIfAbsent(digest, task);
@@ -189,7 +202,7 @@ public final class PacketPipeline {
         return joinTask(active);
       }
       task.result().thenRun(() -> activeTasks.remove(digest));
-      newTasks.add(task);
+      taskHandler.accept(task);
       return task.result();
     }
 

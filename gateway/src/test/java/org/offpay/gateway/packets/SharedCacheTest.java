@@ -109,16 +109,30 @@ class SharedCacheTest {
     overload.complete(null);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void replay_everyVerdictCached_stillSendsOneSpooledPayment(boolean isCacheLocal) {
+    List<byte[]> packets = cluster.createPackets(1, 5);
+    first.uploadPackets(packets);
+    waitUntil(() -> areVerdictsShared(packets));
+    PipelineFixture replaying = isCacheLocal ? first : second;
+
+    assertThat(replaying.spool.appendPackets(new Partition(1), packets).join()).isTrue();
+    waitUntil(replaying.spool::isEmpty);
+
+    assertThat(cluster.spooledPaymentCount).hasValue(1);
+  }
+
   @Test
   void replay_verdictInSharedCache_countsNoUpload() {
-    List<byte[]> packets = cluster.createPackets(1, 1);
-    first.uploadPackets(packets);
+    List<byte[]> packets = cluster.createPackets(1, 2);
+    first.uploadPackets(packets.subList(1, 2));
     waitUntil(() -> cluster.answeredCacheCallCount.get() == 2);
 
     assertThat(second.spool.appendPackets(new Partition(1), packets).join()).isTrue();
     waitUntil(second.spool::isEmpty);
 
-    assertThat(cluster.submittedPaymentCount).hasValue(1);
+    assertThat(cluster.submittedPaymentCount).hasValue(2);
     assertThat(second.registry.get("offpay.gateway.uploads").counters())
         .allMatch(counter -> counter.count() == 0);
   }
@@ -174,15 +188,16 @@ class SharedCacheTest {
   void uploadPackets_sharingStopsAfterClaim_stillStoresVerdict() {
     List<byte[]> claimed = createGarbage(0, false);
     first.uploadPackets(Stream.concat(claimed.stream(), createGarbage(0, true).stream()).toList());
-    byte[] lookups =
-        new CacheRequest(0, List.of(), claimed.stream().map(PacketDigest::compute).toList())
-            .encode();
-    waitUntil(
-        () ->
-            CacheRequest.decodeAnswers(
-                    cluster.cacheService.answerRequest(lookups).join(), claimed.size())
-                .stream()
-                .allMatch(CacheAnswer.Hit.class::isInstance));
+    waitUntil(() -> areVerdictsShared(claimed));
+  }
+
+  private boolean areVerdictsShared(List<byte[]> packets) {
+    List<PacketDigest> digests = packets.stream().map(PacketDigest::compute).toList();
+    byte[] lookups = new CacheRequest(/* claimsMisses= */ false, 0, List.of(), digests).encode();
+    return CacheRequest.decodeAnswers(
+            cluster.cacheService.answerRequest(lookups).join(), packets.size())
+        .stream()
+        .allMatch(CacheAnswer.Hit.class::isInstance);
   }
 
   private static List<byte[]> createGarbage(int series, boolean isSampled) {
