@@ -20,10 +20,17 @@ final class SendWindow {
       TrafficClass.SPOOLED_PAYMENTS.getTargetRoundTripNanos()
           - TrafficClass.PAYMENTS.getTargetRoundTripNanos();
 
+  /**
+   * A backlog in a saturated link causes packet loss, which stalls Raft's connections too. Only a
+   * backlog in the leader is harmless.
+   */
+  private static final double CONGESTED_TARGET_FRACTION = 0.5;
+
   private final TrafficClass trafficClass;
   private final int clientCount;
   private int limitBytes;
   private long lastRoundTripNanos;
+  private boolean isCongested;
 
   /** {@code clientCount} clients like this one share the leader. */
   SendWindow(TrafficClass trafficClass, int clientCount) {
@@ -41,6 +48,11 @@ final class SendWindow {
     return lastRoundTripNanos;
   }
 
+  /** Sets whether the network path to the leader is saturated. It affects later answers. */
+  void setCongested(boolean isCongested) {
+    this.isCongested = isCongested;
+  }
+
   /** Keeps a search for the leader, or a retry after a timeout, from resending a whole backlog. */
   void recordFailure() {
     lastRoundTripNanos = 0;
@@ -54,6 +66,9 @@ final class SendWindow {
         Math.min(1, (double) clientCount * inFlightBytes / SMALL_BACKLOG_BYTES);
     double targetNanos =
         trafficClass.getTargetRoundTripNanos() + (1 - backlogFraction) * MAX_TARGET_EXTENSION_NANOS;
+    if (isCongested) {
+      targetNanos *= CONGESTED_TARGET_FRACTION;
+    }
     double factor = Math.min(MAX_GROWTH_FACTOR, targetNanos / roundTripNanos);
     double targetBytes = inFlightBytes * factor;
     setLimit(factor < 1 ? Math.min(limitBytes, targetBytes) : Math.max(limitBytes, targetBytes));

@@ -201,6 +201,7 @@ final class ShardQueue {
       leader.recordSuccess();
       lastError = null;
       lastAnswerNanos = System.nanoTime();
+      window.setCongested(links.isCongested(attempt.nodeId));
       window.recordAnswer(attempt.inFlightBytesAtStart, lastAnswerNanos - attempt.startNanos);
       queuedBytes.addAndGet(-attempt.chargedBytes);
       attempt.operations.forEach(operation -> operation.complete(answer));

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollTcpInfo;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -58,6 +59,7 @@ public final class NodeLink implements AutoCloseable {
   private final Address address;
   private final EventLoop eventLoop;
   private final AtomicLong outstandingBytes = new AtomicLong();
+  private final CongestionDetector congestion = new CongestionDetector(System.nanoTime());
 
   // Confined to the event loop. Requests are unsent, and owned here, until isConnected is set.
   private final Map<Long, Call> calls = new LinkedHashMap<>();
@@ -80,6 +82,11 @@ public final class NodeLink implements AutoCloseable {
 
   public Address getAddress() {
     return address;
+  }
+
+  /** Returns whether the network path to the node has recently been saturated. */
+  boolean isCongested() {
+    return congestion.isCongested(System.nanoTime());
   }
 
   /**
@@ -170,6 +177,7 @@ public final class NodeLink implements AutoCloseable {
     if (current == null || (calls.isEmpty() && silentTickCount == 0)) {
       return;
     }
+    sampleCongestion(current);
     silentTickCount++;
     if (silentTickCount == PING_AFTER_TICKS && isConnected) {
       current.writeFrame(Connection.PING, 0, 0, Unpooled.EMPTY_BUFFER);
@@ -185,6 +193,13 @@ public final class NodeLink implements AutoCloseable {
         call -> nowNanos - call.deadlineNanos() >= 0,
         () -> createError(Reason.TIMEOUT, "no response within the timeout"));
     scheduleTick();
+  }
+
+  private void sampleCongestion(Connection current) {
+    EpollTcpInfo tcpInfo = current.readTcpInfo();
+    if (tcpInfo != null) {
+      congestion.recordSample(tcpInfo.rtt(), tcpInfo.totalRetrans(), System.nanoTime());
+    }
   }
 
   private void failCalls(Predicate<Call> condition, Supplier<RpcException> error) {

@@ -71,6 +71,12 @@ public final class NodeLinks implements AutoCloseable {
     return link.call(service, request, timeoutMillis);
   }
 
+  /** Returns whether the network path to {@code nodeId} has recently been saturated. */
+  public boolean isCongested(int nodeId) {
+    NodeLink link = links.get(nodeId);
+    return link != null && link.isCongested();
+  }
+
   @Override
   public synchronized void close() {
     links.values().forEach(NodeLink::close);

@@ -47,6 +47,31 @@ class SendWindowTest {
     assertThat(replay.getLimitBytes()).isGreaterThan(3 * clientCount * uploads.getLimitBytes());
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"PAYMENTS", "SPOOLED_PAYMENTS"})
+  void recordAnswer_congestionStartsAndEnds_halvesAndRestoresLimit(TrafficClass trafficClass) {
+    int inFlightBytes = 1 << 20;
+    long roundTripNanos = trafficClass.getTargetRoundTripNanos();
+    SendWindow window = new SendWindow(trafficClass, 4);
+    window.recordAnswer(inFlightBytes, roundTripNanos);
+
+    window.setCongested(true);
+    window.recordAnswer(inFlightBytes, roundTripNanos);
+    assertThat(window.getLimitBytes()).isEqualTo(inFlightBytes / 2);
+
+    window.setCongested(false);
+    window.recordAnswer(inFlightBytes / 2, roundTripNanos / 2);
+    assertThat(window.getLimitBytes()).isEqualTo(inFlightBytes);
+  }
+
+  @Test
+  void recordAnswer_congestedWithShortRoundTrip_keepsLimit() {
+    SendWindow window = new SendWindow(PAYMENTS, 4);
+    window.setCongested(true);
+    window.recordAnswer(1 << 20, PAYMENTS.getTargetRoundTripNanos() / 2);
+    assertThat(window.getLimitBytes()).isEqualTo(PAYMENTS.getMaxWindowBytes());
+  }
+
   @Test
   void recordAnswer_slowCommitsWhateverTheLoad_growsFarAboveMinimum() {
     SendWindow window = new SendWindow(PAYMENTS, 4);
