@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.offpay.consensus.format.Disk;
 import org.offpay.consensus.format.Members;
+import org.offpay.consensus.network.LinkNetwork;
 import org.offpay.consensus.network.MemberClocks;
 import org.offpay.consensus.network.RequestHeader;
 import org.offpay.consensus.recovery.RecoveryRecords;
@@ -31,7 +32,7 @@ public final class RaftHost implements AutoCloseable {
     this(
         new HostEnvironment(
             options.nodeId(),
-            links::call,
+            new LinkNetwork(links),
             new MemberClocks(options.nodeId(), InstantSource.system()),
             Disk.SYSTEM,
             () -> RecoveryRecords.createClusterDirectory(options.clusterId())));

@@ -1,5 +1,6 @@
 package org.offpay.consensus.network;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Message;
 import io.netty.buffer.ByteBuf;
@@ -34,8 +35,8 @@ public final class GroupChannel {
   public CompletableFuture<ByteBuffer> sendRequest(
       int peerId, MessageType type, Encoding.Encoder body, long timeoutMillis) {
     byte[] bytes = Encoding.encode(body);
-    return callPeer(
-        peerId, type, startRequest(type, bytes.length).writeBytes(bytes), timeoutMillis);
+    ByteBuf request = startRequest(type, bytes.length).writeBytes(bytes);
+    return readResponse(peerId, network.call(peerId, type.getService(), request, timeoutMillis));
   }
 
   /** Copies {@code body} before it returns, because the library reuses the buffer behind it. */
@@ -53,7 +54,18 @@ public final class GroupChannel {
       return CompletableFuture.failedFuture(e);
     }
     request.writerIndex(RequestHeader.BYTES + bodyBytes);
-    return callPeer(peerId, type, request, timeoutMillis);
+    return readResponse(
+        peerId,
+        isHeartbeat(body)
+            ? network.callUnordered(peerId, type.getService(), request, timeoutMillis)
+            : network.call(peerId, type.getService(), request, timeoutMillis));
+  }
+
+  /** A probe has no entries either, but has empty data. It must stay in order with the appends. */
+  private static boolean isHeartbeat(Message body) {
+    return body instanceof AppendEntriesRequest append
+        && append.getEntriesCount() == 0
+        && !append.hasData();
   }
 
   public void recordRequest(RequestHeader header) {
@@ -72,15 +84,12 @@ public final class GroupChannel {
     return request;
   }
 
-  private CompletableFuture<ByteBuffer> callPeer(
-      int peerId, MessageType type, ByteBuf request, long timeoutMillis) {
-    return network
-        .call(peerId, type.getService(), request, timeoutMillis)
-        .thenApply(
-            bytes -> {
-              ByteBuffer response = ByteBuffer.wrap(bytes);
-              clocks.recordReading(peerId, response.getLong());
-              return response;
-            });
+  private CompletableFuture<ByteBuffer> readResponse(int peerId, CompletableFuture<byte[]> call) {
+    return call.thenApply(
+        bytes -> {
+          ByteBuffer response = ByteBuffer.wrap(bytes);
+          clocks.recordReading(peerId, response.getLong());
+          return response;
+        });
   }
 }

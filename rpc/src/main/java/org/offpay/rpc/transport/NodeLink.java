@@ -32,9 +32,9 @@ import org.slf4j.LoggerFactory;
  * complete on an I/O thread, so dependent stages must not block.
  *
  * <p>A link that waits for responses and receives nothing sends a ping. If that is not answered
- * either, the node is <em>silent</em>: all calls fail at once until it sends anything again.
- * Silence is counted in timer ticks, not elapsed time, so that a pause of this process is not
- * attributed to the node.
+ * either, the node is <em>silent</em>: calls fail at once until it sends anything again. Only those
+ * of Raft wait until the connection is replaced. Silence is counted in timer ticks, not elapsed
+ * time, so that a pause of this process is not attributed to the node.
  */
 public final class NodeLink implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(NodeLink.class);
@@ -47,6 +47,8 @@ public final class NodeLink implements AutoCloseable {
 
   private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_OUTSTANDING_BYTES = 2L * Transport.MAX_PAYLOAD_BYTES;
+
+  private static final int BACKLOG_BYTES = 16 << 10;
 
   /** Charged for each call, so that the byte bound also limits the number of small calls. */
   private static final int CALL_OVERHEAD_BYTES = 1024;
@@ -89,6 +91,11 @@ public final class NodeLink implements AutoCloseable {
     return congestion.isCongested(System.nanoTime());
   }
 
+  /** Returns whether a new call could have to wait for the transmission of earlier requests. */
+  boolean hasBacklog() {
+    return outstandingBytes.get() > BACKLOG_BYTES;
+  }
+
   /**
    * Calls {@code service}. The future fails with an {@link RpcException} if there is no response.
    */
@@ -127,7 +134,7 @@ public final class NodeLink implements AutoCloseable {
   }
 
   private void startCall(Call call) {
-    RpcException failure = prepareConnection();
+    RpcException failure = prepareConnection(call);
     if (failure != null) {
       rejectCall(call, failure);
       return;
@@ -140,8 +147,8 @@ public final class NodeLink implements AutoCloseable {
     }
   }
 
-  /** Starts to connect if needed, and returns why no call can be made now, or null. */
-  private @Nullable RpcException prepareConnection() {
+  /** Starts to connect if needed, and returns why {@code call} cannot be made now, or null. */
+  private @Nullable RpcException prepareConnection(Call call) {
     if (isClosed || eventLoop.isShuttingDown()) {
       return createError(Reason.UNREACHABLE, "the link is closed");
     }
@@ -153,7 +160,15 @@ public final class NodeLink implements AutoCloseable {
       silentTickCount = 0;
       transport.connect(address, eventLoop, connection);
     }
-    return isSilent ? createSilenceError() : null;
+    return isSilent && failsOnSilence(call) ? createSilenceError() : null;
+  }
+
+  /**
+   * Raft has its own failure detection, and would resend its failed appends to the same node. On a
+   * congested connection, they would queue behind the copies that TCP is still retransmitting.
+   */
+  private boolean failsOnSilence(Call call) {
+    return !isConnected || call.service() != Service.RAFT;
   }
 
   private void writeRequest(long callId, Call call) {
@@ -184,7 +199,7 @@ public final class NodeLink implements AutoCloseable {
     } else if (silentTickCount == SILENT_AFTER_TICKS) {
       logger.warn("{} at {} is silent", node.name(), address);
       isSilent = true;
-      failCalls(call -> true, this::createSilenceError);
+      failCalls(this::failsOnSilence, this::createSilenceError);
     } else if (silentTickCount >= RECONNECT_AFTER_TICKS && isConnected) {
       current.close("no answer to a ping");
     }

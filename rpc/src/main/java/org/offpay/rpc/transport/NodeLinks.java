@@ -12,12 +12,24 @@ import org.offpay.rpc.config.Address;
 import org.offpay.rpc.config.Topology;
 import org.offpay.rpc.transport.RpcException.Reason;
 
-/** One {@link NodeLink} for each node of a changing topology. Thread-safe. */
+/** The links to each node of a changing topology. Thread-safe. */
 public final class NodeLinks implements AutoCloseable {
+  /** {@code bypass} has no connection until an unordered call finds a backlog on the other link. */
+  private record LinkPair(NodeLink ordered, NodeLink bypass) {
+    NodeLink selectUnorderedLink() {
+      return ordered.hasBacklog() ? bypass : ordered;
+    }
+
+    void close() {
+      ordered.close();
+      bypass.close();
+    }
+  }
+
   private final Transport transport;
   private final Map<Integer, Address> peerAddresses;
   private final Supplier<EventLoop> eventLoops;
-  private final Map<Integer, NodeLink> links = new ConcurrentHashMap<>();
+  private final Map<Integer, LinkPair> links = new ConcurrentHashMap<>();
 
   /** Spreads the links over the I/O threads. {@code peerAddresses} overrides the topology. */
   public NodeLinks(Transport transport, Topology topology, Map<Integer, Address> peerAddresses) {
@@ -40,18 +52,23 @@ public final class NodeLinks implements AutoCloseable {
    */
   public synchronized void updateTopology(Topology topology) {
     transport.getCredentials().setRevokedCertificates(topology.revokedCertificates());
-    Map<Integer, NodeLink> obsoleteLinks = new HashMap<>(links);
+    Map<Integer, LinkPair> obsoleteLinks = new HashMap<>(links);
     for (Topology.Node node : topology.nodes()) {
       Address address = peerAddresses.getOrDefault(node.id(), node.address());
-      NodeLink link = links.get(node.id());
-      if (link != null && link.getAddress().equals(address)) {
+      LinkPair pair = links.get(node.id());
+      if (pair != null && pair.ordered().getAddress().equals(address)) {
         obsoleteLinks.remove(node.id());
       } else {
-        links.put(node.id(), transport.createLink(node.id(), address, eventLoops.get()));
+        EventLoop eventLoop = eventLoops.get();
+        links.put(
+            node.id(),
+            new LinkPair(
+                transport.createLink(node.id(), address, eventLoop),
+                transport.createLink(node.id(), address, eventLoop)));
       }
     }
     obsoleteLinks.forEach(links::remove);
-    obsoleteLinks.values().forEach(NodeLink::close);
+    obsoleteLinks.values().forEach(LinkPair::close);
   }
 
   public CompletableFuture<byte[]> call(
@@ -62,23 +79,38 @@ public final class NodeLinks implements AutoCloseable {
   /** See {@link NodeLink#call(Service, ByteBuf, long)}. An unknown node is {@code UNREACHABLE}. */
   public CompletableFuture<byte[]> call(
       int nodeId, Service service, ByteBuf request, long timeoutMillis) {
-    NodeLink link = links.get(nodeId);
-    if (link == null) {
-      request.release();
-      return CompletableFuture.failedFuture(
-          new RpcException(Reason.UNREACHABLE, "the topology has no node " + nodeId));
-    }
-    return link.call(service, request, timeoutMillis);
+    LinkPair pair = links.get(nodeId);
+    return pair == null
+        ? rejectUnknownNode(nodeId, request)
+        : pair.ordered().call(service, request, timeoutMillis);
+  }
+
+  /**
+   * Makes a small call that may overtake others. While large requests are outstanding it uses a
+   * second connection, so that it does not wait for their transmission. See journal/overload.md.
+   */
+  public CompletableFuture<byte[]> callUnordered(
+      int nodeId, Service service, ByteBuf request, long timeoutMillis) {
+    LinkPair pair = links.get(nodeId);
+    return pair == null
+        ? rejectUnknownNode(nodeId, request)
+        : pair.selectUnorderedLink().call(service, request, timeoutMillis);
+  }
+
+  private static CompletableFuture<byte[]> rejectUnknownNode(int nodeId, ByteBuf request) {
+    request.release();
+    return CompletableFuture.failedFuture(
+        new RpcException(Reason.UNREACHABLE, "the topology has no node " + nodeId));
   }
 
   /** Returns whether the network path to {@code nodeId} has recently been saturated. */
   public boolean isCongested(int nodeId) {
-    NodeLink link = links.get(nodeId);
-    return link != null && link.isCongested();
+    LinkPair pair = links.get(nodeId);
+    return pair != null && pair.ordered().isCongested();
   }
 
   @Override
   public synchronized void close() {
-    links.values().forEach(NodeLink::close);
+    links.values().forEach(LinkPair::close);
   }
 }

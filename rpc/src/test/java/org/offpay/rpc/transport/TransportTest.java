@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +43,7 @@ import org.offpay.rpc.TestNetwork;
 import org.offpay.rpc.config.ConfigException;
 import org.offpay.rpc.config.DurableFiles;
 import org.offpay.rpc.config.FileNames;
+import org.offpay.rpc.config.Topology;
 import org.offpay.rpc.tls.Identity;
 import org.offpay.rpc.tls.Role;
 import org.offpay.rpc.tls.TlsCredentials;
@@ -180,6 +182,32 @@ class TransportTest {
     assertFailure(call(unconnectedLink, Service.STATUS, PAYLOAD), Reason.SILENT, "node-0");
     resume.completeOnTimeout(null, remainingPauseMillis, TimeUnit.MILLISECONDS);
     waitUntil(() -> isEchoed(link) && isEchoed(unconnectedLink));
+  }
+
+  @Test
+  void call_raftRequestToPausedNode_waitsUntilConnectionIsReplaced() {
+    network.pauseTransport(serverTransport);
+    assertFailure(call(link, Service.RAFT, PAYLOAD), Reason.UNREACHABLE, "no answer to a ping");
+  }
+
+  @Test
+  void callUnordered_orderedLinkIsFull_usesSecondLink() {
+    server.register(Service.SHARD, (caller, request) -> new CompletableFuture<>());
+    Topology.Node node = new Topology.Node(0, server.getAddress(), "zone", 1);
+    Topology.Shard shard = new Topology.Shard(0, List.of(0), 0, Topology.ShardState.ACTIVE);
+    Topology topology = new Topology(1, List.of(node), List.of(), List.of(shard), List.of());
+    NodeLinks links = new NodeLinks(clientTransport, topology, Map.of());
+    CompletableFuture<Void> resume = network.pauseTransport(clientTransport);
+    CompletableFuture<byte[]> ordered;
+    do {
+      ordered = links.call(0, Service.SHARD, PAYLOAD, TIMEOUT_MILLIS);
+    } while (!ordered.isDone());
+    assertFailure(ordered, Reason.OVERLOADED, "outstanding");
+
+    assertThat(
+            links.callUnordered(0, Service.STATUS, Unpooled.wrappedBuffer(PAYLOAD), TIMEOUT_MILLIS))
+        .isNotDone();
+    resume.complete(null);
   }
 
   @Test
