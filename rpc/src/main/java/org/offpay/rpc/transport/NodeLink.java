@@ -7,12 +7,10 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollTcpInfo;
-import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -67,8 +65,6 @@ public final class NodeLink implements AutoCloseable {
 
   // Confined to the event loop. Requests are unsent, and owned here, until isConnected is set.
   private final Map<Long, Call> calls = new LinkedHashMap<>();
-  private final Queue<Call> deferredCacheCalls = new ArrayDeque<>();
-  private final CacheBacklog cacheBacklog = new CacheBacklog();
   private @Nullable Connection connection;
   private @Nullable RpcException lastFailure;
   private long lastFailureNanos;
@@ -141,16 +137,8 @@ public final class NodeLink implements AutoCloseable {
     RpcException failure = prepareConnection(call);
     if (failure != null) {
       rejectCall(call, failure);
-    } else if (call.service() == Service.VERDICT_CACHE
-        && (!deferredCacheCalls.isEmpty() || cacheBacklog.isCongested(System.nanoTime()))) {
-      deferredCacheCalls.add(call);
-      scheduleTick();
-    } else {
-      sendCall(call);
+      return;
     }
-  }
-
-  private void sendCall(Call call) {
     long callId = nextCallId++;
     calls.put(callId, call);
     scheduleTick();
@@ -184,9 +172,6 @@ public final class NodeLink implements AutoCloseable {
   }
 
   private void writeRequest(long callId, Call call) {
-    if (call.service() == Service.VERDICT_CACHE) {
-      cacheBacklog.recordRequest(callId, call.request().readableBytes(), System.nanoTime());
-    }
     requireNonNull(connection)
         .writeFrame(Connection.REQUEST, call.service().getNumber(), callId, call.request());
   }
@@ -204,8 +189,7 @@ public final class NodeLink implements AutoCloseable {
     isTickScheduled = false;
     Connection current = connection;
     // A nonzero count means that the node has not been heard since a call that has timed out.
-    if (current == null
-        || (calls.isEmpty() && deferredCacheCalls.isEmpty() && silentTickCount == 0)) {
+    if (current == null || (calls.isEmpty() && silentTickCount == 0)) {
       return;
     }
     sampleCongestion(current);
@@ -234,20 +218,11 @@ public final class NodeLink implements AutoCloseable {
   }
 
   private void failCalls(Predicate<Call> condition, Supplier<RpcException> error) {
-    failCalls(calls.values(), isConnected, condition, error);
-    failCalls(deferredCacheCalls, /* areWritten= */ false, condition, error);
-  }
-
-  private static void failCalls(
-      Iterable<Call> source,
-      boolean areWritten,
-      Predicate<Call> condition,
-      Supplier<RpcException> error) {
-    for (Iterator<Call> iterator = source.iterator(); iterator.hasNext(); ) {
+    for (Iterator<Call> iterator = calls.values().iterator(); iterator.hasNext(); ) {
       Call call = iterator.next();
       if (condition.test(call)) {
         iterator.remove();
-        if (!areWritten) {
+        if (!isConnected) {
           call.request().release();
         }
         call.response().completeExceptionally(error.get());
@@ -334,17 +309,12 @@ public final class NodeLink implements AutoCloseable {
       lastFailureNanos = System.nanoTime();
       connection = null;
       transport.removeConnection(this);
-      cacheBacklog.clear();
       failCalls(call -> true, () -> failure);
       isConnected = false;
     }
 
     /** Returns the call's future, or nothing if the call has already failed. */
     private Optional<CompletableFuture<byte[]>> removeCall(long callId) {
-      cacheBacklog.recordResponse(callId);
-      while (!deferredCacheCalls.isEmpty() && !cacheBacklog.isWindowFull()) {
-        sendCall(deferredCacheCalls.remove());
-      }
       return Optional.ofNullable(calls.remove(callId)).map(Call::response);
     }
 
