@@ -160,5 +160,69 @@ because a claim would make other gateways wait for a verdict that nobody compute
 The 20 of the 75 that we traced were spooled as the pause began. Their cache node had probably resumed after the other two, so their stores
 were dropped. `861c04f` retries a store five times; only a unit test covers that.
 
-The capped link still fails check 1, and is no faster although entries are half as long. Probably the leader's inbound direction is now full
+The capped link still failed check 1, and was no faster although entries are half as long. Probably the leader's inbound direction is now full
 too, so that Raft responses queue behind payments: one node lost its quorum 12 times in a run. A send window that yields to Raft's round trip is the next idea.
+
+## A saturated link
+
+The capped link again: 20,000 wallets, four clusters side by side, and the cap in force during set-up too. We sampled every connection with
+`ss` once a second. The test VMs use BBR and an MTU of 60,000 bytes, so the cap's queue holds few packets. We did not test an MTU of 1,500.
+
+We expected a second of payments in the network's queue. But TCP's round trip was only 60 to 180 ms: the queue is short and drops packets.
+The backlog was in the socket buffers, and up to half of Raft's bytes were retransmissions. There were three effects:
+
+- A heartbeat waited behind up to 3 MB of appends on its own connection.
+- A few retransmission timeouts made that link silent. Its appends failed, and Raft resent them behind the copies that TCP still held.
+- Cache lookups for refused packets, 60,000 to 100,000 a second, have no flow control. We estimate that they fill half of the leader's
+  inbound link. One gateway's connection carried 150 KB/s for 30 s with over 1.3 MB queued, and its spool grew to 35 MiB.
+
+The changes that we tried:
+
+- **Window** (`2ddec9d`): the send window's target is halved while the kernel reports both retransmissions and a doubled round trip.
+  A ping's round trip was rejected on paper, because busy event loops lengthen it by as much as this queue does.
+- **Bypass** (`077d9dc`): heartbeats use a second connection during a backlog. Without a backlog they stay on the first, so a leader that
+  cannot send appends still loses its lease.
+- **Wait** (`077d9dc`): silence does not fail Raft calls.
+- **Deferral** (`dcdefdf`, removed in `23f35ad`): cache calls stay unsent while 32 KiB of them have been unanswered for 200 ms.
+
+The pause itself costs two terms: an election, and the return to the preferred leader.
+
+| Build | Settled/s | Terms | Oldest spooled packet, s | Late receipts |
+|---|--:|--:|--:|--:|
+| Before | 3,500 to 4,200 | About 10 to 18, shortly before the end | 17 to 44 | 7; 0; 79,400; 1,075 |
+| Bypass | About 4,400 | 12 | 14 | Stopped before the checks |
+| Deferral | About 4,200 | 16 | 22 | Stopped before the checks |
+| Bypass, wait | 5,100 | 2 | 16 | 18 |
+| Bypass, and all calls wait | 5,300 | 5 | 12 | 0 |
+| Bypass, wait, deferral | 5,400 | 3 | 11 | 335 |
+| Fixed windows of 96 KiB, and 192 KiB for replays | About 5,400 | 2 | 14 | Stopped before the checks |
+| The same with bypass, wait, deferral | 5,300 | 2 | 11 | 0 |
+| Fixed windows of 48 and 192 KiB, bypass, wait | About 5,300 | 2 | 10 | Stopped before the checks |
+| Window at 35% of the target | 4,700 | 4 | 12 | 0 |
+| The same with bypass, wait | 5,100 | 2 | 12 | 0 |
+| The same with bypass, wait, deferral | 4,800 | 2 | 9 | 0 |
+| Window | 4,700 to 5,800 | 2; 4; 5; 7 | 10 to 15 | 0; 0; 0; 0 |
+| Window, wait | 5,000 to 5,100 | 4; 4; 5 | 10 to 21 | 15; 0; 0 |
+| The same, with a lookup before `pending` too | 4,600 to 5,600 | 4; 4; 2 | 7 to 10 | 0; 72; 0 |
+| All four, with 25 retries of a store | 5,800; 5,300 | 2; 2 | 14; 12 | 0; 0 |
+| Window, bypass, and cache calls wait too | 5,000; 5,300 | 2; 2 | 9; 10 | 0; 68 |
+| **Window, bypass, wait** | 5,000 to 5,800 | 2 in each | 11 to 16 | 4; 0; 0; 0; 0 |
+| **The same at `23f35ad`**, which also stores a replayed verdict only once | 5,500 to 5,900 | 2; 4; 2 | 9 to 12 | 0; 0; 0 |
+
+The window alone gives most of the gain, and these few runs cannot rank the lower rows by late receipts. We chose by terms: there were further
+elections in three of four runs with the window alone, and in one of eight with the bypass and the wait too. The deferral gained nothing measurable.
+
+One run each shows no cost elsewhere:
+
+| Scenario | Before | After |
+|---|--:|--:|
+| Disk at 3 MiB/s, with the pause: settled/s | 8,900 | 9,100 |
+| The same: terms, nearly all handovers because of a slow disk | 6 | 10 |
+| Nodes send with 40 to 50 ms of delay and 1% loss, with the pause: settled/s, median ms | 11,900, 275 | 11,900, 281 |
+| 4,000/s, leader paused three times and then killed: highest p99 of a second at each fault, ms | 943 to 1,151 | 970 to 1,161 |
+
+**Check 1 can still fail.** In later runs we traced the requests that took over 20 s. A phone's attempts are up to 7 s apart, so a spool age of
+10 s and two or three missed lookups come close to 30 s. Lookups fail about 1% of the time, and a gateway that spools the packet again answers
+`pending` without one. The worst receipts, up to 88 s in the run with 72, began with a request that got no response in 5 s. A third of its
+packets then missed the cache every time, probably because only a replay retries its stores. The next ideas are to end a lookup before the
+request is 4 s old, and to store with retries the verdicts of a request whose sender has hung up.
