@@ -158,18 +158,18 @@ public final class UploadHandler implements Handler<HttpServerRequest> {
                           eventLoop
                               .owner()
                               .setTimer(
-                                  REFUSAL_DELAY_MILLIS, timer -> writeRefusals(packets, results));
+                                  REFUSAL_DELAY_MILLIS, timer -> writeResponse(packets, results));
                         } else {
-                          writeResults(results);
+                          writeResponse(packets, results);
                         }
                       }));
     }
 
-    private void writeRefusals(List<byte[]> packets, List<UploadResult> results) {
+    private void writeResponse(List<byte[]> packets, List<UploadResult> results) {
       if (request.response().closed()) {
-        pipeline.spoolRefusedPackets(packets, results);
+        pipeline.handleHangUp(packets, results);
         lease.release();
-      } else if (results.stream().allMatch(Undecided.RETRY::equals)) {
+      } else if (!results.isEmpty() && results.stream().allMatch(Undecided.RETRY::equals)) {
         lease.release();
         writeProblem(
             ErrorCode.OVERLOADED,

@@ -82,10 +82,22 @@ public final class PacketPipeline {
   }
 
   /**
-   * Spools the packets whose result is {@code retry}, because their sender will never read that.
+   * Takes results that their sender will never read. Refused packets are spooled. Verdicts go to
+   * the shared cache, because the sender's next gateway may be too busy to compute them again.
    */
-  public void spoolRefusedPackets(List<byte[]> packets, List<UploadResult> results) {
-    spool.appendPackets(Partition.UNOPENED, selectRefused(packets, results));
+  public void handleHangUp(List<byte[]> packets, List<UploadResult> results) {
+    if (results.contains(Undecided.RETRY)) {
+      spool.appendPackets(Partition.UNOPENED, selectRefused(packets, results));
+    }
+    int cacheGeneration = PacketProcessor.getCacheGeneration(cluster.getKeys());
+    for (byte[] packet : packets) {
+      PacketDigest digest = PacketDigest.compute(packet);
+      // Unlike results, the local cache returns no verdict from before a revocation.
+      byte[] verdict = cache.findVerdict(digest, cacheGeneration);
+      if (verdict != null) {
+        refusalLookups.storeVerdict(digest, verdict, cacheGeneration);
+      }
+    }
   }
 
   /**
@@ -168,7 +180,9 @@ public final class PacketPipeline {
 
     private UploadResult recordReplay(PacketDigest digest, UploadResult result) {
       deferrer.recordReplay(digest, result);
-      refusalLookups.storeReplayResult(digest, result, cacheGeneration);
+      if (result instanceof Decided decided) {
+        refusalLookups.storeVerdict(digest, decided.encodedVerdict(), cacheGeneration);
+      }
       return result;
     }
 

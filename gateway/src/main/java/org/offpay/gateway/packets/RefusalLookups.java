@@ -15,9 +15,10 @@ import org.offpay.rpc.cache.CacheAnswer;
 import org.offpay.rpc.cache.CacheRequest.Store;
 
 /**
- * Looks in the shared cache before a packet is refused, and stores the verdicts of replays there. A
- * phone that got {@code pending} thus gets its receipt from any gateway, without competing with new
- * payments for cryptography or for its shard. Thread-safe. See journal/overload.md.
+ * Looks in the shared cache before a packet is refused, and stores the verdicts that no phone has
+ * read there. A phone that got {@code pending} or no response thus gets its receipt from any
+ * gateway, without competing with new payments for cryptography or for its shard. Thread-safe. See
+ * journal/overload.md.
  */
 final class RefusalLookups {
   /** Above the round trip of a saturated leader. */
@@ -50,10 +51,8 @@ final class RefusalLookups {
             (lookups, answers, generation) -> applyAnswers(lookups, answers));
   }
 
-  void storeReplayResult(PacketDigest digest, UploadResult result, int generation) {
-    if (result instanceof Decided decided) {
-      offerStore(new Store(digest, decided.encodedVerdict()), generation, MAX_STORE_RETRIES);
-    }
+  void storeVerdict(PacketDigest digest, byte[] verdict, int generation) {
+    offerStore(new Store(digest, verdict), generation, MAX_STORE_RETRIES);
   }
 
   /** Returns {@code results} with the cached verdict, if any, in place of each {@code retry}. */

@@ -88,6 +88,22 @@ class SharedCacheTest {
   }
 
   @Test
+  void handleHangUp_sharingStopped_overloadedGatewayReturnsTheVerdicts() {
+    first.uploadPackets(createGarbage(0, true));
+    List<byte[]> packets = createGarbage(1, false);
+    List<UploadResult> results = first.uploadPackets(packets);
+    assertThat(areVerdictsShared(packets)).isFalse();
+
+    first.pipeline.handleHangUp(packets, results);
+
+    waitUntil(() -> areVerdictsShared(packets));
+    CompletableFuture<Void> overload = second.overloadWorkers();
+    List<UploadResult> retriedResults = second.uploadPackets(packets);
+    overload.complete(null);
+    assertThat(retriedResults).usingRecursiveComparison().isEqualTo(results);
+  }
+
+  @Test
   void replay_cacheNodeReturnsAfterShard_storesVerdictLater() {
     List<byte[]> packets = cluster.createPackets(1, 1);
     cluster.isCacheUp = false;
