@@ -224,3 +224,45 @@ schedule than before. `EntryFormatTest` and one case of `SnapshotTest` were adde
 negotiation, the idle snapshot, the restored payer key, the cache lookups, the cache policy switch and the single table
 file, each failed a test. `NodeServerTest` covers the selection of format 2: with format 1 forced, it fails at 238 log
 bytes per payment against a limit of 150. Only the upgrades above check that a node keeps format 2 while a member is down.
+
+## Heartbeat bypass and replay changes
+
+A model that wrote none of the code read every change from f9f1bf8 to 6460fcf, and the transport changes against the source
+of SOFAJRaft 1.4.1. The campaign used 23f35ad on a 32-core machine. The other runs used 6460fcf on test VMs, whose speeds
+vary: three nodes, two gateways and a generator, at 8,000 uploads/s with 1 to 3 copies. A 0.3.0 cluster got the same faults at
+the same time. Each ran once. On the VMs the checker was told of no fault, so nothing excused a delay.
+
+| Check | Uploads | Violations | Longest upload | With 0.3.0 |
+|---|---|---|---|---|
+| Campaign, seeds 1 to 8, 224 faults | 3,050,865 | 0 | | |
+| Six partitions (two one-way), two pauses, power loss of a node and of a gateway | 1,360,000 | 0 | 9.4 s | 9.5 s |
+| One node's link capped at 12 Mbit/s for 20 s, then another's at 2 Mbit/s for 45 s | 720,000 | 0 | 4.4 s | 2.7 s |
+| A proxy stalls a leader's two append connections, three times; then a gateway loses power | 1,520,000 | 0 | 5.1 s | |
+| Those stalls on 0.3.0, then a rolling upgrade, nodes first | 1,520,000 | 0 | 1.4 s | |
+
+When one leader was cut off, paused or lost power, the worst second's p99 was 1.0 to 1.3 s, and 1.1 to 1.3 s with 0.3.0. It was
+1.1 s in the upgrade, where a 0.3.0 leader lost power and an upgraded leader was paused while versions were mixed.
+
+A heartbeat may safely overtake appends: the library advances its previous index only on a response, and a follower
+commits no further than that index. Revocation applies to every channel of the transport, so to the second connection too.
+
+Not covered: revocation and recovery rounds with a silent member were only read. `offpay audit --full` had not finished
+when the script stopped it after 40 s. Each stall caused an election within 0.9 s, so no run showed a leader that keeps its
+term through the second connection alone. By the code, its commits would wait 2 s, until the first connection is replaced.
+
+### Findings
+
+No wrong answer or lost data.
+
+12. **A leader behind a 2 Mbit/s link was replaced 0.9 s later than with 0.3.0**, about 2.5 s after the cap instead of 1.5 s.
+    The probable cause is that its heartbeats no longer queue behind its appends.
+13. **After a partitioned gateway lost power, 8% of the uploads of the next 10 s took 1 to 5.1 s.** The client's timeout is 5 s.
+    With 0.3.0 such delays ended within 2 s, and in the later power loss without a partition within 1 s. The cause is unknown.
+
+### Changed tests
+
+No fault test has changed, no test is weaker, and reading found no race. Seven of eight mutations each failed a new test: a probe
+sent as a heartbeat, no second connection, Raft calls that fail on silence, a target that is not halved, a first packet
+answered from the cache, a replay that starts with the first recovered file, and no verdict stored
+after a hang-up. The survivor keeps `nextColumns` after a growth, and the next growth overwrites it before any use.
+No new test checks that a replayed verdict is stored only once, or that TCP statistics reach the send window.
