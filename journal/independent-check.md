@@ -257,7 +257,14 @@ No wrong answer or lost data.
 12. **A leader behind a 2 Mbit/s link was replaced 0.9 s later than with 0.3.0**, about 2.5 s after the cap instead of 1.5 s.
     The probable cause is that its heartbeats no longer queue behind its appends.
 13. **After a partitioned gateway lost power, 8% of the uploads of the next 10 s took 1 to 5.1 s.** The client's timeout is 5 s.
-    With 0.3.0 such delays ended within 2 s, and in the later power loss without a partition within 1 s. The cause is unknown.
+    With 0.3.0 such delays ended within 2 s, and in the later power loss without a partition within 1 s.
+    **The cause is the generator's connection pool, not a regression.** In three more runs of each version on test VMs, the
+    delays lasted 10 s after 4 of 7 such power losses with 6460fcf, and after 4 of 7 with 0.3.0. They affected about 10 to 30% of
+    the uploads, the longest took 5.2 s, and every check passed. Each time, `ss` on the generator showed 2 to 6 connections to the
+    dead gateway that had 222 bytes acknowledged and received nothing for 10 s, Netty's default TLS handshake timeout. After the
+    other six power losses it showed 0 to 2. Each event loop's `ConnectionPool` allows two handshakes at a time. If both stall, it
+    opens no other connection, so its requests wait for their 5 s timeout before they fail over. The generator is unchanged; a
+    shorter handshake timeout was not tried.
 
 ### Changed tests
 

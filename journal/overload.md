@@ -226,3 +226,16 @@ One run each shows no cost elsewhere:
 `pending` without one. The worst receipts, up to 88 s in the run with 72, began with a request that got no response in 5 s. A third of its
 packets then missed the cache every time, probably because only a replay retries its stores. The next ideas are to end a lookup before the
 request is 4 s old, and to store with retries the verdicts of a request whose sender has hung up.
+
+**With `6460fcf`, nine of nine runs had no late receipt.** That commit stores the verdicts of a request whose sender has hung up. Three
+clusters ran side by side on test VMs, three times, with the pause 6 s into the load. The longest upload includes the time in which its
+request was refused, which check 1 does not count; it was 116 to 125 s at `23f35ad`.
+
+| Cluster | Settled/s | Longest upload, s | Late receipts |
+|---|--:|--:|--:|
+| 1 | 5,275; 5,057; 4,726 | 129; 137; 144 | 0; 0; 0 |
+| 2 | 4,995; 5,950; 5,517 | 139; 113; 127 | 0; 0; 0 |
+| 3 | 5,225; 5,532; 5,437 | 131; 123; 127 | 0; 0; 0 |
+
+This does not prove a fix: at the earlier rate of one failure in eight runs, nine runs all pass with a probability of 30%. No earlier build
+ran on these VMs, whose speeds vary, so the rates do not compare the builds.
