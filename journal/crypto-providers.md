@@ -101,3 +101,28 @@ If a slow burst means a busy sibling, another thread might land on a free core. 
 
 Nothing was gained, so it was not built. A single thread on that otherwise idle machine took either 49 or about 70 us, for seconds at a time,
 and mostly 70. The roofline reports the first state, and a gateway runs mostly in the second.
+
+### Who shares the core
+
+Two loops tell our own threads from another tenant's. One saturates the multiplier, so only a sibling that also multiplies slows it. The other
+saturates the adders, so almost any sibling does. They alternated in bursts of about 1.3 ms on a shared machine, and a burst over 1.75 ms counted as slow. Three runs of 2 s:
+
+| Threads | Slow multiplication bursts | Slow addition bursts |
+|---|--:|--:|
+| 1 | 0%, 0%, 0% | 97%, 100%, 6% |
+| 9, about the load of 60,000 payments/s | 1%, 0%, 0% | 52%, 47%, 40% |
+| 20 | 10%, 7%, 8% | 62%, 59%, 64% |
+
+So at that load our threads almost never share a core with each other, and the siblings are other tenants'. One processor paired with each of 25 others
+also had no fixed sibling, so pinning cannot help. Over 90 minutes, the slow share of additions on 9 threads ranged from 4% to 87%.
+It does not predict a run: one with 4% before it and 11% after it still took 152 us on its crypto threads.
+
+Unprofiled runs with 6 million wallets on that machine:
+
+| Commit | Gateways, us | Of which crypto threads | Nodes, us | Roofline | Under load | Ratio |
+|---|--:|--:|--:|--:|--:|--:|
+| `f9f1bf8` | 138 | Not recorded | 15.4 | 114 | 131 | 1.35 |
+| `6460fcf` | 177, 166, 160 | 168, 157, 152 | 21.4, 20.2, 18.9 | 113, 118, 112 | 166, 166, 164 | 1.77, 1.58, 1.61 |
+
+The two commits did not alternate. The bare calls under load, whose code is the same in both, rose about as much as the servers did.
+In a profile, 138 of a gateway's 151 us are the roofline's own calls, and no other item exceeds 2 us.

@@ -33,3 +33,12 @@ But the backlog is a minute of work, and clients brought all of it back every fe
 | 429 with a scheduled `Retry-After` (00cba83) | 54 / 19 / 2 s | 193 us | 122 ms | 563 MiB | 11,100/s |
 
 At the 150-160 us that a crypto thread took per payment on that machine, two have a capacity of about 13,000/s.
+
+## Two gaps in the replay
+
+A test failed once because a restarted spool started its replay while it was still listing files, so its first window was not the oldest.
+Nothing was lost. A test with 200 files and 100 restarts failed at once, and a partition now gets all recovered files together.
+
+Replays through the shared cache had another cost, found by reading: only payments that reach a leader renew its hold on expiry. A window that
+the caches answer renewed nothing, so after 5 s of them a later packet could expire. Nodes refuse an empty batch, and a new message would need
+an upgrade order, so each window's first packet bypasses the caches instead. That costs one verification in about 1,600.

@@ -67,3 +67,9 @@ attached reached 269 again. An earlier pair had shown no gain, because a compact
 
 The compiler's 1.7 us is a long tail of methods that pass their threshold during the run. Thresholds eight times as high, and less than half
 as high, both left it unchanged.
+
+A compilation log of one run lists 219 optimizing compilations on a node in those 30 s, and one discarded method. Only 35 fell in the first second;
+the rest are mostly code that runs once for each entry or message. A longer warm-up of the ledger would not reach them, so it was not built.
+
+`MaxHeapFreeRatio=100` keeps G1 from shrinking the heap, and so removed concurrent marking from a run. But side by side, in one run each, nodes took 16.7 us
+against 15.0 and 2.5 GiB against 2.0.

@@ -66,3 +66,65 @@ One run each, of 60,000 uploads/s for 20 s with up to 100,000 payers, on a clust
 | 90% of the allowances expire at once | 121 |
 
 Importing 6 million funded wallets from CSV took 112 s.
+
+## 0.4.0 at `f9f1bf8`
+
+Before index arrays were allocated ahead, and before the changes for saturated links.
+
+### Throughput
+
+100,000 payers for 20 s, on a shared machine.
+
+| Workload | Uploads/s | Nodes + gateways | p50 ms | p99 ms | Server CPU per upload, us |
+|---|--:|--:|--:|--:|--:|
+| First copies | 120,000 | 3 + 4 | 68 to 70 | 133, 329, 402 | 151 to 153 |
+| 5 to 40 copies | 300,000 | 3 + 4 | 103 to 104 | 145, 155, 158 | 16 to 18 |
+| 5 to 40 copies, one run | 60,000 | 12 + 30 | 97 | 665 | 136 |
+| First copies, one run | 60,000 | 12 + 30 | 64 | 324 | 266 |
+| Idle cluster, 15 s | 10 | 3 + 2 | 7.1 to 7.5 | 14, 14, 15 | |
+
+With 0.3.0 on a dedicated machine, the two workloads with 30 gateways took 112 to 126 and 263 to 271 us, and 120,000/s was
+the highest rate of first copies that held in every run. At 150,000/s, p99 was 208 ms, 365 ms, and 22 s in a run in which
+the host withheld CPU.
+
+The two slower runs at 120,000/s had one slow second. At a shard's 300,000th payment after a Raft snapshot its index arrays grow,
+which takes hundreds of milliseconds on a virtual machine that is slow to provide new memory.
+
+Latency under load is mostly deliberate: the [dispatch period](../docs/internal-rpc.md#dispatch-period) fills batches, which saves CPU.
+With 42 servers on one machine, their JIT compilers saturate it in the first second.
+
+### Settlement tier against PostgreSQL
+
+`--tier settlement --cpus 0-11` with 400,000 payers for 20 s, alternating with PostgreSQL 18 on the same 12 cores of a dedicated machine. PostgreSQL
+had a primary and two standbys with fsync and quorum commit, and settled batches of 256 payments by one set-based function on 48
+connections that share no rows. Neither side does cryptography. In the order of the runs:
+
+| | New payments/s | p99 ms | CPU per payment, us | Follower lag, s | Disk per payment, B |
+|---|--:|--:|--:|--:|--:|
+| offpay | 1,229,000, 1,687,000, 1,499,000 | 126 to 145 | 5.9 to 6.8 | 0.1 | 175 to 181 |
+| PostgreSQL | 368,000, 321,000, 371,000 | 70 to 82 | 30 to 35 | 7 to 8 | 200 |
+
+The ratios are 3.3, 5.2 and 4.0. Counted until its standbys had caught up, PostgreSQL settled 229,000 to 268,000 a second.
+offpay writes 0.92 kB per payment over three replicas (measured on the shared machine), and the one disk that they share limits it: it used 8 to 10 of the 12 cores.
+
+A hot payee costs nothing measurable. The same runs, with the order of the three workloads rotated:
+
+| Share of the hottest payee | Even spread | 35% | 90% |
+|---|--:|--:|--:|
+| Thousands of payments/s | 1,013, 1,187, 1,277 | 1,229, 1,499, 1,687 | 1,231, 1,250, 1,384 |
+| Node CPU per payment, us | 7.1 to 8.2 | 5.9 to 6.8 | 5.8 to 6.8 |
+
+### Other workloads
+
+The files in [workloads/](../workloads), with 105,000 wallets and at most 100,000 payers, for 20 s. On the shared machine, two
+of them ran side by side on 16 cores each.
+
+| Workload, at 60,000 uploads/s | p99 ms, shared machine, one run | 0.3.0, dedicated machine |
+|---|--:|--:|
+| 1,000 packets per request, 10% resealed | 130 | |
+| 500 payers with 4,096 serials each, first copies, 90% to one payee | 245 | 130, 147, 148 |
+| 80% late copies of 3 million earlier payments | 157 | |
+| 90% invalid payments | 190 | |
+| 10,000 balance reads and 3,000 allowance requests a second | 368 | 134, 147, 159 |
+| Half of the allowances expire at once | 133 | |
+| A new TLS connection for each packet, at 8,000 uploads/s, on 32 cores | 118 | 120, 120, 122 |
