@@ -125,4 +125,4 @@ Unprofiled runs with 6 million wallets on that machine:
 | `6460fcf` | 177, 166, 160 | 168, 157, 152 | 21.4, 20.2, 18.9 | 113, 118, 112 | 166, 166, 164 | 1.77, 1.58, 1.61 |
 
 The two commits did not alternate. The bare calls under load, whose code is the same in both, rose about as much as the servers did.
-In a profile, 138 of a gateway's 151 us are the roofline's own calls, and no other item exceeds 2 us.
+In a profile, 138 of a gateway's 151 us are the roofline's own calls. The event loops take 5.4, and storing and delivering a verdict 2.4.

@@ -161,6 +161,7 @@ The next idea was to keep the arrays, and allocate the next size on another thre
 
 That is what `EntryColumns` does now, once an array is three quarters full. On another shared machine, the eighth second's p99 at 120,000/s
 was 523 ms before it, in one run, and 138, 279, 187 and 179 ms after. The p99 of those runs was 373, and 148, 379, 220 and 153.
-The sixth second, in which the allocation now falls, took 140, 513, 404 and 195 ms, so on a busy host the stall has moved rather than gone. The JVM probably cannot reach
-a safepoint while a thread clears a large array. Reusing the arrays of a written generation would avoid new memory, but needs to know when its last reader has left.
+The sixth second, in which the allocation now falls, took 140, 513, 404 and 195 ms, so on a busy host the stall has moved rather than gone. We guessed that the JVM cannot
+reach a safepoint while a thread clears a large array. But in a fifth run, with a p99 of 561 ms and 445 in that second, a log showed at most 26 ms
+to reach one, and collections of up to 110 ms. The cause is open. Reusing the arrays of a written generation would avoid new memory, but needs to know when its last reader has left.
 The tier's p99 was 153 to 205 ms in eleven runs; the earlier code's was not measured on that machine.
