@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.offpay.rpc.config.Address;
 import org.offpay.rpc.config.Topology;
@@ -79,10 +80,7 @@ public final class NodeLinks implements AutoCloseable {
   /** See {@link NodeLink#call(Service, ByteBuf, long)}. An unknown node is {@code UNREACHABLE}. */
   public CompletableFuture<byte[]> call(
       int nodeId, Service service, ByteBuf request, long timeoutMillis) {
-    LinkPair pair = links.get(nodeId);
-    return pair == null
-        ? rejectUnknownNode(nodeId, request)
-        : pair.ordered().call(service, request, timeoutMillis);
+    return callLink(nodeId, LinkPair::ordered, service, request, timeoutMillis);
   }
 
   /**
@@ -91,16 +89,22 @@ public final class NodeLinks implements AutoCloseable {
    */
   public CompletableFuture<byte[]> callUnordered(
       int nodeId, Service service, ByteBuf request, long timeoutMillis) {
-    LinkPair pair = links.get(nodeId);
-    return pair == null
-        ? rejectUnknownNode(nodeId, request)
-        : pair.selectUnorderedLink().call(service, request, timeoutMillis);
+    return callLink(nodeId, LinkPair::selectUnorderedLink, service, request, timeoutMillis);
   }
 
-  private static CompletableFuture<byte[]> rejectUnknownNode(int nodeId, ByteBuf request) {
-    request.release();
-    return CompletableFuture.failedFuture(
-        new RpcException(Reason.UNREACHABLE, "the topology has no node " + nodeId));
+  private CompletableFuture<byte[]> callLink(
+      int nodeId,
+      Function<LinkPair, NodeLink> selectLink,
+      Service service,
+      ByteBuf request,
+      long timeoutMillis) {
+    LinkPair pair = links.get(nodeId);
+    if (pair == null) {
+      request.release();
+      return CompletableFuture.failedFuture(
+          new RpcException(Reason.UNREACHABLE, "the topology has no node " + nodeId));
+    }
+    return selectLink.apply(pair).call(service, request, timeoutMillis);
   }
 
   /** Returns whether the network path to {@code nodeId} has recently been saturated. */
