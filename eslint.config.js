@@ -20,6 +20,6 @@ export default [
       ],
     },
   },
-  { files: ["*/src/**/resources/**"], languageOptions: { globals: globals.browser } },
-  { files: ["*/src/test/js/**"], languageOptions: { globals: globals.node } },
+  { files: ["*/*/src/**/resources/**"], languageOptions: { globals: globals.browser } },
+  { files: ["*/*/src/test/js/**"], languageOptions: { globals: globals.node } },
 ];

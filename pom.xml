@@ -9,28 +9,30 @@
   <description>Escrowed offline payments with exactly-once settlement</description>
 
   <modules>
-    <module>web-wallet</module>
-    <module>protocol</module>
-    <module>native-crypto</module>
-    <module>keyring</module>
-    <module>ledger-api</module>
-    <module>ledger</module>
-    <module>disk</module>
-    <module>storage</module>
-    <module>test-support</module>
-    <module>rpc</module>
-    <module>consensus</module>
-    <module>node</module>
-    <module>api</module>
-    <module>gateway</module>
-    <module>client</module>
-    <module>wallet</module>
-    <module>relay</module>
-    <module>launcher</module>
-    <module>bench</module>
-    <module>simulator</module>
-    <module>cli</module>
-    <module>system-tests</module>
+    <module>phone/web-wallet</module>
+    <module>common/protocol</module>
+    <module>common/api</module>
+    <module>common/client</module>
+    <module>phone/wallet</module>
+    <module>phone/relay</module>
+    <module>server/io</module>
+    <module>server/ledger-api</module>
+    <module>server/ledger</module>
+    <module>server/storage</module>
+    <module>server/cluster</module>
+    <module>server/crypto</module>
+    <module>server/transport</module>
+    <module>server/ledger-client</module>
+    <module>server/consensus</module>
+    <module>server/node</module>
+    <module>server/gateway</module>
+    <module>ops/admin</module>
+    <module>ops/cli</module>
+    <module>testing/test-support</module>
+    <module>testing/local-cluster</module>
+    <module>testing/bench</module>
+    <module>testing/simulator</module>
+    <module>testing/system-tests</module>
   </modules>
 
   <properties>

@@ -1,2 +1,0 @@
-/** Sequential file writes and file checksums, which the Raft log and the archive share. */
-package org.offpay.disk;

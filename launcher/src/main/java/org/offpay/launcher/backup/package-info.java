@@ -1,2 +1,0 @@
-/** Consistent backups of a running cluster, and their restoration as a new cluster. */
-package org.offpay.launcher.backup;

@@ -1,6 +1,0 @@
-package org.offpay.launcher.network;
-
-/** Blocked traffic. Partitions may overlap, and each is healed separately. */
-public interface Partition {
-  void heal();
-}

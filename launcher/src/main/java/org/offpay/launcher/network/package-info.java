@@ -1,2 +1,0 @@
-/** The loopback network of a local cluster: port allocation and partitions. */
-package org.offpay.launcher.network;

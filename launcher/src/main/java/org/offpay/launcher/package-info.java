@@ -1,2 +1,0 @@
-/** Cluster provisioning, local processes and fault injection. */
-package org.offpay.launcher;

@@ -1,2 +1,0 @@
-/** Operating system processes of a local cluster: start, signals, sizing and resource usage. */
-package org.offpay.launcher.process;

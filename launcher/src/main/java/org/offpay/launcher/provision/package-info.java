@@ -1,2 +1,0 @@
-/** Creates the keys, certificates, shard placement and configuration files of a cluster. */
-package org.offpay.launcher.provision;

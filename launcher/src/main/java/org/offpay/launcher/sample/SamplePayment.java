@@ -1,6 +1,0 @@
-package org.offpay.launcher.sample;
-
-import org.offpay.protocol.Payment;
-
-/** A payment and its sealed packet. */
-public record SamplePayment(Payment body, byte[] packet) {}

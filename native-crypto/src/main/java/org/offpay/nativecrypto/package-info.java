@@ -1,2 +1,0 @@
-/** Native implementations of the cryptography interfaces. */
-package org.offpay.nativecrypto;

@@ -1,0 +1,73 @@
+package org.offpay.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.offpay.cluster.config.ClusterConfig;
+import org.offpay.cluster.config.ConfigCodec;
+import org.offpay.cluster.config.FileNames;
+import org.offpay.cluster.config.Topology;
+
+/** The directory that {@code offpay init} writes, identified by its {@code cluster.json}. */
+public record ClusterDirectory(Path configFile) {
+  public static ClusterDirectory of(Path directory) {
+    return new ClusterDirectory(directory.resolve(FileNames.CLUSTER_CONFIG));
+  }
+
+  public Path getPath() {
+    return requireNonNull(configFile.toAbsolutePath().getParent());
+  }
+
+  public Path getOperatorDirectory() {
+    return getPath().resolve(FileNames.OPERATOR_DIRECTORY);
+  }
+
+  public Path getOfflineDirectory() {
+    return getPath().resolve(FileNames.OFFLINE_DIRECTORY);
+  }
+
+  /** Returns the offline directory, or fails with the instruction to put it back. */
+  public Path requireOfflineDirectory() {
+    if (!Files.isDirectory(getOfflineDirectory())) {
+      throw new IllegalStateException(
+          getOfflineDirectory()
+              + " is missing: copy it back from offline storage for this command");
+    }
+    return getOfflineDirectory();
+  }
+
+  public Path getServerDirectory(ServerId server) {
+    return server.isNode()
+        ? FileNames.getNodeDirectory(getPath(), server.index())
+        : FileNames.getGatewayDirectory(getPath(), server.index());
+  }
+
+  public ClusterConfig readConfig() {
+    return ClusterConfig.read(configFile);
+  }
+
+  public Topology readTopology() {
+    return readConfig().topology();
+  }
+
+  public void writeTopology(Topology topology) throws IOException {
+    ClusterConfig config = readConfig();
+    ConfigCodec.write(
+        configFile,
+        new ClusterConfig(
+            config.clusterId(), config.rootPublicKey(), config.replicaCount(), topology));
+  }
+
+  /** Returns the nodes, then the gateways. */
+  public List<ServerId> listServers() {
+    Topology topology = readTopology();
+    return Stream.concat(
+            topology.nodes().stream().map(node -> ServerId.ofNode(node.id())),
+            topology.gateways().stream().map(gateway -> ServerId.ofGateway(gateway.id())))
+        .toList();
+  }
+}

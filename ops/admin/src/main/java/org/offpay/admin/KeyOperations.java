@@ -1,0 +1,108 @@
+package org.offpay.admin;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.offpay.cluster.config.Topology;
+import org.offpay.crypto.keyring.KeyEntry;
+import org.offpay.crypto.keyring.KeyFiles;
+import org.offpay.crypto.keyring.KeyKind;
+import org.offpay.crypto.keyring.KeyRing;
+import org.offpay.crypto.keyring.KeyRingDocument;
+import org.offpay.crypto.keyring.KeyRingEditor;
+import org.offpay.crypto.keyring.KeyState;
+import org.offpay.crypto.keyring.OfflineKeys;
+import org.offpay.ledgerclient.document.DocumentWatcher;
+
+/** Changes the key ring of a running cluster. Each change needs the offline directory. */
+public final class KeyOperations {
+  private static final String VERSION_METRIC = "offpay_gateway_key_ring_version";
+  private static final Duration ADOPTION_TIMEOUT = Duration.ofSeconds(30);
+
+  private final ClusterAdmin admin;
+  private final DocumentWatcher<KeyRingDocument> watcher;
+
+  public KeyOperations(ClusterAdmin admin) {
+    this.admin = admin;
+
+    KeyRingDocument initial =
+        KeyRingDocument.TYPE.readInitialValue(admin.getDirectory().getOperatorDirectory());
+    watcher = admin.getLedger().getDocuments().watchDocument(KeyRingDocument.TYPE, initial);
+  }
+
+  /** Reads the current key ring from shard 0. */
+  public KeyRing fetchRing() {
+    return fetchDocument().decodeRing();
+  }
+
+  /** Reads the current key ring from shard 0, in its signed form. */
+  public KeyRingDocument fetchDocument() {
+    return watcher.refresh().join().value();
+  }
+
+  /**
+   * Publishes a new key of each kind, and activates them once every running gateway has them.
+   * Repeating it completes an interrupted rotation.
+   */
+  public KeyRing rotateKeys(Set<KeyKind> kinds) {
+    KeyRing published = distributeChange(editor -> kinds.forEach(editor::publishKey));
+    List<KeyEntry> newKeys =
+        published.entries().stream()
+            .filter(key -> key.state() == KeyState.PUBLISHED && kinds.contains(key.kind()))
+            .toList();
+    return distributeChange(
+        editor ->
+            newKeys.stream()
+                .filter(editor::hasEntry)
+                .forEach(key -> editor.activateKey(key.kind(), System.currentTimeMillis())));
+  }
+
+  /** Revokes a key that is not active, and waits until every running gateway knows. */
+  public KeyRing revokeKey(KeyKind kind, int id) {
+    return distributeChange(editor -> editor.revokeKey(kind, id));
+  }
+
+  /** Commits an idempotent change. */
+  KeyRingDocument updateRing(Consumer<KeyRingEditor> change) {
+    OfflineKeys offlineKeys =
+        KeyFiles.readOfflineKeys(admin.getDirectory().requireOfflineDirectory());
+    return watcher
+        .update(
+            document -> {
+              KeyRingEditor editor = KeyRingEditor.editRing(offlineKeys, document.decodeRing());
+              change.accept(editor);
+              return new KeyRingDocument(editor.signRing());
+            })
+        .join()
+        .value();
+  }
+
+  /**
+   * A gateway that is down is not awaited: it asks for the ring before it refuses an unknown key.
+   */
+  private KeyRing distributeChange(Consumer<KeyRingEditor> change) {
+    KeyRing ring = updateRing(change).decodeRing();
+    Topology topology = admin.fetchTopology();
+    for (Topology.Gateway gateway : topology.gateways()) {
+      ServerId server = ServerId.ofGateway(gateway.id());
+      Polling.waitForValue(
+          ADOPTION_TIMEOUT,
+          () ->
+              admin
+                  .getMonitoring()
+                  .readMetric(server.getMonitoringAddress(topology), VERSION_METRIC),
+          reported ->
+              reported
+                  .filter(version -> version < ring.version())
+                  .map(
+                      version ->
+                          server
+                              + " has key ring version "
+                              + version.longValue()
+                              + ", expected "
+                              + ring.version()));
+    }
+    return ring;
+  }
+}

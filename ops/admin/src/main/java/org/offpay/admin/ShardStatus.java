@@ -1,0 +1,83 @@
+package org.offpay.admin;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.offpay.cluster.config.Topology.Shard;
+import org.offpay.ledgerclient.shard.NodeStatus;
+import org.offpay.ledgerclient.shard.ReplicaRole;
+import org.offpay.ledgerclient.shard.ReplicaStatus;
+
+/**
+ * A shard's placement in the topology, and what its replicas report.
+ *
+ * @param leaderId null if no reachable replica leads in the highest reported term
+ * @param replicas by node id, the replicas on reachable nodes
+ */
+public record ShardStatus(
+    Shard placement, @Nullable Integer leaderId, Map<Integer, ReplicaStatus> replicas) {
+
+  static ShardStatus fromReports(Shard placement, Collection<NodeStatus> nodes) {
+    Map<Integer, ReplicaStatus> replicas = new TreeMap<>();
+    for (NodeStatus node : nodes) {
+      node.findReplica(placement.id()).ifPresent(replica -> replicas.put(node.nodeId(), replica));
+    }
+    long term = replicas.values().stream().mapToLong(ReplicaStatus::term).max().orElse(0);
+    Integer leaderId =
+        replicas.entrySet().stream()
+            .filter(entry -> entry.getValue().role() == ReplicaRole.LEADER)
+            .filter(entry -> entry.getValue().term() == term)
+            .map(Map.Entry::getKey)
+            .findFirst()
+            .orElse(null);
+    return new ShardStatus(placement, leaderId, replicas);
+  }
+
+  public Optional<ReplicaStatus> findLeader() {
+    return Optional.ofNullable(leaderId).map(replicas::get);
+  }
+
+  /** Returns every problem of the shard's membership and of its replicas. */
+  public List<String> listProblems() {
+    List<String> problems = new ArrayList<>();
+    findMembershipProblem().ifPresent(problems::add);
+    placement.replicas().forEach(nodeId -> findReplicaProblem(nodeId, 0).ifPresent(problems::add));
+    return problems;
+  }
+
+  /** Is empty once a leader's members are those of the placement. */
+  Optional<String> findMembershipProblem() {
+    Optional<List<Integer>> memberIds = findLeader().map(ReplicaStatus::memberIds);
+    if (memberIds.isEmpty()) {
+      return describeProblem("no leader");
+    }
+    return Set.copyOf(memberIds.get()).equals(Set.copyOf(placement.replicas()))
+        ? Optional.empty()
+        : describeProblem("moving from nodes " + memberIds.get() + " to " + placement.replicas());
+  }
+
+  /** Is empty once the replica is caught up and has applied {@code minAppliedIndex}. */
+  Optional<String> findReplicaProblem(int nodeId, long minAppliedIndex) {
+    ServerId node = ServerId.ofNode(nodeId);
+    ReplicaStatus replica = replicas.get(nodeId);
+    if (replica == null) {
+      return describeProblem("no report from " + node);
+    }
+    if (replica.caughtUp() && replica.appliedIndex() >= minAppliedIndex) {
+      return Optional.empty();
+    }
+    return describeProblem(
+        replica.detail().isEmpty()
+            ? node + " is catching up from index " + replica.appliedIndex()
+            : node + ": " + replica.detail());
+  }
+
+  private Optional<String> describeProblem(String description) {
+    return Optional.of("shard " + placement.id() + ": " + description);
+  }
+}

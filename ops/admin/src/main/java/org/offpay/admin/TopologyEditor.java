@@ -1,0 +1,117 @@
+package org.offpay.admin;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.offpay.admin.provision.CertificateAuthority;
+import org.offpay.admin.provision.ClusterLayout;
+import org.offpay.admin.provision.ClusterProvisioner;
+import org.offpay.cluster.config.Topology;
+import org.offpay.cluster.config.Topology.Gateway;
+import org.offpay.cluster.config.Topology.Node;
+import org.offpay.crypto.keyring.KeyFiles;
+import org.offpay.protocol.keys.Curve25519Key;
+
+/** Adds and removes the servers of a running cluster. Needs the offline directory. */
+public final class TopologyEditor {
+  private final ClusterAdmin admin;
+  private final ClusterDirectory directory;
+  private final CertificateAuthority authority;
+
+  public TopologyEditor(ClusterAdmin admin) {
+    this.admin = admin;
+    directory = admin.getDirectory();
+    directory.requireOfflineDirectory();
+    authority = new CertificateAuthority(directory.getPath());
+  }
+
+  /** Writes the directory of a new node and admits it, as yet without replicas. */
+  public ServerId addNode(String spec) throws IOException {
+    ServerId server = findUnusedId(ServerId.Kind.NODE);
+    Node node = ClusterLayout.parseNode(server.index(), spec);
+    UnaryOperator<Topology> change = topology -> topology.withNodes(append(topology.nodes(), node));
+    writeServer(server, change);
+    admin.updateTopology(change);
+    return server;
+  }
+
+  /** Writes the directory of a new gateway, admits it and gives it the bank's online keys. */
+  public ServerId addGateway(String spec) throws IOException {
+    ServerId server = findUnusedId(ServerId.Kind.GATEWAY);
+    Gateway gateway = ClusterLayout.parseGateway(server.index(), spec);
+    UnaryOperator<Topology> change =
+        topology -> topology.withGateways(append(topology.gateways(), gateway));
+    writeServer(server, change);
+    Path serverDirectory = directory.getServerDirectory(server);
+    Curve25519Key wrappingKey = KeyFiles.createWrappingKey(serverDirectory);
+    KeyFiles.writeInitialRing(
+        serverDirectory,
+        new KeyOperations(admin)
+            .updateRing(editor -> editor.addGateway(server.toString(), wrappingKey)));
+    admin.updateTopology(change);
+    return server;
+  }
+
+  /**
+   * Removes a running or dead server and revokes its certificates. A node's replicas first move to
+   * the other nodes. Repeating it completes an interrupted removal.
+   */
+  public void removeServer(ServerId server, ShardMover mover) throws IOException {
+    List<String> serialNumbers = authority.listSerialNumbers(server.toString());
+    Topology current = admin.fetchTopology();
+    UnaryOperator<Topology> change;
+    if (server.isNode()) {
+      Node node = current.getNode(server.index());
+      mover.evacuateNode(node);
+      change = topology -> topology.withNodes(remove(topology.nodes(), node));
+    } else {
+      Gateway gateway = current.getGateway(server.index());
+      if (current.gateways().size() == 1) {
+        throw new IllegalArgumentException(server + " is the only gateway: add another first");
+      }
+      requireEmptySpool(gateway);
+      new KeyOperations(admin).updateRing(editor -> editor.removeGateway(server.toString()));
+      change = topology -> topology.withGateways(remove(topology.gateways(), gateway));
+    }
+    admin.updateTopology(topology -> change.apply(topology).revokeCertificates(serialNumbers));
+  }
+
+  /** A removed gateway can no longer deliver the packets that it answered with "pending". */
+  private void requireEmptySpool(Gateway gateway) {
+    double spoolBytes =
+        admin
+            .getMonitoring()
+            .readMetric(gateway.getMonitoringAddress(), "offpay_gateway_spool_size_bytes")
+            .orElse(0.0);
+    if (spoolBytes > 0) {
+      throw new IllegalStateException(
+          "%s still has %.0f bytes of undecided packets in its spool: repeat this later"
+              .formatted(ServerId.ofGateway(gateway.id()), spoolBytes));
+    }
+  }
+
+  private void writeServer(ServerId server, UnaryOperator<Topology> change) throws IOException {
+    Topology changed = change.apply(admin.fetchTopology());
+    ClusterLayout.checkDistinctAddresses(changed.nodes(), changed.gateways());
+    ClusterProvisioner.writeServer(directory, changed, server);
+  }
+
+  /** An id is never reused, so that a removed server cannot be mistaken for its successor. */
+  private ServerId findUnusedId(ServerId.Kind kind) {
+    return Stream.iterate(0, index -> index + 1)
+        .map(index -> new ServerId(kind, index))
+        .filter(server -> authority.listSerialNumbers(server.toString()).isEmpty())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static <T> List<T> append(List<T> items, T added) {
+    return Stream.concat(items.stream(), Stream.of(added)).distinct().toList();
+  }
+
+  private static <T> List<T> remove(List<T> items, T removed) {
+    return items.stream().filter(item -> !item.equals(removed)).toList();
+  }
+}

@@ -1,0 +1,167 @@
+package org.offpay.admin.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.offpay.admin.ClusterAdmin;
+import org.offpay.admin.KeyOperations;
+import org.offpay.admin.backup.BackupManifest.BackupFile;
+import org.offpay.admin.backup.BackupManifest.ShardBackup;
+import org.offpay.admin.provision.ClusterProvisioner;
+import org.offpay.cluster.config.ConfigCodec;
+import org.offpay.cluster.config.DurableFiles;
+import org.offpay.cluster.config.Topology;
+import org.offpay.crypto.keyring.KeyRingDocument;
+import org.offpay.ledger.api.command.CutSnapshot;
+import org.offpay.ledger.api.query.ReadShard;
+import org.offpay.ledger.api.query.ShardState;
+import org.offpay.ledger.api.query.SnapshotSummary;
+import org.offpay.ledgerclient.LedgerClient;
+import org.offpay.ledgerclient.Snapshot;
+import org.offpay.ledgerclient.admin.BackupListing;
+import org.offpay.ledgerclient.admin.NodeAdminClient;
+import org.offpay.transport.Futures;
+
+/** Downloads every shard's state at one snapshot cut, while settlement continues. */
+public final class BackupWriter {
+  private static final int MAX_CUT_ATTEMPTS = 10;
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private final ClusterAdmin admin;
+  private final LedgerClient ledger;
+  private final Path outputDirectory;
+
+  /** By shard id, the node from which the shard is downloaded. */
+  private final List<NodeAdminClient> sources = new ArrayList<>();
+
+  private BackupWriter(ClusterAdmin admin, Path outputDirectory) {
+    this.admin = admin;
+    this.ledger = admin.getLedger();
+    this.outputDirectory = outputDirectory;
+  }
+
+  /** Writes a backup to an absent or empty directory. */
+  public static BackupManifest writeBackup(ClusterAdmin admin, Path outputDirectory)
+      throws IOException {
+    ClusterProvisioner.requireEmpty(outputDirectory);
+    DurableFiles.createDirectories(outputDirectory);
+    BackupWriter writer = new BackupWriter(admin, outputDirectory);
+    try {
+      return writer.downloadCluster();
+    } finally {
+      writer.releaseSources();
+    }
+  }
+
+  private BackupManifest downloadCluster() throws IOException {
+    long startedAtMillis = System.currentTimeMillis();
+    Topology topology = admin.fetchTopology();
+    for (Topology.Shard shard : topology.shards()) {
+      sources.add(
+          new NodeAdminClient(ledger.getShardClient(), admin.waitForLeader(shard.id(), TIMEOUT)));
+    }
+    Snapshot snapshot = cutWithRetries();
+    if (snapshot.shards().size() != sources.size()
+        || topology.getActiveShardCount() != sources.size()) {
+      throw new IllegalStateException(
+          "shards are being added: finish 'offpay topology add-shards' first");
+    }
+    List<ShardBackup> shards = new ArrayList<>();
+    for (SnapshotSummary summary : snapshot.shards()) {
+      shards.add(
+          new ShardBackup(
+              summary.feedPosition(), downloadShard(summary.shard(), snapshot.epoch())));
+    }
+    // Read after the cut, so that it has the key of every receipt in the backup.
+    KeyRingDocument keyRing = new KeyOperations(admin).fetchDocument();
+    BackupManifest manifest =
+        new BackupManifest(
+            snapshot.epoch(),
+            startedAtMillis,
+            topology.foundingShardCount(),
+            snapshot.totals(),
+            keyRing,
+            shards);
+    ConfigCodec.write(outputDirectory.resolve(BackupManifest.FILE_NAME), manifest);
+    return manifest;
+  }
+
+  /** A concurrent snapshot can take the chosen epoch before every source is prepared for it. */
+  private Snapshot cutWithRetries() {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return cutShards();
+      } catch (CompletionException e) {
+        if (attempt == MAX_CUT_ATTEMPTS) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private Snapshot cutShards() {
+    long epoch =
+        1
+            + callAllShards(shardId -> ledger.callShard(shardId, new ReadShard())).stream()
+                .mapToLong(ShardState::snapshotEpoch)
+                .max()
+                .orElseThrow();
+    callAllShards(shardId -> sources.get(shardId).prepareBackup(shardId, epoch));
+    callAllShards(shardId -> ledger.callShard(shardId, new CutSnapshot(epoch)));
+    callAllShards(shardId -> sources.get(shardId).listBackupFiles(shardId, epoch));
+    return ledger.getSnapshots().readSnapshot(epoch).join();
+  }
+
+  private List<BackupFile> downloadShard(int shardId, long epoch) throws IOException {
+    Path directory = BackupManifest.getShardDirectory(outputDirectory, shardId);
+    List<BackupFile> files = new ArrayList<>();
+    for (BackupListing.Entry entry :
+        sources.get(shardId).listBackupFiles(shardId, epoch).join().files()) {
+      downloadFile(shardId, epoch, entry, BackupManifest.resolveFile(directory, entry.name()));
+      files.add(BackupFile.readFile(directory, entry.name()));
+    }
+    return files;
+  }
+
+  private void downloadFile(int shardId, long epoch, BackupListing.Entry entry, Path file)
+      throws IOException {
+    Path directory = requireNonNull(file.getParent());
+    DurableFiles.createDirectories(directory);
+    try (OutputStream output = Files.newOutputStream(file)) {
+      long offset = 0;
+      while (offset < entry.sizeBytes()) {
+        byte[] chunk =
+            sources.get(shardId).readBackupFile(shardId, epoch, entry.name(), offset).join();
+        if (chunk.length == 0) {
+          throw new IOException(
+              file + " ended after " + offset + " of " + entry.sizeBytes() + " bytes");
+        }
+        output.write(chunk);
+        offset += chunk.length;
+      }
+    }
+    DurableFiles.sync(file);
+    DurableFiles.sync(directory);
+  }
+
+  /** A source that is down deletes its copy when it restarts. */
+  private void releaseSources() {
+    callAllShards(
+        shardId -> sources.get(shardId).deleteBackup(shardId).exceptionally(nodeDown -> null));
+  }
+
+  private <T> List<T> callAllShards(IntFunction<CompletableFuture<T>> call) {
+    return Futures.collectResults(IntStream.range(0, sources.size()).mapToObj(call).toList())
+        .join();
+  }
+}

@@ -1,0 +1,103 @@
+package org.offpay.admin.provision;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.offpay.cluster.config.Address;
+import org.offpay.cluster.config.ClusterConfig;
+import org.offpay.cluster.config.Topology;
+import org.offpay.cluster.config.Topology.Gateway;
+import org.offpay.cluster.config.Topology.Node;
+import org.offpay.cluster.config.Topology.Shard;
+import org.offpay.cluster.config.Topology.ShardState;
+import org.offpay.ledger.api.Limits;
+
+/**
+ * The servers of a new cluster, as an operator specifies them.
+ *
+ * @param nodeSpecs each {@code host[:port][@zone]}; the monitoring port follows the port
+ * @param gatewaySpecs each {@code host[:port]}; the bank and monitoring ports follow the port
+ */
+public record ClusterLayout(
+    List<String> nodeSpecs, List<String> gatewaySpecs, int shardCount, int replicaCount) {
+  public static final int DEFAULT_NODE_PORT = 7400;
+  public static final int DEFAULT_GATEWAY_PORT = 8443;
+  public static final int NODE_PORT_COUNT = 2;
+  public static final int GATEWAY_PORT_COUNT = 3;
+
+  public ClusterLayout {
+    if (nodeSpecs.isEmpty() || gatewaySpecs.isEmpty()) {
+      throw new IllegalArgumentException(
+          "a cluster needs at least 1 node and 1 gateway, got %d and %d"
+              .formatted(nodeSpecs.size(), gatewaySpecs.size()));
+    }
+    Limits.requireRange("shard count", shardCount, 1, Limits.MAX_SHARD_COUNT);
+    ClusterConfig.checkReplicaCount(replicaCount);
+  }
+
+  Topology createTopology(int foundingShardCount) {
+    List<Node> nodes =
+        IntStream.range(0, nodeSpecs.size())
+            .mapToObj(id -> parseNode(id, nodeSpecs.get(id)))
+            .toList();
+    List<Gateway> gateways =
+        IntStream.range(0, gatewaySpecs.size())
+            .mapToObj(id -> parseGateway(id, gatewaySpecs.get(id)))
+            .toList();
+    checkDistinctAddresses(nodes, gateways);
+    List<Shard> shards =
+        ShardPlacement.placeShards(nodes, List.of(), shardCount, replicaCount, ShardState.ACTIVE);
+    return new Topology(foundingShardCount, nodes, gateways, shards, List.of());
+  }
+
+  /** Parses {@code host[:port][@zone]}. Without a zone, each host is its own. */
+  public static Node parseNode(int id, String spec) {
+    String[] parts = spec.toLowerCase(Locale.ROOT).split("@", -1);
+    if (parts.length > 2 || parts[parts.length - 1].isBlank()) {
+      throw new IllegalArgumentException("node '" + spec + "' must be host[:port][@zone]");
+    }
+    Address address = parseAddress(parts[0], DEFAULT_NODE_PORT);
+    String zone = parts.length == 2 ? parts[1].strip() : address.host();
+    return new Node(id, address, zone, address.port() + 1);
+  }
+
+  /** Parses {@code host[:port]}. */
+  public static Gateway parseGateway(int id, String spec) {
+    Address address = parseAddress(spec.toLowerCase(Locale.ROOT), DEFAULT_GATEWAY_PORT);
+    return new Gateway(
+        id, address, new Address(address.host(), address.port() + 1), address.port() + 2);
+  }
+
+  /** Throws if two listeners would bind the same port of one host. */
+  public static void checkDistinctAddresses(List<Node> nodes, List<Gateway> gateways) {
+    List<Address> addresses = new ArrayList<>();
+    for (Node node : nodes) {
+      addresses.addAll(List.of(node.address(), node.getMonitoringAddress()));
+    }
+    for (Gateway gateway : gateways) {
+      addresses.addAll(
+          List.of(gateway.publicAddress(), gateway.bankAddress(), gateway.getMonitoringAddress()));
+    }
+    Set<Address> seen = new HashSet<>();
+    for (Address address : addresses) {
+      if (!seen.add(address)) {
+        throw new IllegalArgumentException(
+            "two servers would listen on %s: a node uses %d consecutive ports and a gateway %d"
+                .formatted(address, NODE_PORT_COUNT, GATEWAY_PORT_COUNT));
+      }
+    }
+  }
+
+  private static Address parseAddress(String text, int defaultPort) {
+    String stripped = text.strip();
+    boolean hasPort = stripped.contains(":") && !stripped.endsWith("]");
+    Address address = Address.parse(hasPort ? stripped : stripped + ":" + defaultPort);
+    if (address.port() == 0) {
+      throw new IllegalArgumentException("the port of '" + text + "' must not be 0");
+    }
+    return address;
+  }
+}

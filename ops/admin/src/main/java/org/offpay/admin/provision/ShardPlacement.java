@@ -1,0 +1,158 @@
+package org.offpay.admin.provision;
+
+import static java.util.Comparator.comparingLong;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.offpay.cluster.config.Topology.Node;
+import org.offpay.cluster.config.Topology.Shard;
+import org.offpay.cluster.config.Topology.ShardState;
+
+/**
+ * Assigns replicas and preferred leaders to nodes. In order of priority: a shard's replicas are
+ * spread over zones, nodes hold equally many replicas, and existing replicas stay where they are.
+ */
+public final class ShardPlacement {
+  public static final int DEFAULT_REPLICA_COUNT = 3;
+
+  private final Map<Integer, String> zonesByNodeId = new TreeMap<>();
+  private final int replicaCount;
+
+  /** For each shard, its node ids with the preferred leader first. */
+  private final List<List<Integer>> replicaSets = new ArrayList<>();
+
+  private ShardPlacement(List<Node> nodes, int replicaCount) {
+    nodes.forEach(node -> zonesByNodeId.put(node.id(), node.zone()));
+    this.replicaCount = Math.min(replicaCount, nodes.size());
+  }
+
+  /**
+   * Returns {@code shardCount} shards on {@code nodes}, starting from {@code currentShards}.
+   *
+   * @param newShardState the state of the shards beyond {@code currentShards}
+   */
+  public static List<Shard> placeShards(
+      List<Node> nodes,
+      List<Shard> currentShards,
+      int shardCount,
+      int replicaCount,
+      ShardState newShardState) {
+    ShardPlacement placement = new ShardPlacement(nodes, replicaCount);
+    currentShards.forEach(placement::keepShard);
+    while (placement.replicaSets.size() < shardCount) {
+      placement.addShard();
+    }
+    placement.replicaSets.forEach(placement::adjustReplicaCount);
+    placement.optimize();
+    List<Shard> shards = new ArrayList<>();
+    for (List<Integer> replicas : placement.replicaSets) {
+      int id = shards.size();
+      ShardState state = id < currentShards.size() ? currentShards.get(id).state() : newShardState;
+      shards.add(new Shard(id, replicas.stream().sorted().toList(), replicas.get(0), state));
+    }
+    return shards;
+  }
+
+  private void keepShard(Shard shard) {
+    List<Integer> replicas = new ArrayList<>(shard.replicas());
+    replicas.sort(Comparator.comparing(nodeId -> nodeId != shard.preferredLeader()));
+    replicas.retainAll(zonesByNodeId.keySet());
+    replicaSets.add(replicas);
+  }
+
+  /**
+   * Starts a shard on the copyset of the node that leads the fewest. Disjoint copysets need the
+   * fewest links, and make it least likely that two failed nodes share a shard.
+   */
+  private void addShard() {
+    List<Integer> nodeIds =
+        zonesByNodeId.keySet().stream().sorted(comparingLong(this::getRankInZone)).toList();
+    int leader = nodeIds.stream().min(comparingLong(this::countLeaders)).orElseThrow();
+    int leaderIndex = nodeIds.indexOf(leader);
+    int firstIndex = leaderIndex - leaderIndex % replicaCount;
+    replicaSets.add(
+        new ArrayList<>(
+            IntStream.range(leaderIndex, leaderIndex + replicaCount)
+                .mapToObj(
+                    index -> nodeIds.get((firstIndex + index % replicaCount) % nodeIds.size()))
+                .toList()));
+  }
+
+  private void adjustReplicaCount(List<Integer> replicas) {
+    // An interrupted move leaves both the old and the new replica.
+    while (replicas.size() > replicaCount) {
+      replicas.remove(
+          Collections.max(
+              replicas.subList(1, replicas.size()), comparingLong(this::countReplicas)));
+    }
+    while (replicas.size() < replicaCount) {
+      replicas.add(findBestNode(replicas).orElseThrow());
+    }
+  }
+
+  /** Ends because each step lowers the zone collisions, or else the variance of a load. */
+  private void optimize() {
+    boolean improved = true;
+    while (improved) {
+      improved = false;
+      for (List<Integer> replicas : replicaSets) {
+        improved |= tryMoveFollower(replicas) || tryMoveLeader(replicas);
+      }
+    }
+  }
+
+  private boolean tryMoveFollower(List<Integer> replicas) {
+    for (int index = 1; index < replicas.size(); index++) {
+      List<Integer> others = new ArrayList<>(replicas);
+      int current = others.remove(index);
+      int best = findBestNode(others).orElseThrow();
+      long zoneGain = countInZone(others, current) - countInZone(others, best);
+      if (zoneGain > 0 || countReplicas(current) > countReplicas(best) + 1) {
+        replicas.set(index, best);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean tryMoveLeader(List<Integer> replicas) {
+    Integer best = replicas.stream().min(comparingLong(this::countLeaders)).orElseThrow();
+    if (countLeaders(replicas.get(0)) <= countLeaders(best) + 1) {
+      return false;
+    }
+    replicas.remove(best);
+    replicas.add(0, best);
+    return true;
+  }
+
+  private Optional<Integer> findBestNode(List<Integer> otherReplicas) {
+    return zonesByNodeId.keySet().stream()
+        .filter(nodeId -> !otherReplicas.contains(nodeId))
+        .min(
+            Comparator.<Integer>comparingLong(nodeId -> countInZone(otherReplicas, nodeId))
+                .thenComparingLong(this::countReplicas));
+  }
+
+  private long getRankInZone(int nodeId) {
+    return countInZone(zonesByNodeId.keySet().stream().filter(id -> id < nodeId).toList(), nodeId);
+  }
+
+  private long countInZone(List<Integer> nodeIds, int zoneMemberId) {
+    String zone = zonesByNodeId.get(zoneMemberId);
+    return nodeIds.stream().map(zonesByNodeId::get).filter(other -> other.equals(zone)).count();
+  }
+
+  private long countReplicas(int nodeId) {
+    return replicaSets.stream().filter(replicas -> replicas.contains(nodeId)).count();
+  }
+
+  private long countLeaders(int nodeId) {
+    return replicaSets.stream().filter(replicas -> replicas.indexOf(nodeId) == 0).count();
+  }
+}

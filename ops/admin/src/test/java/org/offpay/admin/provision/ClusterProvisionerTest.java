@@ -1,0 +1,113 @@
+package org.offpay.admin.provision;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import java.util.stream.Stream;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.offpay.admin.CertificateOperations;
+import org.offpay.admin.ClusterDirectory;
+import org.offpay.admin.ServerId;
+import org.offpay.cluster.config.ClusterConfig;
+import org.offpay.cluster.config.FileNames;
+import org.offpay.cluster.tls.Identity;
+import org.offpay.cluster.tls.Role;
+
+class ClusterProvisionerTest {
+  private static final ClusterLayout LAYOUT =
+      new ClusterLayout(List.of("n0", "n1", "n2"), List.of("pay.example"), 3, 3);
+
+  @TempDir private Path root;
+  private ClusterDirectory directory;
+
+  @BeforeEach
+  void createCluster() throws IOException {
+    directory = ClusterDirectory.of(root.resolve("cluster"));
+    ClusterProvisioner.createCluster(directory, LAYOUT);
+  }
+
+  @Test
+  void createCluster_givesEachHolderOnlyItsOwnSecrets() {
+    assertThat(listFiles("node-1"))
+        .containsExactlyInAnyOrder(
+            "node.json",
+            "topology.json",
+            "monitoring-access.json",
+            "tls-identity.pem",
+            "tls-ca.pem");
+    assertThat(listFiles("gateway-0"))
+        .containsExactlyInAnyOrder(
+            "gateway.json",
+            "topology.json",
+            "monitoring-access.json",
+            "tls-identity.pem",
+            "tls-ca.pem",
+            "key-ring.json",
+            "wrapping-key.json");
+    assertThat(listFiles("operator"))
+        .containsExactlyInAnyOrder("tls-identity.pem", "tls-ca.pem", "key-ring.json");
+  }
+
+  @Test
+  void createCluster_makesEveryFileOwnerOnly() throws IOException {
+    try (Stream<Path> paths = Files.walk(directory.getPath())) {
+      for (Path path : paths.toList()) {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+            .as("%s", path)
+            .endsWith("------");
+      }
+    }
+  }
+
+  @Test
+  void createCluster_directoryNotEmpty_changesNothing() {
+    ClusterConfig before = directory.readConfig();
+
+    assertThatThrownBy(() -> ClusterProvisioner.createCluster(directory, LAYOUT))
+        .hasMessageContaining("is not empty");
+    assertThat(directory.readConfig()).isEqualTo(before);
+  }
+
+  @Test
+  void createCluster_certificate_namesRoleAndHostAndToleratesAYearOfClockSkew() throws Exception {
+    Path gatewayDirectory = directory.getServerDirectory(ServerId.ofGateway(0));
+    X509Certificate certificate =
+        PemFiles.readCertificate(gatewayDirectory.resolve(FileNames.TLS_IDENTITY));
+
+    certificate.verify(
+        PemFiles.readCertificate(gatewayDirectory.resolve(FileNames.TLS_AUTHORITIES))
+            .getPublicKey());
+    certificate.checkValidity(Date.from(Instant.now().minus(Duration.ofDays(366))));
+    certificate.checkValidity(Date.from(Instant.now().plus(Duration.ofDays(366))));
+    assertThat(Identity.fromCertificate(certificate)).isEqualTo(Identity.ofGateway(0));
+    assertThat(certificate.getSubjectAlternativeNames())
+        .containsExactly(List.of(GeneralName.dNSName, "pay.example"));
+    assertThat(certificate.getBasicConstraints()).as("may not sign certificates").isNegative();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"../escape", "node-9", "offline", "operator", ""})
+  void issueClientCertificate_reservedOrUnsafeName_isRefused(String name) {
+    assertThatThrownBy(
+            () -> new CertificateOperations(directory).issueClientCertificate(name, Role.AUDITOR))
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  private String[] listFiles(String name) {
+    return directory.getPath().resolve(name).toFile().list();
+  }
+}

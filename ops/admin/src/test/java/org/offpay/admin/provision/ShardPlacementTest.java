@@ -1,0 +1,97 @@
+package org.offpay.admin.provision;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
+import org.junit.jupiter.api.Test;
+import org.offpay.cluster.config.Topology.Node;
+import org.offpay.cluster.config.Topology.Shard;
+import org.offpay.cluster.config.Topology.ShardState;
+
+class ShardPlacementTest {
+  @Test
+  void placeShards_zonesListedInBlocks_formsDisjointCopysetsAcrossZones() {
+    List<Shard> shards = placeShards(createNodes(List.of(0, 0, 1, 1, 2, 2)), List.of(), 6, 3);
+
+    assertThat(shards).extracting(Shard::replicas).containsOnly(List.of(0, 2, 4), List.of(1, 3, 5));
+    assertThat(shards).extracting(Shard::preferredLeader).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void placeShards_nodeReplaced_movesOnlyItsReplicas() {
+    List<Node> nodes = createNodes(List.of(0, 1, 2, 0, 1, 2, 0));
+    List<Shard> before = placeShards(nodes.subList(0, 6), List.of(), 6, 3);
+
+    List<Shard> after = placeShards(nodes.subList(1, 7), before, 6, 3);
+
+    assertThat(after.subList(0, 3)).extracting(Shard::replicas).containsOnly(List.of(1, 2, 6));
+    assertThat(after.subList(3, 6)).isEqualTo(before.subList(3, 6));
+    assertThat(after).extracting(Shard::preferredLeader).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void placeShards_afterInterruptedMove_dropsTheExtraReplicaOfABusyNode() {
+    List<Shard> interrupted =
+        List.of(
+            new Shard(0, List.of(0, 1, 2, 3), 0, ShardState.ACTIVE),
+            new Shard(1, List.of(0, 1, 2), 1, ShardState.ACTIVE));
+
+    List<Shard> after = placeShards(createNodes(List.of(0, 1, 2, 3)), interrupted, 2, 3);
+
+    assertThat(after.get(0).replicas()).hasSize(3).contains(0, 3);
+  }
+
+  @Property(seed = "1", tries = 60)
+  void placeShards_oneShardPerNode_loadsAllNodesEqually(
+      @ForAll @IntRange(min = 1, max = 48) int nodeCount) {
+    List<Node> nodes = createNodes(IntStream.range(0, nodeCount).boxed().toList());
+
+    List<Shard> shards = placeShards(nodes, List.of(), nodeCount, 3);
+
+    assertThat(shards).extracting(Shard::preferredLeader).doesNotHaveDuplicates();
+    for (Node node : nodes) {
+      assertThat(shards)
+          .filteredOn(shard -> shard.replicas().contains(node.id()))
+          .hasSize(Math.min(3, nodeCount));
+    }
+  }
+
+  @Property(seed = "2", tries = 300)
+  void placeShards_nodesAddedAndRemoved_spansTheMostZonesAndIsStable(
+      @ForAll @Size(min = 2, max = 14) List<@IntRange(max = 5) Integer> zones,
+      @ForAll @IntRange(min = 1, max = 16) int shardCount,
+      @ForAll boolean hasFiveReplicas) {
+    int replicaCount = hasFiveReplicas ? 5 : 3;
+    List<Node> allNodes = createNodes(zones);
+    List<Node> nodes = allNodes.subList(1, allNodes.size());
+    List<Shard> before =
+        placeShards(allNodes.subList(0, allNodes.size() / 2), List.of(), shardCount, replicaCount);
+
+    List<Shard> after = placeShards(nodes, before, shardCount + 1, replicaCount);
+
+    int zoneCount = Set.copyOf(zones.subList(1, zones.size())).size();
+    for (Shard shard : after) {
+      assertThat(shard.replicas()).hasSize(Math.min(replicaCount, nodes.size())).doesNotContain(0);
+      assertThat(shard.replicas().stream().map(zones::get).distinct())
+          .hasSize(Math.min(replicaCount, zoneCount));
+    }
+    assertThat(placeShards(nodes, after, after.size(), replicaCount)).isEqualTo(after);
+  }
+
+  private static List<Shard> placeShards(
+      List<Node> nodes, List<Shard> current, int shardCount, int replicaCount) {
+    return ShardPlacement.placeShards(nodes, current, shardCount, replicaCount, ShardState.ACTIVE);
+  }
+
+  private static List<Node> createNodes(List<Integer> zones) {
+    return IntStream.range(0, zones.size())
+        .mapToObj(id -> ClusterLayout.parseNode(id, "host" + id + "@zone" + zones.get(id)))
+        .toList();
+  }
+}

@@ -1,0 +1,47 @@
+package org.offpay.cli.bank;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.offpay.admin.GatewayClients;
+import org.offpay.cli.common.ClusterOption;
+import org.offpay.client.ApiClient;
+import org.offpay.client.BankCalls;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** A command that runs against the bank listener of a cluster. */
+public abstract class BankApiCommand implements Callable<Integer> {
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(15);
+
+  @Spec private CommandSpec command;
+  @Mixin private ClusterOption cluster;
+
+  @Override
+  public final Integer call() throws IOException, InterruptedException {
+    GatewayClients gateways = GatewayClients.load(cluster.getConfigFile());
+    try (ApiClient client = gateways.createBankClient().withRetryTimeout(RETRY_TIMEOUT)) {
+      runCommand(new BankSession(gateways, client, client.execute(BankCalls.getPolicy())));
+    }
+    return 0;
+  }
+
+  protected abstract void runCommand(BankSession bank) throws IOException, InterruptedException;
+
+  /** Writes and flushes {@code text}, and fails if it may be lost, as in a closed pipe. */
+  final void writeOutput(String text) throws IOException {
+    PrintWriter output = command.commandLine().getOut();
+    output.print(text);
+    // System.out hides its errors from a writer that wraps it.
+    if (output.checkError() || System.out.checkError()) {
+      throw new IOException("cannot write to standard output");
+    }
+  }
+
+  /** Prints a line on standard error, apart from the command's result. */
+  protected final void printNotice(String line) {
+    command.commandLine().getErr().println(line);
+  }
+}

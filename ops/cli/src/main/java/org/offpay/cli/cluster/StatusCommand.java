@@ -1,0 +1,48 @@
+package org.offpay.cli.cluster;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.offpay.admin.ClusterAdmin;
+import org.offpay.admin.ClusterStatus;
+import org.offpay.admin.Polling;
+import org.offpay.cli.common.ClusterOption;
+import org.offpay.cli.common.OutputOption;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code offpay status}. */
+@Command(
+    name = "status",
+    description = "Show the servers, shards and leaders. Exits with 1 unless all are healthy.")
+public final class StatusCommand implements Callable<Integer> {
+  record Report(boolean healthy, List<String> problems, @JsonUnwrapped ClusterStatus status) {}
+
+  @Mixin private ClusterOption cluster;
+
+  @Option(
+      names = "--wait",
+      paramLabel = "SECONDS",
+      description = "Wait at most this long for the cluster to become healthy.")
+  private int waitSeconds;
+
+  @Mixin private OutputOption output;
+
+  @Override
+  public Integer call() {
+    try (ClusterAdmin admin = cluster.connectAdmin()) {
+      ClusterStatus status =
+          Polling.pollValue(
+              Duration.ofSeconds(waitSeconds),
+              admin::readStatus,
+              polled -> polled.listProblems().isEmpty());
+      List<String> problems = status.listProblems();
+      output.printResult(
+          new Report(problems.isEmpty(), problems, status), StatusFormatter.formatStatus(status));
+      return problems.isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package org.offpay.cli.cluster;
+
+import java.io.IOException;
+import java.util.List;
+import org.offpay.admin.ClusterAdmin;
+import org.offpay.admin.ServerId;
+import org.offpay.admin.ShardMover;
+import org.offpay.admin.TopologyEditor;
+import org.offpay.cli.common.ClusterOption;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code offpay topology}. */
+@Command(name = "topology", description = "Add and remove servers and shards of a running cluster.")
+public final class TopologyCommand {
+  @Spec private CommandSpec command;
+
+  @Command(name = "add-node", description = "Write the directory of a new node and admit it.")
+  void addNode(
+      @Mixin ClusterOption cluster, @Parameters(paramLabel = "HOST[:PORT][@ZONE]") String spec)
+      throws IOException {
+    try (ClusterAdmin admin = cluster.connectAdmin()) {
+      printDeployment(admin, new TopologyEditor(admin).addNode(spec));
+      printLine("Then run 'offpay topology rebalance', or remove the node that it replaces.");
+    }
+  }
+
+  @Command(name = "add-gateway", description = "Write the directory of a new gateway and admit it.")
+  void addGateway(@Mixin ClusterOption cluster, @Parameters(paramLabel = "HOST[:PORT]") String spec)
+      throws IOException {
+    try (ClusterAdmin admin = cluster.connectAdmin()) {
+      printDeployment(admin, new TopologyEditor(admin).addGateway(spec));
+    }
+  }
+
+  @Command(
+      name = "remove",
+      description = "Remove a server and revoke its certificates. A node's replicas move first.")
+  void removeServer(
+      @Mixin ClusterOption cluster,
+      @Parameters(paramLabel = "SERVER", description = "node-N or gateway-N") String name)
+      throws IOException {
+    ServerId server = ServerId.parse(name);
+    try (ClusterAdmin admin = cluster.connectAdmin()) {
+      new TopologyEditor(admin).removeServer(server, createMover(admin));
+      printLine("Removed " + server + ". Stop its process and delete its directory.");
+    }
+  }
+
+  @Command(
+      name = "rebalance",
+      description = "Spread replicas and leaders over all nodes and zones.")
+  void rebalanceShards(@Mixin ClusterOption cluster) throws IOException {
+    try (ClusterAdmin admin = cluster.connectAdmin()) {
+      createMover(admin).rebalanceShards();
+      printLine("The shards are balanced.");
+    }
+  }
+
+  @Command(
+      name = "add-shards",
+      description = "Add shards for new wallets. Shards cannot be removed.")
+  void addShards(
+      @Mixin ClusterOption cluster,
+      @Option(
+              names = "--total",
+              paramLabel = "N",
+              required = true,
+              description = "The shard count afterwards.")
+          int shardCount)
+      throws IOException {
+    try (ClusterAdmin admin = cluster.connectAdmin()) {
+      createMover(admin).addShards(shardCount);
+      printLine("The cluster has " + shardCount + " active shards.");
+    }
+  }
+
+  private ShardMover createMover(ClusterAdmin admin) {
+    return new ShardMover(admin, this::printLine);
+  }
+
+  private void printDeployment(ClusterAdmin admin, ServerId server) {
+    printLine(LayoutOptions.describeDeployment(admin.getDirectory(), List.of(server)));
+  }
+
+  private void printLine(String line) {
+    command.commandLine().getOut().println(line);
+  }
+}

@@ -1,0 +1,93 @@
+package org.offpay.cli.keys;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.offpay.admin.ClusterAdmin;
+import org.offpay.admin.KeyOperations;
+import org.offpay.cli.common.ClusterOption;
+import org.offpay.cli.common.OutputOption;
+import org.offpay.cli.common.TextTable;
+import org.offpay.crypto.keyring.KeyEntry;
+import org.offpay.crypto.keyring.KeyKind;
+import org.offpay.crypto.keyring.KeyRing;
+import org.offpay.protocol.keys.KeyCertificate;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code offpay keys}. Each subcommand prints the resulting key ring. */
+@Command(name = "keys", description = "List, rotate and revoke the bank's online keys.")
+public final class KeysCommand {
+  private record KeyRow(String kind, int id, String state, @Nullable Long expiresAtMillis) {}
+
+  private record Listing(String bankId, long version, List<KeyRow> keys) {}
+
+  @Command(
+      name = "list",
+      description = "Show the bank id, and every key with its state and expiry.")
+  void listKeys(@Mixin ClusterOption cluster, @Mixin OutputOption output) {
+    runOperation(cluster, output, KeyOperations::fetchRing);
+  }
+
+  @Command(
+      name = "rotate",
+      description = "Replace active keys. Old packets still open and old receipts stay identical.")
+  void rotateKeys(
+      @Mixin ClusterOption cluster,
+      @Mixin OutputOption output,
+      @Parameters(paramLabel = "KIND", arity = "1..*", description = "${COMPLETION-CANDIDATES}.")
+          Set<KeyKind> kinds) {
+    runOperation(cluster, output, operations -> operations.rotateKeys(kinds));
+  }
+
+  @Command(
+      name = "revoke",
+      description = "Permanently withdraw trust from a key that has been rotated.")
+  void revokeKey(
+      @Mixin ClusterOption cluster,
+      @Mixin OutputOption output,
+      @Parameters(paramLabel = "KIND", description = "signing, sealing or enrolment.") KeyKind kind,
+      @Parameters(paramLabel = "ID", description = "The id that 'list' shows.") int id) {
+    runOperation(cluster, output, operations -> operations.revokeKey(kind, id));
+  }
+
+  private static void runOperation(
+      ClusterOption cluster, OutputOption output, Function<KeyOperations, KeyRing> operation) {
+    try (ClusterAdmin admin = cluster.connectAdmin()) {
+      printRing(output, operation.apply(new KeyOperations(admin)));
+    }
+  }
+
+  private static void printRing(OutputOption output, KeyRing ring) {
+    List<KeyRow> rows =
+        ring.entries().stream()
+            .sorted(Comparator.comparing(KeyEntry::kind))
+            .map(
+                key ->
+                    new KeyRow(
+                        key.kind().toString(),
+                        key.id(),
+                        key.state().toString(),
+                        ring.findCertificate(key).map(KeyCertificate::notAfterMillis).orElse(null)))
+            .toList();
+    TextTable table = new TextTable("KIND", "ID", "STATE", "EXPIRES");
+    for (KeyRow row : rows) {
+      Long expiresAtMillis = row.expiresAtMillis();
+      table.addRow(
+          row.kind(),
+          row.id(),
+          row.state(),
+          expiresAtMillis == null
+              ? "-"
+              : Instant.ofEpochMilli(expiresAtMillis).truncatedTo(ChronoUnit.SECONDS));
+    }
+    output.printResult(
+        new Listing(ring.getBankId().toString(), ring.version(), rows),
+        "Bank id " + ring.getBankId() + "\n\n" + table);
+  }
+}

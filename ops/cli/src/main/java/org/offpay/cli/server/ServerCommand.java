@@ -1,0 +1,54 @@
+package org.offpay.cli.server;
+
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.offpay.cluster.config.FileNames;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+/** Runs a server until SIGTERM or SIGINT, then closes it. */
+abstract class ServerCommand implements Callable<Integer> {
+  @Option(
+      names = "--directory",
+      paramLabel = "DIR",
+      required = true,
+      description = "This server's configuration and keys, as written by 'offpay init'.")
+  private Path directory;
+
+  @Option(
+      names = "--data-directory",
+      paramLabel = "DATA",
+      description = "Where the server stores its data (default: DIR/data).")
+  private @Nullable Path dataDirectory;
+
+  abstract AutoCloseable startServer(Path directory, Path dataDirectory) throws Exception;
+
+  @Override
+  public Integer call() throws Exception {
+    Thread.setDefaultUncaughtExceptionHandler(
+        (thread, error) -> logError("Uncaught exception", error));
+    AutoCloseable server =
+        startServer(
+            directory,
+            Objects.requireNonNullElse(dataDirectory, directory.resolve(FileNames.DATA_DIRECTORY)));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> closeServer(server), "shutdown"));
+    // Never returns: the JVM halts after the shutdown hook.
+    Thread.currentThread().join();
+    return ExitCode.OK;
+  }
+
+  private static void closeServer(AutoCloseable server) {
+    try {
+      server.close();
+    } catch (Exception e) {
+      logError("Shutdown failed", e);
+    }
+  }
+
+  private static void logError(String message, Throwable error) {
+    LoggerFactory.getLogger(ServerCommand.class).error(message, error);
+  }
+}

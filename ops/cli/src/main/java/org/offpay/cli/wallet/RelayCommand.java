@@ -1,0 +1,187 @@
+package org.offpay.cli.wallet;
+
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import org.offpay.cluster.config.Address;
+import org.offpay.protocol.keys.BankKeys;
+import org.offpay.protocol.peer.PeerText;
+import org.offpay.protocol.peer.RelayBundle;
+import org.offpay.relay.Contact;
+import org.offpay.relay.ContactSummary;
+import org.offpay.relay.Relay;
+import org.offpay.relay.link.Fragmenter;
+import org.offpay.relay.link.SocketLink;
+import org.offpay.wallet.PaymentRecord;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "relay",
+    description = "Pass sealed payments and verdicts between phones, without the bank.",
+    subcommands = {
+      RelayCommand.Listen.class,
+      RelayCommand.Connect.class,
+      RelayCommand.Export.class,
+      RelayCommand.Import.class
+    })
+final class RelayCommand {
+  private static final String DEFAULT_ADDRESS = "127.0.0.1:7390";
+  private static final Duration PEER_TIMEOUT = Duration.ofSeconds(30);
+
+  private RelayCommand() {}
+
+  /** A command that receives packets and verdicts, and reports what changed. */
+  abstract static class Transfer extends WalletSubcommand {
+    interface Step {
+      ContactSummary transferItems(Relay relay) throws IOException;
+    }
+
+    record Result(ContactSummary transferred, List<PaymentView> decidedPayments) {}
+
+    final void runTransfer(WalletDirectory directory, Step step) throws IOException {
+      try (RelaySession session = directory.openRelaySession()) {
+        Relay relay = session.loadRelay();
+        ContactSummary summary = step.transferItems(relay);
+        List<PaymentRecord> decided = session.updateWallet(relay);
+        output.printResult(
+            new Result(summary, PaymentView.ofAll(decided)),
+            "Packets: %d received, %d sent. Verdicts: %d received, %d sent.%n%s"
+                .formatted(
+                    summary.receivedPacketCount(),
+                    summary.sentPacketCount(),
+                    summary.receivedVerdictCount(),
+                    summary.sentVerdictCount(),
+                    new WalletText(directory.openWallet().getCurrency())
+                        .describePayments(decided)));
+      }
+    }
+
+    static ContactSummary runContact(Contact contact, Socket socket) throws IOException {
+      try (contact;
+          SocketLink link = new SocketLink(socket, PEER_TIMEOUT)) {
+        contact.exchangeFrames(link);
+      }
+      return contact.getSummary();
+    }
+
+    static String getPeerId(Socket socket) {
+      return socket.getInetAddress().getHostAddress();
+    }
+  }
+
+  @Command(
+      name = "listen",
+      description = "Wait for one 'connect', and exchange in both directions.")
+  static final class Listen extends Transfer {
+    @Parameters(
+        arity = "0..1",
+        paramLabel = "HOST:PORT",
+        description = "The local address (default: " + DEFAULT_ADDRESS + ").")
+    private String address = DEFAULT_ADDRESS;
+
+    @Override
+    void runCommand(WalletDirectory directory) throws IOException {
+      try (Socket socket = acceptPeer()) {
+        runTransfer(
+            directory,
+            relay ->
+                runContact(relay.acceptContact(getPeerId(socket), Fragmenter.MAX_MTU), socket));
+      }
+    }
+
+    private Socket acceptPeer() throws IOException {
+      try (ServerSocket server = new ServerSocket()) {
+        server.bind(Address.parse(address).resolve());
+        printNotice("Listening on " + address);
+        return server.accept();
+      } catch (IOException e) {
+        throw new IOException("cannot listen on " + address, e);
+      }
+    }
+  }
+
+  @Command(name = "connect", description = "Exchange in both directions with a listening phone.")
+  static final class Connect extends Transfer {
+    @Parameters(
+        arity = "0..1",
+        paramLabel = "HOST:PORT",
+        description = "The peer's address (default: " + DEFAULT_ADDRESS + ").")
+    private String address = DEFAULT_ADDRESS;
+
+    @Override
+    void runCommand(WalletDirectory directory) throws IOException {
+      try (Socket socket = new Socket()) {
+        connectPeer(socket);
+        runTransfer(
+            directory,
+            relay ->
+                runContact(relay.initiateContact(getPeerId(socket), Fragmenter.MAX_MTU), socket));
+      }
+    }
+
+    private void connectPeer(Socket socket) throws IOException {
+      try {
+        socket.connect(Address.parse(address).resolve(), Math.toIntExact(PEER_TIMEOUT.toMillis()));
+      } catch (IOException e) {
+        throw new IOException("cannot connect to " + address, e);
+      }
+    }
+  }
+
+  @Command(name = "export", description = "Print what this phone carries, for another's 'import'.")
+  static final class Export extends WalletSubcommand {
+    @Mixin private QrOption qr;
+
+    @Override
+    void runCommand(WalletDirectory directory) throws IOException {
+      RelayBundle bundle;
+      try (RelaySession session = directory.openRelaySession()) {
+        Relay relay = session.loadRelay();
+        BankKeys keys = relay.getBankKeys();
+        bundle =
+            new RelayBundle(
+                limitItems(relay.listPackets()),
+                limitItems(relay.listVerdicts()),
+                keys.getCertificates(),
+                keys.getRevocations());
+      }
+
+      record Result(int packetCount, int verdictCount, String message) {}
+      String message = PeerText.formatMessage(bundle);
+      output.printResult(
+          new Result(bundle.packets().size(), bundle.verdicts().size(), message),
+          qr.renderBundle(bundle));
+    }
+
+    private <T> List<T> limitItems(List<T> items) {
+      if (items.size() <= RelayBundle.MAX_ITEM_COUNT) {
+        return items;
+      }
+      printNotice(
+          "Exporting "
+              + RelayBundle.MAX_ITEM_COUNT
+              + " of "
+              + items.size()
+              + " items; 'listen' and 'connect' have no such limit.");
+      return items.subList(0, RelayBundle.MAX_ITEM_COUNT);
+    }
+  }
+
+  @Command(name = "import", description = "Take the packets and verdicts of another's 'export'.")
+  static final class Import extends Transfer {
+    /** A pasted text has no sender address, so all imports share one quota. */
+    private static final String PEER_ID = "import";
+
+    @Mixin private MessageParameter input;
+
+    @Override
+    void runCommand(WalletDirectory directory) throws IOException {
+      RelayBundle bundle = input.readMessage(RelayBundle.class);
+      runTransfer(directory, relay -> relay.addBundle(PEER_ID, bundle));
+    }
+  }
+}

@@ -1,2 +1,0 @@
-/** Operator actions on one node's replica: the recovery override and the export of a backup. */
-package org.offpay.rpc.admin;

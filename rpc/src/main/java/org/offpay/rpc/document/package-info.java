@@ -1,2 +1,0 @@
-/** Versioned cluster documents on shard 0, which every process polls and caches on disk. */
-package org.offpay.rpc.document;

@@ -1,2 +1,0 @@
-/** Ledger operations that span several shards: balances, debits, registration and snapshots. */
-package org.offpay.rpc.ledger;

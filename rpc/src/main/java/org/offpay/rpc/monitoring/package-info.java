@@ -1,2 +1,0 @@
-/** The health, readiness and metrics endpoints of a server process. */
-package org.offpay.rpc.monitoring;

@@ -1,2 +1,0 @@
-/** Cluster configuration, mutual TLS transport and the shard client. */
-package org.offpay.rpc;

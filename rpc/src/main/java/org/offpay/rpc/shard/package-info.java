@@ -1,2 +1,0 @@
-/** Calls to one shard: routing to its leader, batching and retries, and their server side. */
-package org.offpay.rpc.shard;

@@ -1,2 +1,0 @@
-/** TLS credentials of a process, and the roles and identities that certificates carry. */
-package org.offpay.rpc.tls;

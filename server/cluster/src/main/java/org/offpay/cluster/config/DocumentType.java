@@ -1,0 +1,33 @@
+package org.offpay.cluster.config;
+
+import java.nio.file.Path;
+import java.util.function.Function;
+
+/** The name of a cluster document and the encoding of its content. */
+public record DocumentType<T>(
+    String name, Function<byte[], T> decoder, Function<T, byte[]> encoder) {
+  public static final DocumentType<Topology> TOPOLOGY =
+      ofJson(Topology.DOCUMENT_NAME, Topology.class);
+
+  /** Returns the type of a document that {@link ConfigCodec} encodes. */
+  public static <T> DocumentType<T> ofJson(String name, Class<T> contentType) {
+    return new DocumentType<>(
+        name,
+        content -> ConfigCodec.decode(content, contentType, "document " + name),
+        ConfigCodec::encode);
+  }
+
+  /** Reads version 0, which {@code init} wrote to a process's {@code directory}. */
+  public T readInitialValue(Path directory) {
+    Path file = FileNames.getInitialDocumentFile(directory, name);
+    return decodeFileContent(file, ConfigCodec.readBytes(file));
+  }
+
+  public T decodeFileContent(Path file, byte[] content) {
+    try {
+      return decoder.apply(content);
+    } catch (ConfigException | IllegalArgumentException e) {
+      throw new ConfigException(file + ": " + e.getMessage(), e);
+    }
+  }
+}

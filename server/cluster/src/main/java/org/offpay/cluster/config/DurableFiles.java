@@ -1,0 +1,56 @@
+package org.offpay.cluster.config;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+
+/** Owner-only file writes that are atomic and survive a power loss. */
+public final class DurableFiles {
+  private DurableFiles() {}
+
+  /** Replaces {@code file}, so that after a crash it holds either its old or its new content. */
+  public static void write(Path file, byte[] content) throws IOException {
+    Path directory = requireNonNull(file.toAbsolutePath().getParent());
+    createDirectories(directory);
+    Path temporaryFile =
+        Files.createTempFile(
+            directory,
+            "." + file.getFileName(),
+            ".tmp",
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    try {
+      Files.write(temporaryFile, content);
+      sync(temporaryFile);
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+    sync(directory);
+  }
+
+  /** Durably creates {@code directory} and its missing parents, accessible by the owner only. */
+  public static void createDirectories(Path directory) throws IOException {
+    Path parent = directory.toAbsolutePath().getParent();
+    if (parent == null || Files.isDirectory(directory)) {
+      return;
+    }
+    createDirectories(parent);
+    Files.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    sync(parent);
+  }
+
+  /** Calls fsync on a file or a directory. */
+  public static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+}

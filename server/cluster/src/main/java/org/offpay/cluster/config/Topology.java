@@ -1,0 +1,177 @@
+package org.offpay.cluster.config;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The members of a cluster and the placement of its shards.
+ *
+ * @param foundingShardCount shard count at {@code init}; it fixes each external reference's
+ *     directory shard and never changes
+ * @param shards ordered by id, which starts at 0; active shards precede joining shards
+ * @param revokedCertificates hexadecimal serial numbers of TLS certificates that are refused
+ */
+public record Topology(
+    int foundingShardCount,
+    List<Node> nodes,
+    List<Gateway> gateways,
+    List<Shard> shards,
+    List<String> revokedCertificates) {
+  /** Name of the cluster document that holds the current topology. */
+  public static final String DOCUMENT_NAME = "topology";
+
+  /** A ledger node, with the address that it advertises and its failure zone. */
+  public record Node(int id, Address address, String zone, int monitoringPort) {
+    public Node {
+      check(id >= 0, "id must not be negative, got %d", id);
+      Address.checkPort("monitoring_port", monitoringPort);
+    }
+
+    public Address getMonitoringAddress() {
+      return new Address(address.host(), monitoringPort);
+    }
+  }
+
+  /** A gateway, with the addresses of its public API and its bank API. */
+  public record Gateway(int id, Address publicAddress, Address bankAddress, int monitoringPort) {
+    public Gateway {
+      check(id >= 0, "id must not be negative, got %d", id);
+      Address.checkPort("monitoring_port", monitoringPort);
+    }
+
+    public Address getMonitoringAddress() {
+      return new Address(bankAddress.host(), monitoringPort);
+    }
+  }
+
+  /** A Raft group. {@code replicas} and {@code preferredLeader} are node ids. */
+  public record Shard(int id, List<Integer> replicas, int preferredLeader, ShardState state) {
+    public Shard {
+      replicas = List.copyOf(replicas);
+      checkDistinct("replicas", replicas);
+      check(
+          replicas.contains(preferredLeader),
+          "preferred_leader %d is not in replicas %s",
+          preferredLeader,
+          replicas);
+    }
+  }
+
+  /** Whether a shard may hold wallets. */
+  public enum ShardState {
+    /** Its Raft group runs, but no wallet is assigned to it yet. */
+    JOINING,
+    ACTIVE
+  }
+
+  public Topology {
+    nodes = List.copyOf(nodes);
+    gateways = List.copyOf(gateways);
+    shards = List.copyOf(shards);
+    revokedCertificates = List.copyOf(revokedCertificates);
+    List<Integer> nodeIds = nodes.stream().map(Node::id).toList();
+    checkDistinct("nodes", nodeIds);
+    checkDistinct("gateways", gateways.stream().map(Gateway::id).toList());
+    checkShards(shards, nodeIds);
+    int activeCount = countActive(shards);
+    check(
+        foundingShardCount >= 1 && foundingShardCount <= activeCount,
+        "founding_shard_count must be between 1 and the %d active shards, got %d",
+        activeCount,
+        foundingShardCount);
+    for (String serial : revokedCertificates) {
+      check(
+          serial.matches("\\p{XDigit}+"),
+          "revoked_certificates must hold hexadecimal serial numbers, got \"%s\"",
+          serial);
+    }
+  }
+
+  public int getActiveShardCount() {
+    return countActive(shards);
+  }
+
+  public Optional<Node> findNode(int nodeId) {
+    return nodes.stream().filter(node -> node.id() == nodeId).findFirst();
+  }
+
+  public Node getNode(int nodeId) {
+    return findNode(nodeId)
+        .orElseThrow(() -> new IllegalArgumentException("the topology has no node " + nodeId));
+  }
+
+  public Gateway getGateway(int gatewayId) {
+    return gateways.stream()
+        .filter(gateway -> gateway.id() == gatewayId)
+        .findFirst()
+        .orElseThrow(
+            () -> new IllegalArgumentException("the topology has no gateway " + gatewayId));
+  }
+
+  public Shard getShard(int shardId) {
+    check(shardId >= 0 && shardId < shards.size(), "the topology has no shard %d", shardId);
+    return shards.get(shardId);
+  }
+
+  /** Returns the shards that have a replica on {@code nodeId}. */
+  public List<Shard> getShardsOn(int nodeId) {
+    return shards.stream().filter(shard -> shard.replicas().contains(nodeId)).toList();
+  }
+
+  public Topology withNodes(List<Node> newNodes) {
+    return new Topology(foundingShardCount, newNodes, gateways, shards, revokedCertificates);
+  }
+
+  public Topology withGateways(List<Gateway> newGateways) {
+    return new Topology(foundingShardCount, nodes, newGateways, shards, revokedCertificates);
+  }
+
+  public Topology withShards(List<Shard> newShards) {
+    return new Topology(foundingShardCount, nodes, gateways, newShards, revokedCertificates);
+  }
+
+  public Topology withRevokedCertificates(List<String> serialNumbers) {
+    return new Topology(foundingShardCount, nodes, gateways, shards, serialNumbers);
+  }
+
+  /** Returns a copy that also refuses {@code serialNumbers}. */
+  public Topology revokeCertificates(List<String> serialNumbers) {
+    return withRevokedCertificates(
+        Stream.concat(revokedCertificates.stream(), serialNumbers.stream()).distinct().toList());
+  }
+
+  private static int countActive(List<Shard> shards) {
+    return (int) shards.stream().filter(shard -> shard.state() == ShardState.ACTIVE).count();
+  }
+
+  private static void checkShards(List<Shard> shards, List<Integer> nodeIds) {
+    int activeCount = countActive(shards);
+    for (int index = 0; index < shards.size(); index++) {
+      Shard shard = shards.get(index);
+      check(shard.id() == index, "shards[%d].id must be %d, got %d", index, index, shard.id());
+      check(
+          nodeIds.containsAll(shard.replicas()),
+          "shards[%d].replicas %s must be among the node ids %s",
+          index,
+          shard.replicas(),
+          nodeIds);
+      check(
+          index >= activeCount || shard.state() == ShardState.ACTIVE,
+          "shards[%d] is joining but precedes an active shard",
+          index);
+    }
+  }
+
+  private static void checkDistinct(String field, List<Integer> ids) {
+    check(Set.copyOf(ids).size() == ids.size(), "%s has a duplicate id: %s", field, ids);
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod")
+  private static void check(boolean condition, String format, Object... arguments) {
+    if (!condition) {
+      throw new IllegalArgumentException(format.formatted(arguments));
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package org.offpay.cluster.monitoring;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.offpay.cluster.config.Address;
+
+/**
+ * Serves {@code /health}, {@code /ready} and Prometheus {@code /metrics} over plain HTTP, to
+ * callers with a token that {@link MonitoringAccess} lists.
+ */
+public final class MonitoringServer implements AutoCloseable {
+  /**
+   * A request holds a thread until it is complete, or for the timeout in {@code common.options}.
+   */
+  private static final int MAX_THREAD_COUNT = 64;
+
+  private record Response(int status, String body) {}
+
+  private final HttpServer server;
+  private final ExecutorService executor =
+      new ThreadPoolExecutor(
+          0,
+          MAX_THREAD_COUNT,
+          1,
+          TimeUnit.MINUTES,
+          new SynchronousQueue<>(),
+          new DefaultThreadFactory("monitoring", true));
+  private final TokenCheck tokenCheck;
+  private final PrometheusMeterRegistry registry;
+  private final Supplier<Optional<String>> readinessProblem;
+
+  private MonitoringServer(
+      HttpServer server,
+      TokenCheck tokenCheck,
+      PrometheusMeterRegistry registry,
+      Supplier<Optional<String>> readinessProblem) {
+    this.server = server;
+    this.tokenCheck = tokenCheck;
+    this.registry = registry;
+    this.readinessProblem = readinessProblem;
+    server.createContext("/", this::handleExchange);
+    server.setExecutor(executor);
+    server.start();
+  }
+
+  /** Returns a registry that already reports the process's memory, CPU and uptime. */
+  public static PrometheusMeterRegistry createRegistry() {
+    PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    new JvmMemoryMetrics().bindTo(registry);
+    new ProcessorMetrics().bindTo(registry);
+    new UptimeMetrics().bindTo(registry);
+    new ResidentMemoryMetrics().bindTo(registry);
+    return registry;
+  }
+
+  /**
+   * Binds {@code address} and starts to serve.
+   *
+   * @param directory the server's directory; a change of its tokens applies to the next request
+   * @param readinessProblem says why the process is not ready, or is empty when it is
+   */
+  public static MonitoringServer start(
+      Address address,
+      Path directory,
+      PrometheusMeterRegistry registry,
+      Supplier<Optional<String>> readinessProblem)
+      throws IOException {
+    TokenCheck tokenCheck = new TokenCheck(directory);
+    try {
+      return new MonitoringServer(
+          HttpServer.create(address.resolve(), 0), tokenCheck, registry, readinessProblem);
+    } catch (IOException e) {
+      throw new IOException(
+          "cannot listen on monitoring address " + address + ": " + e.getMessage(), e);
+    }
+  }
+
+  public int getPort() {
+    return server.getAddress().getPort();
+  }
+
+  private void handleExchange(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      Response response = createResponse(exchange);
+      byte[] body = response.body().getBytes(UTF_8);
+      exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
+      exchange.sendResponseHeaders(response.status(), body.length);
+      exchange.getResponseBody().write(body);
+    }
+  }
+
+  private Response createResponse(HttpExchange exchange) {
+    TokenCheck.Scope scope = tokenCheck.getScope(exchange);
+    if (scope == TokenCheck.Scope.NONE) {
+      exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
+      return new Response(401, "a valid monitoring token is required\n");
+    }
+    if (!exchange.getRequestMethod().equals("GET")) {
+      return new Response(405, "method must be GET\n");
+    }
+    return switch (exchange.getRequestURI().getPath()) {
+      case "/health" -> new Response(200, "ok\n");
+      case "/ready" ->
+          readinessProblem
+              .get()
+              .map(problem -> new Response(503, problem + "\n"))
+              .orElse(new Response(200, "ready\n"));
+      case "/metrics" ->
+          scope == TokenCheck.Scope.METRICS
+              ? new Response(200, registry.scrape())
+              : new Response(403, "/metrics requires the metrics token, not the probe token\n");
+      default -> new Response(404, "path must be /health, /ready or /metrics\n");
+    };
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+    executor.shutdownNow();
+  }
+}

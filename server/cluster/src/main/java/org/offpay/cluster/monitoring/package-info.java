@@ -1,0 +1,2 @@
+/** The health, readiness and metrics endpoints of a server process. */
+package org.offpay.cluster.monitoring;

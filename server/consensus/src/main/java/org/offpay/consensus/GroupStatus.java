@@ -1,0 +1,28 @@
+package org.offpay.consensus;
+
+import java.util.List;
+import java.util.OptionalInt;
+import org.offpay.ledgerclient.shard.ReplicaRole;
+
+/**
+ * One replica's view of its group.
+ *
+ * @param memberIds the members in the replica's latest configuration
+ * @param caughtUp whether recovery is finished and the replica has applied what a current leader
+ *     had recently committed
+ * @param awaitedNodeIds the members whose answer a recovering replica still needs
+ * @param detail for operators: why the replica waits or has failed; otherwise empty
+ */
+public record GroupStatus(
+    int groupId,
+    ReplicaRole role,
+    long term,
+    OptionalInt leaderId,
+    List<Integer> memberIds,
+    long lastLogIndex,
+    long commitIndex,
+    long appliedIndex,
+    long snapshotIndex,
+    boolean caughtUp,
+    List<Integer> awaitedNodeIds,
+    String detail) {}

@@ -1,0 +1,99 @@
+package org.offpay.consensus;
+
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.offpay.cluster.tls.Identity;
+import org.offpay.consensus.format.Disk;
+import org.offpay.consensus.format.Members;
+import org.offpay.consensus.network.LinkNetwork;
+import org.offpay.consensus.network.MemberClocks;
+import org.offpay.consensus.network.RequestHeader;
+import org.offpay.consensus.recovery.RecoveryRecords;
+import org.offpay.consensus.replica.HostEnvironment;
+import org.offpay.consensus.replica.Replica;
+import org.offpay.consensus.replica.ReplicaStorage;
+import org.offpay.transport.NodeLinks;
+import org.offpay.transport.RpcException;
+import org.offpay.transport.RpcServer;
+import org.offpay.transport.Service;
+
+/** Runs the Raft replicas of one node and routes the messages of other nodes to them. */
+public final class RaftHost implements AutoCloseable {
+  private final HostEnvironment environment;
+  private final Map<Integer, Replica<?>> replicas = new ConcurrentHashMap<>();
+
+  /** Registers the Raft and recovery services, which only nodes may call, on {@code server}. */
+  public RaftHost(HostOptions options, RpcServer server, NodeLinks links) {
+    this(
+        new HostEnvironment(
+            options.nodeId(),
+            new LinkNetwork(links),
+            new MemberClocks(options.nodeId(), InstantSource.system()),
+            Disk.SYSTEM,
+            () -> RecoveryRecords.createClusterDirectory(options.clusterId())));
+    server.register(Service.RAFT, this::handleCall);
+    server.register(Service.RECOVERY, this::handleCall);
+  }
+
+  RaftHost(HostEnvironment environment) {
+    this.environment = environment;
+  }
+
+  /**
+   * Deletes this machine's recovery records of a cluster whose nodes are stopped. Its replicas then
+   * start as after a reboot.
+   */
+  public static void deleteRecoveryRecords(String clusterId) throws IOException {
+    RecoveryRecords.deleteClusterDirectory(clusterId);
+  }
+
+  /**
+   * Creates the files of a replica of a new group, whose state is the snapshot in {@code
+   * filesDirectory}. Call it with the same files for every member before the group first starts.
+   *
+   * @param directory the later {@link GroupOptions#directory}; it must not hold a replica
+   */
+  public static void restoreReplica(Path directory, Membership membership, Path filesDirectory)
+      throws IOException {
+    ReplicaStorage.restoreFiles(directory, Members.of(membership.nodeIds()), filesDirectory);
+  }
+
+  /** Starts a replica. It verifies its disk, recovers and loads its snapshot in the background. */
+  public synchronized <P extends Proposal> RaftGroup<P> startGroup(
+      GroupOptions options, ReplicatedStateMachine<P> stateMachine) {
+    Replica<?> previous = replicas.get(options.groupId());
+    if (previous != null && !previous.isTerminated()) {
+      throw new IllegalStateException("group " + options.groupId() + " is already running");
+    }
+    Replica<P> replica = new Replica<>(environment, options, stateMachine);
+    replicas.put(options.groupId(), replica);
+    replica.start();
+    return replica;
+  }
+
+  /** Closes every replica. */
+  @Override
+  public synchronized void close() {
+    replicas.values().forEach(Replica::close);
+  }
+
+  CompletableFuture<byte[]> handleCall(Identity caller, ByteBuf request) {
+    RequestHeader header = RequestHeader.readFrom(request);
+    if (!caller.equals(Identity.ofNode(header.senderId()))) {
+      throw new RpcException(
+          RpcException.Reason.FORBIDDEN, caller + " may not send as node " + header.senderId());
+    }
+    Replica<?> replica = replicas.get(header.groupId());
+    if (replica == null) {
+      throw new RpcException(
+          RpcException.Reason.UNREACHABLE,
+          "node " + environment.nodeId() + " has no replica of group " + header.groupId());
+    }
+    return replica.handleRequest(header, request);
+  }
+}

@@ -1,0 +1,64 @@
+package org.offpay.consensus.format;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+import org.offpay.cluster.config.DurableFiles;
+
+/** Complete positional reads and writes, and directory operations. */
+public final class FileIo {
+  private FileIo() {}
+
+  /** Throws {@link EOFException} if the file ends before {@code offset + byteCount}. */
+  public static ByteBuffer readFully(FileChannel channel, long offset, int byteCount)
+      throws IOException {
+    ByteBuffer buffer = ByteBuffer.allocate(byteCount);
+    while (buffer.hasRemaining()) {
+      if (channel.read(buffer, offset + buffer.position()) < 0) {
+        throw new EOFException("the file ends before offset " + (offset + byteCount));
+      }
+    }
+    return buffer.flip();
+  }
+
+  /** Returns the offset after the written bytes. */
+  public static long writeFully(FileChannel channel, long offset, ByteBuffer buffer)
+      throws IOException {
+    long endOffset = offset + buffer.remaining();
+    while (buffer.hasRemaining()) {
+      channel.write(buffer, endOffset - buffer.remaining());
+    }
+    return endOffset;
+  }
+
+  public static FileChannel openOrCreate(Path file) throws IOException {
+    return FileChannel.open(
+        file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+  }
+
+  /** Returns the children of {@code directory}, sorted by name. */
+  public static List<Path> listDirectory(Path directory) throws IOException {
+    try (Stream<Path> children = Files.list(directory)) {
+      return children.sorted().toList();
+    }
+  }
+
+  /** Renames within one directory, atomically and durably. */
+  public static void renameDurably(Path source, Path target) throws IOException {
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    syncParent(target);
+  }
+
+  public static void syncParent(Path path) throws IOException {
+    DurableFiles.sync(requireNonNull(path.toAbsolutePath().getParent()));
+  }
+}

@@ -1,0 +1,196 @@
+package org.offpay.consensus.log;
+
+import com.alipay.sofa.jraft.entity.LogEntry;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.offpay.cluster.config.DurableFiles;
+import org.offpay.consensus.format.CorruptStorageException;
+import org.offpay.consensus.format.Disk;
+import org.offpay.io.FileAppender;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A contiguous sequence of entries in {@link Segment}s. One thread changes it, and every change is
+ * durable on return; any thread may read it. No lock is held during disk access.
+ */
+public final class SegmentedLog implements Closeable {
+  private static final Logger logger = LoggerFactory.getLogger(SegmentedLog.class);
+
+  /** Compacted segments that are kept for reuse: an overwrite syncs faster than an append. */
+  private static final int MAX_OBSOLETE_SEGMENTS = 10;
+
+  private final Path directory;
+  private final long segmentBytes;
+  private final Disk disk;
+  private final ByteBuffer writeBuffer = FileAppender.allocateBuffer();
+
+  /** By first index. Every segment holds at least one entry. */
+  private final NavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
+
+  /** Open on the last segment from its first append until it is full or truncated. */
+  private @Nullable FileAppender appender;
+
+  private long firstIndexKept;
+  private volatile long lastIndex;
+
+  /** A segment is closed once it holds {@code segmentBytes}. Call {@link #load} next. */
+  public SegmentedLog(Path directory, long segmentBytes, Disk disk) {
+    this.directory = directory;
+    this.segmentBytes = segmentBytes;
+    this.disk = disk;
+  }
+
+  /**
+   * Verifies the segments from the one that holds {@code snapshotIndex}, and deletes earlier ones.
+   * The last segment is cut at its first invalid record. If that removes an acknowledged entry
+   * instead of a torn write, replica recovery detects that the log is behind.
+   *
+   * @throws CorruptStorageException if an entry before the last segment is damaged or missing
+   */
+  public void load(long snapshotIndex, Consumer<LogEntry> visitor) throws IOException {
+    DurableFiles.createDirectories(directory);
+    List<Path> files = Segment.listFiles(directory);
+    for (int i = 0; i < files.size(); i++) {
+      Path file = files.get(i);
+      boolean isLast = i == files.size() - 1;
+      if (!isLast && Segment.parseFirstIndex(files.get(i + 1)) <= snapshotIndex) {
+        Segment.deleteFile(file);
+        continue;
+      }
+      checkContinuity(file, snapshotIndex);
+      if (isLast) {
+        loadLastSegment(file, visitor);
+      } else {
+        publishSegment(Segment.open(file, visitor));
+      }
+    }
+  }
+
+  /** Returns the index of the first stored entry, or 1 if there is none. */
+  public long getFirstIndex() {
+    Map.Entry<Long, Segment> first = segments.firstEntry();
+    return first == null ? 1 : first.getKey();
+  }
+
+  /** Returns the index of the last durable entry, or 0 if there is none. */
+  public long getLastIndex() {
+    return lastIndex;
+  }
+
+  /** Returns null if the log does not hold {@code index}. */
+  public @Nullable LogEntry readEntry(long index) throws IOException {
+    Segment segment = findSegment(index);
+    try {
+      return segment == null ? null : segment.readEntry(index);
+    } catch (IOException e) {
+      if (findSegment(index) == null) {
+        return null; // The segment was recycled during the read.
+      }
+      throw e;
+    }
+  }
+
+  /** Appends consecutive entries with one fdatasync. An empty log may start at any index. */
+  public void appendEntries(List<LogEntry> entries) throws IOException {
+    long firstIndex = entries.get(0).getId().getIndex();
+    if (lastIndex != 0 && firstIndex != lastIndex + 1) {
+      throw new IOException("cannot append index " + firstIndex + " after index " + lastIndex);
+    }
+    Segment segment = findSegment(lastIndex);
+    if (segment == null || segment.getSizeBytes() >= segmentBytes) {
+      closeAppender();
+      Segment obsolete = countObsoleteSegments() > 0 ? segments.pollFirstEntry().getValue() : null;
+      segment = Segment.create(directory, firstIndex, obsolete);
+    }
+    if (appender == null) {
+      appender = segment.openAppender(writeBuffer);
+    }
+    segment.appendEntries(entries, appender, disk);
+    publishSegment(segment);
+  }
+
+  /** Allows the space of the entries before {@code index} to be reused. */
+  public void discardBefore(long index) throws IOException {
+    firstIndexKept = index;
+    while (countObsoleteSegments() > MAX_OBSOLETE_SEGMENTS) {
+      segments.pollFirstEntry().getValue().delete();
+    }
+  }
+
+  /** Removes the entries after {@code index}; 0 empties the log. */
+  public void truncateAfter(long index) throws IOException {
+    closeAppender();
+    lastIndex = index < getFirstIndex() ? 0 : Math.min(index, lastIndex);
+    while (segments.higherKey(lastIndex) != null) {
+      segments.pollLastEntry().getValue().delete();
+    }
+    if (!segments.isEmpty()) {
+      segments.lastEntry().getValue().truncateAfter(lastIndex);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Segment segment : segments.values()) {
+      segment.close();
+    }
+    closeAppender();
+  }
+
+  private void closeAppender() throws IOException {
+    if (appender != null) {
+      appender.close();
+      appender = null;
+    }
+  }
+
+  private void checkContinuity(Path file, long snapshotIndex) throws CorruptStorageException {
+    long firstIndex = Segment.parseFirstIndex(file);
+    if (segments.isEmpty() ? firstIndex > snapshotIndex + 1 : firstIndex != lastIndex + 1) {
+      throw new CorruptStorageException(
+          directory,
+          "segment %s follows valid index %d"
+              .formatted(file.getFileName(), segments.isEmpty() ? snapshotIndex : lastIndex));
+    }
+  }
+
+  private void loadLastSegment(Path file, Consumer<LogEntry> visitor) throws IOException {
+    Segment segment;
+    try {
+      segment = Segment.open(file, visitor);
+    } catch (CorruptStorageException e) {
+      logger.warn("Deleting the last log segment, which has no valid header: {}", e.getMessage());
+      Segment.deleteFile(file);
+      return;
+    }
+    if (segment.getLastIndex() < segment.getFirstIndex()) {
+      segment.delete();
+    } else {
+      segment.truncateAfter(segment.getLastIndex());
+      publishSegment(segment);
+    }
+  }
+
+  private void publishSegment(Segment segment) {
+    segments.putIfAbsent(segment.getFirstIndex(), segment);
+    lastIndex = segment.getLastIndex();
+  }
+
+  private @Nullable Segment findSegment(long index) {
+    Map.Entry<Long, Segment> entry = index <= lastIndex ? segments.floorEntry(index) : null;
+    return entry == null ? null : entry.getValue();
+  }
+
+  private int countObsoleteSegments() {
+    return segments.headMap(firstIndexKept, true).size() - 1;
+  }
+}

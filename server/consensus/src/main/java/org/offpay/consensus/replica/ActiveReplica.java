@@ -1,0 +1,236 @@
+package org.offpay.consensus.replica;
+
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.State;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import org.offpay.consensus.GroupStatus;
+import org.offpay.consensus.Membership;
+import org.offpay.consensus.Proposal;
+import org.offpay.consensus.ReplicaUnavailableException;
+import org.offpay.consensus.ReplicatedStateMachine;
+import org.offpay.consensus.format.EntryId;
+import org.offpay.consensus.format.Members;
+import org.offpay.consensus.jraft.JraftNode;
+import org.offpay.consensus.jraft.JraftOptions;
+import org.offpay.consensus.jraft.MessageSender;
+import org.offpay.consensus.leader.Followers;
+import org.offpay.consensus.leader.LeadershipBalancer;
+import org.offpay.consensus.leader.MembershipReconciler;
+import org.offpay.consensus.network.RequestHeader;
+import org.offpay.consensus.recovery.MemberReport;
+import org.offpay.consensus.recovery.VoteStore;
+import org.offpay.ledgerclient.shard.ReplicaRole;
+
+/** A replica while it takes part in Raft: the library's node and everything around it. */
+final class ActiveReplica<P extends Proposal> {
+  private final ReplicaContext context;
+  private final ReplicaStorage storage;
+  private final JraftNode node;
+  private final Followers followers = new Followers();
+  private final CatchUpTracker catchUp = new CatchUpTracker();
+  private final PendingProposals<P> proposals;
+  private final ReadIndexBatcher reads;
+  private final StateMachineDriver<P> driver;
+  private final ElectionFilter electionFilter;
+  private final InboundMessages inbound;
+  private final LeadershipBalancer balancer;
+  private final MembershipReconciler reconciler;
+  private final SnapshotScheduler snapshots;
+  private final int latestEntryFormat;
+
+  /** As of the last periodic check, to keep the library's locks off the proposal path. */
+  private volatile Members members = Members.NONE;
+
+  ActiveReplica(
+      ReplicaContext context, ReplicaStorage storage, ReplicatedStateMachine<P> stateMachine) {
+    this.context = context;
+    this.storage = storage;
+    latestEntryFormat = stateMachine.getLatestEntryFormat();
+    int groupId = context.options().groupId();
+    node = new JraftNode(groupId, context.host().nodeId());
+    proposals = new PendingProposals<>(node);
+    reads = new ReadIndexBatcher(node);
+    driver = new StateMachineDriver<>(context, stateMachine, proposals);
+    electionFilter = new ElectionFilter(context.host().nodeId(), node, storage.getVotes());
+    inbound = new InboundMessages(context, node, storage, electionFilter, catchUp);
+    balancer = new LeadershipBalancer(groupId, node, followers);
+    reconciler = new MembershipReconciler(groupId, node, followers, balancer);
+    snapshots = new SnapshotScheduler(context, node, stateMachine::onIdle);
+  }
+
+  /** The library uses {@code initialMembers} only until the log holds a configuration. */
+  void start(Members initialMembers, Membership desired) throws IOException {
+    members = initialMembers;
+    MessageSender sender =
+        new OutboundMessages(context, electionFilter, followers, storage.getLogStorage());
+    JraftOptions options =
+        new JraftOptions(sender, context.messageThread(), this::hasQuorumRespondedWithin);
+    options.setServiceFactory(storage);
+    options.setFsm(driver);
+    options.setInitialConf(new Configuration(initialMembers.getCurrentPeers()));
+    node.start(options);
+    if (desired.getPreferredLeaderId() != context.host().nodeId()) {
+      electionFilter.deferFirstElection();
+    }
+  }
+
+  void stop() throws InterruptedException {
+    node.stop();
+    ReplicaUnavailableException error =
+        PendingProposals.createNotLeaderError("the replica has stopped");
+    failRequests(error);
+    snapshots.failAll(error);
+  }
+
+  /** Called on the control thread once per heartbeat interval. It does no disk access. */
+  void runPeriodicChecks(Membership desired) {
+    members = Members.from(node.getLatestConfiguration());
+    if (!holdsLeadership()) {
+      failRequests(PendingProposals.createNotLeaderError("the replica lost its leadership"));
+    }
+    balancer.checkLeadership(
+        storage.getDurableTail().index(), getAppliedIndex(), desired.getPreferredLeaderId());
+    if (isLeader()) {
+      reconciler.reconcileMembers(members, desired);
+    }
+    long snapshotIndex = storage.getSnapshots().getLastEntryId().index();
+    snapshots.checkTriggers(
+        driver.getReplayCost(context.options().snapshotLogBytes()),
+        followers.listResponsive().stream().anyMatch(peer -> peer.matchIndex() < snapshotIndex));
+  }
+
+  boolean isLeader() {
+    return driver.getLeaderTerm() != 0 && node.isLeader(false);
+  }
+
+  /** Unlike {@link #isLeader}, this is true from the election until a transfer has succeeded. */
+  boolean holdsLeadership() {
+    State state = node.getNodeState();
+    return state == State.STATE_LEADER || state == State.STATE_TRANSFERRING;
+  }
+
+  OptionalInt getLeaderId() {
+    return node.findLeaderId();
+  }
+
+  Members getMembers() {
+    return members;
+  }
+
+  int getCommonEntryFormat() {
+    int format = latestEntryFormat;
+    for (int nodeId : members.getAllIds()) {
+      if (nodeId != context.host().nodeId()) {
+        format = Math.min(format, followers.getLatestEntryFormat(nodeId, driver.getLeaderTerm()));
+      }
+    }
+    return format;
+  }
+
+  void proposeEntry(ByteBuffer data, P proposal) {
+    proposals.submitProposal(data, proposal, driver.getLeaderTerm());
+  }
+
+  CompletableFuture<Long> awaitReadIndex() {
+    return reads.awaitReadIndex();
+  }
+
+  CompletableFuture<Void> takeSnapshot() {
+    return snapshots.requestSnapshot();
+  }
+
+  void resignLeadership() {
+    balancer.resignLeadership("a transfer was requested");
+  }
+
+  CompletableFuture<ByteBuffer> handleMessage(RequestHeader header, ByteBuf body)
+      throws IOException {
+    return inbound
+        .handleMessage(header, body)
+        .thenApply(
+            message -> {
+              boolean acceptsLeadership = isCaughtUp() && balancer.acceptsLeadership();
+              return new RaftResponse(
+                      getAppliedIndex(), acceptsLeadership, latestEntryFormat, message)
+                  .encode();
+            });
+  }
+
+  /** Blocks until the log is flushed: an entry in memory may already have the sender's ack. */
+  MemberReport createReport(int senderId, long senderLastIndex) {
+    // The library cannot withdraw an acknowledgement, so one that was lost ends the term.
+    followers
+        .removeIfAhead(senderId, senderLastIndex)
+        .filter(lost -> holdsLeadership() && lost.term() == storage.getVotes().getTerm())
+        .filter(lost -> lost.matchIndex() > node.getCommitIndex())
+        .ifPresent(lost -> node.endTerm(lost.term()));
+    EntryId tail = node.flushLog();
+    ConfigurationEntry configuration = node.getLatestConfiguration();
+    return new MemberReport(
+        storage.getVotes().getTerm(),
+        tail,
+        EntryId.max(tail, storage.getVotes().getFloor()),
+        Members.from(configuration),
+        !configuration.isEmpty() && configuration.getId().getIndex() <= node.getCommitIndex());
+  }
+
+  GroupStatus getStatus() {
+    VoteStore votes = storage.getVotes();
+    long appliedIndex = getAppliedIndex();
+    long commitIndex = node.getCommitIndex();
+    return new GroupStatus(
+        context.options().groupId(),
+        getRole(),
+        votes.getTerm(),
+        getLeaderId(),
+        Members.from(node.getLatestConfiguration()).getAllIds(),
+        node.getLastIndex(),
+        commitIndex,
+        appliedIndex,
+        storage.getSnapshots().getLastEntryId().index(),
+        isCaughtUp(),
+        List.of(),
+        votes.hasReachedFloor()
+            ? ""
+            : "the replica waits for a leader whose log reaches its recovery floor, "
+                + votes.getFloor());
+  }
+
+  private ReplicaRole getRole() {
+    if (isLeader()) {
+      return ReplicaRole.LEADER;
+    }
+    return node.getNodeState() == State.STATE_FOLLOWER
+        ? ReplicaRole.FOLLOWER
+        : ReplicaRole.CANDIDATE;
+  }
+
+  private boolean hasQuorumRespondedWithin(int timeoutMillis) {
+    List<Integer> nodeIds = new ArrayList<>(List.of(context.host().nodeId()));
+    followers.listResponsive(timeoutMillis).forEach(follower -> nodeIds.add(follower.nodeId()));
+    return members.isQuorum(nodeIds);
+  }
+
+  private boolean isCaughtUp() {
+    return isLeader()
+        || (catchUp.isCaughtUp(getAppliedIndex())
+            && storage.getVotes().hasReachedFloor()
+            && members.contains(context.host().nodeId()));
+  }
+
+  private long getAppliedIndex() {
+    return Math.max(node.getAppliedIndex(), driver.getLastDataIndex());
+  }
+
+  private void failRequests(ReplicaUnavailableException error) {
+    proposals.failAll(error);
+    reads.failAll(error);
+  }
+}

@@ -1,0 +1,109 @@
+package org.offpay.crypto.keyring;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.offpay.cluster.config.ConfigCodec;
+import org.offpay.cluster.config.DurableFiles;
+import org.offpay.cluster.config.FileNames;
+import org.offpay.cluster.tls.Identity;
+import org.offpay.protocol.crypto.PortableCryptoProvider;
+import org.offpay.protocol.crypto.SecretBytes;
+import org.offpay.protocol.keys.Curve25519Key;
+
+/**
+ * The files that hold the offline keys and each gateway's wrapping key, readable by their owner.
+ */
+public final class KeyFiles {
+  private static final String ROOT_KEY = "root-key.json";
+  private static final String WRAPPING_KEY = "wrapping-key.json";
+
+  private record SecretFile(byte[] secret) {}
+
+  private KeyFiles() {}
+
+  /**
+   * Generates a new bank's keys. Writes the offline keys, and each gateway's wrapping key with
+   * version 0 of the key ring.
+   *
+   * @param gatewayDirectories by gateway id
+   */
+  public static KeyRing initializeBank(
+      Path offlineDirectory, Map<Integer, Path> gatewayDirectories, long nowMillis)
+      throws IOException {
+    OfflineKeys offlineKeys =
+        OfflineKeys.importKeys(
+            createSecret(offlineDirectory.resolve(ROOT_KEY)),
+            createSecret(offlineDirectory.resolve(WRAPPING_KEY)));
+    return distributeRing(KeyRingEditor.createRing(offlineKeys, nowMillis), gatewayDirectories);
+  }
+
+  /**
+   * Gives the gateways of a new cluster the keys of {@code ring}, as version 0. A cluster that is
+   * restored from a backup thus returns the same receipts.
+   */
+  public static KeyRing restoreBank(
+      OfflineKeys offlineKeys, KeyRing ring, Map<Integer, Path> gatewayDirectories)
+      throws IOException {
+    return distributeRing(KeyRingEditor.restartRing(offlineKeys, ring), gatewayDirectories);
+  }
+
+  public static OfflineKeys readOfflineKeys(Path offlineDirectory) {
+    return OfflineKeys.importKeys(
+        readSecret(offlineDirectory.resolve(ROOT_KEY)), readWrappingKey(offlineDirectory));
+  }
+
+  public static void copyOfflineKeys(Path sourceDirectory, Path targetDirectory)
+      throws IOException {
+    for (String name : List.of(ROOT_KEY, WRAPPING_KEY)) {
+      DurableFiles.write(
+          targetDirectory.resolve(name), Files.readAllBytes(sourceDirectory.resolve(name)));
+    }
+  }
+
+  public static SecretBytes readWrappingKey(Path directory) {
+    return readSecret(directory.resolve(WRAPPING_KEY));
+  }
+
+  /** Generates a wrapping key unless {@code directory} has one, and returns its public key. */
+  public static Curve25519Key createWrappingKey(Path directory) throws IOException {
+    SecretBytes secret = createSecret(directory.resolve(WRAPPING_KEY));
+    return new Curve25519Key(
+        PortableCryptoProvider.INSTANCE.importX25519Key(secret).getPublicKey());
+  }
+
+  /** Writes the key ring with which a process starts for the first time. */
+  public static void writeInitialRing(Path directory, KeyRingDocument document) throws IOException {
+    ConfigCodec.write(FileNames.getInitialDocumentFile(directory, KeyRingDocument.NAME), document);
+  }
+
+  private static KeyRing distributeRing(KeyRingEditor editor, Map<Integer, Path> gatewayDirectories)
+      throws IOException {
+    for (Map.Entry<Integer, Path> gateway : new TreeMap<>(gatewayDirectories).entrySet()) {
+      editor.addGateway(
+          Identity.ofGateway(gateway.getKey()).name(), createWrappingKey(gateway.getValue()));
+    }
+    KeyRingDocument document = new KeyRingDocument(editor.signRing());
+    for (Path directory : gatewayDirectories.values()) {
+      writeInitialRing(directory, document);
+    }
+    return document.decodeRing();
+  }
+
+  /** An existing secret is kept, because it could not be recovered. */
+  private static SecretBytes createSecret(Path file) throws IOException {
+    if (!Files.exists(file)) {
+      ConfigCodec.write(
+          file, new SecretFile(SecretBytes.generate(new SecureRandom()).exposeBytes()));
+    }
+    return readSecret(file);
+  }
+
+  private static SecretBytes readSecret(Path file) {
+    return new SecretBytes(ConfigCodec.read(file, SecretFile.class).secret());
+  }
+}

@@ -1,0 +1,190 @@
+package org.offpay.crypto.keyring;
+
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.offpay.protocol.Protocol;
+import org.offpay.protocol.crypto.CryptoProvider;
+import org.offpay.protocol.crypto.PortableCryptoProvider;
+import org.offpay.protocol.crypto.SecretBytes;
+import org.offpay.protocol.keys.BankKeys;
+import org.offpay.protocol.keys.Curve25519Key;
+import org.offpay.protocol.keys.KeyCertificate;
+import org.offpay.protocol.keys.KeyPurpose;
+import org.offpay.protocol.keys.KeyRevocation;
+
+/** Builds the next version of a key ring with the offline keys. Not thread-safe. */
+public final class KeyRingEditor {
+  /** How long a key's certificate is valid after its activation. */
+  private static final Duration KEY_LIFETIME = Duration.ofDays(2 * 365);
+
+  private static final String OFFLINE_RECIPIENT = "offline";
+  private static final CryptoProvider CRYPTO = PortableCryptoProvider.INSTANCE;
+
+  private final SecureRandom random = new SecureRandom();
+  private final OfflineKeys offlineKeys;
+  private final long version;
+  private final List<KeyEntry> entries = new ArrayList<>();
+  private final List<SecretBytes> secrets = new ArrayList<>();
+  private final Map<String, Curve25519Key> wrappingKeysByName = new LinkedHashMap<>();
+  private BankKeys publicKeys;
+  private int protocolVersion = Protocol.VERSION;
+
+  private KeyRingEditor(OfflineKeys offlineKeys, long version, BankKeys publicKeys) {
+    this.offlineKeys = offlineKeys;
+    this.version = version;
+    this.publicKeys = publicKeys;
+  }
+
+  /** Starts version 0, with one active key of each kind and no gateway. */
+  static KeyRingEditor createRing(OfflineKeys offlineKeys, long nowMillis) {
+    KeyRingEditor editor =
+        new KeyRingEditor(
+            offlineKeys, 0, BankKeys.fromRootKey(offlineKeys.root().key().getPublicKey()));
+    editor.wrappingKeysByName.put(
+        OFFLINE_RECIPIENT, new Curve25519Key(offlineKeys.wrappingKey().getPublicKey()));
+    for (KeyKind kind : KeyKind.values()) {
+      editor.publishKey(kind).activateKey(kind, nowMillis);
+    }
+    return editor;
+  }
+
+  /** Starts the version after {@code ring}. */
+  public static KeyRingEditor editRing(OfflineKeys offlineKeys, KeyRing ring) {
+    return copyRing(offlineKeys, ring, ring.version() + 1);
+  }
+
+  /** Starts version 0 for a new cluster, with the keys of {@code ring} and no gateway. */
+  static KeyRingEditor restartRing(OfflineKeys offlineKeys, KeyRing ring) {
+    KeyRingEditor editor = copyRing(offlineKeys, ring, 0);
+    editor.wrappingKeysByName.keySet().retainAll(Set.of(OFFLINE_RECIPIENT));
+    return editor;
+  }
+
+  private static KeyRingEditor copyRing(OfflineKeys offlineKeys, KeyRing ring, long version) {
+    if (!ring.getBankId().equals(offlineKeys.root().getBankId())) {
+      throw new IllegalArgumentException(
+          "the root key belongs to bank "
+              + offlineKeys.root().getBankId()
+              + ", the key ring to bank "
+              + ring.getBankId());
+    }
+    KeyRingEditor editor = new KeyRingEditor(offlineKeys, version, ring.publicKeys());
+    editor.protocolVersion = ring.protocolVersion();
+    editor.entries.addAll(ring.entries());
+    editor.secrets.addAll(ring.unwrapSecrets(offlineKeys.wrappingKey()));
+    ring.recipients()
+        .forEach(
+            recipient -> editor.wrappingKeysByName.put(recipient.name(), recipient.publicKey()));
+    return editor;
+  }
+
+  /** Returns whether the key of {@code entry} is still in that state. */
+  public boolean hasEntry(KeyEntry entry) {
+    return entries.contains(entry);
+  }
+
+  /** Generates a key, unless an interrupted rotation left one published. */
+  public KeyRingEditor publishKey(KeyKind kind) {
+    if (findKey(kind, KeyState.PUBLISHED).isEmpty()) {
+      Protocol.requireRange("key count", entries.size() + 1L, 1, KeyRing.MAX_KEY_COUNT);
+      int id = (int) entries.stream().filter(entry -> entry.kind() == kind).count() + 1;
+      entries.add(new KeyEntry(kind, id, KeyState.PUBLISHED, 0));
+      secrets.add(SecretBytes.generate(random));
+    }
+    return this;
+  }
+
+  /** Certifies the published key and makes it the active one. Only now can phones learn of it. */
+  public KeyRingEditor activateKey(KeyKind kind, long nowMillis) {
+    KeyEntry published =
+        findKey(kind, KeyState.PUBLISHED)
+            .orElseThrow(() -> new IllegalArgumentException("no " + kind + " key is published"));
+    kind.getPurpose().ifPresent(purpose -> certifyKey(purpose, published, nowMillis));
+    findKey(kind, KeyState.ACTIVE)
+        .ifPresent(active -> replaceEntry(active, active.withState(KeyState.RETAINED)));
+    replaceEntry(published, published.withState(KeyState.ACTIVE));
+    return this;
+  }
+
+  /** Revokes a key that is not active. Revoking it again changes nothing. */
+  public KeyRingEditor revokeKey(KeyKind kind, int id) {
+    if (kind == KeyKind.ADDRESS) {
+      throw new IllegalArgumentException(
+          "address keys cannot be revoked, because payments that are being carried name them");
+    }
+    KeyEntry entry =
+        entries.stream()
+            .filter(candidate -> candidate.kind() == kind && candidate.id() == id)
+            .findFirst()
+            .orElseThrow(
+                () -> new IllegalArgumentException(kind + " key " + id + " does not exist"));
+    if (entry.state() == KeyState.ACTIVE) {
+      throw new IllegalArgumentException(kind + " key " + id + " is active; rotate it first");
+    }
+    if (entry.state() != KeyState.REVOKED) {
+      int replacementId = findKey(kind, KeyState.ACTIVE).orElseThrow().id();
+      replaceEntry(entry, new KeyEntry(kind, id, KeyState.REVOKED, replacementId));
+      List<KeyRevocation> revocations =
+          kind.getPurpose().map(purpose -> offlineKeys.root().revokeKey(purpose, id)).stream()
+              .toList();
+      publicKeys = publicKeys.addKeys(CRYPTO, List.of(), revocations);
+    }
+    return this;
+  }
+
+  /** Gives the gateway {@code name} every key. */
+  public KeyRingEditor addGateway(String name, Curve25519Key wrappingKey) {
+    Curve25519Key existing = wrappingKeysByName.putIfAbsent(name, wrappingKey);
+    if (existing != null && !existing.equals(wrappingKey)) {
+      throw new IllegalArgumentException(
+          name + " is already a recipient, with another wrapping key");
+    }
+    return this;
+  }
+
+  /** Withholds this and later versions from the gateway {@code name}. It keeps what it had. */
+  public KeyRingEditor removeGateway(String name) {
+    wrappingKeysByName.remove(name);
+    return this;
+  }
+
+  /** Returns the signed document. */
+  public byte[] signRing() {
+    List<Recipient> recipients = new ArrayList<>();
+    wrappingKeysByName.forEach(
+        (name, key) -> recipients.add(Recipient.wrapSecrets(CRYPTO, random, name, key, secrets)));
+    return new KeyRing(version, protocolVersion, publicKeys, entries, recipients)
+        .encode(offlineKeys.root());
+  }
+
+  private void certifyKey(KeyPurpose purpose, KeyEntry entry, long nowMillis) {
+    SecretBytes secret = secrets.get(entries.indexOf(entry));
+    byte[] publicKey =
+        switch (purpose) {
+          case SIGNING -> CRYPTO.importEd25519Key(secret).getPublicKey();
+          case SEALING -> CRYPTO.importX25519Key(secret).getPublicKey();
+        };
+    KeyCertificate certificate =
+        offlineKeys
+            .root()
+            .certifyKey(
+                purpose, entry.id(), publicKey, nowMillis, nowMillis + KEY_LIFETIME.toMillis());
+    publicKeys = publicKeys.addKeys(CRYPTO, List.of(certificate), List.of());
+  }
+
+  private Optional<KeyEntry> findKey(KeyKind kind, KeyState state) {
+    return entries.stream()
+        .filter(entry -> entry.kind() == kind && entry.state() == state)
+        .findFirst();
+  }
+
+  private void replaceEntry(KeyEntry entry, KeyEntry replacement) {
+    entries.set(entries.indexOf(entry), replacement);
+  }
+}

@@ -1,0 +1,2 @@
+/** Native implementations of the cryptography interfaces. */
+package org.offpay.crypto;

@@ -1,0 +1,51 @@
+package org.offpay.crypto.keyring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.offpay.cluster.config.ConfigCodec;
+import org.offpay.protocol.crypto.PortableCryptoProvider;
+import org.offpay.protocol.keys.KeyPurpose;
+
+class KeyFilesTest {
+  @TempDir Path directory;
+
+  @Test
+  void initializeBank_thenRestore_givesEveryGatewayTheSameKeysAndNoRootKey() throws IOException {
+    Path offline = directory.resolve("offline");
+    List<Path> gateways =
+        List.of(
+            directory.resolve("first"), directory.resolve("second"), directory.resolve("restored"));
+    KeyRing ring =
+        KeyFiles.initializeBank(offline, Map.of(0, gateways.get(0), 1, gateways.get(1)), 0);
+    KeyRing restored =
+        KeyFiles.restoreBank(KeyFiles.readOfflineKeys(offline), ring, Map.of(0, gateways.get(2)));
+
+    assertThat(restored.version()).isZero();
+    assertThat(restored.recipients())
+        .extracting(Recipient::name)
+        .containsExactly("offline", "gateway-0");
+    for (Path gateway : gateways) {
+      KeyRing stored =
+          ConfigCodec.read(gateway.resolve("key-ring.json"), KeyRingDocument.class).decodeRing();
+      OnlineKeys keys =
+          new OnlineKeys(
+              PortableCryptoProvider.INSTANCE, stored, KeyFiles.readWrappingKey(gateway));
+      assertThat(keys.getSigner().key().getPublicKey())
+          .isEqualTo(
+              ring.publicKeys().findKey(KeyPurpose.SIGNING, 1).orElseThrow().publicKey().toBytes());
+      assertThat(gateway.resolve("root-key.json")).doesNotExist();
+      assertThat(
+              PosixFilePermissions.toString(
+                  Files.getPosixFilePermissions(gateway.resolve("wrapping-key.json"))))
+          .isEqualTo("rw-------");
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package org.offpay.gateway;
+
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.vertx.ext.web.Router;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.offpay.cluster.config.DocumentType;
+import org.offpay.cluster.config.GatewayConfig;
+import org.offpay.cluster.monitoring.CertificateMetrics;
+import org.offpay.cluster.monitoring.DiskMetrics;
+import org.offpay.cluster.monitoring.MonitoringServer;
+import org.offpay.cluster.tls.Identity;
+import org.offpay.cluster.tls.TlsCredentials;
+import org.offpay.crypto.NativeCryptoProvider;
+import org.offpay.crypto.keyring.KeyFiles;
+import org.offpay.crypto.keyring.KeyRingDocument;
+import org.offpay.crypto.keyring.KeyRingOpener;
+import org.offpay.crypto.keyring.OnlineKeys;
+import org.offpay.gateway.http.Listeners;
+import org.offpay.gateway.http.UploadHandler;
+import org.offpay.gateway.packets.Cluster;
+import org.offpay.gateway.packets.CryptoWorkers;
+import org.offpay.gateway.packets.LedgerCluster;
+import org.offpay.gateway.packets.PacketPipeline;
+import org.offpay.gateway.routes.JsonApi;
+import org.offpay.gateway.spool.Spool;
+import org.offpay.gateway.warmup.WarmUp;
+import org.offpay.gateway.web.WebWalletRoutes;
+import org.offpay.ledgerclient.LedgerClient;
+import org.offpay.ledgerclient.document.DocumentWatcher;
+import org.offpay.transport.Transport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The gateway process: its listeners, the packet path and its links to the nodes. */
+public final class GatewayServer implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(GatewayServer.class);
+  private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
+
+  /** Sized for TLS handshakes, which run on the event loops. */
+  private static final int EVENT_LOOP_COUNT =
+      Math.min(PROCESSOR_COUNT, Math.max(2, PROCESSOR_COUNT / 2));
+
+  /** 100,000 packets a processor, which it replays in about 12 s. */
+  private static final long MAX_PARTITION_BYTES = Math.min(PROCESSOR_COUNT, 8) * (32L << 20);
+
+  /** What a processor can verify in 16 s. */
+  private static final int CACHE_CAPACITY = Math.min(PROCESSOR_COUNT, 8) << 17;
+
+  /** Set and explained in {@code gateway.options}. */
+  private static final Duration MAX_WARM_UP_DURATION =
+      Duration.ofSeconds(Long.getLong("offpay.warmUp.maxSeconds", 0));
+
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+  private volatile Optional<String> readinessProblem = Optional.of("starting");
+
+  private GatewayServer() {}
+
+  /**
+   * Starts a gateway and returns once it accepts requests. It does not wait for the nodes.
+   *
+   * @param directory the configuration and secrets that {@code offpay init} wrote
+   * @param dataDirectory for the spool and the latest cluster documents
+   */
+  public static GatewayServer start(Path directory, Path dataDirectory) throws IOException {
+    GatewayServer server = new GatewayServer();
+    try {
+      server.startComponents(GatewayConfig.read(directory), directory, dataDirectory);
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+    return server;
+  }
+
+  private void startComponents(GatewayConfig config, Path directory, Path dataDirectory)
+      throws IOException {
+    PrometheusMeterRegistry registry = MonitoringServer.createRegistry();
+    addResource(
+        MonitoringServer.start(
+            config.monitoringAddress(), directory, registry, () -> readinessProblem));
+    TlsCredentials credentials = TlsCredentials.load(directory);
+    Transport transport = addResource(new Transport(credentials, 1));
+    LedgerClient ledger =
+        addResource(
+            new LedgerClient(
+                transport,
+                DocumentType.TOPOLOGY.readInitialValue(directory),
+                config.peerAddresses(),
+                dataDirectory));
+    Cluster cluster = new LedgerCluster(ledger, watchKeys(ledger, directory));
+    CertificateMetrics.registerGauge(registry, credentials);
+    KeyMetrics.registerGauges(registry, () -> cluster.getKeys().getRing());
+
+    CryptoWorkers workers = addResource(new CryptoWorkers(PROCESSOR_COUNT));
+    Spool spool =
+        addResource(new Spool(dataDirectory.resolve("spool"), MAX_PARTITION_BYTES, registry));
+    PacketPipeline pipeline = new PacketPipeline(cluster, workers, spool, CACHE_CAPACITY, registry);
+    resources.push(
+        () -> pipeline.awaitActivePackets().get(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+
+    JsonApi api =
+        addResource(
+            new JsonApi(
+                ledger,
+                cluster::getKeys,
+                NativeCryptoProvider.INSTANCE,
+                workers::queueRequestTask,
+                credentials));
+    api.registerMetrics(registry);
+    DiskMetrics.registerGauges(registry, dataDirectory);
+    Listeners listeners = addResource(new Listeners(credentials, EVENT_LOOP_COUNT));
+
+    runWarmUp(
+        new WarmUp(
+            listeners,
+            workers,
+            directory,
+            Identity.ofGateway(config.gatewayId()),
+            dataDirectory.resolve("warm-up")));
+    // Opens the links to the nodes that are up, so that no upload waits for a handshake.
+    ledger.getTopology().nodes().forEach(node -> ledger.getShardClient().getNodeStatus(node.id()));
+    Router publicRouter = Router.router(listeners.getVertx());
+    Router bankRouter = Router.router(listeners.getVertx());
+    api.mountPublicRoutes(publicRouter);
+    WebWalletRoutes.mountRoutes(publicRouter);
+    api.mountBankRoutes(bankRouter);
+    listeners.startBankListener(config.bankListenAddress(), bankRouter);
+    listeners.startPublicListener(
+        config.publicListenAddress(), () -> new UploadHandler(pipeline, publicRouter, registry));
+    readinessProblem = Optional.empty();
+    logger.info(
+        "Gateway {} listens on {} (public) and {} (bank)",
+        config.gatewayId(),
+        config.publicListenAddress(),
+        config.bankListenAddress());
+  }
+
+  private static DocumentWatcher<OnlineKeys> watchKeys(LedgerClient ledger, Path directory) {
+    KeyRingOpener opener =
+        new KeyRingOpener(NativeCryptoProvider.INSTANCE, KeyFiles.readWrappingKey(directory));
+    DocumentType<OnlineKeys> type = KeyRingDocument.createOpenedType(opener::openRing);
+    return ledger.getDocuments().watchDocument(type, type.readInitialValue(directory));
+  }
+
+  /** A failure only costs speed, so it is logged. */
+  private void runWarmUp(WarmUp warmUp) {
+    if (MAX_WARM_UP_DURATION.isZero()) {
+      return;
+    }
+    readinessProblem = Optional.of("warming up");
+    try {
+      logger.info("Completed {}% of the warm-up", warmUp.sendRequests(MAX_WARM_UP_DURATION));
+    } catch (IOException | RuntimeException e) {
+      logger.warn("Warm-up failed, so the first requests will be slow", e);
+    }
+  }
+
+  private <T extends AutoCloseable> T addResource(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  /** Stops listening, lets each delivered packet be decided or spooled, and releases everything. */
+  @Override
+  public synchronized void close() {
+    readinessProblem = Optional.of("stopping");
+    while (!resources.isEmpty()) {
+      try {
+        resources.pop().close();
+      } catch (Exception e) {
+        logger.warn("A component did not stop cleanly", e);
+      }
+    }
+  }
+}

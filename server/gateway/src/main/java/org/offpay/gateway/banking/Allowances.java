@@ -1,0 +1,154 @@
+package org.offpay.gateway.banking;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.offpay.api.ApiException;
+import org.offpay.api.ErrorCode;
+import org.offpay.api.policy.Policy;
+import org.offpay.api.wallet.AllowancePage;
+import org.offpay.api.wallet.AllowancePage.AllowanceUsage;
+import org.offpay.api.wallet.AllowanceRequest;
+import org.offpay.api.wallet.IssuedAllowance;
+import org.offpay.crypto.keyring.OnlineKeys;
+import org.offpay.ledger.api.AllowanceTerms;
+import org.offpay.ledger.api.command.IssueAllowance;
+import org.offpay.ledger.api.query.AllowanceState;
+import org.offpay.ledger.api.query.ListAllowances;
+import org.offpay.protocol.Allowance;
+import org.offpay.protocol.AllowanceId;
+import org.offpay.protocol.BankSigner;
+import org.offpay.protocol.WalletId;
+import org.offpay.protocol.WalletKey;
+import org.offpay.protocol.encoding.ByteReader;
+import org.offpay.protocol.keys.KeyPurpose;
+
+/** Issues allowances within the policy, and lists them. */
+public final class Allowances {
+  private static final int PAGE_SIZE = 100;
+
+  private final BankContext bank;
+  private final Policies policies;
+  private final SecureRandom random = new SecureRandom();
+
+  Allowances(BankContext bank, Policies policies) {
+    this.bank = bank;
+    this.policies = policies;
+  }
+
+  public CompletableFuture<IssuedAllowance> issueAllowance(
+      AuthenticatedWallet caller, AllowanceRequest request) {
+    return selectPolicy(caller, request)
+        .thenCompose(policy -> bank.ledger().executeDebit(createCommand(caller, request, policy)))
+        .thenApplyAsync(
+            terms ->
+                IssuedAllowance.of(
+                    bank.getSigner(terms.signingKeyId()).signAllowance(toAllowance(terms))),
+            bank.workers());
+  }
+
+  /** Signs each under the current key, so that a wallet can replace those of a revoked key. */
+  public CompletableFuture<AllowancePage> listAllowances(WalletId wallet, long fromSerial) {
+    return bank.ledger()
+        .callHomeShard(wallet, new ListAllowances(wallet, fromSerial, PAGE_SIZE + 1))
+        .thenApplyAsync(result -> createPage(result.allowances()), bank.workers());
+  }
+
+  private AllowancePage createPage(List<AllowanceState> states) {
+    BankSigner signer = bank.getKeys().getSigner();
+    List<AllowanceUsage> allowances = new ArrayList<>();
+    for (AllowanceState state : states.subList(0, Math.min(states.size(), PAGE_SIZE))) {
+      IssuedAllowance allowance =
+          IssuedAllowance.of(signer.signAllowance(toAllowance(state.terms())));
+      allowances.add(
+          new AllowanceUsage(allowance, state.spent(), state.decidedCount(), state.released()));
+    }
+    return new AllowancePage(
+        allowances, states.size() > PAGE_SIZE ? states.get(PAGE_SIZE).terms().firstSerial() : null);
+  }
+
+  static Allowance toAllowance(AllowanceTerms terms) {
+    return new Allowance(
+        terms.wallet(),
+        ByteReader.parseMessage("allowance id", terms.allowanceId(), AllowanceId::readFrom),
+        new WalletKey(terms.payerKey()),
+        terms.ceiling(),
+        terms.maxPaymentAmount(),
+        terms.firstSerial(),
+        terms.serialCount(),
+        terms.expiresAtMillis(),
+        terms.uploadDeadlineMillis());
+  }
+
+  /**
+   * Returns a policy that permits the request. A refusal needs the latest version, and a retry
+   * needs none: it must get its first answer even if the policy has since become stricter.
+   */
+  private CompletableFuture<Policy> selectPolicy(
+      AuthenticatedWallet caller, AllowanceRequest request) {
+    Policy cached = policies.getCachedPolicy();
+    if (caller.isSequenceUsed() || findViolation(caller, request, cached).isEmpty()) {
+      return completedFuture(cached);
+    }
+    return policies
+        .readPolicy()
+        .thenApply(
+            latest -> {
+              Optional<String> violation = findViolation(caller, request, latest.policy());
+              if (violation.isPresent()) {
+                throw new ApiException(ErrorCode.POLICY_VIOLATION, violation.get());
+              }
+              return latest.policy();
+            });
+  }
+
+  private Optional<String> findViolation(
+      AuthenticatedWallet caller, AllowanceRequest request, Policy policy) {
+    RequestedTerms terms = RequestedTerms.resolve(request, policy.allowanceLimits());
+    return terms
+        .findViolation(policy.allowanceLimits(), policy.currency())
+        .or(
+            () ->
+                checkKeyValidity(
+                    caller.state().timeMillis() + terms.lifetimeMillis() + terms.graceMillis()));
+  }
+
+  /** Payees refuse an allowance that outlives its signing key, so its escrow could not be spent. */
+  private Optional<String> checkKeyValidity(long uploadDeadlineMillis) {
+    OnlineKeys keys = bank.getKeys();
+    return keys.getPublicKeys()
+        .findKey(KeyPurpose.SIGNING, keys.getSigner().keyId())
+        .filter(key -> key.notAfterMillis() < uploadDeadlineMillis)
+        .map(
+            key ->
+                "the upload deadline %s is after the expiry of the bank's signing key, %s"
+                    .formatted(
+                        Instant.ofEpochMilli(uploadDeadlineMillis),
+                        Instant.ofEpochMilli(key.notAfterMillis())));
+  }
+
+  private IssueAllowance createCommand(
+      AuthenticatedWallet caller, AllowanceRequest request, Policy policy) {
+    RequestedTerms terms = RequestedTerms.resolve(request, policy.allowanceLimits());
+    byte[] allowanceId = new byte[AllowanceId.LENGTH];
+    random.nextBytes(allowanceId);
+    IssueAllowance.Parameters parameters =
+        new IssueAllowance.Parameters(
+            allowanceId,
+            requireNonNullElse(request.payerKey(), caller.request().claims().key()).toBytes(),
+            terms.ceiling(),
+            Math.min(terms.ceiling(), policy.allowanceLimits().maxPaymentAmount()),
+            terms.serialCount(),
+            terms.lifetimeMillis(),
+            terms.graceMillis(),
+            policy.retentionMillis(),
+            bank.getKeys().getSigner().keyId());
+    return new IssueAllowance(caller.getWallet(), caller.authorizeWrite(), parameters, false);
+  }
+}

@@ -1,0 +1,101 @@
+package org.offpay.gateway.banking;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.offpay.api.fraud.FraudProof;
+import org.offpay.api.fraud.FraudProofPage;
+import org.offpay.ledger.api.AllowanceTerms;
+import org.offpay.ledger.api.Decision;
+import org.offpay.ledger.api.Evidence;
+import org.offpay.ledger.api.feed.FeedCodec;
+import org.offpay.ledger.api.feed.FeedRecord;
+import org.offpay.ledger.api.query.ListEvidence;
+import org.offpay.ledger.api.query.ListPayments;
+import org.offpay.protocol.Allowance;
+import org.offpay.protocol.Outcome;
+import org.offpay.protocol.SignedPayment;
+import org.offpay.protocol.WalletId;
+import org.offpay.transport.Futures;
+
+/** Completes the shards' evidence into proofs that anyone can verify. */
+public final class FraudProofs {
+  // The proof of an overspend can hold thousands of payments.
+  private static final int ALLOWANCES_PER_PAGE = 10;
+
+  private final BankContext bank;
+
+  FraudProofs(BankContext bank) {
+    this.bank = bank;
+  }
+
+  /** Lists proofs of one shard: the first at or after that of {@code fromWallet} that has any. */
+  public CompletableFuture<FraudProofPage> listProofs(WalletId fromWallet, long fromSerial) {
+    return bank.readShardCount()
+        .thenCompose(shardCount -> findEvidence(fromWallet, fromSerial, shardCount))
+        .thenCompose(
+            evidence -> Futures.collectResults(evidence.stream().map(this::completeProof).toList()))
+        .thenApply(FraudProofs::createPage);
+  }
+
+  private CompletableFuture<List<Evidence>> findEvidence(
+      WalletId fromWallet, long fromSerial, int shardCount) {
+    int shard = fromWallet.shard();
+    if (shard >= shardCount) {
+      return completedFuture(List.of());
+    }
+    return bank.ledger()
+        .callShard(shard, new ListEvidence(fromWallet, fromSerial, ALLOWANCES_PER_PAGE))
+        .thenCompose(
+            page ->
+                page.evidence().isEmpty()
+                    ? findEvidence(WalletId.of(shard + 1, 0), 0, shardCount)
+                    : completedFuture(page.evidence()));
+  }
+
+  private CompletableFuture<FraudProof> completeProof(Evidence evidence) {
+    return readOtherPayments(evidence)
+        .thenApplyAsync(
+            others ->
+                new FraudProof(
+                    evidence.outcome(),
+                    evidence.timeMillis(),
+                    bank.getKeys()
+                        .getSigner()
+                        .signAllowance(Allowances.toAllowance(evidence.allowance())),
+                    SignedPayment.decode(evidence.rejectedPayment()),
+                    others.stream().map(SignedPayment::decode).toList()),
+            bank.workers());
+  }
+
+  private CompletableFuture<List<byte[]>> readOtherPayments(Evidence evidence) {
+    byte[] conflictingPayment = evidence.recordedPayment();
+    if (conflictingPayment != null) {
+      return completedFuture(List.of(conflictingPayment));
+    }
+    AllowanceTerms terms = evidence.allowance();
+    return bank.ledger()
+        .callHomeShard(
+            terms.wallet(),
+            new ListPayments(terms.wallet(), terms.firstSerial(), terms.serialCount()))
+        .thenApply(
+            result ->
+                result.records().stream()
+                    .map(FeedRecord::bytes)
+                    .filter(
+                        record ->
+                            Decision.unpack(FeedCodec.getPackedDecision(record)).outcome()
+                                == Outcome.SETTLED)
+                    .map(FeedCodec::getSignedPayment)
+                    .toList());
+  }
+
+  private static FraudProofPage createPage(List<FraudProof> proofs) {
+    if (proofs.isEmpty()) {
+      return new FraudProofPage(proofs, null, 0);
+    }
+    Allowance last = proofs.get(proofs.size() - 1).allowance().allowance();
+    return new FraudProofPage(proofs, last.wallet(), last.firstSerial() + last.serialCount());
+  }
+}

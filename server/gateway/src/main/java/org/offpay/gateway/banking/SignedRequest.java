@@ -1,0 +1,49 @@
+package org.offpay.gateway.banking;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import org.offpay.api.ApiException;
+import org.offpay.api.ErrorCode;
+import org.offpay.api.Problem;
+import org.offpay.api.PublicEndpoints;
+import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.query.WalletState;
+import org.offpay.protocol.request.HttpCall;
+import org.offpay.protocol.request.WalletAuthorization;
+import org.offpay.transport.Futures;
+
+/** A request whose signature matches the key in {@code claims}. Whose key that is remains open. */
+public record SignedRequest(WalletAuthorization claims, HttpCall call) {
+  /** Compares the claims with the wallet's key and with its shard's time. */
+  AuthenticatedWallet authenticate(WalletState state) {
+    if (!Arrays.equals(state.profile().publicKey(), claims.key().toBytes())) {
+      throw createKeyMismatch();
+    }
+    long bankTimeMillis = state.timeMillis();
+    long expiresAtMillis = claims.expiresAtMillis();
+    if (expiresAtMillis < bankTimeMillis
+        || expiresAtMillis > bankTimeMillis + PublicEndpoints.MAX_REQUEST_LIFETIME_MILLIS) {
+      String detail =
+          "expires_at %d must be within %d ms after the bank's time %d"
+              .formatted(
+                  expiresAtMillis, PublicEndpoints.MAX_REQUEST_LIFETIME_MILLIS, bankTimeMillis);
+      throw new ApiException(
+          Problem.of(ErrorCode.REQUEST_EXPIRED, detail).withBankTime(bankTimeMillis));
+    }
+    return new AuthenticatedWallet(this, state);
+  }
+
+  /** Makes an unknown wallet fail as a wrong key does, so that nobody can probe for wallet ids. */
+  <T> CompletableFuture<T> hideUnknownWallet(CompletableFuture<T> read) {
+    return Futures.recoverRefusal(
+        read, RefusalCode.UNKNOWN_WALLET, () -> failedFuture(createKeyMismatch()));
+  }
+
+  private ApiException createKeyMismatch() {
+    return new ApiException(
+        ErrorCode.UNAUTHENTICATED,
+        "the request's key is not the current key of wallet " + claims.wallet());
+  }
+}

@@ -1,0 +1,65 @@
+package org.offpay.gateway.routes;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.vertx.ext.web.Router;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import org.offpay.cluster.tls.TlsCredentials;
+import org.offpay.crypto.keyring.OnlineKeys;
+import org.offpay.gateway.banking.Audits;
+import org.offpay.gateway.banking.BankContext;
+import org.offpay.gateway.banking.BankOperations;
+import org.offpay.ledgerclient.LedgerClient;
+import org.offpay.protocol.crypto.CryptoProvider;
+
+/** The JSON APIs of one gateway. One instance serves the routers of all event loops. */
+public final class JsonApi implements AutoCloseable {
+  private static final int MAX_WORKER_COUNT = 16;
+
+  // Each route's admission limit bounds this pool's queue.
+  private final ExecutorService workers =
+      Executors.newFixedThreadPool(
+          Math.min(Runtime.getRuntime().availableProcessors(), MAX_WORKER_COUNT),
+          new DefaultThreadFactory("json-api", true));
+  private final RouteTable publicRoutes;
+  private final RouteTable bankRoutes;
+  private final Audits audits;
+
+  /** Wallets' requests start on {@code cryptoThreads}, where signatures are cheapest to verify. */
+  public JsonApi(
+      LedgerClient ledger,
+      Supplier<OnlineKeys> keys,
+      CryptoProvider crypto,
+      Executor cryptoThreads,
+      TlsCredentials tls) {
+    BankOperations operations =
+        BankOperations.create(new BankContext(ledger, keys, crypto, workers));
+    audits = operations.audits();
+    publicRoutes = new RouteTable(cryptoThreads, tls);
+    bankRoutes = new RouteTable(workers, tls);
+    PublicRoutes.addRoutes(publicRoutes, operations);
+    BankRoutes.addRoutes(bankRoutes, operations);
+  }
+
+  public void registerMetrics(MeterRegistry registry) {
+    audits.registerGauges(registry);
+  }
+
+  /** Adds the routes of the listener for phones. */
+  public void mountPublicRoutes(Router router) {
+    publicRoutes.mountRoutes(router);
+  }
+
+  /** Adds the routes of the listener that requires a client certificate. */
+  public void mountBankRoutes(Router router) {
+    bankRoutes.mountRoutes(router);
+  }
+
+  @Override
+  public void close() {
+    workers.shutdown();
+  }
+}

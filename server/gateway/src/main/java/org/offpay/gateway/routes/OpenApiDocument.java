@@ -1,0 +1,137 @@
+package org.offpay.gateway.routes;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.github.victools.jsonschema.generator.SchemaBuilder;
+import java.util.List;
+import java.util.Locale;
+import org.offpay.api.Access;
+import org.offpay.api.BankEndpoints;
+import org.offpay.api.Endpoint;
+import org.offpay.api.Parameter;
+import org.offpay.api.Problem;
+import org.offpay.api.PublicEndpoints;
+import org.offpay.cluster.tls.Role;
+import org.offpay.protocol.request.WalletAuthorization;
+import org.offpay.protocol.upload.UploadCodec;
+
+/** Generates the OpenAPI 3.1 document from the endpoint tables and their records. */
+final class OpenApiDocument {
+  /** Generated when the class is first used. */
+  static final ApiResponse RESPONSE = ApiResponse.ofJson(new OpenApiDocument().generateDocument());
+
+  private static final String WALLET_SCHEME = "walletSignature";
+  private static final String CERTIFICATE_SCHEME = "clientCertificate";
+  private static final String DESCRIPTION =
+      "Paths under /v1/bank are on the bank listener, all others on the public listener. Amounts are integers of minor units, times are Unix milliseconds, and bytes are hexadecimal. Every request may be repeated safely.";
+
+  private final ObjectNode root = JsonNodeFactory.instance.objectNode();
+  private final SchemaBuilder schemas = RecordSchemas.createBuilder();
+
+  private ObjectNode generateDocument() {
+    root.put("openapi", "3.1.0");
+    root.putObject("info")
+        .put("title", "offpay")
+        .put("version", "1")
+        .put("description", DESCRIPTION);
+    addPacketUpload();
+    PublicEndpoints.listEndpoints().forEach(this::addEndpoint);
+    BankEndpoints.listEndpoints().forEach(this::addEndpoint);
+    ObjectNode components = root.putObject("components");
+    components.set("schemas", schemas.collectDefinitions("components/schemas"));
+    ObjectNode security = components.putObject("securitySchemes");
+    security.putObject(WALLET_SCHEME).put("type", "http").put("scheme", WalletAuthorization.SCHEME);
+    security.putObject(CERTIFICATE_SCHEME).put("type", "mutualTLS");
+    return root;
+  }
+
+  private void addPacketUpload() {
+    ObjectNode operation =
+        addOperation(
+            "post",
+            PublicEndpoints.PACKETS_PATH,
+            "uploadPackets",
+            "Upload sealed packets and get their verdicts");
+    addContent(operation.putObject("requestBody").put("required", true), UploadCodec.CONTENT_TYPE);
+    addContent(addSuccessResponse(operation), UploadCodec.CONTENT_TYPE);
+  }
+
+  private void addEndpoint(Endpoint<?, ?> endpoint) {
+    ObjectNode operation =
+        addOperation(
+            endpoint.method().toLowerCase(Locale.ROOT),
+            endpoint.path(),
+            endpoint.operationId(),
+            endpoint.summary());
+    addSecurity(operation.putArray("security"), endpoint.access());
+    for (Parameter<?> parameter : endpoint.parameters()) {
+      boolean isInPath = endpoint.isInPath(parameter);
+      operation
+          .withArrayProperty("parameters")
+          .addObject()
+          .put("name", parameter.name())
+          .put("in", isInPath ? "path" : "query")
+          .put("required", isInPath || parameter.equals(Parameter.EXTERNAL_REFERENCE))
+          .put("description", parameter.description())
+          .set("schema", schemas.createSchemaReference(parameter.type()));
+    }
+    if (endpoint.hasRequestBody()) {
+      addContent(operation.putObject("requestBody").put("required", true), ApiResponse.JSON_TYPE)
+          .set("schema", schemas.createSchemaReference(endpoint.requestType()));
+    }
+    ObjectNode response = addSuccessResponse(operation);
+    addContent(response, endpoint.hasCsvResponse() ? ApiResponse.CSV_TYPE : ApiResponse.JSON_TYPE)
+        .set("schema", schemas.createSchemaReference(endpoint.responseType()));
+    if (endpoint.hasCsvResponse()) {
+      for (String header :
+          List.of(
+              ApiResponse.NEXT_CURSOR_HEADER,
+              ApiResponse.HAS_MORE_HEADER,
+              ApiResponse.TRUNCATED_HEADER)) {
+        response
+            .withObjectProperty("headers")
+            .putObject(header)
+            .putObject("schema")
+            .put("type", "string");
+      }
+    }
+  }
+
+  private ObjectNode addOperation(String method, String path, String operationId, String summary) {
+    ObjectNode operation =
+        root.withObjectProperty("paths").withObjectProperty(path).putObject(method);
+    operation.put("operationId", operationId).put("summary", summary);
+    ObjectNode error =
+        operation
+            .putObject("responses")
+            .putObject("default")
+            .put("description", "An RFC 9457 problem.");
+    addContent(error, Problem.MEDIA_TYPE)
+        .set("schema", schemas.createSchemaReference(Problem.class));
+    return operation;
+  }
+
+  private static void addSecurity(ArrayNode alternatives, Access access) {
+    if (access == Access.WALLET) {
+      alternatives.addObject().putArray(WALLET_SCHEME);
+    }
+    if (access.isBankListener()) {
+      alternatives.addObject().putArray(CERTIFICATE_SCHEME).add(Role.OPERATOR.toString());
+    }
+    if (access == Access.AUDITOR) {
+      alternatives.addObject().putArray(CERTIFICATE_SCHEME).add(Role.AUDITOR.toString());
+    }
+  }
+
+  private static ObjectNode addSuccessResponse(ObjectNode operation) {
+    return operation
+        .withObjectProperty("responses")
+        .putObject(String.valueOf(ApiResponse.OK))
+        .put("description", "Success.");
+  }
+
+  private static ObjectNode addContent(ObjectNode message, String mediaType) {
+    return message.putObject("content").putObject(mediaType);
+  }
+}

@@ -1,0 +1,78 @@
+package org.offpay.gateway.warmup;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.offpay.cluster.config.Address;
+import org.offpay.cluster.config.Topology;
+import org.offpay.ledger.api.Decision;
+import org.offpay.ledger.api.Document;
+import org.offpay.ledger.api.Reply;
+import org.offpay.ledger.api.ShardRequest;
+import org.offpay.ledger.api.WalletProfile;
+import org.offpay.ledger.api.WalletStatus;
+import org.offpay.ledger.api.query.PendingCredits;
+import org.offpay.ledger.api.query.ReadPendingCredits;
+import org.offpay.ledger.api.query.ReadWallet;
+import org.offpay.ledger.api.query.WalletState;
+import org.offpay.ledgerclient.shard.NodeStatus;
+import org.offpay.ledgerclient.shard.ShardHandler;
+import org.offpay.protocol.Outcome;
+import org.offpay.protocol.PaymentLayout;
+import org.offpay.protocol.WalletKey;
+
+/** Stands in for every shard during warm-up: it settles any payment and knows one wallet. */
+record LoopbackNode(WalletKey walletKey) implements ShardHandler {
+  static final int SHARD_COUNT = 3;
+
+  static Topology createTopology(Address address) {
+    return new Topology(
+        SHARD_COUNT,
+        List.of(new Topology.Node(0, address, "loopback", 0)),
+        List.of(),
+        IntStream.range(0, SHARD_COUNT)
+            .mapToObj(shard -> new Topology.Shard(shard, List.of(0), 0, Topology.ShardState.ACTIVE))
+            .toList(),
+        List.of());
+  }
+
+  @Override
+  public CompletableFuture<long[]> decidePayments(int shard, ByteBuffer payments, boolean spooled) {
+    long[] decisions = new long[payments.remaining() / Decision.PAYMENT_LENGTH];
+    int signingKeyId = payments.getShort(payments.position() + PaymentLayout.SIGNED_LENGTH);
+    Arrays.fill(decisions, Decision.pack(Outcome.SETTLED, signingKeyId, 1));
+    return CompletableFuture.completedFuture(decisions);
+  }
+
+  @Override
+  public CompletableFuture<Reply> executeRequest(
+      int shard, ShardRequest<?> request, byte[] encodedRequest) {
+    return CompletableFuture.completedFuture(new Reply.Success(answerQuery(shard, request)));
+  }
+
+  @Override
+  public CompletableFuture<NodeStatus> getStatus() {
+    return CompletableFuture.failedFuture(
+        new UnsupportedOperationException("the loopback node has no status"));
+  }
+
+  private Object answerQuery(int shard, ShardRequest<?> request) {
+    if (request instanceof ReadPendingCredits) {
+      return new PendingCredits(
+          shard, Collections.nCopies(shard % 2, new PendingCredits.Credit(1, 1)));
+    }
+    if (request instanceof ReadWallet) {
+      return new WalletState(
+          new WalletProfile("warm-up", "warm-up", walletKey.toBytes(), 1, WalletStatus.ACTIVE),
+          0,
+          0,
+          0,
+          new long[SHARD_COUNT],
+          0);
+    }
+    return new Document(0, null);
+  }
+}

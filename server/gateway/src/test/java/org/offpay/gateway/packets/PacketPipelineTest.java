@@ -1,0 +1,263 @@
+package org.offpay.gateway.packets;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.offpay.gateway.packets.PipelineFixture.waitUntil;
+import static org.offpay.protocol.upload.UploadResult.Undecided.PENDING;
+import static org.offpay.protocol.upload.UploadResult.Undecided.RETRY;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.offpay.crypto.NativeCryptoProvider;
+import org.offpay.crypto.keyring.KeyKind;
+import org.offpay.ledger.api.Decision;
+import org.offpay.protocol.Outcome;
+import org.offpay.protocol.PacketDigest;
+import org.offpay.protocol.PacketHeader;
+import org.offpay.protocol.Verdict;
+import org.offpay.protocol.upload.UploadResult;
+
+class PacketPipelineTest {
+  private static final long MAX_PARTITION_BYTES = 100L * PacketHeader.PACKET_LENGTH;
+
+  @TempDir Path directory;
+  private FakeCluster cluster;
+  private PipelineFixture gateway;
+
+  @BeforeEach
+  void startGateway() throws IOException {
+    cluster = new FakeCluster(directory);
+    gateway = new PipelineFixture(cluster, directory, MAX_PARTITION_BYTES);
+  }
+
+  @AfterEach
+  void stopGateway() throws IOException {
+    gateway.close();
+  }
+
+  @Test
+  void uploadPackets_concurrentAndLaterCopies_shareOneComputation() {
+    List<byte[]> packets = cluster.createPackets(1, 100);
+    cluster.commitGate = new CompletableFuture<>();
+    var uploads = Stream.generate(() -> gateway.pipeline.uploadPackets(packets)).limit(40).toList();
+    assertThat(uploads).noneMatch(CompletableFuture::isDone);
+    cluster.commitGate.complete(null);
+
+    List<Verdict> receipts = decodeVerdicts(uploads.get(0).join());
+    assertThat(receipts)
+        .allMatch(Verdict::isReceipt)
+        .map(Verdict::subject)
+        .isEqualTo(
+            packets.stream().map(packet -> PacketHeader.tryParse(packet).paymentId()).toList());
+    assertThat(decodeVerdicts(uploads.get(39).join())).isEqualTo(receipts);
+    assertThat(getVerdicts(packets)).isEqualTo(receipts);
+    assertThat(cluster.submittedPaymentCount).hasValue(100);
+  }
+
+  @Test
+  void uploadPackets_damagedCopyAndGarbage_rejectsOnlyThoseByDigest() {
+    byte[] packet = cluster.createPackets(0, 1).get(0);
+    byte[] damagedCopy = packet.clone();
+    damagedCopy[100] ^= 1;
+    List<Verdict> verdicts =
+        getVerdicts(List.of(damagedCopy, new byte[0], new byte[] {99}, packet));
+    assertThat(verdicts)
+        .map(Verdict::outcome)
+        .containsExactly(Outcome.TAMPERED, Outcome.TAMPERED, Outcome.TAMPERED, Outcome.SETTLED);
+    assertThat(verdicts.get(0).subject()).isEqualTo(PacketDigest.compute(damagedCopy));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SEALING", "ADDRESS"})
+  void uploadPackets_keyNewerThanKnownRing_settlesNewAndOldPackets(KeyKind kind) {
+    List<byte[]> oldPackets = cluster.createPackets(1, 1);
+    cluster.rotateKey(kind);
+    assertThat(getVerdicts(cluster.createPackets(1, 1))).allMatch(Verdict::isReceipt);
+    assertThat(getVerdicts(oldPackets)).allMatch(Verdict::isReceipt);
+  }
+
+  @Test
+  void uploadPackets_unknownKeyWhileShard0IsDown_isPendingThenSettles() {
+    cluster.rotateKey(KeyKind.SEALING);
+    cluster.downShards.add(0);
+    assertThat(gateway.uploadPackets(List.of(cluster.createPackets(1, 1).get(0), new byte[] {99})))
+        .containsOnly(PENDING);
+    cluster.downShards.clear();
+    waitUntil(gateway.spool::isEmpty);
+    assertThat(cluster.decisions).hasSize(1);
+  }
+
+  @Test
+  void uploadPackets_shardMissingFromKnownTopology_isForgedOnlyIfItDoesNotExist() {
+    cluster.shardCount = 3;
+    assertThat(getVerdicts(cluster.createPackets(2, 1)))
+        .map(Verdict::outcome)
+        .containsExactly(Outcome.SETTLED);
+    assertThat(getVerdicts(cluster.createPackets(3, 1)))
+        .map(Verdict::outcome)
+        .containsExactly(Outcome.FORGED);
+  }
+
+  @Test
+  void uploadPackets_afterSigningKeyRotationAndRestart_returnsIdenticalReceipt()
+      throws IOException {
+    List<byte[]> packets = cluster.createPackets(0, 1);
+    List<Verdict> receipts = getVerdicts(packets);
+    cluster.rotateKey(KeyKind.SIGNING);
+    cluster.confirmDocuments();
+    restartGateway();
+    assertThat(getVerdicts(packets)).isEqualTo(receipts);
+    assertThat(getVerdicts(cluster.createPackets(0, 1)))
+        .map(Verdict::signingKeyId)
+        .containsExactly(2);
+  }
+
+  @Test
+  void uploadPackets_decisionUnderUnknownSigningKey_signsWithThatKey() {
+    List<byte[]> packets = cluster.createPackets(1, 1);
+    cluster.rotateKey(KeyKind.SIGNING);
+    cluster.decisions.put(
+        PacketHeader.tryParse(packets.get(0)).paymentId(), Decision.pack(Outcome.SETTLED, 2, 77));
+    Verdict receipt = getVerdicts(packets).get(0);
+    assertThat(receipt.signingKeyId()).isEqualTo(2);
+    assertThat(receipt.decidedAtMillis()).isEqualTo(77);
+  }
+
+  @Test
+  void uploadPackets_cachedReceiptOfRevokedKey_isReissuedOtherwiseUnchanged() {
+    List<byte[]> packets = cluster.createPackets(0, 1);
+    Verdict original = getVerdicts(packets).get(0);
+    cluster.rotateKey(KeyKind.SIGNING);
+    cluster.editRing(editor -> editor.revokeKey(KeyKind.SIGNING, 1));
+    cluster.confirmDocuments();
+    assertThat(getVerdicts(packets))
+        .containsExactly(
+            cluster
+                .getKeys()
+                .findSigner(2)
+                .signVerdict(original.subject(), Outcome.SETTLED, original.decidedAtMillis()));
+  }
+
+  @Test
+  void uploadPackets_shardDown_spoolsOnceAndSettlesAfterRestart() throws IOException {
+    cluster.downShards.add(1);
+    List<byte[]> packets = cluster.createPackets(1, 60);
+    assertThat(gateway.uploadPackets(packets)).containsOnly(PENDING);
+    for (int copy = 0; copy < 200; copy++) {
+      assertThat(gateway.uploadPackets(packets)).containsOnly(PENDING);
+    }
+    assertThat(gateway.getUploadCount("processed")).isEqualTo(60);
+
+    restartGateway();
+    assertThat(cluster.decisions).isEmpty();
+    cluster.downShards.clear();
+    waitUntil(gateway.spool::isEmpty);
+    assertThat(cluster.decisions).hasSize(60);
+    assertThat(cluster.spooledPaymentCount).hasValue(60);
+  }
+
+  @Test
+  void uploadPackets_shardSaturated_answersRetryWithoutSpooling() {
+    cluster.saturatedShards.add(1);
+    List<byte[]> packets = cluster.createPackets(1, 5);
+    assertThat(gateway.uploadPackets(packets)).containsOnly(RETRY);
+    assertThat(gateway.spool.isEmpty()).isTrue();
+
+    cluster.saturatedShards.clear();
+    assertThat(getVerdicts(cluster.createPackets(1, 5))).allMatch(Verdict::isReceipt);
+  }
+
+  @Test
+  void uploadPackets_saturatedShardFails_spoolsOnlyUpToLowerLimit() throws IOException {
+    gateway.close();
+    gateway = new PipelineFixture(cluster, directory, 64 << 20);
+    cluster.saturatedShards.add(1);
+    assertThat(gateway.uploadPackets(cluster.createPackets(1, 1))).containsOnly(RETRY);
+    cluster.downShards.add(1);
+    cluster.saturatedShards.clear();
+
+    assertThat(gateway.uploadPackets(cluster.createPackets(1, 7_000))).containsOnly(PENDING, RETRY);
+  }
+
+  @Test
+  void uploadPackets_copyOfPacketInSlowReplay_isPendingThenSettles() throws IOException {
+    cluster.downShards.add(1);
+    List<byte[]> packets = cluster.createPackets(1, 1);
+    assertThat(gateway.uploadPackets(packets)).containsOnly(PENDING);
+    gateway.close();
+    cluster.commitGate = new CompletableFuture<>();
+    cluster.downShards.clear();
+    gateway = new PipelineFixture(cluster, directory, MAX_PARTITION_BYTES);
+    waitUntil(() -> gateway.registry.get("offpay.gateway.packets.active").gauge().value() == 1);
+
+    assertThat(gateway.uploadPackets(packets)).containsOnly(PENDING);
+
+    cluster.commitGate.complete(null);
+    assertThat(getVerdicts(packets)).allMatch(Verdict::isReceipt);
+  }
+
+  @Test
+  void uploadPackets_onePartitionFull_refusesOnlyThatShard() {
+    cluster.downShards.add(1);
+    List<UploadResult> results = gateway.uploadPackets(cluster.createPackets(1, 200));
+    assertThat(results).containsOnly(PENDING, RETRY);
+    assertThat(getVerdicts(cluster.createPackets(0, 10))).allMatch(Verdict::isReceipt);
+    cluster.downShards.clear();
+    waitUntil(gateway.spool::isEmpty);
+    assertThat(cluster.spooledPaymentCount).hasValue(Collections.frequency(results, PENDING));
+  }
+
+  @Test
+  void uploadPackets_spoolCannotWrite_answersRetryNotPending() throws IOException {
+    Files.move(directory.resolve("spool"), directory.resolve("moved"));
+    Files.createFile(directory.resolve("spool"));
+    cluster.downShards.add(1);
+    assertThat(gateway.uploadPackets(cluster.createPackets(1, 5))).containsOnly(RETRY);
+  }
+
+  @Test
+  void uploadPackets_overloaded_refusesNewPacketsButAnswersCopies() {
+    List<byte[]> packets = cluster.createPackets(0, 2);
+    List<Verdict> receipts = getVerdicts(packets.subList(0, 1));
+    CompletableFuture<Void> overload = gateway.overloadWorkers();
+    List<UploadResult> results = gateway.uploadPackets(packets);
+    assertThat(decodeVerdicts(results.subList(0, 1))).isEqualTo(receipts);
+    assertThat(results.get(1)).isEqualTo(RETRY);
+    overload.complete(null);
+    waitUntil(() -> !gateway.uploadPackets(packets).contains(RETRY));
+    assertThat(cluster.submittedPaymentCount).hasValue(2);
+  }
+
+  private void restartGateway() throws IOException {
+    gateway.close();
+    gateway = new PipelineFixture(cluster, directory, MAX_PARTITION_BYTES);
+  }
+
+  private List<Verdict> getVerdicts(List<byte[]> packets) {
+    return decodeVerdicts(gateway.uploadPackets(packets));
+  }
+
+  private List<Verdict> decodeVerdicts(List<UploadResult> results) {
+    List<Verdict> verdicts =
+        results.stream().map(result -> ((UploadResult.Decided) result).decodeVerdict()).toList();
+    assertThat(verdicts)
+        .isNotEmpty()
+        .allMatch(
+            verdict ->
+                cluster
+                    .getKeys()
+                    .getPublicKeys()
+                    .verifySignature(NativeCryptoProvider.INSTANCE, verdict));
+    return verdicts;
+  }
+}

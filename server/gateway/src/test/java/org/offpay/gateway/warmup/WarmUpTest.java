@@ -1,0 +1,27 @@
+package org.offpay.gateway.warmup;
+
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.offpay.cluster.tls.Identity;
+import org.offpay.cluster.tls.TlsCredentials;
+import org.offpay.gateway.http.Listeners;
+import org.offpay.gateway.packets.CryptoWorkers;
+import org.offpay.testsupport.TestAuthority;
+
+class WarmUpTest {
+  @Test
+  void sendRequests_withoutAnyNode_getsOnlySuccessfulResponses(@TempDir Path directory) {
+    Identity identity = Identity.ofGateway(0);
+    new TestAuthority().writeCredentials(directory, identity.toSubject());
+    try (CryptoWorkers workers = new CryptoWorkers(2);
+        Listeners listeners = new Listeners(TlsCredentials.load(directory), 2)) {
+      WarmUp warmUp =
+          new WarmUp(listeners, workers, directory, identity, directory.resolve("warm-up"));
+      assertThatNoException().isThrownBy(() -> warmUp.sendRequests(Duration.ofSeconds(1)));
+    }
+  }
+}

@@ -1,0 +1,251 @@
+package org.offpay.ledgerclient;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.offpay.cluster.config.Address;
+import org.offpay.cluster.config.ClusterConfig;
+import org.offpay.cluster.config.DocumentType;
+import org.offpay.cluster.config.FileNames;
+import org.offpay.cluster.config.Topology;
+import org.offpay.cluster.tls.TlsCredentials;
+import org.offpay.ledger.api.Done;
+import org.offpay.ledger.api.FlushOutbox;
+import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.RefusalException;
+import org.offpay.ledger.api.ShardRequest;
+import org.offpay.ledger.api.command.CreateWallet;
+import org.offpay.ledger.api.command.Debit;
+import org.offpay.ledger.api.command.RegisterWallet;
+import org.offpay.ledger.api.query.FindRegistration;
+import org.offpay.ledger.api.query.ReadShard;
+import org.offpay.ledger.api.query.ReadWallet;
+import org.offpay.ledgerclient.document.ClusterDocuments;
+import org.offpay.ledgerclient.document.DocumentWatcher;
+import org.offpay.ledgerclient.document.TopologyDiscovery;
+import org.offpay.ledgerclient.shard.ShardClient;
+import org.offpay.protocol.WalletId;
+import org.offpay.transport.Futures;
+import org.offpay.transport.Transport;
+
+/**
+ * A process's access to the whole ledger: a {@link ShardClient} whose topology stays current, and
+ * the operations that span shards. Threading and failures are those of {@link ShardClient}.
+ */
+public final class LedgerClient implements AutoCloseable {
+  private final ShardClient shardClient;
+  private final ClusterDocuments documents;
+  private final DocumentWatcher<Topology> topologyWatcher;
+  private @Nullable Transport ownedTransport;
+
+  /**
+   * Starts a client without waiting for the cluster.
+   *
+   * @param initialTopology version 0, as {@code DocumentType.TOPOLOGY.readInitialValue(directory)}
+   *     returns it
+   * @param peerAddresses by node id, addresses that override the topology's
+   * @param cacheDirectory where the latest version of each watched document is kept
+   */
+  public LedgerClient(
+      Transport transport,
+      Topology initialTopology,
+      Map<Integer, Address> peerAddresses,
+      Path cacheDirectory) {
+    shardClient = new ShardClient(transport, initialTopology, peerAddresses);
+    documents = new ClusterDocuments(shardClient, cacheDirectory);
+    topologyWatcher = documents.watchDocument(DocumentType.TOPOLOGY, initialTopology);
+    topologyWatcher.addListener(shardClient::updateTopology);
+    documents.startDiscovery(
+        new TopologyDiscovery(topologyWatcher, shardClient, transport, peerAddresses));
+  }
+
+  /**
+   * Starts a client, with its own transport, from {@code cluster.json} and the credentials beside
+   * it.
+   */
+  public static LedgerClient connectAsOperator(Path clusterConfigFile) {
+    Topology topology = ClusterConfig.read(clusterConfigFile).topology();
+    Path operatorDirectory = clusterConfigFile.resolveSibling(FileNames.OPERATOR_DIRECTORY);
+    Transport transport = new Transport(TlsCredentials.load(operatorDirectory), 1);
+    LedgerClient client = new LedgerClient(transport, topology, Map.of(), operatorDirectory);
+    client.ownedTransport = transport;
+    return client;
+  }
+
+  public ShardClient getShardClient() {
+    return shardClient;
+  }
+
+  public ClusterDocuments getDocuments() {
+    return documents;
+  }
+
+  public DocumentWatcher<Topology> getTopologyWatcher() {
+    return topologyWatcher;
+  }
+
+  public Topology getTopology() {
+    return shardClient.getTopology();
+  }
+
+  public Snapshots getSnapshots() {
+    return new Snapshots(this);
+  }
+
+  /** Returns whether the cluster has {@code shard}. A negative answer is confirmed by shard 0. */
+  public CompletableFuture<Boolean> checkShardExists(int shard) {
+    return isShardKnown(shard)
+        ? CompletableFuture.completedFuture(true)
+        : topologyWatcher.refresh().thenApply(latest -> shard < latest.value().shards().size());
+  }
+
+  public <R> CompletableFuture<R> callShard(int shard, ShardRequest<R> request) {
+    return callShard(shard, request, ShardClient.DEFAULT_TIMEOUT_MILLIS);
+  }
+
+  /** Calls {@code shard}, after a refresh of the topology if the shard is not in it. */
+  public <R> CompletableFuture<R> callShard(
+      int shard, ShardRequest<R> request, long timeoutMillis) {
+    return checkShardExists(shard)
+        .thenCompose(exists -> shardClient.call(shard, request, timeoutMillis));
+  }
+
+  /**
+   * Calls the home shard of {@code wallet}; fails with {@code UNKNOWN_WALLET} if there is no such
+   * shard.
+   */
+  public <R> CompletableFuture<R> callHomeShard(WalletId wallet, ShardRequest<R> request) {
+    return requireHomeShard(wallet)
+        .thenCompose(unused -> shardClient.call(wallet.shard(), request));
+  }
+
+  /** Reads a balance that reflects every receipt issued before this call, and nothing unsettled. */
+  public CompletableFuture<WalletBalance> readBalance(WalletId wallet, Consistency consistency) {
+    return requireHomeShard(wallet)
+        .thenCompose(
+            unused ->
+                new BalanceRead(this, wallet, consistency)
+                    .execute(getTopology().getActiveShardCount()));
+  }
+
+  /** Executes {@code debit}. It succeeds if the balance covers it, credits in transit included. */
+  public <R> CompletableFuture<R> executeDebit(Debit<R> debit) {
+    WalletId wallet = debit.wallet();
+    return Futures.recoverRefusal(
+        callHomeShard(wallet, debit),
+        RefusalCode.INSUFFICIENT_FUNDS,
+        () ->
+            flushOutboxes(wallet)
+                .thenCompose(done -> callShard(wallet.shard(), debit.afterFlush())));
+  }
+
+  /**
+   * Registers a wallet once per {@code externalReference}. A retry completes an interrupted
+   * registration.
+   */
+  @SuppressWarnings("NullAway") // javac 17 does not expose array annotations from class files.
+  public CompletableFuture<RegisterWallet.Result> registerWallet(
+      String externalReference, String displayName, byte @Nullable [] publicKey) {
+    return Futures.captureError(
+        () -> {
+          int homeShard = selectShard(externalReference, getTopology().getActiveShardCount());
+          return registerWallet(
+              new RegisterWallet(externalReference, homeShard, displayName, publicKey));
+        });
+  }
+
+  private CompletableFuture<RegisterWallet.Result> registerWallet(RegisterWallet registration) {
+    int directoryShard = getDirectoryShard(registration.externalReference());
+    return shardClient
+        .call(directoryShard, registration)
+        .thenCompose(
+            result -> {
+              WalletId wallet = result.wallet();
+              return wallet.shard() == directoryShard
+                  ? CompletableFuture.completedFuture(result)
+                  : callShard(wallet.shard(), new CreateWallet(wallet, registration))
+                      .thenApply(done -> result);
+            });
+  }
+
+  /** Finds the wallet of a completed registration, or fails with {@code NOT_FOUND}. */
+  public CompletableFuture<WalletId> findRegistration(String externalReference) {
+    int directoryShard = getDirectoryShard(externalReference);
+    CompletableFuture<WalletId> existingWallet =
+        Futures.captureError(
+                () -> shardClient.call(directoryShard, new FindRegistration(externalReference)))
+            .thenCompose(
+                wallet ->
+                    wallet.shard() == directoryShard
+                        ? CompletableFuture.completedFuture(wallet)
+                        : callShard(wallet.shard(), new ReadWallet(wallet))
+                            .thenApply(state -> wallet));
+    return Futures.recoverRefusal(
+        existingWallet,
+        RefusalCode.UNKNOWN_WALLET,
+        () -> {
+          throw new RefusalException(
+              RefusalCode.NOT_FOUND,
+              "the registration of " + externalReference + " was interrupted; send it again");
+        });
+  }
+
+  /**
+   * The hash is part of the stored format: a registration is found only on the shard that it
+   * selects.
+   */
+  static int selectShard(String externalReference, int shardCount) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(externalReference.getBytes(UTF_8));
+    return (int) (checksum.getValue() % shardCount);
+  }
+
+  private int getDirectoryShard(String externalReference) {
+    return selectShard(externalReference, getTopology().foundingShardCount());
+  }
+
+  /**
+   * Includes the home shard, which nets credits for its own wallets in an outbox too. Takes the
+   * shard count from it, because this process's topology may be stale.
+   */
+  private CompletableFuture<List<Done>> flushOutboxes(WalletId wallet) {
+    FlushOutbox flush = new FlushOutbox(wallet.shard());
+    return callShard(wallet.shard(), new ReadShard())
+        .thenCompose(
+            home ->
+                Futures.collectResults(
+                    IntStream.range(0, home.shardCount())
+                        .mapToObj(shard -> callShard(shard, flush))
+                        .toList()));
+  }
+
+  private CompletableFuture<Void> requireHomeShard(WalletId wallet) {
+    return checkShardExists(wallet.shard())
+        .thenAccept(
+            exists -> {
+              if (!exists) {
+                throw new RefusalException(
+                    RefusalCode.UNKNOWN_WALLET, "wallet " + wallet + " does not exist");
+              }
+            });
+  }
+
+  private boolean isShardKnown(int shard) {
+    return shard < getTopology().shards().size();
+  }
+
+  @Override
+  public void close() {
+    documents.close();
+    shardClient.close();
+    if (ownedTransport != null) {
+      ownedTransport.close();
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package org.offpay.ledgerclient.admin;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.offpay.ledger.api.Cbor;
+
+/** A call of the administration service: one tag byte followed by {@link Cbor}. */
+public sealed interface AdminRequest {
+  /** A request's tag is its index here, so only append. */
+  List<Class<? extends AdminRequest>> TYPES =
+      List.of(
+          OverrideRecovery.class,
+          PrepareBackup.class,
+          ListBackupFiles.class,
+          ReadBackupFile.class,
+          DeleteBackup.class);
+
+  /** Returns the shard of the replica that the request is for. */
+  int shard();
+
+  /** See {@link NodeAdminClient#overrideRecovery}. */
+  record OverrideRecovery(int shard) implements AdminRequest {}
+
+  /** See {@link NodeAdminClient#prepareBackup}. */
+  record PrepareBackup(int shard, long epoch) implements AdminRequest {}
+
+  /** See {@link NodeAdminClient#listBackupFiles}. */
+  record ListBackupFiles(int shard, long epoch) implements AdminRequest {}
+
+  /** See {@link NodeAdminClient#readBackupFile}. */
+  record ReadBackupFile(int shard, long epoch, String name, long offset) implements AdminRequest {}
+
+  /** See {@link NodeAdminClient#deleteBackup}. */
+  record DeleteBackup(int shard) implements AdminRequest {}
+
+  /** Encodes {@code request} for the wire. */
+  static byte[] encode(AdminRequest request) {
+    byte[] body = Cbor.encode(request);
+    return ByteBuffer.allocate(1 + body.length)
+        .put((byte) TYPES.indexOf(request.getClass()))
+        .put(body)
+        .array();
+  }
+
+  /** Decodes a request, or throws {@link IllegalArgumentException}. */
+  static AdminRequest decode(byte[] bytes) {
+    int tag = bytes.length == 0 ? -1 : bytes[0];
+    if (tag < 0 || tag >= TYPES.size()) {
+      throw new IllegalArgumentException("unknown administration request tag " + tag);
+    }
+    return Cbor.decode(Arrays.copyOfRange(bytes, 1, bytes.length), TYPES.get(tag));
+  }
+}

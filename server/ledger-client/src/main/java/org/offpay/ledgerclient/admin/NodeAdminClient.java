@@ -1,0 +1,65 @@
+package org.offpay.ledgerclient.admin;
+
+import java.util.concurrent.CompletableFuture;
+import org.offpay.ledger.api.Cbor;
+import org.offpay.ledgerclient.shard.ShardClient;
+import org.offpay.transport.Service;
+
+/**
+ * Calls one node's administration service, which needs the operator role. Calls are not retried.
+ */
+public final class NodeAdminClient {
+  /** The most bytes that {@link #readBackupFile} returns. */
+  public static final int MAX_CHUNK_BYTES = 1 << 20;
+
+  private static final long TIMEOUT_MILLIS = 60_000;
+
+  private final ShardClient client;
+  private final int nodeId;
+
+  public NodeAdminClient(ShardClient client, int nodeId) {
+    this.client = client;
+    this.nodeId = nodeId;
+  }
+
+  /**
+   * Ends a recovering replica's wait for unreachable members, and returns whether it was waiting.
+   * Committed entries that only those members hold may be lost.
+   */
+  public CompletableFuture<Boolean> overrideRecovery(int shard) {
+    return call(new AdminRequest.OverrideRecovery(shard))
+        .thenApply(response -> Cbor.decode(response, Boolean.class));
+  }
+
+  /**
+   * Makes the replica save its whole state when it cuts {@code epoch}, and deletes its previous
+   * backup. Call it for every shard before any shard is asked to cut that epoch.
+   */
+  public CompletableFuture<Void> prepareBackup(int shard, long epoch) {
+    return call(new AdminRequest.PrepareBackup(shard, epoch)).thenRun(() -> {});
+  }
+
+  /**
+   * Waits until the replica has cut {@code epoch}, and lists the backup's files. Fails if the
+   * replica skipped the epoch or has restarted; then prepare a later epoch.
+   */
+  public CompletableFuture<BackupListing> listBackupFiles(int shard, long epoch) {
+    return call(new AdminRequest.ListBackupFiles(shard, epoch))
+        .thenApply(response -> Cbor.decode(response, BackupListing.class));
+  }
+
+  /** Reads the chunk of a listed file that starts at {@code offset}. */
+  public CompletableFuture<byte[]> readBackupFile(int shard, long epoch, String name, long offset) {
+    return call(new AdminRequest.ReadBackupFile(shard, epoch, name, offset));
+  }
+
+  /** Deletes the replica's backup, whose hard links keep obsolete files on its disk. */
+  public CompletableFuture<Void> deleteBackup(int shard) {
+    return call(new AdminRequest.DeleteBackup(shard)).thenRun(() -> {});
+  }
+
+  private CompletableFuture<byte[]> call(AdminRequest request) {
+    return client.callNode(
+        nodeId, Service.ADMINISTRATION, () -> AdminRequest.encode(request), TIMEOUT_MILLIS);
+  }
+}

@@ -1,0 +1,230 @@
+package org.offpay.ledgerclient.document;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.offpay.cluster.config.ConfigCodec;
+import org.offpay.cluster.config.DocumentType;
+import org.offpay.cluster.config.FileNames;
+import org.offpay.ledger.api.Document;
+import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.command.PutDocument;
+import org.offpay.ledger.api.query.GetDocument;
+import org.offpay.ledgerclient.shard.ShardClient;
+import org.offpay.transport.Futures;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A process's copy of one cluster document. It stays readable while shard 0 is down. Thread-safe.
+ */
+public final class DocumentWatcher<T> {
+  private static final Logger logger = LoggerFactory.getLogger(DocumentWatcher.class);
+  private static final int DOCUMENT_SHARD = 0;
+  private static final int MAX_UPDATE_ATTEMPTS = 10;
+
+  /** A document's content with its version, which is 0 for the content that {@code init} wrote. */
+  public record Versioned<T>(long version, T value) {}
+
+  record CacheFile(long version, byte[] content) {}
+
+  private final ShardClient client;
+  private final DocumentType<T> type;
+  private final Path cacheFile;
+  private final Executor executor;
+  private final List<Consumer<T>> listeners = new CopyOnWriteArrayList<>();
+  private final AtomicLong completedReadCount = new AtomicLong();
+  private volatile Versioned<T> current;
+
+  // Guarded by this.
+  private boolean isReadRunning;
+  private @Nullable CompletableFuture<Versioned<T>> nextRead;
+
+  DocumentWatcher(
+      ShardClient client,
+      DocumentType<T> type,
+      T initialValue,
+      Path cacheDirectory,
+      Executor executor) {
+    this.client = client;
+    this.type = type;
+    this.executor = executor;
+    cacheFile = FileNames.getDocumentCacheFile(cacheDirectory, type.name());
+    current = new Versioned<>(0, initialValue);
+    if (Files.exists(cacheFile)) {
+      CacheFile cached = ConfigCodec.read(cacheFile, CacheFile.class);
+      current =
+          new Versioned<>(cached.version(), type.decodeFileContent(cacheFile, cached.content()));
+    }
+  }
+
+  /** Returns the latest content that this process has seen. */
+  public T getValue() {
+    return current.value();
+  }
+
+  public Versioned<T> getCurrent() {
+    return current;
+  }
+
+  /**
+   * Calls {@code listener} with the current content before returning, then with each later version
+   * on the document thread. It may block briefly, but must not wait for a refresh or an update.
+   */
+  public void addListener(Consumer<T> listener) {
+    synchronized (listeners) {
+      listener.accept(current.value());
+      listeners.add(listener);
+    }
+  }
+
+  /**
+   * Returns a version that includes every update committed before this call, after the listeners
+   * have seen it. Concurrent callers share one read, but never one that started before their call.
+   */
+  public synchronized CompletableFuture<Versioned<T>> refresh() {
+    if (nextRead == null) {
+      nextRead = new CompletableFuture<>();
+    }
+    CompletableFuture<Versioned<T>> result = nextRead.copy();
+    if (!isReadRunning) {
+      startNextRead();
+    }
+    return result;
+  }
+
+  /**
+   * Stores {@code value}, or fails with {@code VERSION_CONFLICT} if the version is not the expected
+   * one.
+   */
+  public CompletableFuture<Versioned<T>> compareAndSet(long expectedVersion, T value) {
+    return client
+        .call(
+            DOCUMENT_SHARD,
+            new PutDocument(type.name(), expectedVersion, type.encoder().apply(value)))
+        .thenCompose(done -> refresh());
+  }
+
+  /**
+   * Applies {@code change} to the latest content, and again after a conflict. A lost response can
+   * look like a conflict, so {@code change} should be idempotent.
+   */
+  public CompletableFuture<Versioned<T>> update(UnaryOperator<T> change) {
+    return update(change, MAX_UPDATE_ATTEMPTS);
+  }
+
+  private CompletableFuture<Versioned<T>> update(UnaryOperator<T> change, int attemptCount) {
+    CompletableFuture<Versioned<T>> attempt =
+        refresh()
+            .thenCompose(latest -> compareAndSet(latest.version(), change.apply(latest.value())));
+    return attemptCount == 1
+        ? attempt
+        : Futures.recoverRefusal(
+            attempt, RefusalCode.VERSION_CONFLICT, () -> update(change, attemptCount - 1));
+  }
+
+  /** Returns how often shard 0 has answered. */
+  long getCompletedReadCount() {
+    return completedReadCount.get();
+  }
+
+  /** Returns the current version, with its content if it is newer than {@code knownVersion}. */
+  @SuppressWarnings("NullAway") // javac 17 does not expose array annotations from class files.
+  Document exportDocument(long knownVersion) {
+    Versioned<T> latest = current;
+    return new Document(
+        latest.version(),
+        latest.version() > knownVersion ? type.encoder().apply(latest.value()) : null);
+  }
+
+  /** Adopts another process's copy if it is newer. */
+  void offerDocument(Document document) {
+    adoptIfChanged(document, /* minVersion= */ 0);
+  }
+
+  private synchronized void startNextRead() {
+    CompletableFuture<Versioned<T>> result = nextRead;
+    nextRead = null;
+    isReadRunning = result != null;
+    if (result == null) {
+      return;
+    }
+    long knownVersion = current.version();
+    client
+        .call(DOCUMENT_SHARD, new GetDocument(type.name(), knownVersion))
+        .thenCompose(
+            document -> {
+              completedReadCount.incrementAndGet();
+              return adoptIfChanged(document, knownVersion);
+            })
+        .whenComplete(
+            (latest, error) -> {
+              startNextRead();
+              if (error == null) {
+                result.complete(latest);
+              } else {
+                result.completeExceptionally(error);
+              }
+            });
+  }
+
+  private CompletableFuture<Versioned<T>> adoptIfChanged(Document document, long minVersion) {
+    if (document.version() == current.version()) {
+      return CompletableFuture.completedFuture(current);
+    }
+    return CompletableFuture.supplyAsync(() -> adoptDocument(document, minVersion), executor)
+        .whenComplete(
+            (latest, error) -> {
+              if (error != null) {
+                logger.error(
+                    "Cannot adopt document {}: {}",
+                    type.name(),
+                    Futures.unwrapError(error).getMessage());
+              }
+            });
+  }
+
+  private Versioned<T> adoptDocument(Document document, long minVersion) {
+    if (document.version() < minVersion) {
+      // Overwriting the cache could destroy the last copy of a key.
+      throw new IllegalStateException(
+          "shard 0 has version %d, older than version %d in %s; if the cluster was restored from a backup, remove that file and restart"
+              .formatted(document.version(), minVersion, cacheFile));
+    }
+    if (document.version() <= current.version()) {
+      return current;
+    }
+    byte[] content = requireNonNull(document.content());
+    Versioned<T> latest = new Versioned<>(document.version(), type.decoder().apply(content));
+    try {
+      ConfigCodec.write(cacheFile, new CacheFile(document.version(), content));
+    } catch (IOException e) {
+      logger.error("Cannot cache document {} in {}: {}", type.name(), cacheFile, e.toString());
+    }
+    synchronized (listeners) {
+      current = latest;
+      listeners.forEach(listener -> notifyListener(listener, latest));
+    }
+    logger.info("Adopted version {} of document {}", latest.version(), type.name());
+    return latest;
+  }
+
+  private void notifyListener(Consumer<T> listener, Versioned<T> latest) {
+    try {
+      listener.accept(latest.value());
+    } catch (RuntimeException e) {
+      logger.error(
+          "A listener failed on version {} of document {}", latest.version(), type.name(), e);
+    }
+  }
+}

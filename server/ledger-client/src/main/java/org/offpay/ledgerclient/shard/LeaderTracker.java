@@ -1,0 +1,76 @@
+package org.offpay.ledgerclient.shard;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.offpay.cluster.config.Topology;
+
+/** Chooses the node to which a shard's calls go. Confined to the client's event loop. */
+final class LeaderTracker {
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
+  private List<Integer> replicas;
+  private int targetId;
+  private int nextReplicaIndex;
+  private int failureCount;
+
+  /** Incremented with each new target, so that many calls that fail together change it once. */
+  private long generation;
+
+  LeaderTracker(Topology.Shard shard) {
+    replicas = shard.replicas();
+    targetId = shard.preferredLeader();
+  }
+
+  int getTargetId() {
+    return targetId;
+  }
+
+  long getGeneration() {
+    return generation;
+  }
+
+  List<Integer> getReplicas() {
+    return replicas;
+  }
+
+  void setReplicas(List<Integer> newReplicas) {
+    replicas = newReplicas;
+  }
+
+  /**
+   * Returns 0 until every replica could have been tried once: after that an election is running.
+   */
+  long getRetryDelayNanos() {
+    return failureCount < replicas.size() ? 0 : RETRY_DELAY_NANOS;
+  }
+
+  void recordSuccess() {
+    failureCount = 0;
+  }
+
+  /** Moves on from the target of {@code failedGeneration}, to the hinted leader if there is one. */
+  void recordFailure(long failedGeneration, int hintedLeaderId) {
+    if (failedGeneration != generation) {
+      return;
+    }
+    failureCount = Math.min(failureCount + 1, replicas.size());
+    boolean isHintUsable =
+        hintedLeaderId != NotLeaderException.UNKNOWN_LEADER && hintedLeaderId != targetId;
+    setTarget(isHintUsable ? hintedLeaderId : selectNextReplica());
+  }
+
+  void setTarget(int nodeId) {
+    targetId = nodeId;
+    generation++;
+  }
+
+  /** The rotation ignores hints, so a stale hint cannot keep a replica from being tried. */
+  private int selectNextReplica() {
+    int candidate;
+    do {
+      nextReplicaIndex = (nextReplicaIndex + 1) % replicas.size();
+      candidate = replicas.get(nextReplicaIndex);
+    } while (candidate == targetId && replicas.size() > 1);
+    return candidate;
+  }
+}

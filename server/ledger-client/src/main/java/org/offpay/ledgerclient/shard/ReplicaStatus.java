@@ -1,0 +1,30 @@
+package org.offpay.ledgerclient.shard;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's view of its shard.
+ *
+ * @param leaderId null if the replica knows no leader
+ * @param caughtUp whether it has recovered and has applied what a current leader recently committed
+ * @param awaitedNodeIds the members whose answer a recovering replica still needs
+ * @param detail why the replica waits or has failed; otherwise empty
+ * @param paymentCount settled payments
+ * @param creditCount applied credit rows
+ * @param outboxAgeMillis the age of the oldest unacknowledged credit; 0 if there is none
+ */
+public record ReplicaStatus(
+    int shard,
+    ReplicaRole role,
+    long term,
+    @Nullable Integer leaderId,
+    List<Integer> memberIds,
+    long commitIndex,
+    long appliedIndex,
+    boolean caughtUp,
+    List<Integer> awaitedNodeIds,
+    String detail,
+    long paymentCount,
+    long creditCount,
+    long outboxAgeMillis) {}

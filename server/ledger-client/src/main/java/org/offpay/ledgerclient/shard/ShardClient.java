@@ -1,0 +1,241 @@
+package org.offpay.ledgerclient.shard;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoop;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.offpay.cluster.config.Address;
+import org.offpay.cluster.config.Topology;
+import org.offpay.ledger.api.Cbor;
+import org.offpay.ledger.api.Decision;
+import org.offpay.ledger.api.ShardCodec;
+import org.offpay.ledger.api.ShardRequest;
+import org.offpay.protocol.PacketDigest;
+import org.offpay.transport.NodeLinks;
+import org.offpay.transport.RpcException;
+import org.offpay.transport.RpcException.Reason;
+import org.offpay.transport.Service;
+import org.offpay.transport.Transport;
+
+/**
+ * Sends payments and requests to the leaders of their shards, and retries until their timeout.
+ * Concurrent calls are not ordered. Thread-safe and non-blocking. Futures complete on the client's
+ * one I/O thread, so dependent stages must move blocking or expensive work elsewhere.
+ *
+ * <p>A future fails with {@code RefusalException} if the shard refused the request. Any other
+ * failure, usually {@link ShardUnavailableException}, leaves the outcome unknown.
+ */
+public final class ShardClient implements AutoCloseable {
+  /** The most payments in one submission, and in one batch on the wire. */
+  public static final int MAX_BATCH_PAYMENTS = 4096;
+
+  /** Covers several elections. */
+  public static final long DEFAULT_TIMEOUT_MILLIS = 5_000;
+
+  /** A slow leader that has answered within this time is saturated. Any other may have failed. */
+  public static final long MAX_ANSWER_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(1_200);
+
+  private static final long RECENT_PAYMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long STATUS_TIMEOUT_MILLIS = 2_000;
+  private static final long STATUS_RETRY_DELAY_MILLIS = 100;
+
+  private final EventLoop eventLoop;
+  private final NodeLinks links;
+  private final Map<Integer, ShardRoute> routes = new ConcurrentHashMap<>();
+  private final Dispatcher dispatcher;
+
+  private volatile Topology topology;
+  private volatile boolean isClosed;
+  private volatile long lastPaymentNanos = System.nanoTime() - RECENT_PAYMENT_NANOS;
+
+  /** {@code peerAddresses} overrides, by node id, the addresses in {@code topology}. */
+  public ShardClient(Transport transport, Topology topology, Map<Integer, Address> peerAddresses) {
+    this.topology = topology;
+    eventLoop = transport.selectEventLoop();
+    links = new NodeLinks(transport, topology, peerAddresses, () -> eventLoop);
+    dispatcher = new Dispatcher(eventLoop, routes.values(), this::requestStatus);
+    updateTopology(topology);
+  }
+
+  public Topology getTopology() {
+    return topology;
+  }
+
+  public synchronized void updateTopology(Topology newTopology) {
+    links.updateTopology(newTopology);
+    int clientCount = Math.max(1, newTopology.gateways().size());
+    for (Topology.Shard shard : newTopology.shards()) {
+      ShardRoute route =
+          routes.computeIfAbsent(
+              shard.id(),
+              id -> new ShardRoute(shard, clientCount, links, dispatcher::requestDispatch));
+      eventLoop.execute(() -> route.getLeader().setReplicas(shard.replicas()));
+    }
+    topology = newTopology;
+  }
+
+  /**
+   * Has {@code shard} decide payments, and returns one packed {@link Decision} for each, in order.
+   * The future fails with {@link ShardSaturatedException} if they were shed.
+   *
+   * @param payments 1 to {@link #MAX_BATCH_PAYMENTS} records of {@link Decision#PAYMENT_LENGTH}
+   *     bytes. The array must not be modified unless the future has completed normally.
+   * @param spooled whether they are retried from a spool, which makes the leader defer expiry. Such
+   *     payments go before new ones, and do not time out while the leader answers others of them.
+   */
+  public CompletableFuture<long[]> submitPayments(
+      int shard, byte[] payments, boolean spooled, long timeoutMillis) {
+    lastPaymentNanos = System.nanoTime();
+    int paymentCount = ShardMessages.validatePayments(shard, ByteBuffer.wrap(payments));
+    return submitOperation(
+        shard,
+        spooled ? TrafficClass.SPOOLED_PAYMENTS : TrafficClass.PAYMENTS,
+        new Operation<>(payments, timeoutMillis, answer -> readDecisions(answer, paymentCount)));
+  }
+
+  /** Returns whether payments are being submitted, so that bulk work should yield to them. */
+  public boolean hasRecentPayments() {
+    return System.nanoTime() - lastPaymentNanos < RECENT_PAYMENT_NANOS;
+  }
+
+  public <R> CompletableFuture<R> call(int shard, ShardRequest<R> request) {
+    return call(shard, request, DEFAULT_TIMEOUT_MILLIS);
+  }
+
+  public <R> CompletableFuture<R> call(int shard, ShardRequest<R> request, long timeoutMillis) {
+    return submitOperation(
+        shard,
+        TrafficClass.REQUESTS,
+        new Operation<>(
+            ShardCodec.encodeRequest(request),
+            timeoutMillis,
+            answer -> ShardMessages.decodeReply(request, answer)));
+  }
+
+  /**
+   * Sends {@code request} once, to the replica on {@code nodeId}; for example, to compare replicas.
+   */
+  public <R> CompletableFuture<R> callReplica(
+      int nodeId, int shard, ShardRequest<R> request, long timeoutMillis) {
+    byte[] body = ShardCodec.encodeRequest(request);
+    return links
+        .call(
+            nodeId,
+            Service.SHARD,
+            ShardMessages.allocateRequest(shard, false, body.length).writeBytes(body),
+            timeoutMillis)
+        .thenApply(
+            response -> ShardMessages.decodeReply(request, ShardMessages.readAnswer(response)));
+  }
+
+  /**
+   * Calls another service of a node once, in the same socket write as the shard traffic. {@code
+   * request} runs on the I/O thread just before that write, so a caller can add to it until then.
+   * The caller bounds its queued calls.
+   */
+  public CompletableFuture<byte[]> callNode(
+      int nodeId, Service service, Supplier<byte[]> request, long timeoutMillis) {
+    if (isClosed) {
+      return CompletableFuture.failedFuture(createClosedError());
+    }
+    CompletableFuture<byte[]> dispatched = new CompletableFuture<>();
+    CompletableFuture<byte[]> response =
+        dispatched.thenCompose(payload -> links.call(nodeId, service, payload, timeoutMillis));
+    dispatcher.addNodeCall(
+        new Dispatcher.NodeCall(
+            nodeId,
+            () -> {
+              byte[] payload = request.get();
+              dispatched.complete(payload);
+              // Node calls are mostly cache lookups, of one digest each.
+              return payload.length / PacketDigest.LENGTH;
+            }));
+    return response;
+  }
+
+  /**
+   * Asks one node for its status. Fails at once if the node is down, and in about 2 s if it is
+   * silent.
+   */
+  public CompletableFuture<NodeStatus> getNodeStatus(int nodeId) {
+    return getNodeStatus(
+        nodeId, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(STATUS_TIMEOUT_MILLIS));
+  }
+
+  private CompletableFuture<NodeStatus> getNodeStatus(int nodeId, long deadlineNanos) {
+    return requestStatus(nodeId)
+        .exceptionallyCompose(
+            error -> {
+              // A cold JVM's first TLS handshake can take long enough to count as silence.
+              if (RpcException.from(error).getReason() != Reason.SILENT
+                  || System.nanoTime() - deadlineNanos > 0) {
+                return CompletableFuture.failedFuture(error);
+              }
+              Executor delayed =
+                  CompletableFuture.delayedExecutor(
+                      STATUS_RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS, Runnable::run);
+              return CompletableFuture.completedFuture(nodeId)
+                  .thenComposeAsync(id -> getNodeStatus(id, deadlineNanos), delayed);
+            });
+  }
+
+  private CompletableFuture<NodeStatus> requestStatus(int nodeId) {
+    return links
+        .call(nodeId, Service.STATUS, Unpooled.EMPTY_BUFFER, STATUS_TIMEOUT_MILLIS)
+        .thenApply(response -> Cbor.decode(response, NodeStatus.class));
+  }
+
+  private <R> CompletableFuture<R> submitOperation(
+      int shard, TrafficClass trafficClass, Operation<R> operation) {
+    ShardRoute route = routes.get(shard);
+    if (route == null) {
+      return CompletableFuture.failedFuture(
+          new ShardUnavailableException(shard, false, "it is not in this process's topology"));
+    }
+    if (!isClosed) {
+      route.getQueue(trafficClass).offer(operation);
+    }
+    // Read again: a concurrent close may have drained the queue before the offer.
+    if (isClosed) {
+      operation.result().completeExceptionally(createClosedError());
+    } else {
+      dispatcher.requestDispatch();
+    }
+    return operation.result();
+  }
+
+  private static long[] readDecisions(ByteBuffer answer, int paymentCount) {
+    long[] decisions = new long[paymentCount];
+    for (int index = 0; index < paymentCount; index++) {
+      decisions[index] = answer.getLong();
+    }
+    return decisions;
+  }
+
+  private static RpcException createClosedError() {
+    return new RpcException(Reason.UNREACHABLE, "the shard client is closed");
+  }
+
+  /** Fails every unanswered call. Close the client before its transport. */
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    if (!eventLoop.isShuttingDown()) {
+      eventLoop.execute(
+          () ->
+              routes
+                  .values()
+                  .forEach(
+                      route ->
+                          route
+                              .getQueues()
+                              .forEach(queue -> queue.failAllOperations(createClosedError()))));
+    }
+    links.close();
+  }
+}

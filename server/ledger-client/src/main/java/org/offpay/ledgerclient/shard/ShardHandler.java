@@ -1,0 +1,35 @@
+package org.offpay.ledgerclient.shard;
+
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import org.offpay.ledger.api.Reply;
+import org.offpay.ledger.api.ShardRequest;
+
+/**
+ * What a node does with shard calls. Methods run on an I/O thread and must not block. They throw or
+ * fail with {@link NotLeaderException}, or with an {@code OVERLOADED} {@code RpcException}, to make
+ * the client retry.
+ */
+public interface ShardHandler {
+  /**
+   * Decides a batch of payments whose payers all belong to {@code shard}.
+   *
+   * @param payments from position to limit, 1 to {@link ShardClient#MAX_BATCH_PAYMENTS} records of
+   *     {@code Decision.PAYMENT_LENGTH} bytes. It is a view of the network buffer, valid only until
+   *     this method returns.
+   * @param spooled whether the gateway retries them from its spool
+   * @return one packed decision for each payment, in order
+   */
+  CompletableFuture<long[]> decidePayments(int shard, ByteBuffer payments, boolean spooled);
+
+  /**
+   * Executes a validated request that the caller's role permits. A refusal may be returned as a
+   * reply or as a failure.
+   *
+   * @param encodedRequest {@code request} as {@code ShardCodec} encodes it; the handler may keep it
+   */
+  CompletableFuture<Reply> executeRequest(
+      int shard, ShardRequest<?> request, byte[] encodedRequest);
+
+  CompletableFuture<NodeStatus> getStatus();
+}

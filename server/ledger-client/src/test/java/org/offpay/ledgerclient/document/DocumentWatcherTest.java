@@ -1,0 +1,129 @@
+package org.offpay.ledgerclient.document;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.offpay.transport.TestNetwork.awaitFailure;
+import static org.offpay.transport.TestNetwork.awaitResult;
+import static org.offpay.transport.TestNetwork.waitUntil;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.offpay.cluster.config.DocumentType;
+import org.offpay.cluster.tls.Identity;
+import org.offpay.ledger.api.Document;
+import org.offpay.ledger.api.Done;
+import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.RefusalException;
+import org.offpay.ledger.api.command.PutDocument;
+import org.offpay.ledgerclient.ScriptedCluster;
+import org.offpay.ledgerclient.document.DocumentWatcher.Versioned;
+import org.offpay.ledgerclient.shard.ShardClient;
+import org.offpay.transport.Futures;
+import org.offpay.transport.TestNetwork;
+
+class DocumentWatcherTest {
+  private static final DocumentType<String> TYPE =
+      new DocumentType<>("text", bytes -> new String(bytes, UTF_8), text -> text.getBytes(UTF_8));
+
+  @TempDir Path directory;
+  @RegisterExtension final TestNetwork network = new TestNetwork(() -> directory);
+  private ScriptedCluster cluster;
+  private ShardClient client;
+  private volatile Document stored = new Document(0, null);
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = new ScriptedCluster(network);
+    cluster.responder =
+        (shard, request) -> request instanceof PutDocument put ? putDocument(put) : stored;
+    client =
+        network.closeAfterTest(
+            new ShardClient(
+                network.createTransport(Identity.ofGateway(0)),
+                cluster.createTopology(1),
+                Map.of()));
+  }
+
+  @Test
+  void poll_newVersion_notifiesListenerAndSurvivesRestart() {
+    List<String> seen = new CopyOnWriteArrayList<>();
+    DocumentWatcher<String> watcher =
+        network
+            .closeAfterTest(new ClusterDocuments(client, directory))
+            .watchDocument(TYPE, "initial");
+    watcher.addListener(seen::add);
+    awaitResult(watcher.refresh());
+    storeDocument(3, "third");
+    waitUntil(() -> seen.size() == 2);
+    assertThat(seen).containsExactly("initial", "third");
+    assertThat(createWatcher().getCurrent()).isEqualTo(new Versioned<>(3, "third"));
+  }
+
+  @Test
+  void refresh_duringEarlierRead_sharesOneLaterRead() {
+    AtomicInteger readCount = new AtomicInteger();
+    CompletableFuture<Document> firstAnswer = new CompletableFuture<>();
+    cluster.responder = (shard, request) -> readCount.incrementAndGet() == 1 ? firstAnswer : stored;
+    DocumentWatcher<String> watcher = createWatcher();
+    watcher.refresh();
+    waitUntil(() -> readCount.get() == 1);
+    storeDocument(1, "new");
+    List<CompletableFuture<Versioned<String>>> refreshes =
+        Stream.generate(watcher::refresh).limit(50).toList();
+    firstAnswer.complete(new Document(0, null));
+    assertThat(awaitResult(Futures.collectResults(refreshes)))
+        .containsOnly(new Versioned<>(1, "new"));
+    assertThat(readCount).hasValue(2);
+  }
+
+  @Test
+  void update_concurrentWriter_keepsBothChanges() {
+    CompletableFuture<Versioned<String>> result =
+        createWatcher()
+            .update(
+                text -> {
+                  if (stored.version() == 0) {
+                    storeDocument(1, "other");
+                  }
+                  return text + " own";
+                });
+    assertThat(awaitResult(result)).isEqualTo(new Versioned<>(2, "other own"));
+  }
+
+  @Test
+  void refresh_shardHasOlderVersion_failsAndKeepsCache() {
+    storeDocument(2, "second");
+    DocumentWatcher<String> watcher = createWatcher();
+    awaitResult(watcher.refresh());
+    storeDocument(1, "first");
+    assertThat(awaitFailure(watcher.refresh(), IllegalStateException.class))
+        .hasMessageContaining("older than version 2");
+    assertThat(createWatcher().getValue()).isEqualTo("second");
+  }
+
+  private DocumentWatcher<String> createWatcher() {
+    return new DocumentWatcher<>(client, TYPE, "initial", directory, Runnable::run);
+  }
+
+  private void storeDocument(long version, String text) {
+    stored = new Document(version, text.getBytes(UTF_8));
+  }
+
+  private Done putDocument(PutDocument put) {
+    if (put.expectedVersion() != stored.version()) {
+      throw new RefusalException(RefusalCode.VERSION_CONFLICT, "version is " + stored.version());
+    }
+    stored = new Document(put.expectedVersion() + 1, put.content());
+    return new Done();
+  }
+}

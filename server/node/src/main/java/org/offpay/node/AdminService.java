@@ -1,0 +1,81 @@
+package org.offpay.node;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.offpay.cluster.tls.Identity;
+import org.offpay.ledger.api.Cbor;
+import org.offpay.ledgerclient.admin.AdminRequest;
+import org.offpay.ledgerclient.admin.NodeAdminClient;
+import org.offpay.node.proposal.AdmissionLimit;
+import org.offpay.node.replica.ReplicaBackup;
+import org.offpay.node.replica.ShardReplica;
+import org.offpay.transport.ServiceHandler;
+
+/** Serves {@link NodeAdminClient}, one call at a time and off the I/O threads. */
+final class AdminService implements ServiceHandler, AutoCloseable {
+  private static final byte[] EMPTY_RESPONSE = new byte[0];
+
+  private final HostedReplicas replicas;
+  private final AdmissionLimit limit =
+      new AdmissionLimit("the unanswered administration calls", 64 << 10);
+  private final ExecutorService executor =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("administration", true));
+
+  AdminService(HostedReplicas replicas) {
+    this.replicas = replicas;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> handleCall(Identity caller, ByteBuf payload) {
+    byte[] encoded = ByteBufUtil.getBytes(payload);
+    return limit.admitCall(
+        encoded.length,
+        () ->
+            CompletableFuture.completedFuture(AdminRequest.decode(encoded))
+                .thenComposeAsync(this::executeRequest, executor));
+  }
+
+  private CompletableFuture<byte[]> executeRequest(AdminRequest request) {
+    ShardReplica replica =
+        replicas
+            .findReplica(request.shard())
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "this node runs no replica of shard " + request.shard()));
+    if (request instanceof AdminRequest.OverrideRecovery) {
+      return CompletableFuture.completedFuture(Cbor.encode(replica.getGroup().overrideRecovery()));
+    }
+    if (request instanceof AdminRequest.ListBackupFiles list) {
+      return replica.getBackup().listFiles(list.epoch(), executor).thenApply(Cbor::encode);
+    }
+    try {
+      return CompletableFuture.completedFuture(accessBackup(replica.getBackup(), request));
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private static byte[] accessBackup(ReplicaBackup backup, AdminRequest request)
+      throws IOException {
+    if (request instanceof AdminRequest.ReadBackupFile read) {
+      return backup.readChunk(read.epoch(), read.name(), read.offset());
+    }
+    if (request instanceof AdminRequest.PrepareBackup prepare) {
+      backup.prepareFiles(prepare.epoch());
+    } else {
+      backup.deleteFiles();
+    }
+    return EMPTY_RESPONSE;
+  }
+
+  @Override
+  public void close() {
+    executor.shutdown();
+  }
+}

@@ -1,0 +1,181 @@
+package org.offpay.node;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.apache.commons.io.FileUtils;
+import org.offpay.cluster.config.DurableFiles;
+import org.offpay.cluster.config.Topology;
+import org.offpay.consensus.RaftGroup;
+import org.offpay.ledgerclient.shard.ReplicaRole;
+import org.offpay.ledgerclient.shard.ReplicaStatus;
+import org.offpay.node.replica.ReplicaDirectory;
+import org.offpay.node.replica.ShardReplica;
+import org.offpay.transport.Futures;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a node's replicas in line with the topology. It starts those that are placed on the node,
+ * deletes those that have left their group, and restarts from disk those that have failed.
+ */
+final class HostedReplicas implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HostedReplicas.class);
+  private static final long RECONCILE_INTERVAL_MILLIS = 250;
+  private static final long RESTART_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long HANDOVER_TIMEOUT_MILLIS = 2_000;
+
+  /** Starts the replica of one shard. */
+  @FunctionalInterface
+  interface ReplicaFactory {
+    ShardReplica startReplica(int shard, Topology topology, ReplicaDirectory directory)
+        throws IOException;
+  }
+
+  private record Failure(String detail, long failedAtNanos) {}
+
+  private final int nodeId;
+  private final DataDirectory dataDirectory;
+  private final Supplier<Topology> topologySource;
+  private final ReplicaFactory replicaFactory;
+  private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
+  private final Map<Integer, Failure> failures = new ConcurrentHashMap<>();
+  private final ScheduledExecutorService scheduler =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("replicas", true));
+
+  HostedReplicas(
+      int nodeId,
+      DataDirectory dataDirectory,
+      Supplier<Topology> topologySource,
+      ReplicaFactory replicaFactory) {
+    this.nodeId = nodeId;
+    this.dataDirectory = dataDirectory;
+    this.topologySource = topologySource;
+    this.replicaFactory = replicaFactory;
+    reconcileShards();
+    scheduler.scheduleWithFixedDelay(
+        this::reconcileShards,
+        RECONCILE_INTERVAL_MILLIS,
+        RECONCILE_INTERVAL_MILLIS,
+        TimeUnit.MILLISECONDS);
+  }
+
+  Optional<ShardReplica> findReplica(int shard) {
+    return Optional.ofNullable(replicas.get(shard));
+  }
+
+  /** Returns the status of every running or failed replica, in order of shard. */
+  List<ReplicaStatus> listStatuses() {
+    Map<Integer, ReplicaStatus> statuses = new TreeMap<>();
+    replicas.forEach((shard, replica) -> statuses.put(shard, replica.getStatus()));
+    failures.forEach((shard, failure) -> statuses.put(shard, createFailedStatus(shard, failure)));
+    return List.copyOf(statuses.values());
+  }
+
+  private synchronized void reconcileShards() {
+    Topology topology = topologySource.get();
+    for (int shard = 0; shard < topology.shards().size() && !scheduler.isShutdown(); shard++) {
+      try {
+        ShardReplica replica = replicas.get(shard);
+        if (replica == null) {
+          startIfDue(shard, topology);
+        } else {
+          reconcileReplica(shard, replica, topology);
+        }
+      } catch (IOException | RuntimeException e) {
+        LOGGER.error("Cannot start or stop the replica of shard {}", shard, e);
+        failures.put(shard, new Failure(e.toString(), System.nanoTime()));
+      }
+    }
+  }
+
+  private void startIfDue(int shard, Topology topology) throws IOException {
+    Failure failure = failures.get(shard);
+    if (failure != null && System.nanoTime() - failure.failedAtNanos() < RESTART_DELAY_NANOS) {
+      return;
+    }
+    // A replica that the topology has dropped may still be needed for a majority until it has left.
+    ReplicaDirectory directory = dataDirectory.getReplicaDirectory(shard);
+    if (topology.getShard(shard).replicas().contains(nodeId)
+        || Files.exists(directory.getRaftDirectory())) {
+      DurableFiles.createDirectories(directory.path());
+      replicas.put(shard, replicaFactory.startReplica(shard, topology, directory));
+      LOGGER.info("Started the replica of shard {}", shard);
+    }
+    failures.remove(shard);
+  }
+
+  private void reconcileReplica(int shard, ShardReplica replica, Topology topology)
+      throws IOException {
+    ReplicaStatus status = replica.getStatus();
+    ReplicaDirectory directory = dataDirectory.getReplicaDirectory(shard);
+    switch (status.role()) {
+      case REMOVED -> {
+        stopReplica(shard, replica, directory.path());
+        LOGGER.info("Deleted the replica of shard {}, which has left its group", shard);
+      }
+      case FAILED -> {
+        failures.put(shard, new Failure(status.detail(), System.nanoTime()));
+        stopReplica(shard, replica, directory.getStoreDirectory());
+      }
+      default -> replica.updateTopology(topology);
+    }
+  }
+
+  private void stopReplica(int shard, ShardReplica replica, Path obsoleteDirectory)
+      throws IOException {
+    replicas.remove(shard);
+    replica.close();
+    FileUtils.deleteDirectory(obsoleteDirectory.toFile());
+  }
+
+  private static ReplicaStatus createFailedStatus(int shard, Failure failure) {
+    return new ReplicaStatus(
+        shard,
+        ReplicaRole.FAILED,
+        0,
+        null,
+        List.of(),
+        0,
+        0,
+        false,
+        List.of(),
+        failure.detail(),
+        0,
+        0,
+        0);
+  }
+
+  /** Hands over leadership first, so that a planned stop costs clients no election timeout. */
+  @Override
+  public synchronized void close() {
+    scheduler.shutdown();
+    List<CompletableFuture<Void>> handovers =
+        replicas.values().stream()
+            .map(ShardReplica::getGroup)
+            .filter(RaftGroup::isLeader)
+            .map(RaftGroup::transferLeadership)
+            .toList();
+    try {
+      Futures.collectResults(handovers)
+          .orTimeout(HANDOVER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+          .join();
+    } catch (CompletionException e) {
+      LOGGER.info("Stopping without a leadership transfer: {}", e.getMessage());
+    }
+    replicas.values().forEach(ShardReplica::close);
+    replicas.clear();
+  }
+}

@@ -1,0 +1,140 @@
+package org.offpay.node;
+
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.offpay.cluster.config.Topology;
+import org.offpay.cluster.monitoring.DiskMetrics;
+import org.offpay.ledger.api.query.ShardState;
+import org.offpay.node.proposal.AdmissionLimit;
+import org.offpay.node.replica.ShardReplica;
+
+/** Registers a node's Prometheus metrics. A replica's metrics are 0 while it is not running. */
+final class NodeMetrics {
+  private static final double MILLIS_PER_SECOND = 1000;
+
+  private final MeterRegistry registry;
+  private final HostedReplicas replicas;
+  private final Map<Integer, List<Meter>> metersByShard = new HashMap<>();
+
+  NodeMetrics(MeterRegistry registry, HostedReplicas replicas, Path dataDirectory) {
+    this.registry = registry;
+    this.replicas = replicas;
+    Gauge.builder("offpay.data.directory.bytes", () -> DiskUsage.sumFileSizes(dataDirectory, "**"))
+        .description("Size of the data directory, with hard links counted once")
+        .register(registry);
+    Gauge.builder(
+            "offpay.raft.log.bytes", () -> DiskUsage.sumFileSizes(dataDirectory, "*/raft/*/log/**"))
+        .description("Size of the Raft logs")
+        .register(registry);
+    DiskMetrics.registerGauges(registry, dataDirectory);
+  }
+
+  /** Reports exactly {@code shards} from now on. */
+  void updateShards(List<Topology.Shard> shards) {
+    Set<Integer> shardIds = shards.stream().map(Topology.Shard::id).collect(Collectors.toSet());
+    shardIds.forEach(shard -> metersByShard.computeIfAbsent(shard, this::registerMeters));
+    metersByShard.forEach(
+        (shard, meters) -> {
+          if (!shardIds.contains(shard)) {
+            meters.forEach(registry::remove);
+          }
+        });
+    metersByShard.keySet().retainAll(shardIds);
+  }
+
+  private List<Meter> registerMeters(int shard) {
+    return List.of(
+        addGauge(
+            shard,
+            "leader",
+            "1 if this replica leads",
+            replica -> replica.getGroup().isLeader() ? 1 : 0),
+        addGauge(
+            shard,
+            "caught.up",
+            "1 if this replica runs and is current",
+            replica -> replica.getStatus().caughtUp() ? 1 : 0),
+        addGauge(shard, "term", "Raft term", replica -> replica.getStatus().term()),
+        addGauge(
+            shard,
+            "commit.index",
+            "Last committed log index",
+            replica -> replica.getStatus().commitIndex()),
+        addGauge(
+            shard,
+            "applied.index",
+            "Last applied log index",
+            replica -> replica.getStatus().appliedIndex()),
+        addGauge(
+            shard,
+            "outbox.age.seconds",
+            "Age of the oldest unacknowledged credit",
+            replica -> replica.getState().outboxAgeMillis() / MILLIS_PER_SECOND),
+        addGauge(
+            shard,
+            "expiry.lag.seconds",
+            "How far expiry is held back",
+            replica -> getExpiryLagSeconds(replica.getState())),
+        addGauge(
+            shard,
+            "live.allowances",
+            "Allowances that hold escrow",
+            replica -> replica.getState().liveAllowanceCount()),
+        addGauge(
+            shard,
+            "queued.bytes",
+            "Memory of unanswered calls",
+            replica -> sumLimits(replica, AdmissionLimit::getAdmittedBytes)),
+        addCounter(
+            shard,
+            "overload.refusals",
+            "Calls refused as overload",
+            replica -> sumLimits(replica, AdmissionLimit::getRefusalCount)),
+        addCounter(
+            shard, "payments", "Settled payments", replica -> replica.getState().paymentCount()),
+        addCounter(
+            shard,
+            "credits",
+            "Applied netted credits",
+            replica -> replica.getState().creditCount()));
+  }
+
+  private Meter addGauge(
+      int shard, String name, String description, Function<ShardReplica, Number> reader) {
+    return Gauge.builder("offpay.shard." + name, () -> readValue(shard, reader))
+        .description(description)
+        .tag("shard", Integer.toString(shard))
+        .register(registry);
+  }
+
+  private Meter addCounter(
+      int shard, String name, String description, Function<ShardReplica, Number> reader) {
+    return FunctionCounter.builder(
+            "offpay.shard." + name, replicas, unused -> readValue(shard, reader))
+        .description(description)
+        .tag("shard", Integer.toString(shard))
+        .register(registry);
+  }
+
+  private double readValue(int shard, Function<ShardReplica, Number> reader) {
+    return replicas.findReplica(shard).map(reader).orElse(0).doubleValue();
+  }
+
+  private static double getExpiryLagSeconds(ShardState state) {
+    return (state.timeMillis() - state.expiryTimeMillis()) / MILLIS_PER_SECOND;
+  }
+
+  private static long sumLimits(ShardReplica replica, ToLongFunction<AdmissionLimit> reader) {
+    return replica.getAdmissionLimits().stream().mapToLong(reader).sum();
+  }
+}

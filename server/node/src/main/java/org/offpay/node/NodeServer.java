@@ -1,0 +1,155 @@
+package org.offpay.node;
+
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.offpay.cluster.config.DocumentType;
+import org.offpay.cluster.config.NodeConfig;
+import org.offpay.cluster.config.Topology;
+import org.offpay.cluster.monitoring.CertificateMetrics;
+import org.offpay.cluster.monitoring.MonitoringServer;
+import org.offpay.cluster.tls.TlsCredentials;
+import org.offpay.consensus.HostOptions;
+import org.offpay.consensus.RaftHost;
+import org.offpay.ledgerclient.LedgerClient;
+import org.offpay.ledgerclient.admin.NodeAdminClient;
+import org.offpay.ledgerclient.cache.VerdictCacheService;
+import org.offpay.ledgerclient.document.DocumentWatcher;
+import org.offpay.ledgerclient.document.TopologyDiscovery;
+import org.offpay.ledgerclient.shard.ShardServer;
+import org.offpay.node.replica.ReplicaResources;
+import org.offpay.node.replica.ReplicaRestore;
+import org.offpay.node.replica.ShardReplica;
+import org.offpay.node.warmup.WarmUp;
+import org.offpay.transport.NodeLinks;
+import org.offpay.transport.RpcServer;
+import org.offpay.transport.Service;
+import org.offpay.transport.Transport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running node: its port, its replicas and its monitoring endpoints. */
+public final class NodeServer implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
+
+  /** Closed in reverse order of opening. */
+  private final Deque<AutoCloseable> components = new ArrayDeque<>();
+
+  private NodeServer() {}
+
+  /**
+   * Starts a node. It is ready, as {@code /ready} reports, once its replicas have caught up.
+   *
+   * @param directory the node's configuration and credentials, as {@code offpay init} wrote them
+   * @param dataDirectory the node's state; created if it is missing
+   */
+  public static NodeServer start(Path directory, Path dataDirectory) throws IOException {
+    NodeServer server = new NodeServer();
+    try {
+      server.startComponents(directory, dataDirectory);
+      return server;
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Installs a backup as a stopped node's replica of {@code shard}. Call it with the same files for
+   * every node that the initial topology places the shard on, before any of them starts.
+   *
+   * @param filesDirectory holds the files that {@link NodeAdminClient#listBackupFiles} listed
+   */
+  public static void restoreReplica(
+      Path directory, Path dataDirectory, int shard, Path filesDirectory) throws IOException {
+    Topology topology = DocumentType.TOPOLOGY.readInitialValue(directory);
+    try (DataDirectory locked = new DataDirectory(dataDirectory, NodeConfig.read(directory))) {
+      ReplicaRestore.restoreBackup(
+          topology.getShard(shard), locked.getReplicaDirectory(shard), filesDirectory);
+    }
+  }
+
+  private void startComponents(Path directory, Path dataPath) throws IOException {
+    NodeConfig config = NodeConfig.read(directory);
+    int nodeId = config.nodeId();
+    DataDirectory dataDirectory = addComponent(new DataDirectory(dataPath, config));
+    ReplicaResources resources = addComponent(new ReplicaResources());
+    CompletableFuture<Void> warmUp =
+        WarmUp.startInBackground(
+            resources.getDatabaseEnvironment(), dataDirectory.getWarmUpDirectory());
+    components.push(warmUp::join);
+
+    Transport transport = addComponent(new Transport(TlsCredentials.load(directory)));
+    RpcServer server = addComponent(transport.listen(config.listenAddress()));
+    LedgerClient client =
+        addComponent(
+            new LedgerClient(
+                transport,
+                DocumentType.TOPOLOGY.readInitialValue(directory),
+                config.peerAddresses(),
+                dataPath));
+    DocumentWatcher<Topology> topology = client.getTopologyWatcher();
+    NodeLinks raftLinks =
+        addComponent(new NodeLinks(transport, topology.getValue(), config.peerAddresses()));
+    topology.addListener(raftLinks::updateTopology);
+    RaftHost host =
+        addComponent(new RaftHost(new HostOptions(config.clusterId(), nodeId), server, raftLinks));
+
+    HostedReplicas.ReplicaFactory replicaFactory =
+        (shard, current, replicaDirectory) ->
+            new ShardReplica(
+                shard, current, replicaDirectory, host, client.getShardClient(), resources);
+    HostedReplicas replicas =
+        addComponent(new HostedReplicas(nodeId, dataDirectory, topology::getValue, replicaFactory));
+    ShardServer.registerServices(
+        server, new ReplicaRouter(nodeId, replicas, () -> topology.getCurrent().version()));
+    server.register(Service.VERDICT_CACHE, VerdictCacheService.createWarmedUp());
+    server.register(Service.TOPOLOGY, TopologyDiscovery.createService(topology));
+    server.register(Service.ADMINISTRATION, addComponent(new AdminService(replicas)));
+
+    PrometheusMeterRegistry registry = MonitoringServer.createRegistry();
+    CertificateMetrics.registerGauge(registry, transport.getCredentials());
+    NodeMetrics metrics = new NodeMetrics(registry, replicas, dataPath);
+    topology.addListener(current -> metrics.updateShards(current.getShardsOn(nodeId)));
+    addComponent(
+        MonitoringServer.start(
+            config.monitoringAddress(),
+            directory,
+            registry,
+            () -> warmUp.isDone() ? findReadinessProblem(replicas) : Optional.of("warming up")));
+    LOGGER.info("Node {} listens on {}", nodeId, server.getAddress());
+  }
+
+  private static Optional<String> findReadinessProblem(HostedReplicas replicas) {
+    return replicas.listStatuses().stream()
+        .filter(status -> !status.caughtUp())
+        .map(
+            status ->
+                "the replica of shard %d is %s and has not caught up. %s"
+                    .formatted(status.shard(), status.role(), status.detail())
+                    .strip())
+        .findFirst();
+  }
+
+  private <T extends AutoCloseable> T addComponent(T component) {
+    components.push(component);
+    return component;
+  }
+
+  /** Hands over leadership and stops the node. Its data stays. */
+  @Override
+  public synchronized void close() {
+    while (!components.isEmpty()) {
+      AutoCloseable component = components.pop();
+      try {
+        component.close();
+      } catch (Exception e) {
+        LOGGER.warn("Cannot close {}", component.getClass().getSimpleName(), e);
+      }
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package org.offpay.node;
+
+import java.nio.ByteBuffer;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.offpay.ledger.api.Reply;
+import org.offpay.ledger.api.ShardRequest;
+import org.offpay.ledgerclient.shard.NodeStatus;
+import org.offpay.ledgerclient.shard.NotLeaderException;
+import org.offpay.ledgerclient.shard.ShardHandler;
+import org.offpay.node.replica.ShardReplica;
+
+/** Passes shard calls to the local replica of their shard. */
+final class ReplicaRouter implements ShardHandler {
+  private final int nodeId;
+  private final HostedReplicas replicas;
+  private final LongSupplier topologyVersion;
+
+  ReplicaRouter(int nodeId, HostedReplicas replicas, LongSupplier topologyVersion) {
+    this.nodeId = nodeId;
+    this.replicas = replicas;
+    this.topologyVersion = topologyVersion;
+  }
+
+  @Override
+  public CompletableFuture<long[]> decidePayments(int shard, ByteBuffer payments, boolean spooled) {
+    return getReplica(shard).decidePayments(payments, spooled);
+  }
+
+  @Override
+  public CompletableFuture<Reply> executeRequest(
+      int shard, ShardRequest<?> request, byte[] encodedRequest) {
+    return getReplica(shard).executeRequest(request, encodedRequest);
+  }
+
+  @Override
+  public CompletableFuture<NodeStatus> getStatus() {
+    return CompletableFuture.completedFuture(
+        new NodeStatus(nodeId, topologyVersion.getAsLong(), replicas.listStatuses()));
+  }
+
+  private ShardReplica getReplica(int shard) {
+    return replicas
+        .findReplica(shard)
+        .orElseThrow(() -> new NotLeaderException(OptionalInt.empty()));
+  }
+}

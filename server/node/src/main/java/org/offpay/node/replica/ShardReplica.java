@@ -1,0 +1,333 @@
+package org.offpay.node.replica;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import org.offpay.cluster.config.Topology;
+import org.offpay.consensus.GroupOptions;
+import org.offpay.consensus.GroupStatus;
+import org.offpay.consensus.Membership;
+import org.offpay.consensus.RaftGroup;
+import org.offpay.consensus.RaftHost;
+import org.offpay.consensus.ReplicaUnavailableException;
+import org.offpay.ledger.Ledger;
+import org.offpay.ledger.PaymentScreening;
+import org.offpay.ledger.api.Decision;
+import org.offpay.ledger.api.FlushOutbox;
+import org.offpay.ledger.api.RefusalException;
+import org.offpay.ledger.api.Reply;
+import org.offpay.ledger.api.ShardCodec;
+import org.offpay.ledger.api.ShardRequest;
+import org.offpay.ledger.api.command.Command;
+import org.offpay.ledger.api.query.Query;
+import org.offpay.ledger.api.query.ScanQuery;
+import org.offpay.ledger.api.query.ShardState;
+import org.offpay.ledger.api.query.SnapshotQuery;
+import org.offpay.ledgerclient.shard.NotLeaderException;
+import org.offpay.ledgerclient.shard.ReplicaRole;
+import org.offpay.ledgerclient.shard.ReplicaStatus;
+import org.offpay.ledgerclient.shard.ShardClient;
+import org.offpay.ledgerclient.shard.ShardHandler;
+import org.offpay.node.proposal.AdmissionLimit;
+import org.offpay.node.proposal.ProposedEntry;
+import org.offpay.node.proposal.Proposer;
+import org.offpay.storage.engine.StorageException;
+import org.offpay.transport.Futures;
+import org.offpay.transport.RpcException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The local replica of one shard. Thread-safe; only construction and {@link #close} block. */
+public final class ShardReplica implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
+  private static final long TICK_INTERVAL_MILLIS = 1_000;
+  private static final long CUT_POLL_INTERVAL_MILLIS = 20;
+  private static final int MAX_CUT_POLLS = 150;
+
+  /** Bounds how long screening a frame can occupy the network thread. */
+  private static final int MAX_INLINE_CHECK_PAYMENTS = 1024;
+
+  private final int shard;
+  private final ReplicaResources resources;
+  private final ShardClient shardClient;
+  private final AdmissionLimit paymentLimit;
+  private final AdmissionLimit commandLimit;
+  private final AdmissionLimit queryLimit;
+  private final AdmissionLimit scanLimit;
+  private final Proposer proposer;
+  private final LedgerStateMachine stateMachine;
+  private final RaftGroup<ProposedEntry> group;
+  private final ScheduledExecutorService scheduler;
+  private final TransferSender transferSender;
+  private final ReplicaBackup backup;
+
+  /** Starts the replica. Its recovery and the load of its snapshot continue in the background. */
+  public ShardReplica(
+      int shard,
+      Topology topology,
+      ReplicaDirectory directory,
+      RaftHost host,
+      ShardClient shardClient,
+      ReplicaResources resources)
+      throws IOException {
+    this.shard = shard;
+    this.resources = resources;
+    this.shardClient = shardClient;
+    paymentLimit = new AdmissionLimit("the unanswered payments of shard " + shard, 32 << 20);
+    commandLimit = new AdmissionLimit("the unanswered commands of shard " + shard, 32 << 20);
+    queryLimit = new AdmissionLimit("the unanswered queries of shard " + shard, 16 << 20);
+    scanLimit = new AdmissionLimit("the unanswered scans of shard " + shard, 256 << 10);
+    FileUtils.deleteDirectory(directory.getBackupDirectory().toFile());
+    proposer = new Proposer(resources.queryExecutor);
+    stateMachine =
+        new LedgerStateMachine(
+            shard,
+            topology.foundingShardCount(),
+            resources.databaseEnvironment,
+            directory.getStoreDirectory(),
+            proposer);
+    try {
+      group =
+          host.startGroup(
+              new GroupOptions(
+                  shard, directory.getRaftDirectory(), createMembership(topology.getShard(shard))),
+              stateMachine);
+    } catch (RuntimeException e) {
+      stateMachine.close();
+      throw e;
+    }
+    backup = new ReplicaBackup(directory.getBackupDirectory(), stateMachine::getStore);
+    proposer.start("proposer-" + shard, group, this::selectEntryFormat);
+    scheduler =
+        Executors.newSingleThreadScheduledExecutor(
+            new DefaultThreadFactory("transfers-" + shard, true));
+    transferSender =
+        new TransferSender(shard, stateMachine::getLedger, this::executeTransferStep, scheduler);
+    scheduler.scheduleWithFixedDelay(
+        this::runPeriodicTasks, TICK_INTERVAL_MILLIS, TICK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** See {@link ShardHandler#decidePayments}. Copies of recorded payments do not reach the log. */
+  public CompletableFuture<long[]> decidePayments(ByteBuffer payments, boolean spooled) {
+    if (spooled) {
+      // Also if they are refused below: the gateway will send them again.
+      proposer.holdExpiry();
+    }
+    return serveCall(
+        paymentLimit,
+        payments.remaining(),
+        () -> {
+          requireLeader();
+          byte[] copy = new byte[payments.remaining()];
+          payments.get(copy);
+          return screenPayments(copy)
+              .thenCompose(screening -> decideScreenedPayments(copy, screening));
+        });
+  }
+
+  /** See {@link ShardHandler#executeRequest}. */
+  public CompletableFuture<Reply> executeRequest(ShardRequest<?> request, byte[] encoded) {
+    if (request instanceof Command<?> command) {
+      return serveCall(commandLimit, encoded.length, () -> submitCommand(command, encoded));
+    }
+    if (request instanceof SnapshotQuery<?> query) {
+      return serveCall(scanLimit, encoded.length, () -> queryCut(query, MAX_CUT_POLLS));
+    }
+    if (request instanceof ScanQuery<?> query) {
+      return serveCall(scanLimit, encoded.length, () -> scanAfterReadIndex(query));
+    }
+    if (request instanceof Query<?> query) {
+      return serveCall(
+          queryLimit,
+          encoded.length,
+          () -> proposer.submitRead(() -> stateMachine.getLedger().query(query)));
+    }
+    return serveCall(commandLimit, encoded.length, () -> flushOutbox((FlushOutbox) request));
+  }
+
+  /** Makes the group converge to the replicas and the preferred leader in {@code topology}. */
+  public void updateTopology(Topology topology) {
+    group.setDesiredMembership(createMembership(topology.getShard(shard)));
+  }
+
+  public RaftGroup<?> getGroup() {
+    return group;
+  }
+
+  public ReplicaBackup getBackup() {
+    return backup;
+  }
+
+  public ShardState getState() {
+    return stateMachine.getState();
+  }
+
+  public List<AdmissionLimit> getAdmissionLimits() {
+    return List.of(paymentLimit, commandLimit, queryLimit, scanLimit);
+  }
+
+  public ReplicaStatus getStatus() {
+    GroupStatus status = group.getStatus();
+    ShardState state = getState();
+    return new ReplicaStatus(
+        shard,
+        status.role(),
+        status.term(),
+        status.leaderId().isPresent() ? status.leaderId().getAsInt() : null,
+        status.memberIds(),
+        status.commitIndex(),
+        status.appliedIndex(),
+        status.caughtUp(),
+        status.awaitedNodeIds(),
+        status.detail(),
+        state.paymentCount(),
+        state.creditCount(),
+        state.outboxAgeMillis());
+  }
+
+  private CompletableFuture<PaymentScreening> screenPayments(byte[] payments) {
+    boolean isSmall = payments.length <= MAX_INLINE_CHECK_PAYMENTS * Decision.PAYMENT_LENGTH;
+    PaymentScreening screening =
+        isSmall ? stateMachine.getLedger().tryScreenPayments(payments) : null;
+    return screening != null
+        ? CompletableFuture.completedFuture(screening)
+        : readLedger(ledger -> ledger.screenPayments(payments), resources.copyExecutor);
+  }
+
+  private CompletableFuture<long[]> decideScreenedPayments(
+      byte[] payments, PaymentScreening screening) {
+    CompletableFuture<long[]> storedDecisions =
+        screening.possibleCopyIndexes().isEmpty()
+            ? CompletableFuture.completedFuture(new long[payments.length / Decision.PAYMENT_LENGTH])
+            : readLedger(
+                ledger -> ledger.findStoredDecisions(payments, screening), resources.copyExecutor);
+    return storedDecisions.thenCompose(
+        decisions -> proposer.submitPayments(payments, decisions, screening.matchingIndexes()));
+  }
+
+  /** A format that is in the log already stays in use while a member is down. */
+  private int selectEntryFormat() {
+    return Math.max(
+        stateMachine.getLedger().getAppliedFormatVersion(), group.getCommonEntryFormat());
+  }
+
+  private <T> CompletableFuture<T> serveCall(
+      AdmissionLimit limit, int payloadBytes, Supplier<CompletableFuture<T>> call) {
+    return limit
+        .admitCall(payloadBytes, call)
+        .exceptionally(
+            error -> {
+              throw new CompletionException(translateError(Futures.unwrapError(error)));
+            });
+  }
+
+  /** Makes the client retry whatever another replica, or this one later, could answer. */
+  private Throwable translateError(Throwable error) {
+    if (error instanceof ReplicaUnavailableException unavailable) {
+      return unavailable.getReason() == ReplicaUnavailableException.Reason.OVERLOADED
+          ? new RpcException(
+              RpcException.Reason.OVERLOADED, "shard " + shard + ": " + error.getMessage())
+          : new NotLeaderException(group.getLeaderId());
+    }
+    boolean isStopping =
+        error instanceof StorageException
+            || error instanceof RejectedExecutionException
+            || group.getStatus().role() == ReplicaRole.FAILED;
+    return isStopping ? new NotLeaderException(OptionalInt.empty()) : error;
+  }
+
+  private CompletableFuture<Reply> submitCommand(Command<?> command, byte[] encoded) {
+    requireLeader();
+    return proposer.submitCommand(command, encoded);
+  }
+
+  private CompletableFuture<Reply> flushOutbox(FlushOutbox request) {
+    requireLeader();
+    return transferSender.flushOutbox(request.destinationShard()).thenApply(Reply.Success::new);
+  }
+
+  /** Waits briefly for the epoch, since a follower cuts it after the leader has confirmed it. */
+  private CompletableFuture<Reply> queryCut(SnapshotQuery<?> query, int remainingPolls) {
+    if (getState().snapshotEpoch() >= query.epoch() || remainingPolls == 0) {
+      return readLedger(ledger -> ledger.query(query), resources.auditExecutor);
+    }
+    Executor delayed =
+        CompletableFuture.delayedExecutor(
+            CUT_POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, Runnable::run);
+    return CompletableFuture.completedFuture(remainingPolls - 1)
+        .thenComposeAsync(polls -> queryCut(query, polls), delayed);
+  }
+
+  private CompletableFuture<Reply> scanAfterReadIndex(ScanQuery<?> query) {
+    return group
+        .awaitReadIndex()
+        .thenCompose(index -> readLedger(ledger -> ledger.query(query), resources.scanExecutor));
+  }
+
+  private <T> CompletableFuture<T> readLedger(Function<Ledger, T> reader, Executor executor) {
+    return CompletableFuture.supplyAsync(() -> reader.apply(stateMachine.getLedger()), executor);
+  }
+
+  @SuppressWarnings("unchecked") // The ledger answers a command with its result type.
+  private <R> CompletableFuture<R> executeTransferStep(int targetShard, Command<R> command) {
+    requireLeader();
+    if (targetShard != shard) {
+      return shardClient.call(targetShard, command);
+    }
+    return proposer
+        .submitCommand(command, ShardCodec.encodeRequest(command))
+        .thenApply(
+            reply -> {
+              if (reply instanceof Reply.Refusal refusal) {
+                throw new RefusalException(refusal.code(), refusal.message());
+              }
+              return (R) ((Reply.Success) reply).result();
+            });
+  }
+
+  private void runPeriodicTasks() {
+    try {
+      if (group.isLeader()) {
+        proposer.requestTick();
+        transferSender.flushPendingOutboxes();
+      }
+    } catch (RuntimeException e) {
+      // An exception would cancel the schedule.
+      LOGGER.warn("Cannot run the periodic tasks of shard {}", shard, e);
+    }
+  }
+
+  private void requireLeader() {
+    if (!group.isLeader()) {
+      throw new NotLeaderException(group.getLeaderId());
+    }
+  }
+
+  static Membership createMembership(Topology.Shard placement) {
+    return new Membership(
+        Stream.concat(Stream.of(placement.preferredLeader()), placement.replicas().stream())
+            .distinct()
+            .toList());
+  }
+
+  @Override
+  public void close() {
+    scheduler.shutdown();
+    group.close();
+    proposer.close();
+    stateMachine.close();
+  }
+}

@@ -1,0 +1,179 @@
+package org.offpay.storage.archive;
+
+import static org.offpay.ledger.api.feed.FeedCodec.RECORD_LENGTH;
+
+import java.io.IOException;
+import java.lang.invoke.VarHandle;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.offpay.io.FileAppender.CachePolicy;
+import org.offpay.storage.engine.BackgroundWriter;
+import org.offpay.storage.engine.StoreHealth;
+
+/**
+ * The archive's records. An append copies the record into a ring buffer, which a background thread
+ * writes to {@link RecordFiles} one chunk at a time. The ring also serves reads of recent records.
+ * One thread appends; any thread reads a position whose append happened before.
+ */
+public final class RecordLog implements AutoCloseable {
+  private static final int RING_CHUNK_COUNT = 16;
+
+  private final Path directory;
+  private final StoreHealth health;
+  private final int chunkSlotCount;
+  private final long wholeRecordCount;
+  private final RecordFiles files;
+  private final BackgroundWriter writer;
+  private final byte[] ring;
+  private final long[] extensionReferences;
+  private final Queue<CompletableFuture<Void>> chunkWrites = new ArrayDeque<>();
+  private long endPosition;
+  private long submittedPosition;
+  private long extensionCount;
+  private long maxExtensionDistance;
+
+  /** The first position that the ring still holds. */
+  private volatile long ringStartPosition;
+
+  private volatile CachePolicy cachePolicy = CachePolicy.BYPASS;
+
+  /** Opens the archive's subdirectories of {@code directory}, which {@code state} describes. */
+  public RecordLog(
+      Path directory,
+      ArchiveState state,
+      int chunkSlotCount,
+      long maxSegmentBytes,
+      StoreHealth health)
+      throws IOException {
+    this.directory = directory;
+    this.health = health;
+    this.chunkSlotCount = chunkSlotCount;
+    endPosition = state.endPosition();
+    wholeRecordCount = state.wholeRecordCount();
+    extensionCount = state.extensionCount();
+    maxExtensionDistance = state.maxExtensionDistance();
+    submittedPosition = endPosition;
+    ringStartPosition = endPosition;
+    files = new RecordFiles(directory, state, chunkSlotCount, maxSegmentBytes);
+    extensionReferences = new long[RING_CHUNK_COUNT * chunkSlotCount];
+    ring = new byte[extensionReferences.length * RECORD_LENGTH];
+    writer = new BackgroundWriter("store-archive", health);
+  }
+
+  /** Adds hard links to the exported segments to {@code directory}. */
+  public static void restoreSegments(Path exportDirectory, Path directory) throws IOException {
+    RecordFiles.restoreSegments(exportDirectory, directory);
+  }
+
+  /** Applies to later writes. Any thread may call it. */
+  public void setCachePolicy(CachePolicy policy) {
+    cachePolicy = policy;
+  }
+
+  /** Only for the appending thread. */
+  public ArchiveState getState() {
+    return new ArchiveState(endPosition, wholeRecordCount, extensionCount, maxExtensionDistance);
+  }
+
+  /**
+   * Starts to put immutable files with exactly the current records in {@code targetDirectory}, and
+   * completes with the checksums that are known.
+   */
+  public CompletableFuture<Map<Path, Long>> exportSegments(Path targetDirectory) {
+    submitRecords();
+    return writer.submitCall(
+        "export segments to " + targetDirectory, () -> files.exportTo(targetDirectory));
+  }
+
+  /** Returns the number under which the next record's extension will be stored. */
+  long allocateExtension() {
+    return extensionCount++;
+  }
+
+  long appendRecord(byte[] record) {
+    return appendRecord(
+        record, RecordLayout.needsExtension(record) ? allocateExtension() : ~extensionCount);
+  }
+
+  long appendRecord(byte[] record, long extensionReference) {
+    if (extensionReference >= 0) {
+      maxExtensionDistance = Math.max(maxExtensionDistance, extensionCount - extensionReference);
+    }
+    long position = endPosition++;
+    int slot = getRingSlot(position);
+    System.arraycopy(record, 0, ring, slot * RECORD_LENGTH, RECORD_LENGTH);
+    extensionReferences[slot] = extensionReference;
+    if (endPosition % chunkSlotCount == 0) {
+      startChunk();
+    }
+    return position;
+  }
+
+  byte @Nullable [] readRecord(long position) {
+    if (position >= ringStartPosition) {
+      int offset = getRingSlot(Objects.checkIndex(position, endPosition)) * RECORD_LENGTH;
+      byte[] record = Arrays.copyOfRange(ring, offset, offset + RECORD_LENGTH);
+      // As in a sequence lock, the copy is valid if its slot has not been released since.
+      VarHandle.loadLoadFence();
+      if (position >= ringStartPosition) {
+        return record;
+      }
+    }
+    try {
+      byte[] record = files.readRecord(position);
+      // After close, the directory may already belong to another store.
+      health.requireHealthy();
+      return record;
+    } catch (IOException e) {
+      throw health.recordFailure("read record " + position + " in " + directory, e);
+    }
+  }
+
+  void deleteBefore(long position) {
+    long distance = maxExtensionDistance;
+    writer.submitWrite(
+        "delete segments in " + directory, () -> files.deleteBefore(position, distance));
+  }
+
+  private void startChunk() {
+    chunkWrites.add(submitRecords());
+    if (chunkWrites.size() == RING_CHUNK_COUNT) {
+      // The next append reuses the oldest chunk.
+      writer.awaitWrite(chunkWrites.remove());
+      ringStartPosition = endPosition - (RING_CHUNK_COUNT - 1L) * chunkSlotCount;
+      VarHandle.storeStoreFence();
+    }
+  }
+
+  /** Queues the records since the last call. They never span two chunks, so they are contiguous. */
+  private CompletableFuture<Void> submitRecords() {
+    int fromSlot = getRingSlot(submittedPosition);
+    int toSlot = fromSlot + (int) (endPosition - submittedPosition);
+    submittedPosition = endPosition;
+    return writer.submitWrite(
+        "append to a segment in " + directory, () -> writeRecords(fromSlot, toSlot));
+  }
+
+  private void writeRecords(int fromSlot, int toSlot) throws IOException {
+    for (int slot = fromSlot; slot < toSlot; slot++) {
+      files.addRecord(ring, slot * RECORD_LENGTH, extensionReferences[slot]);
+    }
+    files.flush(cachePolicy);
+  }
+
+  private int getRingSlot(long position) {
+    return (int) (position % extensionReferences.length);
+  }
+
+  @Override
+  public void close() {
+    writer.close();
+    files.close();
+  }
+}

@@ -1,0 +1,186 @@
+package org.offpay.storage.archive;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedByInterruptException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.offpay.io.FileAppender;
+import org.offpay.io.FileAppender.CachePolicy;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The files of a {@link SlotLog}. A segment is a run of fixed-size slots, named after the position
+ * of its first one. Only the last segment is ever appended to, and never after it has been
+ * hard-linked. One thread writes; any thread reads.
+ */
+final class SegmentFiles implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentFiles.class);
+  private static final String SUFFIX = ".segment";
+  private static final int MAX_OPEN_FILES = 64;
+
+  private final Path directory;
+  private final int slotLength;
+  private final long maxSegmentBytes;
+  private final NavigableSet<Long> firstPositions = new ConcurrentSkipListSet<>();
+  private final LoadingCache<Long, FileChannel> readChannels;
+
+  /** The checksums of the segments that this instance has sealed, by first position. */
+  private final Map<Long, Long> checksums = new HashMap<>();
+
+  private @Nullable ByteBuffer writeBuffer;
+  private @Nullable SegmentWriter tail;
+  private boolean exceedsCachedRate;
+
+  SegmentFiles(Path directory, int slotLength, long maxSegmentBytes) throws IOException {
+    this.directory = Files.createDirectories(directory);
+    this.slotLength = slotLength;
+    this.maxSegmentBytes = maxSegmentBytes;
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
+      for (Path file : files) {
+        firstPositions.add(Long.parseLong(file.getFileName().toString().replace(SUFFIX, "")));
+      }
+    }
+    readChannels =
+        Caffeine.newBuilder()
+            .maximumSize(MAX_OPEN_FILES)
+            .executor(Runnable::run)
+            .<Long, FileChannel>removalListener((position, channel, cause) -> closeFile(channel))
+            .build(position -> FileChannel.open(resolveSegment(directory, position)));
+  }
+
+  /** Appends whole slots, of which the first has {@code position}. */
+  void appendSlots(long position, ByteBuffer slots, CachePolicy preferredPolicy)
+      throws IOException {
+    CachePolicy cachePolicy = exceedsCachedRate ? CachePolicy.BYPASS : preferredPolicy;
+    if (tail == null) {
+      writeBuffer = Objects.requireNonNullElseGet(writeBuffer, FileAppender::allocateBuffer);
+      tail = new SegmentWriter(resolveSegment(directory, position), cachePolicy, writeBuffer);
+      firstPositions.add(position);
+    }
+    tail.appendSlots(slots, cachePolicy);
+    sealTailIfAtLeast(maxSegmentBytes);
+  }
+
+  /** Fills {@code slot} from a written position, or returns false if its segment was deleted. */
+  boolean readSlot(long position, byte[] slot) throws IOException {
+    while (true) {
+      Long firstPosition = firstPositions.floor(position);
+      if (firstPosition == null) {
+        return false;
+      }
+      try {
+        readFully(readChannels.get(firstPosition), (position - firstPosition) * slotLength, slot);
+        return true;
+      } catch (ClosedByInterruptException e) {
+        throw e;
+      } catch (ClosedChannelException e) {
+        // The cache evicted the channel during the read.
+        readChannels.invalidate(firstPosition);
+      } catch (CompletionException e) {
+        if (firstPositions.contains(firstPosition)) {
+          throw new IOException("cannot open segment " + firstPosition, e);
+        }
+      }
+    }
+  }
+
+  /**
+   * Deletes the segments that end at or before {@code position}; the last ends at {@code
+   * endPosition}.
+   */
+  void deleteBefore(long position, long endPosition) throws IOException {
+    for (long firstPosition : List.copyOf(firstPositions.headSet(position))) {
+      Long nextPosition = firstPositions.higher(firstPosition);
+      if ((nextPosition == null ? endPosition : nextPosition) > position) {
+        return;
+      }
+      if (nextPosition == null) {
+        sealTailIfAtLeast(0);
+      }
+      firstPositions.remove(firstPosition);
+      checksums.remove(firstPosition);
+      Files.delete(resolveSegment(directory, firstPosition));
+      readChannels.invalidate(firstPosition);
+    }
+  }
+
+  /**
+   * Hard-links the segments and returns the known checksums. A short tail is copied, so that a
+   * quiet shard has few files.
+   */
+  Map<Path, Long> exportTo(Path targetDirectory) throws IOException {
+    sealTailIfAtLeast(maxSegmentBytes / 16);
+    Files.createDirectories(targetDirectory);
+    for (long firstPosition : firstPositions) {
+      Path source = resolveSegment(directory, firstPosition);
+      Path target = resolveSegment(targetDirectory, firstPosition);
+      if (tail != null && firstPosition == firstPositions.last()) {
+        tail.trimPadding();
+        Files.copy(source, target);
+      } else {
+        Files.createLink(target, source);
+      }
+    }
+    return checksums.entrySet().stream()
+        .collect(
+            Collectors.toMap(
+                entry -> resolveSegment(targetDirectory, entry.getKey()), Map.Entry::getValue));
+  }
+
+  private void sealTailIfAtLeast(long sizeBytes) throws IOException {
+    if (tail != null && tail.getSizeBytes() >= sizeBytes) {
+      checksums.put(firstPositions.last(), tail.getChecksum());
+      exceedsCachedRate = tail.exceedsCachedRate();
+      tail.close();
+      tail = null;
+    }
+  }
+
+  private static Path resolveSegment(Path parent, long firstPosition) {
+    return parent.resolve(String.format(Locale.ROOT, "%019d%s", firstPosition, SUFFIX));
+  }
+
+  private static void readFully(FileChannel channel, long offset, byte[] bytes) throws IOException {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    while (buffer.hasRemaining()) {
+      if (channel.read(buffer, offset + buffer.position()) < 0) {
+        throw new EOFException("the segment ends before offset " + (offset + bytes.length));
+      }
+    }
+  }
+
+  private static void closeFile(@Nullable Closeable file) {
+    try {
+      if (file != null) {
+        file.close();
+      }
+    } catch (IOException e) {
+      LOGGER.warn("Cannot close an archive segment", e);
+    }
+  }
+
+  @Override
+  public void close() {
+    closeFile(tail);
+    readChannels.invalidateAll();
+  }
+}

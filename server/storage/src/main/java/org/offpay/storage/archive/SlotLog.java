@@ -1,0 +1,83 @@
+package org.offpay.storage.archive;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.offpay.io.FileAppender.CachePolicy;
+
+/** A sequence of fixed-size slots, each with a checksum. One thread writes; any thread reads. */
+final class SlotLog implements AutoCloseable {
+  private final SegmentFiles segments;
+  private final int contentLength;
+  private final ByteBuffer pendingSlots;
+  private long writtenPosition;
+  private long endPosition;
+
+  /** At most {@code maxPendingCount} slots may be added between two calls of {@link #flush}. */
+  SlotLog(
+      Path directory,
+      int contentLength,
+      long endPosition,
+      int maxPendingCount,
+      long maxSegmentBytes)
+      throws IOException {
+    this.contentLength = contentLength;
+    this.endPosition = endPosition;
+    writtenPosition = endPosition;
+    segments = new SegmentFiles(directory, contentLength + Integer.BYTES, maxSegmentBytes);
+    pendingSlots = ByteBuffer.allocate(maxPendingCount * (contentLength + Integer.BYTES));
+  }
+
+  long getEndPosition() {
+    return endPosition;
+  }
+
+  /** Adds a slot with the first bytes of {@code content}. */
+  void addSlot(byte[] content) {
+    pendingSlots.put(content, 0, contentLength).putInt(computeChecksum(endPosition++, content));
+  }
+
+  /** Writes the added slots, which makes them readable. */
+  void flush(CachePolicy cachePolicy) throws IOException {
+    if (endPosition > writtenPosition) {
+      segments.appendSlots(writtenPosition, pendingSlots.flip(), cachePolicy);
+      pendingSlots.clear();
+      writtenPosition = endPosition;
+    }
+  }
+
+  /** Returns a slot, which starts with its content, or null if it has been deleted. */
+  byte @Nullable [] readSlot(long position) throws IOException {
+    byte[] slot = new byte[contentLength + Integer.BYTES];
+    if (!segments.readSlot(position, slot)) {
+      return null;
+    }
+    if (ByteBuffer.wrap(slot).getInt(contentLength) != computeChecksum(position, slot)) {
+      throw new IOException("checksum mismatch");
+    }
+    return slot;
+  }
+
+  void deleteBefore(long position) throws IOException {
+    segments.deleteBefore(position, writtenPosition);
+  }
+
+  Map<Path, Long> exportTo(Path targetDirectory) throws IOException {
+    return segments.exportTo(targetDirectory);
+  }
+
+  /** Includes the position, so that an intact slot at the wrong offset is detected too. */
+  private int computeChecksum(long position, byte[] content) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(content, 0, contentLength);
+    return (int) (checksum.getValue() ^ position);
+  }
+
+  @Override
+  public void close() {
+    segments.close();
+  }
+}

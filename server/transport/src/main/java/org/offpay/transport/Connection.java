@@ -1,0 +1,228 @@
+package org.offpay.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.util.List;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.offpay.cluster.tls.Identity;
+import org.offpay.cluster.tls.TlsCredentials;
+
+/**
+ * One end of a TLS connection: authentication, framing and flush coalescing. Confined to its event
+ * loop.
+ *
+ * <p>A frame is {@code version:u8 type:u8 service:u8 call_id:i64 payload_length:i32 payload}.
+ */
+abstract class Connection extends ByteToMessageDecoder {
+  static final int REQUEST = 1;
+  static final int RESPONSE = 2;
+  static final int ERROR = 3;
+  static final int PING = 4;
+  static final int PONG = 5;
+
+  /** The last frame of a refused connection. Its payload is the cause, as text. */
+  private static final int REFUSAL = 6;
+
+  private static final int VERSION = 1;
+  private static final int HEADER_BYTES = 15;
+
+  /** Pipeline events that the transport fires. */
+  enum Event {
+    CREDENTIALS_CHANGED
+  }
+
+  private final TlsCredentials credentials;
+  private @Nullable ChannelHandlerContext context;
+  private boolean isFlushScheduled;
+  private boolean isAuthenticated;
+  private boolean isMoving;
+  private boolean isClosed;
+
+  Connection(TlsCredentials credentials) {
+    this.credentials = credentials;
+  }
+
+  /** Called once, before any frame. Throwing refuses the peer. */
+  abstract void onAuthenticated(Identity peer) throws SSLException;
+
+  /** Handles a frame whose {@code payload} is valid only during the call. */
+  abstract void onFrame(int type, int serviceNumber, long callId, ByteBuf payload);
+
+  /** Called when bytes have arrived that do not yet complete a frame. */
+  abstract void onPartialFrame();
+
+  /** Called once; no other callback follows. */
+  abstract void onClosed(String cause);
+
+  final boolean isReady() {
+    return isAuthenticated && !isClosed;
+  }
+
+  /** Returns the kernel's statistics, or null without an open connection or without epoll. */
+  final @Nullable EpollTcpInfo readTcpInfo() {
+    if (!isReady() || !(requireNonNull(context).channel() instanceof EpollSocketChannel channel)) {
+      return null;
+    }
+    try {
+      return channel.tcpInfo();
+    } catch (ChannelException e) {
+      return null; // The socket has just been closed, or the kernel lacks TCP_INFO.
+    }
+  }
+
+  /** Writes a frame and releases {@code payload}. All tasks already queued share its flush. */
+  final void writeFrame(int type, int serviceNumber, long callId, ByteBuf payload) {
+    ChannelHandlerContext ctx = requireNonNull(context);
+    ByteBuf header = ctx.alloc().directBuffer(HEADER_BYTES);
+    header.writeByte(VERSION).writeByte(type).writeByte(serviceNumber);
+    header.writeLong(callId).writeInt(payload.readableBytes());
+    ctx.write(header, ctx.voidPromise());
+    ctx.write(payload, ctx.voidPromise());
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      ctx.executor()
+          .execute(
+              () -> {
+                isFlushScheduled = false;
+                ctx.flush();
+              });
+    }
+  }
+
+  /**
+   * Moves the connection to {@code target}. Call it from {@link #onAuthenticated}: frames are
+   * buffered until the move is complete, so no task of a call remains on the previous event loop.
+   */
+  final void moveToEventLoop(EventLoop target) {
+    Channel channel = requireNonNull(context).channel();
+    isMoving = true;
+    channel
+        .deregister()
+        .addListener(
+            deregistration ->
+                target.register(channel).addListener(registration -> resumeDecoding(channel)));
+  }
+
+  private void resumeDecoding(Channel channel) {
+    // Netty closes a channel whose registration has failed.
+    if (channel.isOpen()) {
+      isMoving = false;
+      channel.pipeline().fireChannelRead(Unpooled.EMPTY_BUFFER).fireChannelReadComplete().flush();
+    }
+  }
+
+  final void close(String cause) {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    if (context != null) {
+      context.flush().close();
+    }
+    onClosed(cause);
+  }
+
+  /** Tells the peer why the connection ends, and closes it. */
+  final void refuse(String cause) {
+    writeFrame(REFUSAL, 0, 0, Unpooled.copiedBuffer(cause, UTF_8));
+    close(cause);
+  }
+
+  @Override
+  public final void handlerAdded(ChannelHandlerContext ctx) {
+    context = ctx;
+    if (isClosed) {
+      ctx.close();
+    }
+  }
+
+  @Override
+  public final void userEventTriggered(ChannelHandlerContext ctx, Object event) {
+    if (event instanceof SslHandshakeCompletionEvent handshake && !handshake.isSuccess()) {
+      close("TLS handshake failed: " + handshake.cause());
+    } else if (event instanceof SslHandshakeCompletionEvent
+        || (event == Event.CREDENTIALS_CHANGED && isAuthenticated)) {
+      authenticatePeer(ctx);
+    }
+  }
+
+  private void authenticatePeer(ChannelHandlerContext ctx) {
+    if (isClosed) {
+      return;
+    }
+    try {
+      Identity peer =
+          credentials.authenticatePeer(ctx.pipeline().get(SslHandler.class).engine().getSession());
+      if (!isAuthenticated) {
+        onAuthenticated(peer);
+        isAuthenticated = true;
+      }
+    } catch (SSLException e) {
+      refuse(String.valueOf(e.getMessage()));
+    }
+  }
+
+  @Override
+  protected final void decode(ChannelHandlerContext ctx, ByteBuf input, List<Object> output) {
+    if (!isReady()) {
+      input.skipBytes(input.readableBytes());
+      close("data arrived before authentication");
+      return;
+    }
+    if (isMoving) {
+      return;
+    }
+    int version = input.getUnsignedByte(input.readerIndex());
+    if (version != VERSION) {
+      refuse("transport version " + version + " is not supported; expected " + VERSION);
+      return;
+    }
+    if (input.readableBytes() < HEADER_BYTES) {
+      return;
+    }
+    int payloadBytes = input.getInt(input.readerIndex() + HEADER_BYTES - Integer.BYTES);
+    if (payloadBytes < 0 || payloadBytes > Transport.MAX_PAYLOAD_BYTES) {
+      refuse("payload length " + payloadBytes + " is outside 0.." + Transport.MAX_PAYLOAD_BYTES);
+    } else if (input.readableBytes() < HEADER_BYTES + payloadBytes) {
+      onPartialFrame();
+    } else {
+      readFrame(input);
+    }
+  }
+
+  private void readFrame(ByteBuf input) {
+    int type = input.skipBytes(1).readUnsignedByte();
+    int serviceNumber = input.readUnsignedByte();
+    long callId = input.readLong();
+    ByteBuf payload = input.readSlice(input.readInt());
+    if (type == REFUSAL) {
+      close("refused by the peer: " + payload.toString(UTF_8));
+    } else {
+      onFrame(type, serviceNumber, callId, payload);
+    }
+  }
+
+  @Override
+  public final void exceptionCaught(ChannelHandlerContext ctx, Throwable cause) {
+    close(cause.toString());
+  }
+
+  @Override
+  public final void channelInactive(ChannelHandlerContext ctx) throws Exception {
+    super.channelInactive(ctx);
+    close("connection closed by the peer");
+  }
+}

@@ -1,0 +1,140 @@
+package org.offpay.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.group.ChannelGroup;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.offpay.cluster.tls.Identity;
+import org.offpay.cluster.tls.Role;
+import org.offpay.cluster.tls.TlsCredentials;
+import org.offpay.transport.RpcException.Reason;
+import org.offpay.transport.RpcServer.Registration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The server's end of a connection: checks each call's role and runs its handler. */
+final class ServerConnection extends Connection {
+  private static final Logger logger = LoggerFactory.getLogger(ServerConnection.class);
+  private static final int MAX_RUNNING_CALLS = 65_536;
+  private static final long MAX_UNSENT_BYTES = 4L * Transport.MAX_PAYLOAD_BYTES;
+  private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final Map<Integer, Registration> registrations;
+  private final ChannelGroup serverChannels;
+  private final EventLoop nodeEventLoop;
+  private @Nullable Channel channel;
+  private @Nullable Identity caller;
+  private int runningCallCount;
+  private long lastWriteNanos = System.nanoTime();
+
+  /** The connection moves to {@code nodeEventLoop} if its peer is a node. */
+  ServerConnection(
+      TlsCredentials credentials,
+      Map<Integer, Registration> registrations,
+      ChannelGroup serverChannels,
+      EventLoop nodeEventLoop) {
+    super(credentials);
+    this.registrations = registrations;
+    this.serverChannels = serverChannels;
+    this.nodeEventLoop = nodeEventLoop;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext ctx) {
+    channel = ctx.channel();
+    serverChannels.add(channel);
+  }
+
+  @Override
+  void onAuthenticated(Identity peer) {
+    caller = peer;
+    if (peer.role() == Role.NODE) {
+      moveToEventLoop(nodeEventLoop);
+    }
+  }
+
+  @Override
+  void onFrame(int type, int serviceNumber, long callId, ByteBuf payload) {
+    switch (type) {
+      case REQUEST -> runCall(serviceNumber, callId, payload);
+      case PING -> writeReply(PONG, 0, Unpooled.EMPTY_BUFFER);
+      default -> refuse("unexpected frame type " + type);
+    }
+  }
+
+  /** A ping cannot overtake a large request on a slow network, so progress is reported unasked. */
+  @Override
+  void onPartialFrame() {
+    if (System.nanoTime() - lastWriteNanos > PROGRESS_INTERVAL_NANOS) {
+      writeReply(PONG, 0, Unpooled.EMPTY_BUFFER);
+    }
+  }
+
+  @Override
+  void onClosed(String cause) {
+    if (caller == null) {
+      logger.info("Closed an unauthenticated connection {}: {}", channel, cause);
+    } else {
+      logger.debug("Closed the connection from {}: {}", caller, cause);
+    }
+  }
+
+  private void runCall(int serviceNumber, long callId, ByteBuf request) {
+    CompletableFuture<byte[]> result =
+        Futures.captureError(
+            () -> selectHandler(serviceNumber).handleCall(requireNonNull(caller), request));
+    runningCallCount++;
+    result.whenCompleteAsync(
+        (response, error) -> finishCall(callId, response, error),
+        requireNonNull(channel).eventLoop());
+  }
+
+  private ServiceHandler selectHandler(int serviceNumber) {
+    Registration registration = registrations.get(serviceNumber);
+    if (registration == null) {
+      throw new RpcException(Reason.UNREACHABLE, "service " + serviceNumber + " is not running");
+    }
+    if (!registration.service().allowsRole(requireNonNull(caller).role())) {
+      throw new RpcException(
+          Reason.FORBIDDEN, caller + " may not call service " + registration.service());
+    }
+    if (runningCallCount >= MAX_RUNNING_CALLS) {
+      throw new RpcException(
+          Reason.OVERLOADED, "the connection has " + runningCallCount + " running calls");
+    }
+    return registration.handler();
+  }
+
+  private void finishCall(long callId, byte[] response, @Nullable Throwable error) {
+    runningCallCount--;
+    if (error == null && response.length <= Transport.MAX_PAYLOAD_BYTES) {
+      writeReply(RESPONSE, callId, Unpooled.wrappedBuffer(response));
+      return;
+    }
+    RpcException failure =
+        error != null
+            ? RpcException.from(error)
+            : new RpcException(
+                Reason.FAILED,
+                "response of " + response.length + " bytes exceeds " + Transport.MAX_PAYLOAD_BYTES);
+    writeReply(ERROR, callId, Unpooled.wrappedBuffer(failure.encode()));
+  }
+
+  private void writeReply(int type, long callId, ByteBuf payload) {
+    if (isReady() && requireNonNull(channel).bytesBeforeWritable() > MAX_UNSENT_BYTES) {
+      close("the peer has left more than " + MAX_UNSENT_BYTES + " bytes unread");
+    }
+    if (isReady()) {
+      lastWriteNanos = System.nanoTime();
+      writeFrame(type, 0, callId, payload);
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package org.offpay.transport;
+
+import org.offpay.cluster.tls.Role;
+
+/** The services on a node's port, with their wire numbers and the roles that may call them. */
+public enum Service {
+  /** Commands and queries. The shard server restricts the roles further for each request. */
+  SHARD(1),
+  PAYMENTS(2),
+  STATUS(3),
+  RAFT(4),
+  RECOVERY(5),
+  VERDICT_CACHE(6),
+  /** Operator actions on one node. */
+  ADMINISTRATION(7),
+  /** A node's copy of the topology, for a process that cannot reach shard 0. */
+  TOPOLOGY(8);
+
+  private final int number;
+
+  Service(int number) {
+    this.number = number;
+  }
+
+  int getNumber() {
+    return number;
+  }
+
+  boolean allowsRole(Role role) {
+    return switch (this) {
+      case SHARD, STATUS, TOPOLOGY -> true;
+      case PAYMENTS, VERDICT_CACHE -> role == Role.GATEWAY;
+      case RAFT, RECOVERY -> role == Role.NODE;
+      case ADMINISTRATION -> role == Role.OPERATOR;
+    };
+  }
+}

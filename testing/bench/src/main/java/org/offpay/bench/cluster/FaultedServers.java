@@ -1,0 +1,78 @@
+package org.offpay.bench.cluster;
+
+import static org.offpay.bench.history.HistoryClock.NEVER;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.offpay.admin.ServerId;
+import org.offpay.bench.check.RunConditions.Outage;
+import org.offpay.bench.history.HistoryClock;
+import org.offpay.cluster.config.Topology;
+
+/** Which servers are under a fault or recovering from one, and the outages that this causes. */
+final class FaultedServers {
+  private final Topology topology;
+  private final Set<ServerId> faulted = new HashSet<>();
+  private final Set<ServerId> recovering = new HashSet<>();
+  private final List<Outage> outages = new ArrayList<>();
+  private long outageStartMicros = NEVER;
+
+  FaultedServers(Topology topology) {
+    this.topology = topology;
+  }
+
+  /** Takes the first {@code count} candidates that no other fault holds; waits if necessary. */
+  synchronized List<ServerId> acquireServers(List<ServerId> candidates, int count)
+      throws InterruptedException {
+    while (true) {
+      List<ServerId> servers =
+          candidates.stream().filter(server -> !faulted.contains(server)).limit(count).toList();
+      if (servers.size() == count) {
+        faulted.addAll(servers);
+        updateOutage();
+        return servers;
+      }
+      wait();
+    }
+  }
+
+  synchronized void markRecovering(ServerId server) {
+    faulted.remove(server);
+    recovering.add(server);
+    notifyAll();
+  }
+
+  synchronized void markRecovered(ServerId server) {
+    recovering.remove(server);
+    updateOutage();
+  }
+
+  synchronized boolean isHealthy(ServerId server) {
+    return !faulted.contains(server) && !recovering.contains(server);
+  }
+
+  synchronized List<Outage> listOutages() {
+    return List.copyOf(outages);
+  }
+
+  private void updateOutage() {
+    boolean isAvailable =
+        topology.shards().stream().allMatch(this::hasHealthyMajority)
+            && topology.gateways().stream()
+                .anyMatch(gateway -> isHealthy(ServerId.ofGateway(gateway.id())));
+    if (!isAvailable) {
+      outageStartMicros = Math.min(outageStartMicros, HistoryClock.getMicros());
+    } else if (outageStartMicros != NEVER) {
+      outages.add(new Outage(outageStartMicros, HistoryClock.getMicros()));
+      outageStartMicros = NEVER;
+    }
+  }
+
+  private boolean hasHealthyMajority(Topology.Shard shard) {
+    long healthyCount =
+        shard.replicas().stream().map(ServerId::ofNode).filter(this::isHealthy).count();
+    return healthyCount > shard.replicas().size() / 2;
+  }
+}

@@ -1,0 +1,88 @@
+package org.offpay.bench.cluster;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import org.jspecify.annotations.Nullable;
+import org.offpay.admin.ClusterDirectory;
+import org.offpay.admin.ServerId;
+import org.offpay.bench.Progress;
+import org.offpay.bench.workload.Fault;
+import org.offpay.bench.workload.Workload;
+import org.offpay.localcluster.LocalCluster;
+import org.offpay.localcluster.LocalClusterOptions;
+
+/**
+ * The cluster that a benchmark runs on. Closing it deletes a cluster that {@link #start} created.
+ *
+ * @param localCluster its processes, if this JVM controls them
+ */
+public record TargetCluster(
+    ClusterDirectory directory, @Nullable LocalCluster localCluster, boolean isOwned)
+    implements Closeable {
+
+  /** Starts a local cluster that supports the faults of {@code workload}. */
+  public static TargetCluster start(LocalClusterOptions options, Workload workload)
+      throws IOException {
+    FaultInjector.checkServerCounts(workload.faults(), options.nodeCount(), options.gatewayCount());
+    boolean needsProxies = workload.hasFault(Fault.Action.PARTITION);
+    LocalCluster cluster =
+        LocalCluster.start(needsProxies ? options.withPartitionSupport() : options);
+    return new TargetCluster(cluster.getDirectory(), cluster, true);
+  }
+
+  /** Uses a local cluster that the caller owns. */
+  public static TargetCluster attach(LocalCluster cluster) {
+    return new TargetCluster(cluster.getDirectory(), cluster, false);
+  }
+
+  /** Uses the running cluster that a {@code cluster.json} describes. */
+  public static TargetCluster attach(Path configFile) {
+    return new TargetCluster(new ClusterDirectory(configFile), null, false);
+  }
+
+  /** Returns the processes that faults act on, or refuses the workload. */
+  public LocalCluster requireLocalCluster() {
+    if (localCluster == null) {
+      throw new IllegalArgumentException(
+          "faults need a cluster that the benchmark starts itself; omit --cluster");
+    }
+    return localCluster;
+  }
+
+  /** Reports a local server that has exited by itself, with the end of its log. */
+  public void reportCrash(Progress progress) {
+    try {
+      if (localCluster != null) {
+        localCluster.getServers().checkNoCrash();
+      }
+    } catch (IllegalStateException crash) {
+      progress.reportStep("warning: " + crash.getMessage());
+    }
+  }
+
+  /** Copies the log of every local server into {@code outputDirectory}, if possible. */
+  public void saveLogs(Path outputDirectory, Progress progress) {
+    try {
+      Files.createDirectories(outputDirectory);
+      for (ServerId server : directory.listServers()) {
+        Files.copy(
+            requireLocalCluster().getServers().getProcess(server).getLogFile(),
+            outputDirectory.resolve(server + ".log"),
+            StandardCopyOption.REPLACE_EXISTING);
+      }
+      progress.reportStep("saved the servers' logs in " + outputDirectory);
+    } catch (IOException exception) {
+      progress.reportStep("warning: cannot save the servers' logs: " + exception);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (isOwned) {
+      requireLocalCluster().close();
+    }
+  }
+}

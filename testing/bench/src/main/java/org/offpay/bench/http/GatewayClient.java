@@ -1,0 +1,90 @@
+package org.offpay.bench.http;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.offpay.bench.http.ConnectionPool.Target;
+import org.offpay.client.ApiCall;
+import org.offpay.cluster.config.Address;
+
+/** Sends operations to one listener of a cluster's gateways without blocking. Thread-safe. */
+public final class GatewayClient implements AutoCloseable {
+  private static final int PERSISTENT_THREAD_COUNT = 8;
+  private static final int HANDSHAKING_THREAD_COUNT = 16;
+
+  /** Fast and slow connections together stay below the ephemeral ports of one address. */
+  private static final int MAX_CONNECTIONS_PER_SPEED = 12_000;
+
+  /** A decoded response, with the attempt that got it. */
+  public record Reply<R>(R value, Attempt attempt) {}
+
+  private final EventLoopGroup eventLoops;
+  private final List<RetryLoop> retryLoops;
+  private final GatewayActivity activity;
+
+  public GatewayClient(List<Address> gateways, SslContext sslContext, ConnectionProfile profile) {
+    int threadCount =
+        Math.min(
+            profile.isPersistent() ? PERSISTENT_THREAD_COUNT : HANDSHAKING_THREAD_COUNT,
+            Runtime.getRuntime().availableProcessors());
+    eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            threadCount,
+            new DefaultThreadFactory("bench-io", true),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    List<Target> targets =
+        gateways.stream()
+            .map(address -> new Target(address, address.resolve(), sslContext))
+            .toList();
+    activity = new GatewayActivity(gateways.size(), profile.stallTimeout());
+    int limit = computeConnectionLimit() / threadCount;
+    retryLoops =
+        Stream.generate(() -> new RetryLoop(eventLoops.next(), targets, profile, activity, limit))
+            .limit(threadCount)
+            .toList();
+  }
+
+  public void submit(Operation operation) {
+    activity.recordStart();
+    retryLoops.get(ThreadLocalRandom.current().nextInt(retryLoops.size())).submit(operation);
+  }
+
+  /** Sends a call until it succeeds or is refused. Each attempt builds, and so signs, it anew. */
+  public <R> CompletableFuture<Reply<R>> sendCall(Supplier<ApiCall<R>> callFactory) {
+    CallOperation<R> operation = new CallOperation<>(callFactory);
+    submit(operation);
+    return operation.reply;
+  }
+
+  /** Starts to open about {@code count} fast connections, spread like the traffic. */
+  void openConnections(int count) {
+    retryLoops.forEach(loop -> loop.openConnections((double) count / retryLoops.size()));
+  }
+
+  public GatewayActivity getActivity() {
+    return activity;
+  }
+
+  @Override
+  public void close() {
+    eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private static int computeConnectionLimit() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+        ? (int) Math.min(MAX_CONNECTIONS_PER_SPEED, system.getMaxFileDescriptorCount() / 5 * 2)
+        : MAX_CONNECTIONS_PER_SPEED;
+  }
+}

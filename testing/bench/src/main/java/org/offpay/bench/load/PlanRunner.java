@@ -1,0 +1,154 @@
+package org.offpay.bench.load;
+
+import static org.offpay.bench.history.HistoryClock.MICROS_PER_MILLI;
+import static org.offpay.bench.history.HistoryClock.MICROS_PER_SECOND;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.offpay.bench.BackgroundTasks.Task;
+import org.offpay.bench.BenchmarkException;
+import org.offpay.bench.check.LedgerModel;
+import org.offpay.bench.check.RunConditions;
+import org.offpay.bench.check.Violations;
+import org.offpay.bench.cluster.BankConnection;
+import org.offpay.bench.cluster.FaultInjector;
+import org.offpay.bench.cluster.MeasurementWindow;
+import org.offpay.bench.group.GeneratorGroup.SharedInstant;
+import org.offpay.bench.history.History;
+import org.offpay.bench.history.HistoryClock;
+import org.offpay.bench.history.UploadLog;
+import org.offpay.bench.http.ClientWarmUp;
+import org.offpay.bench.http.ConnectionProfile;
+import org.offpay.bench.http.GatewayClient;
+import org.offpay.bench.report.Report;
+import org.offpay.bench.setup.ClusterFixture;
+import org.offpay.bench.setup.PolicyOverride;
+import org.offpay.bench.setup.RunPreparation;
+import org.offpay.bench.setup.Wallets;
+import org.offpay.bench.workload.Fault;
+import org.offpay.bench.workload.Workload;
+import org.offpay.ledgerclient.shard.ReplicaStatus;
+
+/** Runs one plan on funded wallets: preparation, the timed load, then the audit. */
+public final class PlanRunner {
+  /** Lets the threads of the load start before their first task is due. */
+  private static final long START_DELAY_MICROS = MICROS_PER_SECOND;
+
+  private final RunContext context;
+  private final ClusterFixture fixture;
+  private final BankConnection connection;
+  private final History history;
+  private final Workload workload;
+
+  public PlanRunner(ClusterFixture fixture, Wallets wallets, History history) {
+    this.fixture = fixture;
+    this.history = history;
+    context = new RunContext(fixture, wallets, history, new Violations());
+    connection = fixture.getConnection();
+    workload = history.plan().workload();
+  }
+
+  /** Runs the plan; {@code concurrentTask} starts with the timed load and ends before the audit. */
+  public RunResult run(Task concurrentTask) throws IOException, InterruptedException {
+    UploadLog uploadLog = history.addUploadLog(history.plan().timedUploads());
+    Optional<SharedInstant> fixedStart = prepareLoad();
+    connection.replacePublicClient();
+    MeasurementWindow window = new MeasurementWindow(fixture.getMeter());
+    List<Long> initialTerms = readTerms();
+    long retentionMillis = PolicyOverride.fetchPolicy(connection).policy().retentionMillis();
+    SharedInstant start;
+    LoadResult load;
+    try (GatewayClient client =
+        connection.createPublicClient(ConnectionProfile.fromWorkload(workload))) {
+      ClientWarmUp.prepareConnections(client, workload);
+      start = chooseStart(fixedStart);
+      load = new TimedLoad(context, client, uploadLog, start.micros()).run(window, concurrentTask);
+    }
+    long endMicros = HistoryClock.getMicros();
+    LedgerModel model =
+        new LedgerAudit(context, determineConditions(load, initialTerms, retentionMillis))
+            .auditLedger(computeExpiryMicros(start));
+    load.statistics().countNewPayments(countNewPayments(model));
+    Report report =
+        new Report(
+            workload,
+            context.violations().listMessages(),
+            fixture.computeSetupSeconds(start.micros()),
+            fixture.getCryptoRooflineMicros(),
+            load.faults(),
+            window.computeFigures(),
+            load.statistics().computeFigures(),
+            Map.of("crypto_under_load_us", load.cryptoUnderLoadMicros()));
+    return new RunResult(report, history, model, load.statistics(), start, endMicros);
+  }
+
+  /** Returns the start of the load if the deadlines of expiring allowances have fixed it. */
+  private Optional<SharedInstant> prepareLoad() throws IOException, InterruptedException {
+    RunPreparation preparation =
+        new RunPreparation(connection, context.wallets(), history, fixture.getProgress());
+    preparation.prepareLastingPayers();
+    if (workload.hasFault(Fault.Action.ROLLBACK)) {
+      context.reportStep("copying disks for rollback");
+      FaultInjector.saveDiskCopies(fixture.getTarget().requireLocalCluster(), workload.faults());
+    }
+    ClientWarmUp.compileUploadPath();
+    // Otherwise the native key handles that signing left behind would be freed during the load.
+    System.gc();
+    if (workload.expiringAllowances().fraction() == 0) {
+      return Optional.empty();
+    }
+    SharedInstant start = fixture.getGroup().agreeOnStart(preparation.estimateRemainingMicros());
+    preparation.prepareExpiringPayers(computeExpiryMicros(start));
+    return Optional.of(start);
+  }
+
+  private SharedInstant chooseStart(Optional<SharedInstant> fixedStart)
+      throws InterruptedException {
+    if (fixedStart.isEmpty()) {
+      return fixture.getGroup().agreeOnStart(START_DELAY_MICROS);
+    }
+    double slackSeconds =
+        HistoryClock.toSeconds(fixedStart.get().micros() - HistoryClock.getMicros());
+    if (slackSeconds < 0) {
+      throw new BenchmarkException(
+          "set-up exceeded its estimate by %s s, so expiring_allowances.at_s cannot be met"
+              .formatted(-slackSeconds));
+    }
+    context.reportStep("waiting " + slackSeconds + " s to meet expiring_allowances.at_s");
+    return fixedStart.get();
+  }
+
+  private long computeExpiryMicros(SharedInstant start) {
+    return start.micros() + HistoryClock.toMicros(workload.expiringAllowances().atSeconds());
+  }
+
+  private RunConditions determineConditions(
+      LoadResult load, List<Long> initialTerms, long retentionMillis) {
+    boolean isExpiryDelayPossible =
+        !load.faults().isEmpty()
+            || load.statistics().computeFigures().retryCount() > 0
+            || !readTerms().equals(initialTerms);
+    return new RunConditions(
+        context.wallets().getBankClockOffsetMicros(),
+        retentionMillis * MICROS_PER_MILLI,
+        isExpiryDelayPossible,
+        load.outages());
+  }
+
+  /** Returns the Raft term of every reachable replica. */
+  private List<Long> readTerms() {
+    return connection.getAdmin().readNodeStatuses().stream()
+        .flatMap(node -> node.replicas().stream())
+        .map(ReplicaStatus::term)
+        .toList();
+  }
+
+  private long countNewPayments(LedgerModel model) {
+    return IntStream.range(workload.history().settledPayments(), history.plan().payments().size())
+        .filter(model.getResults()::isSettled)
+        .count();
+  }
+}

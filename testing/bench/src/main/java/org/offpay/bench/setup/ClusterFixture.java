@@ -1,0 +1,124 @@
+package org.offpay.bench.setup;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import org.offpay.bench.Progress;
+import org.offpay.bench.cluster.BankConnection;
+import org.offpay.bench.cluster.ClusterMeter;
+import org.offpay.bench.cluster.TargetCluster;
+import org.offpay.bench.group.GeneratorGroup;
+import org.offpay.bench.group.GeneratorId;
+import org.offpay.bench.history.HistoryClock;
+import org.offpay.bench.history.Snapshot;
+import org.offpay.bench.workload.Workload;
+import org.offpay.client.BankCalls;
+import org.offpay.crypto.CryptoRoofline;
+import org.offpay.transport.Futures;
+
+/** One generator's use of a cluster: its connections, its policy change and its money. */
+public final class ClusterFixture implements AutoCloseable {
+  private final long startMicros = HistoryClock.getMicros();
+  private final TargetCluster target;
+  private final GeneratorId generator;
+  private final Progress progress;
+  private final BankConnection connection;
+  private final GeneratorGroup group;
+  private final ClusterMeter meter;
+  private final CryptoRoofline cryptoRoofline = new CryptoRoofline();
+  private final double cryptoRooflineMicros;
+  private Optional<PolicyOverride> policyOverride = Optional.empty();
+  private Snapshot baseline = new Snapshot(0, 0, 0, 0);
+
+  public ClusterFixture(TargetCluster target, GeneratorId generator, Progress progress)
+      throws IOException {
+    this.target = target;
+    this.generator = generator;
+    this.progress = progress;
+    connection = new BankConnection(target.directory());
+    group = new GeneratorGroup(connection, generator);
+    meter = new ClusterMeter(connection, target.localCluster());
+    progress.reportStep("measuring the crypto roofline");
+    cryptoRooflineMicros = cryptoRoofline.measureFastestRound();
+  }
+
+  /**
+   * Sets the policy, registers the workload's wallets and funds the active ones.
+   *
+   * @param retention null keeps the bank's retention
+   */
+  public Wallets createWallets(Workload workload, long[] deposits, @Nullable Duration retention)
+      throws InterruptedException {
+    if (generator.isFirst()) {
+      policyOverride = Optional.of(new PolicyOverride(connection, workload, retention));
+      baseline = takeSnapshot();
+    }
+    group.waitForAll("connected");
+    Wallets wallets = new Wallets(connection, workload, generator, deposits.length);
+    progress.reportStep("registering wallets: " + workload.walletCount());
+    wallets.registerAll();
+    progress.reportStep("funding wallets: " + deposits.length);
+    wallets.depositAll(deposits);
+    return wallets;
+  }
+
+  /** Takes a snapshot, and subtracts what the cluster held before {@link #createWallets}. */
+  public Snapshot takeSnapshot() {
+    long requestMicros = HistoryClock.getMicros();
+    var totals = connection.callBank(BankCalls.takeSnapshot()).value();
+    return new Snapshot(
+        requestMicros,
+        HistoryClock.getMicros(),
+        totals.balanceTotal() - baseline.balanceTotal(),
+        totals.escrowTotal() - baseline.escrowTotal());
+  }
+
+  public TargetCluster getTarget() {
+    return target;
+  }
+
+  public GeneratorId getGenerator() {
+    return generator;
+  }
+
+  public Progress getProgress() {
+    return progress;
+  }
+
+  public BankConnection getConnection() {
+    return connection;
+  }
+
+  public GeneratorGroup getGroup() {
+    return group;
+  }
+
+  public ClusterMeter getMeter() {
+    return meter;
+  }
+
+  /** Measures one round of the roofline's work under the machine's present load. */
+  public double measureCryptoMicros() {
+    return cryptoRoofline.measureRound();
+  }
+
+  public double getCryptoRooflineMicros() {
+    return cryptoRooflineMicros;
+  }
+
+  public double computeSetupSeconds(long loadStartMicros) {
+    return HistoryClock.toSeconds(loadStartMicros - startMicros);
+  }
+
+  @Override
+  public void close() {
+    target.reportCrash(progress);
+    try (connection) {
+      policyOverride.ifPresent(PolicyOverride::close);
+    } catch (CompletionException | IllegalStateException exception) {
+      progress.reportStep("warning: cannot restore the policy: " + Futures.unwrapError(exception));
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package org.offpay.bench.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.offpay.bench.TestWorkloads.createWorkload;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.offpay.admin.ClusterDirectory;
+import org.offpay.admin.ServerId;
+import org.offpay.admin.provision.ClusterLayout;
+import org.offpay.admin.provision.ClusterProvisioner;
+import org.offpay.bench.SimulatedRun;
+import org.offpay.bench.history.History;
+import org.offpay.bench.history.HistoryClock;
+import org.offpay.bench.history.UploadLog;
+import org.offpay.bench.workload.Workload;
+import org.offpay.cluster.config.Address;
+import org.offpay.cluster.config.FileNames;
+import org.offpay.protocol.Verdict;
+import org.offpay.protocol.upload.UploadCodec;
+import org.offpay.protocol.upload.UploadResult;
+
+/** Uploads requests of 4 packets to two fake gateways on loopback. */
+class GatewayClientTest {
+  private static final String HOST = "127.0.0.1";
+  private static final UploadResult DECIDED = new UploadResult.Decided(new byte[Verdict.LENGTH]);
+
+  private record ReceivedRequest(int gateway, int clientPort, int packetCount) {}
+
+  private final List<HttpsServer> servers = new ArrayList<>();
+  private final List<Address> addresses = new ArrayList<>();
+  private final BlockingQueue<ReceivedRequest> received = new LinkedBlockingQueue<>();
+  private volatile IntFunction<UploadResult> resultOfPacket = index -> DECIDED;
+  private SslContext clientTls;
+
+  @BeforeEach
+  void startGateways(@TempDir Path path) throws IOException {
+    ClusterDirectory directory = ClusterDirectory.of(path);
+    ClusterProvisioner.createCluster(
+        directory, new ClusterLayout(List.of(HOST), List.of(HOST), 1, 3));
+    Path credentials = directory.getServerDirectory(ServerId.ofGateway(0));
+    File identity = credentials.resolve(FileNames.TLS_IDENTITY).toFile();
+    File authorities = credentials.resolve(FileNames.TLS_AUTHORITIES).toFile();
+    clientTls = SslContextBuilder.forClient().trustManager(authorities).build();
+    SslContext serverTls =
+        SslContextBuilder.forServer(identity, identity).sslProvider(SslProvider.JDK).build();
+    for (int gateway : new int[] {0, 1}) {
+      HttpsServer server = HttpsServer.create(new Address(HOST, 0).resolve(), 0);
+      server.setHttpsConfigurator(new HttpsConfigurator(((JdkSslContext) serverTls).context()));
+      server.createContext("/", exchange -> answerRequest(gateway, exchange));
+      server.start();
+      servers.add(server);
+      addresses.add(new Address(HOST, server.getAddress().getPort()));
+    }
+  }
+
+  @AfterEach
+  void stopGateways() {
+    servers.forEach(server -> server.stop(0));
+  }
+
+  @Test
+  void sendRequest_pendingPackets_areRetriedAloneOnAnotherGateway() {
+    resultOfPacket = index -> index < 3 ? DECIDED : UploadResult.Undecided.PENDING;
+
+    UploadLog log = sendRequests("'gateway_zipf_exponent': 30", 1);
+
+    assertThat(received).map(ReceivedRequest::packetCount).containsExactly(4, 1);
+    assertThat(IntStream.range(0, 4)).allMatch(log::isAnswered);
+    assertThat(IntStream.range(0, 4).map(log::getGateway)).containsExactly(0, 0, 0, 1);
+  }
+
+  @Test
+  void sendRequest_gatewayDown_failsOver() {
+    servers.get(0).stop(0);
+
+    sendRequests("'gateway_zipf_exponent': 30", 3);
+
+    assertThat(received).map(ReceivedRequest::gateway).containsExactly(1, 1, 1);
+  }
+
+  @Test
+  void sendRequest_requestsPerConnection_limitsReuse() {
+    sendRequests("'gateway_zipf_exponent': 30", 20);
+    assertThat(received.stream().map(ReceivedRequest::clientPort).distinct()).hasSizeLessThan(9);
+    received.clear();
+
+    sendRequests("'gateway_zipf_exponent': 30, 'requests_per_connection': 1", 20);
+    assertThat(received.stream().map(ReceivedRequest::clientPort).distinct())
+        .hasSizeGreaterThan(16);
+  }
+
+  @Test
+  void sendRequest_hangup_deliversTheWholeRequestAndReadsNothing() throws InterruptedException {
+    UploadLog log = sendRequests("'uplink': {'hangup_fraction': 1}", 1);
+
+    assertThat(received.poll(1, TimeUnit.MINUTES).packetCount()).isEqualTo(4);
+    assertThat(log.isAnswered(0)).isFalse();
+    assertThat(log.getDeliveryMicros(0)).isLessThan(HistoryClock.NEVER);
+  }
+
+  @Test
+  void sendRequest_slowLink_throttlesBothDirections() {
+    UploadLog log = sendRequests("'uplink': {'slow_fraction': 1, 'slow_bytes_per_s': 1000}", 1);
+
+    assertThat(log.isAnswered(0)).isTrue();
+    assertThat(log.getDeliveryMicros(0) - log.getStartMicros(0)).isGreaterThan(1_200_000);
+    assertThat(log.getEndMicros(0) - log.getDeliveryMicros(0)).isGreaterThan(300_000);
+  }
+
+  private UploadLog sendRequests(String members, int requestCount) {
+    Workload workload = createWorkload("'packets_per_request': {'min': 4, 'max': 4}, " + members);
+    History history = new SimulatedRun(workload).simulate().history;
+    UploadLog log = history.addUploadLog(history.plan().timedUploads());
+    try (GatewayClient client =
+        new GatewayClient(addresses, clientTls, ConnectionProfile.fromWorkload(workload))) {
+      for (int request = 0; request < requestCount; request++) {
+        UploadOperation.sendRequest(client, history, log, request, HistoryClock.getMicros()).join();
+      }
+    }
+    return log;
+  }
+
+  private void answerRequest(int gateway, HttpExchange exchange) throws IOException {
+    try (exchange) {
+      int packetCount = UploadCodec.decodeRequest(exchange.getRequestBody().readAllBytes()).size();
+      received.add(
+          new ReceivedRequest(gateway, exchange.getRemoteAddress().getPort(), packetCount));
+      byte[] body =
+          UploadCodec.encodeResponse(
+              IntStream.range(0, packetCount).mapToObj(resultOfPacket).toList());
+      exchange.sendResponseHeaders(200, body.length);
+      exchange.getResponseBody().write(body);
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package org.offpay.localcluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import org.offpay.admin.ClusterAdmin;
+import org.offpay.admin.ClusterDirectory;
+import org.offpay.admin.MonitoringClient;
+import org.offpay.admin.Polling;
+import org.offpay.admin.ServerId;
+import org.offpay.admin.provision.MonitoringTokens;
+import org.offpay.cluster.config.Address;
+import org.offpay.consensus.RaftHost;
+import org.offpay.localcluster.process.MachineCapacity;
+import org.offpay.localcluster.process.ServerProcess;
+
+/** The processes of a cluster whose servers all run on this machine. Thread-safe. */
+public final class LocalServers {
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
+
+  private final ClusterDirectory directory;
+  private final String clusterId;
+  private final MachineCapacity capacity;
+  private final boolean warmedUp;
+  private final Map<ServerId, ServerProcess> processes = new TreeMap<>();
+
+  /** Attaches to every running server of {@code directory}, also one removed from the topology. */
+  public LocalServers(ClusterDirectory directory, MachineCapacity capacity, boolean warmedUp)
+      throws IOException {
+    this.directory = directory;
+    this.capacity = capacity;
+    this.warmedUp = warmedUp;
+    clusterId = directory.readConfig().clusterId();
+    try (Stream<Path> entries = Files.list(directory.getPath())) {
+      entries
+          .filter(ServerProcess::hasEverStarted)
+          .map(entry -> ServerId.parse(entry.getFileName().toString()))
+          .forEach(this::getProcess);
+    }
+  }
+
+  public synchronized ServerProcess getProcess(ServerId server) {
+    return processes.computeIfAbsent(server, this::attachProcess);
+  }
+
+  /** Returns every server that has been started on this machine. */
+  public synchronized List<ServerId> listServers() {
+    return List.copyOf(processes.keySet());
+  }
+
+  /** Starts {@code server} unless it is running, and does not wait for it. */
+  public void startServer(ServerId server, List<String> extraJavaOptions) throws IOException {
+    long sameKindCount =
+        directory.listServers().stream().filter(other -> other.kind() == server.kind()).count();
+    List<String> options =
+        new ArrayList<>(capacity.getJavaOptions(server.kind(), (int) sameKindCount));
+    if (!warmedUp) {
+      options.add("-Doffpay.warmUp.maxSeconds=0");
+    }
+    options.addAll(extraJavaOptions);
+    getProcess(server).start(options, capacity.pinnedCpus());
+  }
+
+  /** Starts every server that is not running, and waits until all are ready. */
+  public void startAll() throws IOException {
+    new MonitoringTokens(directory).createTokensIfAbsent();
+    List<ServerId> servers = directory.listServers();
+    for (ServerId server : servers) {
+      startServer(server, List.of());
+    }
+    servers.forEach(this::waitUntilReady);
+  }
+
+  /** Restarts one server at a time, each only while the cluster is healthy. */
+  public void restartAll(ClusterAdmin admin, Consumer<ServerId> restartListener)
+      throws IOException {
+    new MonitoringTokens(directory).createTokensIfAbsent();
+    admin.waitUntilHealthy(READY_TIMEOUT);
+    for (ServerId server : directory.listServers()) {
+      getProcess(server).stop();
+      startServer(server, List.of());
+      waitUntilReady(server);
+      admin.waitUntilHealthy(READY_TIMEOUT);
+      restartListener.accept(server);
+    }
+  }
+
+  /** Waits for the server's {@code /ready} endpoint. Fails at once if any server has crashed. */
+  public void waitUntilReady(ServerId server) {
+    Address address = server.getMonitoringAddress(directory.readTopology());
+    MonitoringClient monitoring = new MonitoringClient(directory);
+    Polling.waitForValue(
+        READY_TIMEOUT,
+        () -> monitoring.findReadinessProblem(address).join(),
+        problem -> {
+          checkNoCrash();
+          return problem.map(text -> server + " is not ready: " + text);
+        });
+  }
+
+  /** Throws if a server has exited by itself, with the end of its log. */
+  public void checkNoCrash() {
+    listProcesses().forEach(ServerProcess::checkNotCrashed);
+  }
+
+  /** Stops the gateways first, so that the nodes can still decide their uploads. */
+  public void stopAll() throws IOException {
+    for (ServerId.Kind kind : List.of(ServerId.Kind.GATEWAY, ServerId.Kind.NODE)) {
+      ServerProcess.stopAll(
+          listServers().stream()
+              .filter(server -> server.kind() == kind)
+              .map(this::getProcess)
+              .toList());
+    }
+  }
+
+  /** Kills every server, and deletes the cluster's keys and data. */
+  public void deleteCluster() throws IOException {
+    for (ServerProcess process : listProcesses()) {
+      process.kill();
+    }
+    RaftHost.deleteRecoveryRecords(clusterId);
+    FileUtils.deleteDirectory(directory.getPath().toFile());
+  }
+
+  private synchronized List<ServerProcess> listProcesses() {
+    return List.copyOf(processes.values());
+  }
+
+  private ServerProcess attachProcess(ServerId server) {
+    try {
+      return new ServerProcess(server, directory.getServerDirectory(server).toRealPath());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

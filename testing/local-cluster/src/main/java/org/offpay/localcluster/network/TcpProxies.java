@@ -1,0 +1,142 @@
+package org.offpay.localcluster.network;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
+import org.offpay.admin.ServerId;
+
+/**
+ * TCP proxies between servers, which partition them without root privileges. A blocked direction is
+ * silent, as when a switch drops packets: no data or end of stream arrives, and what was sent
+ * arrives late once it is unblocked.
+ */
+final class TcpProxies implements AutoCloseable {
+  private final EventLoopGroup eventLoops =
+      new MultiThreadIoEventLoopGroup(
+          Math.max(1, Runtime.getRuntime().availableProcessors() / 8),
+          new DefaultThreadFactory("proxy", true),
+          NioIoHandler.newFactory());
+  private final List<Predicate<Direction>> blockRules = new CopyOnWriteArrayList<>();
+  private final Set<Forwarder> forwarders = ConcurrentHashMap.newKeySet();
+
+  /** Forwards the connections that {@code client} opens to {@code proxyPort} to the server. */
+  void addProxy(ServerId client, ServerId server, int proxyPort, int serverPort) {
+    new ServerBootstrap()
+        .group(eventLoops)
+        .channel(NioServerSocketChannel.class)
+        .childOption(ChannelOption.AUTO_READ, false)
+        .childHandler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel clientChannel) {
+                connectToServer(clientChannel, client, server, serverPort);
+              }
+            })
+        .bind(InetAddress.getLoopbackAddress(), proxyPort)
+        .syncUninterruptibly();
+  }
+
+  /** Blocks the selected directions, and returns once every connection obeys. */
+  Partition blockTraffic(Predicate<Direction> selector) {
+    blockRules.add(selector);
+    applyBlockRules();
+    return () -> {
+      blockRules.remove(selector);
+      applyBlockRules();
+    };
+  }
+
+  private void applyBlockRules() {
+    for (Forwarder forwarder : forwarders) {
+      forwarder.source.eventLoop().submit(forwarder::updateReading).syncUninterruptibly();
+    }
+  }
+
+  @Override
+  public void close() {
+    eventLoops.shutdownGracefully(0, 5, SECONDS).syncUninterruptibly();
+  }
+
+  private void connectToServer(
+      Channel clientChannel, ServerId client, ServerId server, int serverPort) {
+    ChannelFuture connection =
+        new Bootstrap()
+            .group(clientChannel.eventLoop())
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.AUTO_READ, false)
+            .handler(new ChannelInboundHandlerAdapter())
+            .connect(InetAddress.getLoopbackAddress(), serverPort);
+    connection.addListener(
+        result -> {
+          if (result.isSuccess()) {
+            forwardTraffic(clientChannel, connection.channel(), new Direction(client, server));
+            forwardTraffic(connection.channel(), clientChannel, new Direction(server, client));
+          } else {
+            clientChannel.close();
+          }
+        });
+  }
+
+  private void forwardTraffic(Channel source, Channel destination, Direction direction) {
+    Forwarder forwarder = new Forwarder(source, destination, direction);
+    forwarders.add(forwarder);
+    source.pipeline().addLast(forwarder);
+    forwarder.updateReading();
+  }
+
+  /** Copies one direction of a connection. Both channels share one event loop. */
+  private final class Forwarder extends ChannelInboundHandlerAdapter {
+    private final Channel source;
+    private final Channel destination;
+    private final Direction direction;
+
+    Forwarder(Channel source, Channel destination, Direction direction) {
+      this.source = source;
+      this.destination = destination;
+      this.direction = direction;
+    }
+
+    void updateReading() {
+      boolean isBlocked = blockRules.stream().anyMatch(rule -> rule.test(direction));
+      source.config().setAutoRead(destination.isWritable() && !isBlocked);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      destination.writeAndFlush(bytes).addListener(written -> updateReading());
+      updateReading();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      forwarders.remove(this);
+      destination.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable connectionReset) {
+      context.close();
+    }
+  }
+}

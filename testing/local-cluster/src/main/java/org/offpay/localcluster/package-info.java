@@ -1,0 +1,2 @@
+/** Cluster provisioning, local processes and fault injection. */
+package org.offpay.localcluster;

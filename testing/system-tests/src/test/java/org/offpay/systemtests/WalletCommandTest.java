@@ -1,0 +1,217 @@
+package org.offpay.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.offpay.localcluster.LocalClusterOptions;
+import org.offpay.localcluster.network.PortAllocator;
+import org.offpay.localcluster.process.Distribution;
+import org.offpay.systemtests.support.CommandResult;
+import org.offpay.systemtests.support.TestCluster;
+
+/** People at separate terminals use {@code offpay wallet} against a real cluster. */
+class WalletCommandTest {
+  @RegisterExtension final TestCluster test = new TestCluster(new LocalClusterOptions(3, 2));
+
+  @TempDir Path home;
+
+  @AutoClose private final PortAllocator ports = new PortAllocator();
+
+  /** One person's wallet directory. */
+  private record Terminal(Path directory) {
+    CommandResult tryCommand(String... arguments) throws IOException {
+      List<String> command = new ArrayList<>(List.of(arguments));
+      command.add(0, "wallet");
+      command.add("--directory=" + directory);
+      return CommandResult.runOffpay(command.toArray(String[]::new));
+    }
+
+    String runCommand(String... arguments) throws IOException {
+      return tryCommand(arguments).requireSuccess();
+    }
+
+    JsonNode readJson(String subcommand) throws IOException {
+      return new ObjectMapper().readTree(runCommand(subcommand, "--json"));
+    }
+  }
+
+  @Test
+  void wallet_saleRelayedThenRefunded_agreesWithTheBank() throws Exception {
+    Terminal payer = enrolWallet("Payer");
+    Terminal stall = enrolWallet("Stall");
+    Terminal carrier = enrolWallet("Carrier");
+    assertThat(payer.tryCommand("load", "101").requireFailure())
+        .contains("insufficient_funds", "101.00 EUR");
+    assertThat(payer.runCommand("load", "50 eur")).contains("Loaded 50.00 EUR");
+
+    String request = stall.runCommand("request", "12,5");
+    assertThat(payer.tryCommand("pay", request).requireFailure())
+        .contains("--yes", "12.50 EUR to Stall");
+    String reply = payer.runCommand("pay", "--yes", request);
+    assertThat(payer.runCommand("pay", request)).isEqualTo(reply);
+    stall.runCommand("limit", "10");
+    assertThat(stall.tryCommand("accept", reply).requireFailure()).contains("declined", "limit");
+    stall.runCommand("limit", "none");
+    assertThat(payer.runCommand("confirm", stall.runCommand("accept", reply)))
+        .contains("12.50 EUR to Stall: accepted");
+
+    carrier.runCommand("relay", "import", stall.runCommand("relay", "export"));
+    assertThat(carrier.runCommand("sync")).contains("Packets uploaded: 1");
+    assertThat(runContact(carrier, stall)).contains("12.50 EUR", "settled");
+    assertThat(payer.runCommand("sync")).contains("12.50 EUR to Stall: settled");
+
+    assertThat(stall.runCommand("refund", "1", "2")).contains("2.00 EUR of 12.50 EUR");
+    String paymentId = stall.readJson("list").at("/0/payment_id").asText();
+    assertThat(stall.tryCommand("refund", paymentId).requireFailure())
+        .contains("exceed", "12.50 EUR");
+    assertThat(stall.runCommand("refund", paymentId, ".50")).contains("2.50 EUR of 12.50 EUR");
+    assertMoney(payer, 5_250, 3_750);
+    assertMoney(stall, 11_000, 0);
+    test.assertLedgerConsistent();
+  }
+
+  @Test
+  void accept_cheaperOrRepeatedReply_exitsWithFailure() throws IOException {
+    Terminal payer = enrolWallet("Payer");
+    Terminal stall = enrolWallet("Stall");
+    payer.runCommand("load", "50");
+    String cheaperReply = payer.runCommand("pay", "--yes", stall.runCommand("request", "1"));
+    String concurrentReply = payer.runCommand("pay", "--yes", stall.runCommand("request", "2"));
+    stall.runCommand("request", "20");
+
+    CommandResult mismatch = stall.tryCommand("accept", cheaperReply);
+    assertThat(mismatch.requireFailure()).contains("20.00 EUR is not paid", "1.00 EUR");
+    assertThat(payer.runCommand("confirm", mismatch.output()))
+        .contains("1.00 EUR to Stall: accepted");
+    assertThat(stall.runCommand("accept", "--amount=2", "--json", concurrentReply))
+        .contains("\"paid\"");
+    assertThat(stall.tryCommand("accept", "--amount=2", concurrentReply).requireFailure())
+        .contains("already counted");
+  }
+
+  @Test
+  void accept_rejectionCarriedBeforeReply_exitsWithFailure() throws IOException {
+    Terminal payer = enrolWallet("Payer");
+    Terminal stall = enrolWallet("Stall");
+    payer.runCommand("load", "50");
+    Path storeFile = payer.directory().resolve("wallet.db");
+    byte[] backup = Files.readAllBytes(storeFile);
+    payer.runCommand("pay", "--yes", stall.runCommand("request", "1"));
+    payer.runCommand("sync");
+    Files.write(storeFile, backup);
+    String reply = payer.runCommand("pay", "--yes", stall.runCommand("request", "20"));
+    payer.runCommand("sync");
+    stall.runCommand("relay", "import", payer.runCommand("relay", "export"));
+
+    assertThat(stall.tryCommand("accept", reply).requireFailure())
+        .contains("not paid", "serial_conflict");
+  }
+
+  @Test
+  void relayImport_receiptOfDeclinedPayment_settlesIt() throws IOException {
+    Terminal payer = enrolWallet("Payer");
+    Terminal stall = enrolWallet("Stall");
+    payer.runCommand("load", "50");
+    String reply = payer.runCommand("pay", "--yes", stall.runCommand("request", "20"));
+    stall.runCommand("relay", "import", payer.runCommand("relay", "export"));
+    stall.runCommand("limit", "10");
+    assertThat(payer.runCommand("confirm", stall.tryCommand("accept", reply).output()))
+        .contains("declined");
+    stall.runCommand("sync");
+
+    assertThat(payer.runCommand("relay", "import", stall.runCommand("relay", "export")))
+        .contains("20.00 EUR to Stall: settled");
+  }
+
+  @Test
+  void gateways_authorityReplaced_restoresAccessWithoutEnrolment() throws IOException {
+    Terminal stall = enrolWallet("Stall");
+    test.runCommand("tls", "add-authority");
+    test.runCommand("tls", "renew");
+    TestCluster.waitUntilAsserted(
+        () ->
+            assertThat(stall.tryCommand("sync").requireFailure())
+                .contains("untrusted TLS certificate"));
+
+    test.runCommand("wallet", "gateways", "--directory=" + stall.directory());
+
+    stall.runCommand("sync");
+  }
+
+  /** Returns the output of the side that connects. */
+  private String runContact(Terminal listener, Terminal initiator) throws Exception {
+    String address = ports.allocatePorts(1).toString();
+    Process process =
+        Distribution.createProcessBuilder(
+                List.of(
+                    "wallet", "relay", "listen", address, "--directory=" + listener.directory()))
+            .start();
+    try (BufferedReader notices = process.errorReader()) {
+      assertThat(notices.lines().filter(line -> line.startsWith("Listening")).findFirst())
+          .isPresent();
+      String output = initiator.runCommand("relay", "connect", address);
+      assertThat(process.waitFor()).isZero();
+      return output;
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
+  private Terminal enrolWallet(String name) throws IOException {
+    JsonNode registration =
+        new ObjectMapper()
+            .readTree(test.runCommand("bank", "register", name, "--name", name, "--json"));
+    assertThat(registration.get("link").asText())
+        .startsWith("https://")
+        .endsWith("/wallet/#code=" + registration.get("code").asText());
+    test.runCommand(
+        "bank",
+        "deposit",
+        registration.get("wallet").asText(),
+        "100",
+        "--reference",
+        "deposit-" + name);
+    Terminal terminal = new Terminal(home.resolve(name));
+    test.runCommand(
+        "wallet",
+        "enrol",
+        registration.get("code").asText(),
+        "--directory=" + terminal.directory());
+    return terminal;
+  }
+
+  private static void assertMoney(Terminal terminal, long balance, long escrow) throws IOException {
+    JsonNode result = terminal.readJson("balance");
+    assertThat(
+            Stream.of("/bank/balance", "/bank/escrow", "/spendable")
+                .map(pointer -> result.requiredAt(pointer).asLong()))
+        .containsExactly(balance, escrow, escrow);
+    assertThat(
+            terminal.readJson("statement").findValues("balance_change").stream()
+                .mapToLong(JsonNode::asLong)
+                .sum())
+        .isEqualTo(balance);
+    // An owner-only subdirectory protects the files below it.
+    try (Stream<Path> files = Files.walk(terminal.directory(), 1)) {
+      assertThat(files)
+          .allSatisfy(
+              file ->
+                  assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                      .as("%s", file)
+                      .endsWith("------"));
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package org.offpay.systemtests.banking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.offpay.admin.GatewayClients;
+import org.offpay.api.ApiException;
+import org.offpay.api.ErrorCode;
+import org.offpay.api.bank.TransactionRequest;
+import org.offpay.api.policy.Policy;
+import org.offpay.api.policy.VersionedPolicy;
+import org.offpay.client.ApiCall;
+import org.offpay.client.ApiClient;
+import org.offpay.client.BankCalls;
+import org.offpay.client.WalletCalls;
+import org.offpay.localcluster.LocalClusterOptions;
+import org.offpay.localcluster.sample.SamplePayer;
+import org.offpay.localcluster.sample.SamplePayment;
+import org.offpay.localcluster.sample.SampleWallet;
+import org.offpay.protocol.Outcome;
+import org.offpay.protocol.Payment;
+import org.offpay.protocol.SignedPayment;
+import org.offpay.protocol.WalletId;
+import org.offpay.protocol.crypto.PortableCryptoProvider;
+import org.offpay.protocol.crypto.SecretBytes;
+import org.offpay.protocol.crypto.SigningKey;
+import org.offpay.systemtests.support.CommandResult;
+import org.offpay.systemtests.support.TestCluster;
+
+/** One cluster for all tests of a class, with shorthands for its APIs. */
+final class SharedCluster implements BeforeAllCallback, AfterAllCallback {
+  final TestCluster test = new TestCluster(new LocalClusterOptions(3, 2));
+  GatewayClients gateways;
+  ApiClient publicApi;
+
+  @Override
+  public void beforeAll(ExtensionContext context) throws IOException {
+    test.beforeEach(context);
+    gateways = GatewayClients.load(test.getCluster().getDirectory().configFile());
+    publicApi = gateways.createPublicClient().withRetryTimeout(TestCluster.TIMEOUT);
+  }
+
+  @Override
+  public void afterAll(ExtensionContext context) throws IOException {
+    test.afterEach(context);
+  }
+
+  static SigningKey generateKey() {
+    return PortableCryptoProvider.INSTANCE.importP256Key(SecretBytes.generate(new SecureRandom()));
+  }
+
+  static void assertRefused(ErrorCode expected, ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .isInstanceOf(ApiException.class)
+        .hasMessageStartingWith(expected.getWireName() + ":");
+  }
+
+  <R> R callBank(ApiCall<R> call) throws IOException {
+    return test.getBank().getBankApi().execute(call);
+  }
+
+  <R> R callWallet(SampleWallet wallet, Function<WalletCalls, ApiCall<R>> call) throws IOException {
+    return publicApi.execute(call.apply(createCalls(wallet.id(), wallet.key())));
+  }
+
+  WalletCalls createCalls(WalletId wallet, SigningKey key) {
+    return new WalletCalls(gateways.bankId(), wallet, key, System.currentTimeMillis());
+  }
+
+  SampleWallet createFundedWallet(int shard, long amount) throws IOException {
+    SampleWallet wallet = test.createWallet(shard);
+    callBank(BankCalls.depositFunds(TransactionRequest.of(wallet.id(), amount, "funding")));
+    return wallet;
+  }
+
+  long readBalance(SampleWallet wallet) throws IOException {
+    return test.getBank().readBalance(wallet).balance();
+  }
+
+  Payment settlePayment(SamplePayer payer, int serialIndex, SampleWallet payee, long amount)
+      throws IOException {
+    return uploadPayment(payer, serialIndex, payee, amount, Outcome.SETTLED).payment();
+  }
+
+  SignedPayment uploadPayment(
+      SamplePayer payer, int serialIndex, SampleWallet payee, long amount, Outcome expected)
+      throws IOException {
+    SamplePayment payment = payer.createPayment(serialIndex, payee, amount);
+    assertThat(test.uploadPayment(payment).outcome()).isEqualTo(expected);
+    return payment.body().sign(payer.bankId(), payer.wallet().key());
+  }
+
+  void changePolicy(UnaryOperator<Policy> change) throws IOException {
+    VersionedPolicy current = callBank(BankCalls.getPolicy());
+    callBank(BankCalls.updatePolicy(current.version(), change.apply(current.policy())));
+  }
+
+  /** Runs {@code offpay} with the words of {@code command}, then {@code arguments}. */
+  CommandResult runOffpay(String command, Object... arguments) throws IOException {
+    return test.tryCommand(
+        Stream.concat(
+                Arrays.stream(command.split(" ")), Arrays.stream(arguments).map(String::valueOf))
+            .toArray(String[]::new));
+  }
+
+  JsonNode runOffpayJson(String command, Object... arguments) throws IOException {
+    return new ObjectMapper().readTree(runOffpay(command + " --json", arguments).requireSuccess());
+  }
+}

@@ -1,0 +1,96 @@
+package org.offpay.systemtests.compatibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.offpay.systemtests.support.TestCluster.waitUntilAsserted;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.offpay.api.wallet.Consistency;
+import org.offpay.client.BankCalls;
+import org.offpay.localcluster.LocalCluster;
+import org.offpay.localcluster.sample.SampleBank;
+import org.offpay.protocol.WalletId;
+import org.offpay.systemtests.support.CommandResult;
+
+/** Opens the files that each release wrote. */
+class CompatibilityTest {
+  @TempDir private Path root;
+
+  static List<Path> listArchives() throws IOException {
+    try (Stream<Path> files = Files.list(Fixture.ARCHIVE_DIRECTORY)) {
+      return files.filter(file -> file.toString().endsWith(".zip")).sorted().toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listArchives")
+  void start_releasedCluster_repeatsItsAnswersAndSettlesUndecidedPayments(Path archive)
+      throws IOException {
+    Fixture fixture = Fixture.extractArchive(archive, root);
+    Fixture.Expectations expected = fixture.readExpectations();
+
+    try (LocalCluster cluster = fixture.startCluster();
+        SampleBank bank = new SampleBank(cluster.getDirectory())) {
+      waitUntilAsserted(
+          () ->
+              assertThat(readBalance(bank, expected.spooled().payee()))
+                  .isEqualTo(expected.spooled().amount()));
+      expected.atShutdown().assertRepeated(bank);
+      checkWallets(fixture, bank, expected.carried());
+      assertAuditPasses(cluster);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listArchives")
+  void restore_releasedBackup_repeatsItsAnswers(Path archive) throws IOException {
+    Fixture fixture = Fixture.extractArchive(archive, root);
+
+    try (LocalCluster cluster = fixture.restoreBackup(fixture.getCluster().getOfflineDirectory());
+        SampleBank bank = new SampleBank(cluster.getDirectory())) {
+      fixture.readExpectations().atBackup().assertRepeated(bank);
+      assertAuditPasses(cluster);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listArchives")
+  void decode_releasedShardMessages_returnsTheSameValues(Path archive) throws IOException {
+    assertThat(Fixture.extractArchive(archive, root).readExpectations().shardExchanges())
+        .isNotEmpty()
+        .allSatisfy(ShardExchange::assertDecodable);
+  }
+
+  private static void checkWallets(Fixture fixture, SampleBank bank, Fixture.Credit carried)
+      throws IOException {
+    assertThat(readBalance(bank, carried.payee())).isZero();
+    // The carrier's store must open, but drops the packet with age. The seller keeps hers.
+    fixture.runWalletCommand("carrier", "sync");
+    assertThat(fixture.runWalletCommand("seller", "sync")).contains("settled");
+    assertThat(readBalance(bank, carried.payee())).isEqualTo(carried.amount());
+
+    // This settles only if the buyer's store kept its allowance and its next serial.
+    fixture.runWalletCommand(
+        "buyer", "pay", "--yes", fixture.runWalletCommand("seller", "request", "0.01"));
+    fixture.runWalletCommand("buyer", "sync");
+    assertThat(readBalance(bank, carried.payee())).isEqualTo(carried.amount() + 1);
+  }
+
+  private static long readBalance(SampleBank bank, WalletId wallet) throws IOException {
+    return bank.getBankApi()
+        .execute(BankCalls.getWallet(wallet, Consistency.STRONG))
+        .funds()
+        .balance();
+  }
+
+  private static void assertAuditPasses(LocalCluster cluster) throws IOException {
+    CommandResult.runOffpay("audit", "--full", "--cluster=" + cluster.getDirectory().getPath())
+        .requireSuccess();
+  }
+}

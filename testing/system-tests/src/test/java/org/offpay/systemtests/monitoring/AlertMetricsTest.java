@@ -1,0 +1,76 @@
+package org.offpay.systemtests.monitoring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.offpay.systemtests.support.TestCluster.waitUntilAsserted;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.offpay.admin.MonitoringClient;
+import org.offpay.admin.ServerId;
+import org.offpay.admin.provision.CertificateAuthority;
+import org.offpay.api.snapshot.AuditResult;
+import org.offpay.client.BankCalls;
+import org.offpay.cluster.config.Topology;
+import org.offpay.localcluster.LocalClusterOptions;
+import org.offpay.systemtests.support.TestCluster;
+
+class AlertMetricsTest {
+  private static final Path RULES_FILE =
+      Path.of(System.getProperty("offpay.home"), "share/prometheus/alerts.yml");
+  private static final ServerId GATEWAY = ServerId.ofGateway(0);
+  private static final ServerId NODE = ServerId.ofNode(0);
+
+  @RegisterExtension final TestCluster test = new TestCluster(new LocalClusterOptions(1, 1));
+
+  @Test
+  void scrape_newCluster_exportsEveryMetricOfTheRules() throws IOException {
+    String metrics = fetchMetrics(NODE) + fetchMetrics(GATEWAY);
+
+    assertThat(Pattern.compile("offpay_\\w+").matcher(Files.readString(RULES_FILE)).results())
+        .isNotEmpty()
+        .allSatisfy(
+            name -> assertThat(metrics).containsPattern("(?m)^" + name.group() + "(\\{.*})? \\d"));
+    assertThat(MonitoringClient.sumSeries(fetchMetrics(GATEWAY), "offpay_disk_free_bytes"))
+        .isPositive();
+    assertThat(
+            new CertificateAuthority(test.getCluster().getDirectory().getPath()).listCertificates())
+        .filteredOn(certificate -> certificate.identity().equals(NODE.toIdentity()))
+        .extracting(certificate -> certificate.expiresAtMillis() / 1000.0)
+        .containsExactly(
+            MonitoringClient.sumSeries(
+                fetchMetrics(NODE), "offpay_tls_certificate_expiry_timestamp_seconds"));
+  }
+
+  @Test
+  void scrape_failedFullAudit_reportsItUntilAFullAuditPasses() throws IOException {
+    AuditResult failure = AuditResult.of(AuditResult.Scope.FULL, test.getBank().takeSnapshot(), 3);
+    test.getBank().getBankApi().execute(BankCalls.recordAudit(failure));
+    test.runCommand("audit");
+    test.getCluster().wipeDisk(GATEWAY);
+    test.getCluster().getServers().startAll();
+
+    waitUntilAsserted(
+        () ->
+            assertThat(fetchMetrics(GATEWAY))
+                .contains(
+                    "offpay_audit_violations{scope=\"full\"} 3.0",
+                    "offpay_audit_violations{scope=\"totals\"} 0.0"));
+
+    test.runCommand("audit", "--full");
+    assertThat(fetchMetrics(GATEWAY)).contains("offpay_audit_violations{scope=\"full\"} 0.0");
+  }
+
+  private String fetchMetrics(ServerId server) {
+    Topology topology = test.getCluster().getDirectory().readTopology();
+    return test.getCluster()
+        .getAdmin()
+        .getMonitoring()
+        .fetchMetrics(server.getMonitoringAddress(topology))
+        .join()
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,120 @@
+package org.offpay.systemtests.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.offpay.admin.ServerId;
+import org.offpay.admin.backup.BackupManifest;
+import org.offpay.admin.backup.BackupRestorer;
+import org.offpay.admin.provision.ClusterLayout;
+import org.offpay.api.snapshot.Snapshot;
+import org.offpay.localcluster.LocalCluster;
+import org.offpay.localcluster.LocalClusterOptions;
+import org.offpay.localcluster.network.PortAllocator;
+import org.offpay.localcluster.sample.SampleBank;
+import org.offpay.localcluster.sample.SamplePayer;
+import org.offpay.localcluster.sample.SamplePayment;
+import org.offpay.localcluster.sample.SampleWallet;
+import org.offpay.node.NodeServer;
+import org.offpay.protocol.Outcome;
+import org.offpay.protocol.Verdict;
+import org.offpay.systemtests.support.CheckedLoad;
+import org.offpay.systemtests.support.CommandResult;
+import org.offpay.systemtests.support.TestCluster;
+
+class BackupTest {
+  @RegisterExtension final TestCluster test = new TestCluster(new LocalClusterOptions(3, 1));
+  @AutoClose private final PortAllocator ports = new PortAllocator();
+  @TempDir private Path root;
+
+  @Test
+  void restore_backupTakenUnderLoad_balancesAndReturnsTheSameReceipts() throws Exception {
+    Path backup = root.resolve("backup");
+    Path offlineDirectory = test.getCluster().getDirectory().getOfflineDirectory();
+    SamplePayer payer = test.createPayer(1);
+    SampleWallet payee = test.createWallet(2);
+    // Both store a cluster document, which must not carry over to the new cluster.
+    test.runCommand("keys", "rotate", "signing");
+    test.runCommand("topology", "add-shards", "--total=4");
+    SamplePayment beforeBackup = payer.createPayment(0, payee, 100);
+    SamplePayment afterBackup = payer.createPayment(1, payee, 20);
+    AtomicReference<Verdict> receipt = new AtomicReference<>();
+    CheckedLoad.runWithLoad(
+        test.getCluster(),
+        10,
+        () -> {
+          receipt.set(test.settlePayment(beforeBackup));
+          test.runCommand("backup", "create", backup.toString());
+          test.settlePayment(afterBackup);
+        });
+    SamplePayment underLaterAllowance = test.createPayer(1).createPayment(0, payee, 3);
+    test.getCluster().getServers().stopAll();
+
+    BackupRestorer restorer =
+        new BackupRestorer(backup, offlineDirectory, NodeServer::restoreReplica);
+    try (LocalCluster restored =
+            LocalCluster.start(
+                new LocalClusterOptions(4, 1),
+                (directory, layout) ->
+                    runRestore(backup, directory.getPath(), layout).requireSuccess());
+        SampleBank bank = new SampleBank(restored.getDirectory())) {
+      Snapshot snapshot = bank.takeSnapshot();
+      assertThat(snapshot.balanceTotal()).isEqualTo(restorer.getManifest().totals().balanceTotal());
+      assertThat(snapshot.escrowTotal()).isEqualTo(restorer.getManifest().totals().escrowTotal());
+      assertThat(bank.readBalance(payee).balance()).isEqualTo(100);
+
+      List<Verdict> verdicts =
+          bank.uploadUntilDecided(
+              0,
+              List.of(beforeBackup.packet(), afterBackup.packet(), underLaterAllowance.packet()));
+
+      assertThat(verdicts.get(0)).isEqualTo(receipt.get());
+      assertThat(verdicts)
+          .extracting(Verdict::outcome)
+          .containsExactly(Outcome.SETTLED, Outcome.SETTLED, Outcome.FORGED);
+      assertThat(bank.readBalance(payee).balance()).isEqualTo(120);
+      // The backup is not in the log, so a replica that loses its disk needs a snapshot.
+      restored.wipeDisk(ServerId.ofNode(1));
+      restored.startServer(ServerId.ofNode(1));
+      restored.waitUntilCaughtUp(ServerId.ofNode(1));
+      CommandResult.runOffpay("audit", "--full", "--cluster=" + restored.getDirectory().getPath())
+          .requireSuccess();
+    }
+    assertDamageIsDetected(backup, restorer.getManifest());
+  }
+
+  private void assertDamageIsDetected(Path backup, BackupManifest manifest) throws IOException {
+    Path file = backup.resolve("shard-1").resolve(manifest.shards().get(1).files().get(0).name());
+    byte[] content = Files.readAllBytes(file);
+    content[0] ^= 1;
+    Files.write(file, content);
+    Path directory = root.resolve("damaged");
+
+    String errors =
+        runRestore(backup, directory, new LocalClusterOptions(3, 1).createLayout(ports))
+            .requireFailure();
+
+    assertThat(errors).contains(file + " is damaged");
+    assertThat(directory).doesNotExist();
+  }
+
+  private CommandResult runRestore(Path backup, Path directory, ClusterLayout layout)
+      throws IOException {
+    return CommandResult.runOffpay(
+        "backup",
+        "restore",
+        backup.toString(),
+        "--offline-keys=" + test.getCluster().getDirectory().getOfflineDirectory(),
+        "--directory=" + directory,
+        "--nodes=" + String.join(",", layout.nodeSpecs()),
+        "--gateways=" + String.join(",", layout.gatewaySpecs()));
+  }
+}

@@ -1,0 +1,72 @@
+package org.offpay.systemtests.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.offpay.admin.ClusterDirectory;
+import org.offpay.admin.provision.ClusterLayout;
+import org.offpay.api.wallet.AllowanceRequest;
+import org.offpay.localcluster.network.PortAllocator;
+import org.offpay.localcluster.sample.SampleBank;
+import org.offpay.localcluster.sample.SampleWallet;
+import org.offpay.systemtests.support.CommandResult;
+
+class ClusterCommandTest {
+  @TempDir private Path root;
+
+  @Test
+  void cluster_onlyNodeReplacedThenRestartedAndStopped_keepsTheLedger() throws IOException {
+    ClusterDirectory directory = ClusterDirectory.of(root.resolve("my cluster"));
+    String option = "--directory=" + directory.getPath();
+    try {
+      assertThat(
+              CommandResult.runOffpay("cluster", "up", option, "--nodes=1", "--gateways=1")
+                  .requireSuccess())
+          .contains("The cluster is healthy.");
+      try (SampleBank bank = new SampleBank(directory)) {
+        SampleWallet wallet =
+            bank.createPayer(bank.createWallet("Alice"), 500, AllowanceRequest.of(200)).wallet();
+
+        replaceOnlyNode(directory);
+        assertThat(bank.readBalance(wallet).balance()).isEqualTo(300);
+        CommandResult.runOffpay("cluster", "restart", option).requireSuccess();
+        CommandResult.runOffpay("cluster", "down", option).requireSuccess();
+        assertThat(CommandResult.runOffpay("status", "--cluster=" + directory.getPath()).output())
+            .contains("node-1: no response", "gateway-0: no response");
+        assertThat(CommandResult.runOffpay("cluster", "up", option, "--nodes=3").requireFailure())
+            .contains("the existing cluster has 1");
+        CommandResult.runOffpay("cluster", "up", option).requireSuccess();
+
+        assertThat(bank.readBalance(wallet).balance()).isEqualTo(300);
+      }
+    } finally {
+      CommandResult.runOffpay("cluster", "down", option, "--delete");
+    }
+    assertThat(directory.getPath()).doesNotExist();
+  }
+
+  @Test
+  void clusterDown_directoryOfAClusterOnOtherHosts_deletesNothing() throws IOException {
+    String option = "--directory=" + root;
+    CommandResult.runOffpay("init", option, "--nodes=a,b,c", "--gateways=d").requireSuccess();
+
+    assertThat(CommandResult.runOffpay("cluster", "down", option, "--delete").requireFailure())
+        .contains("never started");
+    assertThat(root.resolve("offline")).isNotEmptyDirectory();
+  }
+
+  /** The old and the new replica set have no member in common. */
+  private static void replaceOnlyNode(ClusterDirectory directory) throws IOException {
+    String option = "--cluster=" + directory.getPath();
+    try (PortAllocator ports = new PortAllocator()) {
+      String address = ports.allocatePorts(ClusterLayout.NODE_PORT_COUNT).toString();
+      CommandResult.runOffpay("topology", "add-node", address, option).requireSuccess();
+      CommandResult.runOffpay("cluster", "up", "--directory=" + directory.getPath())
+          .requireSuccess();
+    }
+    CommandResult.runOffpay("topology", "remove", "node-0", option).requireSuccess();
+  }
+}

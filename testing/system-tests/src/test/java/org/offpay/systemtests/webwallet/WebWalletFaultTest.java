@@ -1,0 +1,178 @@
+package org.offpay.systemtests.webwallet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.microsoft.playwright.Dialog;
+import com.microsoft.playwright.Route;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.offpay.localcluster.LocalClusterOptions;
+import org.offpay.systemtests.support.TestBrowser;
+import org.offpay.systemtests.support.TestCluster;
+
+/** The web wallet with concurrent tabs, lost answers, wrong codes and changes at the bank. */
+class WebWalletFaultTest {
+  /** Delays each signature, so that two tabs that pay without isolation read the same serial. */
+  private static final String CLICK_ON_BROADCAST =
+      """
+      button => {
+        const sign = SubtleCrypto.prototype.sign.bind(crypto.subtle);
+        crypto.subtle.sign = (...parameters) =>
+          new Promise(resolve => setTimeout(resolve, 500)).then(() => sign(...parameters));
+        window.trigger = new BroadcastChannel("trigger");
+        trigger.addEventListener("message", () => button.click(), { once: true });
+      }
+      """;
+
+  @RegisterExtension final TestCluster test = new TestCluster(new LocalClusterOptions(1, 1));
+  @RegisterExtension final TestBrowser browser = new TestBrowser();
+  @RegisterExtension final Phones phones = new Phones(test, browser);
+
+  @Test
+  void pay_inTwoTabsAtOnce_usesEachSerialAndRequestOnce() throws IOException {
+    WalletTab firstTab = phones.enrolPayer("Customer");
+    WalletTab seller = phones.enrolWallet("Seller", 0);
+    phones.disconnectAndReload(firstTab);
+    List<WalletTab> tabs = List.of(firstTab, firstTab.duplicateTab());
+
+    List<String> replies = payAtOnce(tabs, seller.createRequest("2"), seller.createRequest("2"));
+    String sharedRequest = seller.createRequest("2");
+    List<String> sharedReplies = payAtOnce(tabs, sharedRequest, sharedRequest);
+
+    assertThat(sharedReplies.get(1)).isEqualTo(sharedReplies.get(0));
+    assertThat(
+            queryDatabase(
+                firstTab,
+                "(await database.getAll('payments')).map(record => record.payment.serial).sort()"))
+        .isEqualTo(List.of(0, 1, 2));
+    assertThat(
+            queryDatabase(
+                firstTab, "(await database.get('settings', 'walletKey')).privateKey.extractable"))
+        .isEqualTo(false);
+    tabs.forEach(tab -> tab.assertShows("Ready to spend €44.00"));
+    firstTab.tapButtons("Carry", "Show payments");
+    seller.tapButtons("Scan");
+    seller.scanUntilShown(firstTab, "2 codes read");
+    seller.assertShows("3 new payments");
+    seller.tapButtons("Done");
+    for (String reply : List.of(replies.get(0), replies.get(1), sharedReplies.get(0))) {
+      seller.submitCode(reply, "Accepted €2.00");
+    }
+    seller.assertShows("Settled today €6.00");
+    phones.assertLedger("Customer", 50_00, 44_00);
+  }
+
+  @Test
+  void load_withWrongClockAndLostAnswer_movesTheMoneyOnce() throws IOException {
+    WalletTab customer = phones.enrolWallet("Customer", 100_00);
+    customer
+        .page()
+        .clock()
+        .setSystemTime(System.currentTimeMillis() + Duration.ofDays(400).toMillis());
+    customer.loadMoney("101");
+    customer.assertShows("Your bank balance does not cover that amount");
+    customer.saveScreenshot("error");
+    customer.tapButtons("Back");
+
+    customer.page().context().route("**/allowances", WebWalletFaultTest::dropAnswer);
+    customer.loadMoney("30");
+    customer.assertShows("The bank cannot be reached");
+    phones.assertLedger("Customer", 70_00, 30_00);
+    customer.tapButtons("Back");
+    customer.assertShows("Your last load finishes when you have signal", "Ready to spend €0.00");
+    phones.disconnectAndReload(customer);
+    customer.page().context().unrouteAll();
+    phones.reconnectPhone(customer);
+
+    customer.assertShows("Ready to spend €30.00");
+    phones.assertLedger("Customer", 70_00, 30_00);
+  }
+
+  @Test
+  void scan_duringASale_showsAcceptedOnlyForNewMoneyOfThePrice() throws IOException {
+    String sellerName = "<img src=x> & WWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWW";
+    WalletTab customer = phones.enrolPayer("Customer");
+    WalletTab seller = phones.enrolWallet(sellerName, 0);
+    phones.disconnectAndReload(customer);
+    customer.submitCode(seller.createRequest("60"), "This costs €60.00, but you have €50.00");
+    String earlierReply = customer.payRequest(seller.createRequest("1"), "€1.00");
+    String fullPriceReply = customer.payRequest(seller.createRequest("20"), "€20.00");
+    customer.assertShows(sellerName);
+    customer.saveScreenshot("long-name");
+
+    seller.requestPayment("20");
+    seller.tapButtons("Scan their payment");
+    seller.pasteCode("a menu");
+    seller.assertShows("This is not a valid offpay code");
+    seller.pasteCode(customer.createRequest("20"));
+    seller.assertShows("This code asks you for money");
+    seller.pasteCode(earlierReply);
+    seller.assertShows("Different sale €1.00", "€20.00 is still due");
+    seller.saveScreenshot("different-sale");
+    seller.tapButtons("Back to this sale", "Scan their payment");
+    seller.pasteCode(earlierReply);
+    seller.assertShows("Already counted €1.00");
+    seller.tapButtons("Back to this sale", "Scan their payment");
+    seller.pasteCode(fullPriceReply);
+    seller.assertShows("Accepted €20.00");
+  }
+
+  @Test
+  void wallet_afterKeyRevocationAndReenrolment_spendsOnlyWhatIsSafe() throws IOException {
+    WalletTab customer = phones.enrolPayer("Customer");
+    WalletTab seller = phones.enrolWallet("Seller", 0);
+    String oldRequest = seller.createRequest("5");
+    test.runCommand("keys", "rotate", "signing", "sealing");
+    test.runCommand("keys", "revoke", "signing", "1");
+    test.runCommand("keys", "revoke", "sealing", "1");
+    TestCluster.waitUntilAsserted(
+        () -> {
+          customer.page().locator(".connectivity").tap();
+          seller.page().locator(".connectivity").tap();
+          String keyId = "(await database.get('settings', 'account')).certificate.signingKeyId";
+          assertThat(List.of(queryDatabase(customer, keyId), queryDatabase(seller, keyId)))
+              .containsOnly(2);
+        });
+
+    customer.submitCode(oldRequest, "invalid signature");
+    seller.submitCode(customer.payRequest(seller.createRequest("5"), "€5.00"), "Accepted €5.00");
+    customer.assertShows("Settled today €5.00");
+
+    customer.page().onceDialog(Dialog::accept);
+    customer.tapButtons("Wallet");
+    customer.assertShows("€45.00 left", "199 more payments");
+    customer.saveScreenshot("account");
+    customer.tapButtons("Remove wallet from this phone");
+    customer.page().getByLabel("Paste your enrolment link").fill(phones.createCode("Customer", 0));
+    customer.page().keyboard().press("Enter");
+    customer.assertShows("€45.00 returns to your bank balance", "Ready to spend €0.00");
+  }
+
+  private static List<String> payAtOnce(List<WalletTab> tabs, String... requests) {
+    for (int index = 0; index < tabs.size(); index++) {
+      WalletTab tab = tabs.get(index);
+      tab.tapButtons("Scan");
+      tab.pasteCode(requests[index]);
+      tab.findButton("Pay €2.00").evaluate(CLICK_ON_BROADCAST);
+    }
+    tabs.get(0).page().evaluate("new BroadcastChannel('trigger').postMessage(null)");
+    List<String> replies = tabs.stream().map(WalletTab::copyCode).toList();
+    tabs.forEach(tab -> tab.tapButtons("Done"));
+    return replies;
+  }
+
+  private static Object queryDatabase(WalletTab tab, String expression) {
+    return tab.page()
+        .evaluate(
+            "import('/wallet/lib/idb/build/index.js').then(idb => idb.openDB('offpay-wallet'))"
+                + (".then(async database => " + expression + ")"));
+  }
+
+  private static void dropAnswer(Route route) {
+    route.fetch();
+    route.abort();
+  }
+}
