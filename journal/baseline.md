@@ -28,7 +28,7 @@ What these runs showed:
 
 ## Against the goals
 
-cbc2bc3 was timed against the baseline, and 482ce0f against PostgreSQL; `docs/performance.md` has the figures.
+cbc2bc3 was timed against the baseline, and 482ce0f against PostgreSQL; `docs/operation/performance.md` has the figures.
 
 - **1.4 times the roofline: missed, at 1.58 to 1.83.** The gateways alone take 1.3 to 1.4, nearly all in the crypto calls
   ([crypto-providers.md](crypto-providers.md)). Nodes take 31 to 45 us against 13 at saturation, so what is left to gain is

@@ -9,7 +9,7 @@ on purpose. This is not user research: no person took part.
 | Role | What was tried |
 |---|---|
 | Seller | Enrol, sell, relay through a third wallet, refund and read a statement with `offpay wallet`. Mistakes: a used and a truncated code, no allowance, the wrong message, another seller's reply, amounts above each limit. |
-| App developer | The snippets of `docs/wallet.md` and `docs/relay.md` as one program, with only the phone libraries on the class path. |
+| App developer | The snippets of `docs/phones/wallet.md` and `docs/phones/relay.md` as one program, with only the phone libraries on the class path. |
 | Operator | 5 replicas in 3 zones. With two nodes killed: settlement and a backup. Then: replace a node, admit an auditor, rotate and revoke a signing key, renew all certificates, replace a wallet's key, and restore the backup on one node. |
 
 No step gave a wrong balance or receipt, and the program compiled and settled its payment at the first attempt.

@@ -32,7 +32,7 @@ phones' offline checks, key rotation, wrong clocks, overload, membership changes
 
 ## Campaign
 
-`docs/testing.md` describes the tools. All runs were on a shared 32-core machine at a load average of 40 to 190.
+`docs/internals/testing.md` describes the tools. All runs were on a shared 32-core machine at a load average of 40 to 190.
 Seeds 1 to 8 ran on 8d91a0b and seeds 9 to 11 on 007aa30.
 
 | Faults | kill | pause | partition | wipe | rollback |
@@ -81,8 +81,8 @@ deliver buffered bytes when it heals. With the nodes killed instead, the packet 
 2. **P2's limit was stated too narrowly.** A gateway that was cut off answered `pending` 5.7 s before the upload deadline.
    Reconnected or restarted after the deadline, it got `expired`. A gateway wiped after `pending` lost the packet, which
    settled when uploaded again. No money was wrong. The behaviour remains: a shard cannot know what an absent gateway
-   holds, and waiting for it would let one dead gateway hold all escrow. `docs/promises.md` now states the limit.
-3. **`docs/fraud.md` said that proofs are deleted.** They are kept. The page is corrected.
+   holds, and waiting for it would let one dead gateway hold all escrow. `docs/concepts/promises.md` now states the limit.
+3. **`docs/integration/fraud.md` said that proofs are deleted.** They are kept. The page is corrected.
 4. **The benchmark wrote no report or history when its load gave up**, and omitted the reads that verify hang-ups. Both
    are fixed.
 5. **A node warmed up for an unbounded time before it started its replicas**, which lengthened every outage. It does so

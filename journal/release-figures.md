@@ -1,6 +1,6 @@
 # Figures of earlier versions
 
-The current figures are in [performance](../docs/performance.md). These are the ones of 0.1.0, on dedicated 32-core machines.
+The current figures are in [performance](../docs/operation/performance.md). These are the ones of 0.1.0, on dedicated 32-core machines.
 
 ## New payments per server core
 
@@ -90,7 +90,7 @@ the host withheld CPU.
 The two slower runs at 120,000/s had one slow second. At a shard's 300,000th payment after a Raft snapshot its index arrays grow,
 which takes hundreds of milliseconds on a virtual machine that is slow to provide new memory.
 
-Latency under load is mostly deliberate: the [dispatch period](../docs/internal-rpc.md#dispatch-period) fills batches, which saves CPU.
+Latency under load is mostly deliberate: the [dispatch period](../docs/internals/internal-rpc.md#dispatch-period) fills batches, which saves CPU.
 With 42 servers on one machine, their JIT compilers saturate it in the first second.
 
 ### Settlement tier against PostgreSQL

@@ -3,7 +3,7 @@
 ## Problem
 
 A replica with an empty or old disk can elect a leader that lacks committed entries. The protocol against that is in
-`docs/replication.md`. These decisions came up while it was fitted to SOFAJRaft, compaction and membership changes.
+`docs/internals/replication.md`. These decisions came up while it was fitted to SOFAJRaft, compaction and membership changes.
 
 | Question | Rejected | Chosen |
 |---|---|---|

@@ -11,7 +11,7 @@ that, but each phone then pays for every payment that it can reach, which cannot
 ## Options
 
 `offpay simulate` against a real cluster, seed 1, no misbehaving relays: a festival of 2,000 phones for a day (3,634 payments), the
-SFHH conference trace (968) and the InVS15 office trace (4,259). Columns are as in docs/relay.md. Every run passed its audit.
+SFHH conference trace (968) and the InVS15 office trace (4,259). Columns are as in docs/phones/relay.md. Every run passed its audit.
 
 | Schedule | Routing | Decided | To settle, p50 / p90 | Known | To know, p50 | Radio kB, mean / max | Copies |
 |---|---|---|---|---|---|---|---|

@@ -1,6 +1,6 @@
 # The web wallet
 
-Goal: a wallet for any phone that needs only a JDK to build. It was written from `docs/protocol.md`, `docs/api.md` and the test
+Goal: a wallet for any phone that needs only a JDK to build. It was written from `docs/integration/protocol.md`, `docs/integration/api.md` and the test
 vectors, without opening the Java protocol or wallet sources, so that it would also test the document. Figures are from a shared
 32-core machine at a load average of about 55.
 

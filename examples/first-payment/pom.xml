@@ -5,7 +5,7 @@
   <groupId>example</groupId>
   <artifactId>first-payment</artifactId>
   <version>1</version>
-  <description>A separate project that embeds the wallet library. See docs/release.md.</description>
+  <description>A separate project that embeds the wallet library. See docs/operation/release.md.</description>
 
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>

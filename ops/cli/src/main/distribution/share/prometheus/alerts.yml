@@ -1,4 +1,4 @@
-# Prometheus alert rules for one cluster that is scraped as the job "offpay". See docs/monitoring.md.
+# Prometheus alert rules for one cluster that is scraped as the job "offpay". See docs/operation/monitoring.md.
 groups:
   - name: offpay
     rules:

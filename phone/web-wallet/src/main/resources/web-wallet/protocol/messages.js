@@ -1,4 +1,4 @@
-/** The message tables of docs/protocol.md. */
+/** The message tables of docs/integration/protocol.md. */
 
 import {
   defineBytes,

@@ -14,7 +14,7 @@ import org.offpay.protocol.peer.PeerText;
 
 /** Pins every wire format to the vectors that other implementations test against. */
 class TestVectorsTest {
-  private static final Path VECTORS_FILE = Path.of("../../docs/protocol-vectors.txt");
+  private static final Path VECTORS_FILE = Path.of("../../docs/integration/protocol-vectors.txt");
 
   @Test
   void encode_documentedInputs_equalsCommittedVectors() throws IOException {

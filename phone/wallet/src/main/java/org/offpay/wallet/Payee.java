@@ -131,7 +131,7 @@ final class Payee {
     return Schema.PAYMENTS.get(rows, paymentId).verdict();
   }
 
-  /** The table "The payee accepts" of docs/protocol.md, after its first row. */
+  /** The table "The payee accepts" of docs/integration/protocol.md, after its first row. */
   private AcceptanceStatus decideAcceptance(PaymentProof proof) {
     Payment payment = proof.payment().payment();
     Allowance allowance = proof.allowance().allowance();

@@ -16,7 +16,7 @@ import org.offpay.protocol.peer.PaymentReply;
 import org.offpay.protocol.peer.PaymentRequest;
 import org.offpay.wallet.store.SqliteWalletStore;
 
-/** Checks the size of an exchange, and prints the CPU time that docs/wallet.md quotes. */
+/** Checks the size of an exchange, and prints the CPU time that docs/phones/wallet.md quotes. */
 class ExchangeCostTest extends TwoPhoneFixture {
   private static final int EXCHANGE_COUNT = 200;
 

@@ -3,7 +3,7 @@ package org.offpay.ledger;
 import org.offpay.ledger.api.Decision;
 
 /**
- * A payment in a log entry of format 2, about half as long as the signed one. See docs/ledger.md
+ * A payment in a log entry of format 2, about half as long as the signed one. See docs/concepts/ledger.md
  * for the fields, and journal/settlement-tier.md for the reason.
  *
  * <p>It starts with a varint whose lowest bit says that the allowance id and the payer key are

@@ -27,7 +27,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
-/** Runs a workload in one of the modes of docs/benchmark.md. */
+/** Runs a workload in one of the modes of docs/internals/benchmark.md. */
 @Command(
     name = "bench",
     description = "Run a workload, check every answer, and report throughput and latency.",

@@ -4,7 +4,7 @@ import org.offpay.protocol.Verdict;
 import org.offpay.protocol.keys.KeyCertificate;
 import org.offpay.protocol.keys.KeyRevocation;
 
-/** A message between two relays. docs/relay.md specifies the encodings and their order. */
+/** A message between two relays. docs/phones/relay.md specifies the encodings and their order. */
 public sealed interface ContactMessage {
   /** The most ids that one side reconciles, and the most symbols that it sends. */
   int MAX_ITEM_COUNT = 65_535;

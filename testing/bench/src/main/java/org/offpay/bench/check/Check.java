@@ -1,6 +1,6 @@
 package org.offpay.bench.check;
 
-/** The checks of docs/benchmark.md, with their numbers. */
+/** The checks of docs/internals/benchmark.md, with their numbers. */
 public enum Check {
   SETTLEMENT(1),
   RECEIPT(2),

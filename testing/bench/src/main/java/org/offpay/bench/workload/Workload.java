@@ -11,7 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 
-/** A validated workload. docs/benchmark.md defines each field. */
+/** A validated workload. docs/internals/benchmark.md defines each field. */
 public record Workload(
     String name,
     long seed,

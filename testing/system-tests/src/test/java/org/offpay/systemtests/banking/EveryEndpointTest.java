@@ -151,7 +151,7 @@ class EveryEndpointTest {
       isPublicById.put(operation.get("operationId").asText(), operation.path("security").isEmpty());
     }
 
-    // The list in docs/security.md.
+    // The list in docs/concepts/security.md.
     assertThat(isPublicById.keySet())
         .filteredOn(isPublicById::get)
         .containsExactlyInAnyOrder("uploadPackets", "getKeys", "enrol");

@@ -51,7 +51,7 @@ import org.offpay.transport.Transport;
 class EveryPortTest {
   @RegisterExtension static final SharedCluster cluster = new SharedCluster();
 
-  /** The table in docs/internal-rpc.md. */
+  /** The table in docs/internals/internal-rpc.md. */
   private static final Map<Service, Set<Role>> PERMITTED_ROLES =
       Map.of(
           Service.SHARD, Set.of(Role.values()),
