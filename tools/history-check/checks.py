@@ -1,4 +1,4 @@
-"""The checks of the promises in docs/concepts/promises.md. Each yields one message for each violation."""
+"""The checks of docs/concepts/promises.md. Each yields one message for each violation."""
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator

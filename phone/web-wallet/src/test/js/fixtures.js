@@ -13,7 +13,10 @@ import { Store } from "#web-wallet/wallet/store.js";
 /** @import { Codec, SignedCodec } from "#web-wallet/protocol/codec.js" */
 /** @import { Allowance } from "#web-wallet/protocol/messages.js" */
 
-const VECTOR_FILE = new URL("../../../../../docs/integration/protocol-vectors.txt", import.meta.url);
+const VECTOR_FILE = new URL(
+  "../../../../../docs/integration/protocol-vectors.txt",
+  import.meta.url,
+);
 const VECTOR_TEXT = readFileSync(VECTOR_FILE, "utf8");
 
 export const NOW_MILLIS = 1_800_000_000_000;

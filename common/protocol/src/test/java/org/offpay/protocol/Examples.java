@@ -29,7 +29,9 @@ import org.offpay.protocol.request.HttpCall;
 import org.offpay.protocol.request.WalletAuthorization;
 import org.offpay.protocol.upload.PacketVerifier;
 
-/** One valid message of each type, from the fixed inputs that docs/integration/protocol.md lists. */
+/**
+ * One valid message of each type, from the fixed inputs that docs/integration/protocol.md lists.
+ */
 public final class Examples {
   public static final CryptoProvider CRYPTO = PortableCryptoProvider.INSTANCE;
   public static final long NOW_MILLIS = 1_800_000_000_000L;

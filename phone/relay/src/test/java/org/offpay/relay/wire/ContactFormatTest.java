@@ -38,7 +38,8 @@ class ContactFormatTest {
   @Test
   void encodeMessage_version1WithProtocolMessage_hasTheReleasedBytes() throws IOException {
     Properties vectors = new Properties();
-    vectors.load(new StringReader(Files.readString(Path.of("../../docs/integration/protocol-vectors.txt"))));
+    vectors.load(
+        new StringReader(Files.readString(Path.of("../../docs/integration/protocol-vectors.txt"))));
     Function<String, byte[]> readVector =
         name -> HexFormat.of().parseHex(vectors.getProperty(name));
 

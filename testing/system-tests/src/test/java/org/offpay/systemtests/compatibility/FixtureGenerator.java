@@ -30,7 +30,10 @@ import org.offpay.protocol.upload.UploadResult;
 import org.offpay.systemtests.compatibility.Fixture.Credit;
 import org.offpay.systemtests.support.CommandResult;
 
-/** Writes the fixture of the current version. It runs only when named: see docs/operation/release.md. */
+/**
+ * Writes the fixture of the current version. It runs only when named: see
+ * docs/operation/release.md.
+ */
 class FixtureGenerator {
   private static final Duration LIFETIME = Duration.ofDays(45 * 365);
   private static final long SPOOLED_AMOUNT = 77;
