@@ -41,7 +41,6 @@ public final class Ledger {
   private final RowStore rows;
   private final Archive archive;
   private @Nullable Throwable failure;
-  private volatile int appliedFormatVersion = LogEntryEncoder.PLAIN_FORMAT;
 
   private Ledger(Shard shard, RowStore rows, Archive archive) {
     this.shard = shard;
@@ -79,7 +78,6 @@ public final class Ledger {
    */
   public EntryResult apply(ByteBuffer encodedEntry) {
     LogEntry entry = LogEntry.decode(encodedEntry);
-    appliedFormatVersion = entry.formatVersion();
     return callLocked(
         () -> {
           try {
@@ -91,12 +89,9 @@ public final class Ledger {
         });
   }
 
-  /**
-   * Returns the format of the last entry that this instance has applied. Does not wait for the
-   * lock.
-   */
+  /** Returns the highest entry format that the shard has applied. Does not wait for the lock. */
   public int getAppliedFormatVersion() {
-    return appliedFormatVersion;
+    return shard.format.getVersion();
   }
 
   /** Answers from the entries applied so far. The caller waits for a read index first. */

@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.store.ByteCursor;
 import org.offpay.protocol.PayeeAddress;
@@ -22,10 +23,10 @@ import org.offpay.protocol.PayeeAddress;
 /** Encodes one {@link LogEntry}. Not thread-safe. */
 public final class LogEntryEncoder {
   /** Payments are stored as gateways send them. Every release reads it. */
-  public static final int PLAIN_FORMAT = 1;
+  public static final int PLAIN_FORMAT = EntryFormat.V1;
 
   /** The payments are {@code count:i32} and that many of {@link PackedPayment}. */
-  public static final int LATEST_FORMAT = 2;
+  public static final int LATEST_FORMAT = EntryFormat.V3;
 
   private static final int HEADER_LENGTH = 2 + Long.BYTES + Integer.BYTES;
 

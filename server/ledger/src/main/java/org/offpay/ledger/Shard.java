@@ -44,6 +44,7 @@ import org.offpay.protocol.WalletId;
 
 /** Assembles the parts of a shard's state, and applies log entries to them. Not thread-safe. */
 final class Shard {
+  final ShardFormat format;
   final Feed feed;
   final Transfers transfers;
   final Allowances allowances;
@@ -63,6 +64,7 @@ final class Shard {
   Shard(ShardRow stored, RowStore rows, Archive archive) {
     this.rows = rows;
     number = stored.shard();
+    format = new ShardFormat(rows);
     snapshotEpoch = stored.snapshotEpoch();
     clock = new ShardClock(stored.timeMillis(), stored.expiryTimeMillis());
     wallets = new Wallets(rows);
@@ -84,9 +86,16 @@ final class Shard {
   /** Expiry advances after the payments, so an entry never expires what it delivers. */
   EntryResult apply(LogEntry entry) {
     cutIfEpochAdvances(entry.commands());
+    format.advanceTo(entry.formatVersion());
     clock.advanceTo(entry.timeMillis());
     List<Reply> replies = new ArrayList<>(entry.commands().size());
     for (Command<?> command : entry.commands()) {
+      if (!format.isAtLeast(command.getRequiredFormat())) {
+        throw new IllegalStateException(
+            command.getClass().getSimpleName()
+                + " is not valid in log entry format "
+                + entry.formatVersion());
+      }
       replies.add(handlers.handle(command));
     }
     long[] decisions = settlement.decideAll(entry.payments());

@@ -42,7 +42,9 @@ enum Table {
   /** Name: the cluster {@code Document}. */
   DOCUMENT(18),
   /** No fields: the sum of deposits, which only enforces their cap. */
-  DEPOSIT_TOTAL(19);
+  DEPOSIT_TOTAL(19),
+  /** No fields: the {@link ShardFormat}, once it is 3 or higher. */
+  ENTRY_FORMAT(20);
 
   static final byte[] NO_VALUE = new byte[0];
 

@@ -32,6 +32,7 @@ final class TestShard {
   MemoryStore store = new MemoryStore();
   Ledger ledger;
   long timeMillis = START_MILLIS;
+  int entryFormat = LogEntryEncoder.LATEST_FORMAT;
   private final int number;
   private long uniqueNumber;
 
@@ -58,11 +59,7 @@ final class TestShard {
   <R> R call(ShardRequest<R> request) {
     if (request instanceof Command<?> command) {
       return unwrap(
-          request,
-          ledger
-              .apply(TestPayment.encodeEntry(timeMillis, false, List.of(command), List.of()))
-              .replies()
-              .get(0));
+          request, ledger.apply(startEntry(List.of(command)).finishEntry()).replies().get(0));
     }
     return unwrap(
         request,
@@ -77,15 +74,14 @@ final class TestShard {
   }
 
   Decision settle(TestPayment payment) {
-    LogEntryEncoder entry =
-        TestPayment.startEntry(LogEntryEncoder.LATEST_FORMAT, timeMillis, false, List.of());
+    LogEntryEncoder entry = startEntry(List.of());
     entry.addPayment(payment.bytes(), 0, payment.screenOn(ledger).matchingIndexes().get(0));
     return Decision.unpack(ledger.apply(entry.finishEntry()).decisions()[0]);
   }
 
   void advanceTo(long newTimeMillis) {
     timeMillis = newTimeMillis;
-    ledger.apply(TestPayment.encodeEntry(timeMillis, false, List.of(), List.of()));
+    ledger.apply(startEntry(List.of()).finishEntry());
   }
 
   WalletId createWallet(long balance) {
@@ -134,5 +130,9 @@ final class TestShard {
 
   AllowanceTerms issueAllowance(WalletId wallet, long ceiling) {
     return call(createIssue(wallet, ceiling));
+  }
+
+  private LogEntryEncoder startEntry(List<? extends Command<?>> commands) {
+    return TestPayment.startEntry(entryFormat, timeMillis, false, commands);
   }
 }

@@ -5,4 +5,11 @@ package org.offpay.ledger.api;
  *
  * @param <R> the type of its result
  */
-public interface ShardRequest<R> {}
+public interface ShardRequest<R> {
+  /**
+   * Returns the {@link EntryFormat} that a shard must have applied before it takes this request.
+   */
+  default int getRequiredFormat() {
+    return EntryFormat.V1;
+  }
+}

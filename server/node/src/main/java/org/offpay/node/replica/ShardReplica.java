@@ -251,6 +251,7 @@ public final class ShardReplica implements AutoCloseable {
 
   private CompletableFuture<Reply> submitCommand(Command<?> command, byte[] encoded) {
     requireLeader();
+    requireEntryFormat(command);
     return proposer.submitCommand(command, encoded);
   }
 
@@ -287,8 +288,7 @@ public final class ShardReplica implements AutoCloseable {
     if (targetShard != shard) {
       return shardClient.call(targetShard, command);
     }
-    return proposer
-        .submitCommand(command, ShardCodec.encodeRequest(command))
+    return submitCommand(command, ShardCodec.encodeRequest(command))
         .thenApply(
             reply -> {
               if (reply instanceof Reply.Refusal refusal) {
@@ -313,6 +313,18 @@ public final class ShardReplica implements AutoCloseable {
   private void requireLeader() {
     if (!group.isLeader()) {
       throw new NotLeaderException(group.getLeaderId());
+    }
+  }
+
+  /** Fails with {@code OVERLOADED}, the reason that clients of every release retry on this node. */
+  private void requireEntryFormat(Command<?> command) {
+    int requiredFormat = command.getRequiredFormat();
+    if (stateMachine.getLedger().getAppliedFormatVersion() < requiredFormat) {
+      proposer.requestTick();
+      throw new RpcException(
+          RpcException.Reason.OVERLOADED,
+          "%s requires log entry format %d, which shard %d writes once all of its nodes are upgraded"
+              .formatted(command.getClass().getSimpleName(), requiredFormat, shard));
     }
   }
 

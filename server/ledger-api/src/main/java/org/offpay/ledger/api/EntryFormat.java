@@ -1,0 +1,21 @@
+package org.offpay.ledger.api;
+
+/**
+ * The versions of a log entry. A leader writes one only after every member of its shard has
+ * reported that it reads it, so a version also gates every change to what a replica stores.
+ */
+public final class EntryFormat {
+  /** Payments are stored as gateways send them. Every release reads it. */
+  public static final int V1 = 1;
+
+  /** Payments are packed. */
+  public static final int V2 = 2;
+
+  /**
+   * Has the layout of {@link #V2}. A shard's first such entry permanently enables the commands,
+   * rules and tables of release 0.5.0.
+   */
+  public static final int V3 = 3;
+
+  private EntryFormat() {}
+}
