@@ -9,5 +9,5 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>offpay-io</artifactId>
-  <description>File I/O that the Raft log and the archive share</description>
+  <description>Durable files, directory locks, checksums and critical threads</description>
 </project>

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.offpay.consensus.format.FileIo;
+import org.offpay.io.FileIo;
 
 /**
  * Gives each test its own cluster. The tests mostly wait for timeouts, so they run concurrently.

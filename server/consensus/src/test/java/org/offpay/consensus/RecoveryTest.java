@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.offpay.consensus.format.Encoding;
 import org.offpay.consensus.network.MessageType;
+import org.offpay.io.Checksums;
 import org.offpay.ledgerclient.shard.ReplicaRole;
 
 class RecoveryTest extends ClusterTestBase {
@@ -182,7 +182,7 @@ class RecoveryTest extends ClusterTestBase {
     cluster.startNodes(1);
     node1.kill();
     ByteBuffer laterFormat = ByteBuffer.allocate(12).putInt(2).putInt(0);
-    laterFormat.putInt(Encoding.computeChecksum(laterFormat.slice(0, 8)));
+    laterFormat.putInt(Checksums.computeCrc32c(laterFormat.slice(0, 8)));
     Path segment = node1.listFiles("log").get(0);
     Files.write(segment, laterFormat.array());
 

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.offpay.consensus.format.FileIo;
+import org.offpay.io.FileIo;
 
 /** Appends the first 8 bytes of each entry to a list. Snapshots hold one file per 100 values. */
 final class ValueListStateMachine implements ReplicatedStateMachine<ValueListStateMachine.Write> {

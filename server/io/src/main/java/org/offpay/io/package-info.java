@@ -1,2 +1,2 @@
-/** Sequential file writes and file checksums, which the Raft log and the archive share. */
+/** Operating system services for servers: durable files, locks, checksums and critical threads. */
 package org.offpay.io;

@@ -1,14 +1,11 @@
 package org.offpay.node;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import org.offpay.cluster.config.ConfigCodec;
-import org.offpay.cluster.config.DurableFiles;
 import org.offpay.cluster.config.NodeConfig;
+import org.offpay.io.DirectoryLock;
 import org.offpay.node.replica.ReplicaDirectory;
 
 /**
@@ -16,26 +13,21 @@ import org.offpay.node.replica.ReplicaDirectory;
  */
 final class DataDirectory implements AutoCloseable {
   private static final String IDENTITY_FILE = "identity.json";
-  private static final String LOCK_FILE = "lock";
 
   record Owner(String clusterId, int nodeId) {}
 
   private final Path path;
-  private final FileChannel lockChannel;
+  private final DirectoryLock lock;
 
   DataDirectory(Path path, NodeConfig config) throws IOException {
     this.path = path;
-    DurableFiles.createDirectories(path);
-    lockChannel =
-        FileChannel.open(
-            path.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    lock =
+        DirectoryLock.acquire(
+            path, "data directory " + path + " is in use by another node process");
     try {
-      if (!tryLock()) {
-        throw new IOException("data directory " + path + " is in use by another node process");
-      }
       verifyOwner(new Owner(config.clusterId(), config.nodeId()));
     } catch (IOException | RuntimeException e) {
-      lockChannel.close();
+      lock.close();
       throw e;
     }
   }
@@ -50,14 +42,6 @@ final class DataDirectory implements AutoCloseable {
 
   Path getWarmUpDirectory() {
     return path.resolve("warm-up");
-  }
-
-  private boolean tryLock() throws IOException {
-    try {
-      return lockChannel.tryLock() != null;
-    } catch (OverlappingFileLockException e) {
-      return false;
-    }
   }
 
   /** Another node's log and vote would pass every checksum, and break Raft's guarantees. */
@@ -81,6 +65,6 @@ final class DataDirectory implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    lockChannel.close();
+    lock.close();
   }
 }

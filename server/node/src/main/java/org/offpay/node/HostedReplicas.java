@@ -1,6 +1,5 @@
 package org.offpay.node;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,14 +10,14 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.commons.io.FileUtils;
-import org.offpay.cluster.config.DurableFiles;
 import org.offpay.cluster.config.Topology;
 import org.offpay.consensus.RaftGroup;
+import org.offpay.io.CriticalThreads;
+import org.offpay.io.DurableFiles;
 import org.offpay.ledgerclient.shard.ReplicaRole;
 import org.offpay.ledgerclient.shard.ReplicaStatus;
 import org.offpay.node.replica.ReplicaDirectory;
@@ -52,8 +51,7 @@ final class HostedReplicas implements AutoCloseable {
   private final ReplicaFactory replicaFactory;
   private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
   private final Map<Integer, Failure> failures = new ConcurrentHashMap<>();
-  private final ScheduledExecutorService scheduler =
-      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("replicas", true));
+  private final ScheduledExecutorService scheduler = CriticalThreads.createScheduler("replicas");
 
   HostedReplicas(
       int nodeId,

@@ -40,12 +40,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.cluster.config.ConfigException;
-import org.offpay.cluster.config.DurableFiles;
 import org.offpay.cluster.config.FileNames;
 import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.tls.Identity;
 import org.offpay.cluster.tls.Role;
 import org.offpay.cluster.tls.TlsCredentials;
+import org.offpay.io.DurableFiles;
 import org.offpay.testsupport.TestAuthority;
 import org.offpay.transport.RpcException.Reason;
 

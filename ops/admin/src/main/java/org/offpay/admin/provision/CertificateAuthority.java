@@ -7,9 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.offpay.cluster.config.ConfigCodec;
-import org.offpay.cluster.config.DurableFiles;
 import org.offpay.cluster.config.FileNames;
 import org.offpay.cluster.tls.Identity;
+import org.offpay.io.DurableFiles;
 
 /**
  * The TLS authority in a cluster directory's {@code offline} directory. It writes each holder's

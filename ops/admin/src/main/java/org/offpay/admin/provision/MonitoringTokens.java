@@ -12,9 +12,9 @@ import org.offpay.admin.ClusterDirectory;
 import org.offpay.admin.ServerId;
 import org.offpay.cluster.config.ConfigCodec;
 import org.offpay.cluster.config.ConfigException;
-import org.offpay.cluster.config.DurableFiles;
 import org.offpay.cluster.config.FileNames;
 import org.offpay.cluster.monitoring.MonitoringAccess;
+import org.offpay.io.DurableFiles;
 import org.offpay.protocol.crypto.SecretBytes;
 
 /**

@@ -17,7 +17,7 @@ import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
-import org.offpay.cluster.config.DurableFiles;
+import org.offpay.io.DurableFiles;
 
 /** Reads and writes files of PEM objects. */
 public final class PemFiles {

@@ -14,7 +14,7 @@ import org.offpay.cli.bank.csv.Column;
 import org.offpay.cli.bank.csv.CsvTable;
 import org.offpay.client.BankCalls;
 import org.offpay.cluster.config.ConfigCodec;
-import org.offpay.cluster.config.DurableFiles;
+import org.offpay.io.DurableFiles;
 import org.offpay.protocol.WalletId;
 
 /** An exported snapshot. Its manifest is written last, so an export that has one is complete. */

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.offpay.cluster.config.FileNames;
+import org.offpay.io.CriticalThreads;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -28,8 +29,7 @@ abstract class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    Thread.setDefaultUncaughtExceptionHandler(
-        (thread, error) -> logError("Uncaught exception", error));
+    CriticalThreads.haltOnUncaughtException(ServerCommand::logUncaughtException);
     AutoCloseable server =
         startServer(
             directory,
@@ -41,11 +41,17 @@ abstract class ServerCommand implements Callable<Integer> {
   }
 
   private static void closeServer(AutoCloseable server) {
+    // Threads may fail while their dependencies close, which must not cut the shutdown short.
+    Thread.setDefaultUncaughtExceptionHandler(ServerCommand::logUncaughtException);
     try {
       server.close();
     } catch (Exception e) {
       logError("Shutdown failed", e);
     }
+  }
+
+  private static void logUncaughtException(Thread thread, Throwable error) {
+    logError("Uncaught exception on thread " + thread.getName(), error);
   }
 
   private static void logError(String message, Throwable error) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
 import org.offpay.api.ApiJson;
 import org.offpay.client.ApiClient;
-import org.offpay.cluster.config.DurableFiles;
+import org.offpay.io.DurableFiles;
 import org.offpay.protocol.crypto.PortableCryptoProvider;
 import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.relay.store.FileRelayStore;

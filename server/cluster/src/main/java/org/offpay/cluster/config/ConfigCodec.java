@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
+import org.offpay.io.DurableFiles;
 
 /**
  * Encodes records as JSON with snake_case names and a {@code format_version}. Decoding refuses

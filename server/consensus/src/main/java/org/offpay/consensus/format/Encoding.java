@@ -13,7 +13,9 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.zip.CRC32C;
+import org.offpay.io.Checksums;
+import org.offpay.io.CorruptStorageException;
+import org.offpay.io.FileIo;
 
 /** Converts small values to and from bytes. */
 public final class Encoding {
@@ -61,7 +63,7 @@ public final class Encoding {
     byte[] bytes = new byte[ENVELOPE_BYTES + value.length];
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     buffer.putInt(FORMAT_VERSION).putInt(value.length).put(value);
-    buffer.putInt(computeChecksum(buffer.slice(0, buffer.position())));
+    buffer.putInt(Checksums.computeCrc32c(buffer.slice(0, buffer.position())));
     return bytes;
   }
 
@@ -79,7 +81,8 @@ public final class Encoding {
       }
       ByteBuffer buffer = FileIo.readFully(channel, 0, ENVELOPE_BYTES + valueBytes);
       int checksumOffset = buffer.limit() - Integer.BYTES;
-      if (buffer.getInt(checksumOffset) != computeChecksum(buffer.slice(0, checksumOffset))) {
+      if (buffer.getInt(checksumOffset)
+          != Checksums.computeCrc32c(buffer.slice(0, checksumOffset))) {
         throw new CorruptStorageException(file, "checksum mismatch");
       }
       if (buffer.getInt(0) != FORMAT_VERSION) {
@@ -91,14 +94,5 @@ public final class Encoding {
     } catch (EOFException | NoSuchFileException e) {
       throw new CorruptStorageException(file, "missing or truncated");
     }
-  }
-
-  /** Returns the CRC-32C of the remaining bytes of {@code parts}, without consuming them. */
-  public static int computeChecksum(ByteBuffer... parts) {
-    CRC32C checksum = new CRC32C();
-    for (ByteBuffer part : parts) {
-      checksum.update(part.duplicate());
-    }
-    return (int) checksum.getValue();
   }
 }

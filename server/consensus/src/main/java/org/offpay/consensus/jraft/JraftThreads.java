@@ -1,16 +1,15 @@
 package org.offpay.consensus.jraft;
 
 import com.alipay.sofa.jraft.util.NamedThreadFactory;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.offpay.io.CriticalThreads;
 
 /** The threads that all groups of the process share. */
 final class JraftThreads {
-  static final ScheduledExecutorService SCHEDULER =
-      Executors.newSingleThreadScheduledExecutor(new NamedThreadFactory("raft-timer-", true));
+  static final ScheduledExecutorService SCHEDULER = CriticalThreads.createScheduler("raft-timer");
 
   /** Runs callbacks that may block. Each group has a bounded number of them at a time. */
   static final ThreadPoolExecutor CALLBACKS =

@@ -10,8 +10,9 @@ import java.nio.channels.FileChannel;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.RaftGroup;
 import org.offpay.consensus.format.Encoding;
-import org.offpay.consensus.format.FileIo;
 import org.offpay.consensus.format.Members;
+import org.offpay.io.Checksums;
+import org.offpay.io.FileIo;
 
 /**
  * The stored form of an entry: {@code checksum:i32 payload_length:i32 term:i64 index:i64 type:u8
@@ -84,6 +85,6 @@ record LogRecord(ByteBuffer header, ByteBuffer payload) {
 
   private int computeChecksum(int salt) {
     ByteBuffer fields = header.slice(LENGTH_OFFSET, HEADER_BYTES - LENGTH_OFFSET);
-    return Encoding.computeChecksum(fields, payload) ^ salt;
+    return Checksums.computeCrc32c(fields, payload) ^ salt;
   }
 }

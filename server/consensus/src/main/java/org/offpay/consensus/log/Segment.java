@@ -18,11 +18,12 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
-import org.offpay.consensus.format.CorruptStorageException;
 import org.offpay.consensus.format.Disk;
 import org.offpay.consensus.format.Encoding;
-import org.offpay.consensus.format.FileIo;
+import org.offpay.io.CorruptStorageException;
+import org.offpay.io.DurableFiles;
 import org.offpay.io.FileAppender;
+import org.offpay.io.FileIo;
 
 /**
  * One log file, named after its first index: a checksummed {@code first_index:i64 salt:i32} header
@@ -69,7 +70,7 @@ final class Segment implements Closeable {
     Segment segment = new Segment(file, header);
     FileIo.writeFully(
         segment.channel, 0, ByteBuffer.wrap(Encoding.encodeChecksummed(header::writeTo)));
-    FileIo.syncParent(file);
+    DurableFiles.syncParent(file);
     return segment;
   }
 
@@ -159,7 +160,7 @@ final class Segment implements Closeable {
   /** Each deletion is durable before the next, so that a power loss leaves no gap in the log. */
   static void deleteFile(Path file) throws IOException {
     Files.delete(file);
-    FileIo.syncParent(file);
+    DurableFiles.syncParent(file);
   }
 
   @Override

@@ -6,9 +6,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
-import org.offpay.consensus.format.CorruptStorageException;
 import org.offpay.consensus.format.EntryId;
-import org.offpay.consensus.format.FileIo;
+import org.offpay.io.CorruptStorageException;
+import org.offpay.io.FileIo;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -12,8 +12,9 @@ import java.util.Optional;
 import org.offpay.consensus.format.Disk;
 import org.offpay.consensus.format.EntryId;
 import org.offpay.consensus.format.FailureHandler;
-import org.offpay.consensus.format.FileIo;
 import org.offpay.consensus.format.Members;
+import org.offpay.io.DurableFiles;
+import org.offpay.io.FileIo;
 
 /** The durable term, vote and recovery floor of a replica, mirrored to its recovery record. */
 public final class VoteStore implements RaftMetaStorage, Closeable {
@@ -33,7 +34,7 @@ public final class VoteStore implements RaftMetaStorage, Closeable {
     record.initializeVoterState(state);
     // The previous process may have stopped between a write and its sync.
     channel.force(true);
-    FileIo.syncParent(file);
+    DurableFiles.syncParent(file);
   }
 
   /** Returns why the replica must ask the other members before it takes part, if it must. */

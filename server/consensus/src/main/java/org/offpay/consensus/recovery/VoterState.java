@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.format.Encoding;
 import org.offpay.consensus.format.EntryId;
-import org.offpay.consensus.format.FileIo;
+import org.offpay.io.FileIo;
 
 /**
  * What a replica has promised: its term, its vote in that term, and the position below which it

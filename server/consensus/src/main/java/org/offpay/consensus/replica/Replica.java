@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +27,7 @@ import org.offpay.consensus.network.RequestHeader;
 import org.offpay.consensus.recovery.MemberReport;
 import org.offpay.consensus.recovery.RecoveryRounds;
 import org.offpay.consensus.recovery.VoteStore;
+import org.offpay.io.CriticalThreads;
 import org.offpay.ledgerclient.shard.ReplicaRole;
 import org.offpay.transport.RpcException;
 import org.slf4j.Logger;
@@ -61,9 +61,7 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
     this.stateMachine = stateMachine;
     desiredMembership = options.membership();
     context = ReplicaContext.create(host, options, this::failReplica);
-    controlThread =
-        Executors.newSingleThreadScheduledExecutor(
-            ReplicaContext.createThreadFactory(options, "control"));
+    controlThread = CriticalThreads.createScheduler("raft-" + options.groupId() + "-control");
     startup = new ReplicaStartup(context, () -> desiredMembership, stopRequest);
     router = new RequestRouter(context, startup);
     removalDetector = new RemovalDetector(context.channel());

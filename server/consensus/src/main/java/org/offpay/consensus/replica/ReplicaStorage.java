@@ -21,11 +21,9 @@ import java.util.List;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.IOUtils;
 import org.offpay.consensus.GroupOptions;
-import org.offpay.consensus.format.CorruptStorageException;
 import org.offpay.consensus.format.Disk;
 import org.offpay.consensus.format.EntryId;
 import org.offpay.consensus.format.FailureHandler;
-import org.offpay.consensus.format.FileIo;
 import org.offpay.consensus.format.Members;
 import org.offpay.consensus.log.JraftLogStorage;
 import org.offpay.consensus.log.SegmentedLog;
@@ -35,6 +33,8 @@ import org.offpay.consensus.recovery.VoteStore;
 import org.offpay.consensus.snapshot.JraftSnapshotStorage;
 import org.offpay.consensus.snapshot.SnapshotStore;
 import org.offpay.consensus.snapshot.StoredSnapshot;
+import org.offpay.io.CorruptStorageException;
+import org.offpay.io.DurableFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -106,7 +106,7 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
     Path staging = directory.resolve("restoring");
     FileUtils.deleteDirectory(staging.toFile());
     SnapshotStore.importSnapshot(staging.resolve(SNAPSHOTS), members, filesDirectory);
-    FileIo.renameDurably(staging, current);
+    DurableFiles.rename(staging, current);
   }
 
   /** Deletes a closed replica's files. A crash leaves either all of {@code current/} or none. */
@@ -191,7 +191,7 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
 
   private static void moveCurrent(Path directory, String newName) throws IOException {
     FileUtils.deleteDirectory(directory.resolve(newName).toFile());
-    FileIo.renameDurably(directory.resolve(CURRENT), directory.resolve(newName));
+    DurableFiles.rename(directory.resolve(CURRENT), directory.resolve(newName));
   }
 
   /** Returns the last entry of the log. */

@@ -11,12 +11,12 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import org.offpay.cluster.config.DurableFiles;
-import org.offpay.consensus.format.CorruptStorageException;
 import org.offpay.consensus.format.Encoding;
-import org.offpay.consensus.format.FileIo;
 import org.offpay.consensus.network.GroupChannel;
 import org.offpay.consensus.network.MessageType;
+import org.offpay.io.CorruptStorageException;
+import org.offpay.io.DurableFiles;
+import org.offpay.io.FileIo;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -17,13 +17,13 @@ import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
-import org.offpay.cluster.config.DurableFiles;
-import org.offpay.consensus.format.CorruptStorageException;
 import org.offpay.consensus.format.Encoding;
 import org.offpay.consensus.format.EntryId;
 import org.offpay.consensus.format.FailureHandler;
-import org.offpay.consensus.format.FileIo;
 import org.offpay.consensus.format.Members;
+import org.offpay.io.CorruptStorageException;
+import org.offpay.io.DurableFiles;
+import org.offpay.io.FileIo;
 
 /**
  * The snapshots of one replica, each in a directory named after its last index. A snapshot is
@@ -175,7 +175,7 @@ public final class SnapshotStore {
         Encoding.encodeChecksummed(manifest::writeTo));
     Path target =
         directory.resolve(String.format(Locale.ROOT, "%019d", manifest.lastEntryId().index()));
-    FileIo.renameDurably(staging, target);
+    DurableFiles.rename(staging, target);
     setLatest(new StoredSnapshot(target, manifest));
   }
 

@@ -10,9 +10,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.offpay.consensus.format.CorruptStorageException;
 import org.offpay.consensus.format.Encoding;
-import org.offpay.consensus.format.FileIo;
+import org.offpay.io.CorruptStorageException;
+import org.offpay.io.FileIo;
 
 /** A complete snapshot: {@code directory} holds the manifest and the state machine's files. */
 public record StoredSnapshot(Path directory, Manifest manifest) {

@@ -20,8 +20,8 @@ import net.jqwik.api.Property;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.offpay.consensus.format.CorruptStorageException;
 import org.offpay.consensus.format.Disk;
+import org.offpay.io.CorruptStorageException;
 
 class SegmentedLogTest {
   private static final int SEGMENT_BYTES = 400;

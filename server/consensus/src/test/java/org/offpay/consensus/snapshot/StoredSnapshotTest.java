@@ -11,9 +11,9 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.offpay.consensus.format.CorruptStorageException;
-import org.offpay.consensus.format.FileIo;
 import org.offpay.consensus.format.Members;
+import org.offpay.io.CorruptStorageException;
+import org.offpay.io.FileIo;
 
 class StoredSnapshotTest {
   private StoredSnapshot snapshot;

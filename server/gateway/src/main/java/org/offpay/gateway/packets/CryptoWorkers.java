@@ -1,6 +1,5 @@
 package org.offpay.gateway.packets;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.EnumMap;
@@ -10,6 +9,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.offpay.io.CriticalThreads;
 
 /**
  * The threads for public-key cryptography, with one queue for each stage. The length and delay of
@@ -72,7 +72,7 @@ public final class CryptoWorkers implements AutoCloseable {
 
   public CryptoWorkers(int threadCount) {
     this.threadCount = threadCount;
-    ThreadFactory threads = new DefaultThreadFactory("crypto", true);
+    ThreadFactory threads = CriticalThreads.createFactory("crypto");
     for (int index = 0; index < threadCount; index++) {
       Semaphore wakeSignal = new Semaphore(0);
       sleepingThreads.push(wakeSignal);

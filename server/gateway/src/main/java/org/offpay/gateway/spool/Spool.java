@@ -3,21 +3,18 @@ package org.offpay.gateway.spool;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
-import org.offpay.cluster.config.DurableFiles;
+import org.offpay.io.CriticalThreads;
+import org.offpay.io.DirectoryLock;
 
 /**
  * Keeps undecided packets on disk, still sealed, and replays them until they are decided, across
@@ -40,7 +37,7 @@ public final class Spool implements AutoCloseable {
   private final Map<Partition, PartitionSpool> partitions = new ConcurrentHashMap<>();
   private final Environment environment;
   private final MeterRegistry registry;
-  private final FileChannel lockFile;
+  private final DirectoryLock lock;
 
   /**
    * Opens {@code directory} for this process alone. Nothing is replayed before {@link
@@ -48,14 +45,15 @@ public final class Spool implements AutoCloseable {
    */
   public Spool(Path directory, long maxPartitionBytes, MeterRegistry registry) throws IOException {
     this.registry = registry;
-    DurableFiles.createDirectories(directory);
-    lockFile = lockDirectory(directory);
+    lock =
+        DirectoryLock.acquire(
+            directory, "spool directory " + directory + " is in use by another gateway");
     List<SpoolFile> files = SpoolFile.recoverFiles(directory);
     environment =
         new Environment(
             directory,
             maxPartitionBytes,
-            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("spool", true)),
+            CriticalThreads.createScheduler("spool"),
             new AtomicLong(files.stream().mapToLong(SpoolFile::sequence).max().orElse(0) + 1),
             new CompletableFuture<>(),
             Counter.builder("offpay.gateway.spool.errors")
@@ -92,7 +90,7 @@ public final class Spool implements AutoCloseable {
   @Override
   public void close() throws IOException {
     environment.ioThread().shutdownNow();
-    try (lockFile) {
+    try (lock) {
       environment.ioThread().awaitTermination(5, TimeUnit.SECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -115,16 +113,5 @@ public final class Spool implements AutoCloseable {
               .register(registry);
           return spool;
         });
-  }
-
-  private static FileChannel lockDirectory(Path directory) throws IOException {
-    FileChannel file =
-        FileChannel.open(
-            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    if (file.tryLock() == null) {
-      file.close();
-      throw new IOException("spool directory " + directory + " is in use by another gateway");
-    }
-    return file;
   }
 }

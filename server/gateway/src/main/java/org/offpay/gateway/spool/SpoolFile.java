@@ -1,14 +1,15 @@
 package org.offpay.gateway.spool;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
-import org.offpay.cluster.config.DurableFiles;
+import org.offpay.io.Checksums;
+import org.offpay.io.DurableFiles;
 import org.offpay.protocol.encoding.ByteReader;
 import org.offpay.protocol.encoding.ByteWriter;
 import org.offpay.protocol.encoding.MalformedMessageException;
@@ -81,8 +82,7 @@ record SpoolFile(
   }
 
   private static int computeChecksum(List<byte[]> packets) {
-    CRC32C checksum = new CRC32C();
-    packets.forEach(checksum::update);
-    return (int) checksum.getValue();
+    return Checksums.computeCrc32c(
+        packets.stream().map(ByteBuffer::wrap).toArray(ByteBuffer[]::new));
   }
 }

@@ -33,10 +33,10 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.cluster.config.Address;
-import org.offpay.cluster.config.DurableFiles;
 import org.offpay.cluster.config.FileNames;
 import org.offpay.cluster.tls.Identity;
 import org.offpay.cluster.tls.TlsCredentials;
+import org.offpay.io.DurableFiles;
 import org.offpay.testsupport.TestAuthority;
 
 class ListenersTest {

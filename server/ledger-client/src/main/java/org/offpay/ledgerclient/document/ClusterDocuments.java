@@ -1,13 +1,12 @@
 package org.offpay.ledgerclient.document;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.offpay.cluster.config.DocumentType;
+import org.offpay.io.CriticalThreads;
 import org.offpay.ledgerclient.shard.ShardClient;
 
 /** Polls all the documents that a process watches together, so that the polls share one message. */
@@ -18,8 +17,7 @@ public final class ClusterDocuments implements AutoCloseable {
   private final ShardClient client;
   private final Path cacheDirectory;
   private final List<DocumentWatcher<?>> watchers = new CopyOnWriteArrayList<>();
-  private final ScheduledExecutorService executor =
-      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("documents", true));
+  private final ScheduledExecutorService executor = CriticalThreads.createScheduler("documents");
 
   public ClusterDocuments(ShardClient client, Path cacheDirectory) {
     this.client = client;

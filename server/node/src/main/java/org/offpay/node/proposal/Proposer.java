@@ -9,6 +9,7 @@ import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.offpay.consensus.RaftGroup;
 import org.offpay.consensus.ReplicaUnavailableException;
+import org.offpay.io.CriticalThreads;
 import org.offpay.ledger.LogEntryEncoder;
 import org.offpay.ledger.PaymentScreening;
 import org.offpay.ledger.api.Decision;
@@ -16,15 +17,13 @@ import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.EpochCommand;
 import org.offpay.ledger.api.command.SealOutbox;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Builds and proposes a shard's log entries on its own thread. Thread-safe and non-blocking.
  * Results complete on the apply thread, or fail with {@link ReplicaUnavailableException}.
  */
 public final class Proposer implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Proposer.class);
+
   private static final long TIME_POLL_INTERVAL_MILLIS = 2;
 
   private final Executor readExecutor;
@@ -44,9 +43,7 @@ public final class Proposer implements AutoCloseable {
    * gives.
    */
   public void start(String threadName, RaftGroup<ProposedEntry> group, IntSupplier formatVersion) {
-    Thread thread = new Thread(() -> proposeUntilClosed(group, formatVersion), threadName);
-    thread.setDaemon(true);
-    thread.start();
+    CriticalThreads.startThread(threadName, () -> proposeUntilClosed(group, formatVersion));
   }
 
   /** Submits {@code command}, of which {@code encoded} is the encoding. */
@@ -102,7 +99,7 @@ public final class Proposer implements AutoCloseable {
         proposeBatch(group, formatVersion.getAsInt(), batch);
       }
     } catch (InterruptedException e) {
-      LOGGER.error("The proposer was interrupted", e);
+      throw new IllegalStateException("the proposer was interrupted", e);
     }
   }
 

@@ -1,6 +1,5 @@
 package org.offpay.node.replica;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -8,7 +7,6 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +21,7 @@ import org.offpay.consensus.Membership;
 import org.offpay.consensus.RaftGroup;
 import org.offpay.consensus.RaftHost;
 import org.offpay.consensus.ReplicaUnavailableException;
+import org.offpay.io.CriticalThreads;
 import org.offpay.ledger.Ledger;
 import org.offpay.ledger.PaymentScreening;
 import org.offpay.ledger.api.Decision;
@@ -111,9 +110,7 @@ public final class ShardReplica implements AutoCloseable {
     }
     backup = new ReplicaBackup(directory.getBackupDirectory(), stateMachine::getStore);
     proposer.start("proposer-" + shard, group, this::selectEntryFormat);
-    scheduler =
-        Executors.newSingleThreadScheduledExecutor(
-            new DefaultThreadFactory("transfers-" + shard, true));
+    scheduler = CriticalThreads.createScheduler("transfers-" + shard);
     transferSender =
         new TransferSender(shard, stateMachine::getLedger, this::executeTransferStep, scheduler);
     scheduler.scheduleWithFixedDelay(
@@ -305,7 +302,7 @@ public final class ShardReplica implements AutoCloseable {
         transferSender.flushPendingOutboxes();
       }
     } catch (RuntimeException e) {
-      // An exception would cancel the schedule.
+      // A failed or replaced store stops this replica only, not the process.
       LOGGER.warn("Cannot run the periodic tasks of shard {}", shard, e);
     }
   }

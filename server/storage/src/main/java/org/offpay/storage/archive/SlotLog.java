@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.offpay.io.Checksums;
 import org.offpay.io.FileAppender.CachePolicy;
 
 /** A sequence of fixed-size slots, each with a checksum. One thread writes; any thread reads. */
@@ -71,9 +71,7 @@ final class SlotLog implements AutoCloseable {
 
   /** Includes the position, so that an intact slot at the wrong offset is detected too. */
   private int computeChecksum(long position, byte[] content) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(content, 0, contentLength);
-    return (int) (checksum.getValue() ^ position);
+    return Checksums.computeCrc32c(content, 0, contentLength) ^ (int) position;
   }
 
   @Override

@@ -1,6 +1,4 @@
-package org.offpay.consensus.format;
-
-import static java.util.Objects.requireNonNull;
+package org.offpay.io;
 
 import java.io.EOFException;
 import java.io.IOException;
@@ -8,13 +6,11 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
-import org.offpay.cluster.config.DurableFiles;
 
-/** Complete positional reads and writes, and directory operations. */
+/** Complete positional reads and writes, and directory listing. */
 public final class FileIo {
   private FileIo() {}
 
@@ -50,15 +46,5 @@ public final class FileIo {
     try (Stream<Path> children = Files.list(directory)) {
       return children.sorted().toList();
     }
-  }
-
-  /** Renames within one directory, atomically and durably. */
-  public static void renameDurably(Path source, Path target) throws IOException {
-    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-    syncParent(target);
-  }
-
-  public static void syncParent(Path path) throws IOException {
-    DurableFiles.sync(requireNonNull(path.toAbsolutePath().getParent()));
   }
 }

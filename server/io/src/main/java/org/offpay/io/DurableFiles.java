@@ -1,4 +1,4 @@
-package org.offpay.cluster.config;
+package org.offpay.io;
 
 import static java.util.Objects.requireNonNull;
 
@@ -45,6 +45,17 @@ public final class DurableFiles {
         directory,
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     sync(parent);
+  }
+
+  /** Renames within one directory, atomically and durably. */
+  public static void rename(Path source, Path target) throws IOException {
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    syncParent(target);
+  }
+
+  /** Makes the creation or deletion of {@code path} durable. */
+  public static void syncParent(Path path) throws IOException {
+    sync(requireNonNull(path.toAbsolutePath().getParent()));
   }
 
   /** Calls fsync on a file or a directory. */

@@ -1,9 +1,9 @@
-package org.offpay.consensus.format;
+package org.offpay.io;
 
 import java.io.IOException;
 import java.nio.file.Path;
 
-/** A file of the replica is missing or does not hold what was written to it. */
+/** A stored file is missing or does not hold what was written to it. */
 public final class CorruptStorageException extends IOException {
   private static final long serialVersionUID = 1L;
 
