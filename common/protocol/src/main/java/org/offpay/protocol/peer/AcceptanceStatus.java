@@ -10,7 +10,8 @@ public enum AcceptanceStatus {
   OUTSIDE_ALLOWANCE(6, "the allowance does not cover the payment"),
   EXPIRED(7, "the allowance has expired"),
   DOUBLE_SPEND(8, "the payer has reused a serial or exceeded the allowance"),
-  PAYER_LIMIT_EXCEEDED(9, "the unsettled amount from this payer would exceed the payee's limit");
+  PAYER_LIMIT_EXCEEDED(9, "the unsettled amount from this payer would exceed the payee's limit"),
+  REQUEST_CANCELLED(10, "the payee has cancelled the request");
 
   private final int code;
   private final String description;
