@@ -13,6 +13,7 @@ public enum ErrorCode {
   UNKNOWN_WALLET(404, "The wallet does not exist"),
   METHOD_NOT_ALLOWED(405, "The path does not support the method"),
   REFERENCE_CONFLICT(409, "The external reference was used with other arguments"),
+  ALREADY_ENROLLED(409, "The wallet or device already has a key"),
   STALE_KEY_VERSION(409, "The wallet's key has been replaced"),
   STALE_REQUEST_SEQUENCE(409, "The request sequence has been used"),
   VERSION_CONFLICT(409, "The document is not at the expected version"),

@@ -2,7 +2,9 @@ package org.offpay.api;
 
 import java.util.function.Function;
 import org.offpay.api.history.Cursor;
+import org.offpay.api.history.StatementOrder;
 import org.offpay.api.wallet.Consistency;
+import org.offpay.protocol.DeviceId;
 import org.offpay.protocol.Protocol;
 import org.offpay.protocol.WalletId;
 
@@ -39,6 +41,27 @@ public record Parameter<T>(
   public static final Parameter<Cursor> UNTIL =
       new Parameter<>(
           "until", Cursor.class, Cursor::parse, "Where to stop, such as a snapshot's feed_cursor.");
+  public static final Parameter<Long> FROM_MILLIS =
+      ofInteger("from_millis", 0, Validation.MAX_AMOUNT, "The earliest time_millis.");
+  public static final Parameter<Long> TO_MILLIS =
+      ofInteger("to_millis", 0, Validation.MAX_AMOUNT, "Excludes this time_millis and later ones.");
+  public static final Parameter<StatementOrder> ORDER =
+      ofEnum("order", StatementOrder.class, "oldest_first (default) or newest_first.");
+  public static final Parameter<DeviceId> DEVICE_ID =
+      new Parameter<>(
+          "device_id",
+          DeviceId.class,
+          DeviceId::parse,
+          "Only the payments that this device received, their refunds and its refunds.");
+  public static final Parameter<Boolean> SIGNED_PAYMENTS =
+      new Parameter<>(
+          "signed_payments",
+          Boolean.class,
+          Parameter::parseBoolean,
+          "Whether entries include signed_payment; false by default.");
+  public static final Parameter<String> FROM_NAME =
+      new Parameter<>(
+          "from_name", String.class, Parameter::parseReference, "The previous page's next_name.");
   public static final Parameter<Long> SERIAL =
       ofInteger("serial", 0, Validation.MAX_AMOUNT, "The payment's serial.");
   public static final Parameter<Long> FROM_SERIAL =
@@ -80,6 +103,11 @@ public record Parameter<T>(
   private static <T extends Enum<T>> Parameter<T> ofEnum(
       String name, Class<T> type, String description) {
     return new Parameter<>(name, type, text -> ApiJson.parseEnum(type, text), description);
+  }
+
+  private static boolean parseBoolean(String text) {
+    Validation.check(text.matches("true|false"), "expected true or false", text);
+    return Boolean.parseBoolean(text);
   }
 
   private static String parseReference(String text) {

@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.offpay.protocol.DisplayNames;
 import org.offpay.protocol.Protocol;
+import org.offpay.protocol.WalletKey;
+import org.offpay.protocol.crypto.PortableCryptoProvider;
 
 /** Limits of request fields, and checks that throw {@link IllegalArgumentException}. */
 public final class Validation {
@@ -13,6 +16,7 @@ public final class Validation {
 
   public static final int MAX_BATCH_SIZE = 10_000;
   public static final int MAX_REFERENCE_BYTES = 128;
+  public static final int MAX_DEVICE_NAME_BYTES = 64;
 
   private static final int MAX_QUOTED_LENGTH = 80;
   private static final char REPLACEMENT_CHARACTER = 0xFFFD;
@@ -36,6 +40,32 @@ public final class Validation {
 
   public static void checkAmount(String field, long amount) {
     Protocol.requireRange(field, amount, 1, MAX_AMOUNT);
+  }
+
+  /** Returns the nearest value that JSON keeps exact, for a number that a payer chose freely. */
+  public static long clampInteger(long value) {
+    return Math.max(-MAX_AMOUNT, Math.min(value, MAX_AMOUNT));
+  }
+
+  /** Refuses a key that verifies no signature, whose escrow could never be spent. Accepts null. */
+  public static void checkKey(String field, @Nullable WalletKey key) {
+    if (key != null) {
+      check(
+          PortableCryptoProvider.isValidP256Key(key.toBytes()),
+          field + " must be an uncompressed point on P-256",
+          key.toString());
+    }
+  }
+
+  /** Requires visible text of 1 to {@link #MAX_DEVICE_NAME_BYTES} bytes. */
+  public static void checkDeviceName(String field, String name) {
+    Protocol.requireRange(
+        "the length of " + field + " in UTF-8 bytes",
+        require(field, name).getBytes(UTF_8).length,
+        1,
+        MAX_DEVICE_NAME_BYTES);
+    checkPrintable(field, name);
+    DisplayNames.requireVisible(field, name);
   }
 
   /** Requires printable text of limited length. */

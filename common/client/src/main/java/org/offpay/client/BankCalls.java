@@ -28,6 +28,7 @@ import org.offpay.api.history.EventPage;
 import org.offpay.api.history.FeedConsumers;
 import org.offpay.api.history.PaymentDetails;
 import org.offpay.api.history.StatementPage;
+import org.offpay.api.history.StatementQuery;
 import org.offpay.api.policy.Policy;
 import org.offpay.api.policy.VersionedPolicy;
 import org.offpay.api.snapshot.AuditResult;
@@ -119,7 +120,11 @@ public final class BankCalls {
 
   public static ApiCall<StatementPage> getStatement(
       WalletId wallet, @Nullable Cursor cursor, @Nullable Cursor until, int limit) {
-    return startCall(BankEndpoints.GET_STATEMENT, wallet).withPage(cursor, until, limit).build();
+    return getStatement(wallet, StatementQuery.of(cursor, limit).withUntil(until));
+  }
+
+  public static ApiCall<StatementPage> getStatement(WalletId wallet, StatementQuery query) {
+    return startCall(BankEndpoints.GET_STATEMENT, wallet).withStatementQuery(query).build();
   }
 
   public static ApiCall<VersionedPolicy> getPolicy() {

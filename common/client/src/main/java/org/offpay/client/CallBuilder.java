@@ -9,6 +9,8 @@ import org.offpay.api.ApiJson;
 import org.offpay.api.Endpoint;
 import org.offpay.api.Parameter;
 import org.offpay.api.history.Cursor;
+import org.offpay.api.history.StatementOrder;
+import org.offpay.api.history.StatementQuery;
 
 /** Builds the {@link ApiCall} of an endpoint. */
 final class CallBuilder<Q, R> {
@@ -49,6 +51,18 @@ final class CallBuilder<Q, R> {
   /** Sets the parameters of a statement or feed page. */
   CallBuilder<Q, R> withPage(@Nullable Cursor cursor, @Nullable Cursor until, long limit) {
     return with(Parameter.CURSOR, cursor).with(Parameter.UNTIL, until).with(Parameter.LIMIT, limit);
+  }
+
+  /** Omits the default values, so that a gateway of an earlier release accepts a plain query. */
+  CallBuilder<Q, R> withStatementQuery(StatementQuery statement) {
+    return withPage(statement.cursor(), statement.until(), statement.limit())
+        .with(Parameter.FROM_MILLIS, statement.fromMillis())
+        .with(Parameter.TO_MILLIS, statement.toMillis())
+        .with(
+            Parameter.ORDER,
+            statement.order() == StatementOrder.OLDEST_FIRST ? null : statement.order())
+        .with(Parameter.DEVICE_ID, statement.device())
+        .with(Parameter.SIGNED_PAYMENTS, statement.hasSignedPayments() ? true : null);
   }
 
   ApiCall<R> build() {

@@ -6,6 +6,7 @@ import org.offpay.api.Parameter;
 import org.offpay.api.PublicEndpoints;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.StatementPage;
+import org.offpay.api.history.StatementQuery;
 import org.offpay.api.wallet.AllowancePage;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.Balance;
@@ -51,8 +52,11 @@ public record WalletCalls(BankId bankId, WalletId wallet, SigningKey key, long b
   }
 
   public ApiCall<StatementPage> getStatement(@Nullable Cursor cursor, int limit) {
-    return signCall(
-        startCall(PublicEndpoints.GET_STATEMENT).withPage(cursor, null, limit).build(), 0);
+    return getStatement(StatementQuery.of(cursor, limit));
+  }
+
+  public ApiCall<StatementPage> getStatement(StatementQuery query) {
+    return signCall(startCall(PublicEndpoints.GET_STATEMENT).withStatementQuery(query).build(), 0);
   }
 
   public ApiCall<RefundResult> refundPayment(RefundRequest request, long requestSequence) {

@@ -63,4 +63,9 @@ public record Payment(
   public SignedPayment sign(BankId bankId, SigningKey key) {
     return new SignedPayment(this, Signature.create(key, Domain.PAYMENT, bankId, encode()));
   }
+
+  /** Returns whether the payer returns escrow to its own balance. */
+  public boolean isUnload() {
+    return payee.wallet().equals(payer);
+  }
 }

@@ -2,6 +2,7 @@ package org.offpay.api.bank;
 
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import org.jspecify.annotations.Nullable;
+import org.offpay.api.Validation;
 import org.offpay.protocol.Protocol;
 import org.offpay.protocol.WalletKey;
 
@@ -11,5 +12,6 @@ public record KeyReplacement(
     @JsonPropertyDescription("Absent to remove the key.") @Nullable WalletKey publicKey) {
   public KeyReplacement {
     Protocol.requireRange("expected_key_version", expectedKeyVersion, 0, Integer.MAX_VALUE - 1);
+    Validation.checkKey("public_key", publicKey);
   }
 }

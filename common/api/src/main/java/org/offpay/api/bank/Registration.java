@@ -3,6 +3,7 @@ package org.offpay.api.bank;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.Validation;
+import org.offpay.protocol.DisplayNames;
 import org.offpay.protocol.PayeeCertificate;
 import org.offpay.protocol.WalletKey;
 
@@ -15,8 +16,10 @@ public record Registration(
     @Nullable WalletKey publicKey) {
   public Registration {
     Validation.checkReference("external_reference", externalReference);
+    Validation.checkKey("public_key", publicKey);
     if (displayName != null) {
       Validation.checkPrintable("display_name", displayName);
+      DisplayNames.requireVisible("display_name", displayName);
       PayeeCertificate.requireValidName(displayName);
     }
   }

@@ -13,7 +13,7 @@ public record LedgerEvent(
     long timeMillis,
     EventType type,
     WalletId wallet,
-    long amount,
+    @JsonPropertyDescription("An overspend above 2^53 - 1 is shown as that value.") long amount,
     @JsonPropertyDescription("The wallet credited by a payment, refund or compensation.")
         @Nullable WalletId recipient,
     @JsonPropertyDescription(
@@ -21,7 +21,8 @@ public record LedgerEvent(
         String reference,
     @JsonPropertyDescription("For a payment or an overspend.")
         @Nullable SignedPayment signedPayment,
-    @JsonPropertyDescription("For an allowance.") @Nullable Allowance allowance) {
+    @JsonPropertyDescription("For an allowance.") @Nullable Allowance allowance,
+    @JsonPropertyDescription("For a refund that has an id.") @Nullable RefundDetails refund) {
   /** Returns what this event added to the balance of {@code subject}; negative for a debit. */
   public long computeBalanceChange(WalletId subject) {
     return (subject.equals(wallet) ? type.balanceSign * amount : 0)
@@ -31,5 +32,10 @@ public record LedgerEvent(
   /** Returns what this event added to the escrow of {@code subject}; negative for a debit. */
   public long computeEscrowChange(WalletId subject) {
     return subject.equals(wallet) ? type.escrowSign * amount : 0;
+  }
+
+  /** Returns the other wallet of an event that involves {@code subject}, if it has two. */
+  public @Nullable WalletId findCounterparty(WalletId subject) {
+    return subject.equals(wallet) ? recipient : wallet;
   }
 }

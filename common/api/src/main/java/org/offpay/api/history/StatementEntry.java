@@ -2,6 +2,10 @@ package org.offpay.api.history;
 
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import org.jspecify.annotations.Nullable;
+import org.offpay.api.Validation;
+import org.offpay.api.wallet.RefundId;
+import org.offpay.protocol.DeviceId;
+import org.offpay.protocol.RequestId;
 import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.WalletId;
 
@@ -16,18 +20,64 @@ public record StatementEntry(
     @JsonPropertyDescription(
             "The external reference, allowance id or payment id, according to the type.")
         String reference,
-    @JsonPropertyDescription("The payer's serial, for a payment or an overspend.")
-        @Nullable Long serial) {
+    @JsonPropertyDescription(
+            "The payer's serial, for a payment, an overspend or a refund with an id.")
+        @Nullable Long serial,
+    @JsonPropertyDescription("The request that the payment answered.")
+        @Nullable RequestId requestId,
+    @JsonPropertyDescription("The time of sale, as the payer signed it.")
+        @Nullable Long createdAtMillis,
+    @Nullable RefundId refundId,
+    @JsonPropertyDescription("A wallet sees the names of its payees, never of its payers.")
+        @Nullable String counterpartyName,
+    @JsonPropertyDescription("This wallet's device that received the payment or made the refund.")
+        @Nullable DeviceId deviceId,
+    @JsonPropertyDescription("Absent for the primary key.") @Nullable String deviceName,
+    @JsonPropertyDescription("Only with signed_payments=true.")
+        @Nullable SignedPayment signedPayment) {
+
+  /** Returns the entry without the names and the device, which {@code event} does not hold. */
   public static StatementEntry of(WalletId wallet, LedgerEvent event) {
+    return of(wallet, event, new Annotations(null, null, null, event.signedPayment()));
+  }
+
+  public static StatementEntry of(WalletId wallet, LedgerEvent event, Annotations annotations) {
     SignedPayment signedPayment = event.signedPayment();
+    RefundDetails refund = event.refund();
+    Long serial = null;
+    RequestId requestId = null;
+    Long createdAtMillis = null;
+    if (signedPayment != null) {
+      serial = signedPayment.payment().serial();
+      requestId = signedPayment.payment().requestId();
+      createdAtMillis = Validation.clampInteger(signedPayment.payment().createdAtMillis());
+    } else if (refund != null) {
+      serial = refund.serial();
+      requestId = refund.requestId();
+      createdAtMillis = refund.createdAtMillis();
+    }
     return new StatementEntry(
         event.timeMillis(),
         event.type(),
         event.amount(),
         event.computeBalanceChange(wallet),
         event.computeEscrowChange(wallet),
-        wallet.equals(event.wallet()) ? event.recipient() : event.wallet(),
+        event.findCounterparty(wallet),
         event.reference(),
-        signedPayment == null ? null : signedPayment.payment().serial());
+        serial,
+        requestId,
+        createdAtMillis,
+        refund == null ? null : refund.refundId(),
+        annotations.counterpartyName(),
+        annotations.deviceId(),
+        annotations.deviceName(),
+        annotations.signedPayment());
   }
+
+  /** The fields of an entry that depend on its reader, or on rows outside the archive. */
+  public record Annotations(
+      @Nullable String counterpartyName,
+      @Nullable DeviceId deviceId,
+      @Nullable String deviceName,
+      @Nullable SignedPayment signedPayment) {}
 }

@@ -15,6 +15,7 @@ public record AllowanceRequest(
         @Nullable WalletKey payerKey) {
   public AllowanceRequest {
     Validation.checkAmount("ceiling", ceiling);
+    Validation.checkKey("payer_key", payerKey);
   }
 
   /** Returns a request for the policy's default terms. */

@@ -1,6 +1,8 @@
 package org.offpay.api.wallet;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.WalletId;
 
 /** A wallet's money. */
@@ -12,4 +14,20 @@ public record Balance(
         boolean lowerBound,
     @JsonPropertyDescription("The sequence of the wallet's latest signed write; 0 for none.")
         long requestSequence,
-    long bankTimeMillis) {}
+    long bankTimeMillis,
+    @JsonPropertyDescription(
+            "True if a payment to the wallet's own address may exceed max_payment_amount.")
+        @Nullable Boolean mayUnload) {
+  @JsonCreator
+  public Balance {}
+
+  public Balance(
+      WalletId wallet,
+      long balance,
+      long escrow,
+      boolean lowerBound,
+      long requestSequence,
+      long bankTimeMillis) {
+    this(wallet, balance, escrow, lowerBound, requestSequence, bankTimeMillis, null);
+  }
+}

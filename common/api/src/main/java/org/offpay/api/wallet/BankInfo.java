@@ -1,6 +1,8 @@
 package org.offpay.api.wallet;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import org.jspecify.annotations.Nullable;
 import org.offpay.api.Currency;
 import org.offpay.api.Validation;
 import org.offpay.api.policy.AllowanceLimits;
@@ -14,7 +16,17 @@ public record BankInfo(
     @JsonPropertyDescription("The root key with its key certificates and revocations.")
         byte[] keySet,
     Currency currency,
-    AllowanceLimits allowanceLimits) {
+    AllowanceLimits allowanceLimits,
+    @JsonPropertyDescription("True if this gateway accepts refund_id.")
+        @Nullable Boolean refundIds) {
+  @JsonCreator
+  public BankInfo {}
+
+  public BankInfo(
+      BankId bankId, byte[] keySet, Currency currency, AllowanceLimits allowanceLimits) {
+    this(bankId, keySet, currency, allowanceLimits, null);
+  }
+
   /** Decodes the key set and verifies that it belongs to the bank that the caller has pinned. */
   public BankKeys verifyKeys(CryptoProvider crypto, BankId pinnedBankId) {
     BankKeys keys = BankKeys.decode(crypto, keySet);

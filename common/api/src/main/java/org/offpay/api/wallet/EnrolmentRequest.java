@@ -7,6 +7,6 @@ import org.offpay.protocol.WalletKey;
 public record EnrolmentRequest(String code, WalletKey publicKey) {
   public EnrolmentRequest {
     Validation.require("code", code);
-    Validation.require("public_key", publicKey);
+    Validation.checkKey("public_key", Validation.require("public_key", publicKey));
   }
 }

@@ -1,5 +1,8 @@
 package org.offpay.api.wallet;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import org.jspecify.annotations.Nullable;
 import org.offpay.api.Validation;
 import org.offpay.protocol.Payment;
 import org.offpay.protocol.PaymentId;
@@ -7,7 +10,14 @@ import org.offpay.protocol.Protocol;
 import org.offpay.protocol.WalletId;
 
 /** Returns {@code amount} of a settled payment from its payee to its payer. */
-public record RefundRequest(WalletId payer, long serial, PaymentId paymentId, long amount) {
+public record RefundRequest(
+    WalletId payer,
+    long serial,
+    PaymentId paymentId,
+    long amount,
+    @JsonPropertyDescription("The idempotency key. If absent, request_sequence takes its role.")
+        @Nullable RefundId refundId) {
+  @JsonCreator
   public RefundRequest {
     Validation.require("payer", payer);
     Protocol.requireRange("serial", serial, 0, Validation.MAX_AMOUNT);
@@ -15,7 +25,15 @@ public record RefundRequest(WalletId payer, long serial, PaymentId paymentId, lo
     Validation.checkAmount("amount", amount);
   }
 
+  public RefundRequest(WalletId payer, long serial, PaymentId paymentId, long amount) {
+    this(payer, serial, paymentId, amount, null);
+  }
+
   public static RefundRequest of(Payment payment, long amount) {
     return new RefundRequest(payment.payer(), payment.serial(), payment.computeId(), amount);
+  }
+
+  public RefundRequest withId(RefundId id) {
+    return new RefundRequest(payer, serial, paymentId, amount, id);
   }
 }

@@ -49,19 +49,33 @@ public final class PortableCryptoProvider implements CryptoProvider {
 
   @Override
   public boolean verifyP256(byte[] publicKey, byte[] message, byte[] signature) {
-    // Bouncy Castle also decodes the hybrid forms (prefix 6 or 7), which other providers refuse.
-    if (publicKey.length != UNCOMPRESSED_POINT_LENGTH
-        || publicKey[0] != UNCOMPRESSED_POINT_PREFIX) {
-      return false;
-    }
+
     try {
       BigInteger[] scalars = PlainDSAEncoding.INSTANCE.decode(P256.getN(), signature);
       ECDSASigner verifier = new ECDSASigner();
-      verifier.init(false, new ECPublicKeyParameters(P256.getCurve().decodePoint(publicKey), P256));
+      verifier.init(false, decodeP256Key(publicKey));
       return verifier.verifySignature(Sha256.computeDigest(message), scalars[0], scalars[1]);
     } catch (IllegalArgumentException invalidPointOrScalar) {
       return false;
     }
+  }
+
+  /** Returns whether {@code publicKey} is an uncompressed point on P-256. */
+  public static boolean isValidP256Key(byte[] publicKey) {
+    try {
+      return decodeP256Key(publicKey).getQ().isValid();
+    } catch (IllegalArgumentException invalidPoint) {
+      return false;
+    }
+  }
+
+  private static ECPublicKeyParameters decodeP256Key(byte[] publicKey) {
+    // Bouncy Castle also decodes the hybrid forms (prefix 6 or 7), which other providers refuse.
+    if (publicKey.length != UNCOMPRESSED_POINT_LENGTH
+        || publicKey[0] != UNCOMPRESSED_POINT_PREFIX) {
+      throw new IllegalArgumentException("publicKey is not an uncompressed point");
+    }
+    return new ECPublicKeyParameters(P256.getCurve().decodePoint(publicKey), P256);
   }
 
   private static final class Ed25519Key implements SigningKey {

@@ -52,7 +52,7 @@ class FeedReplayTest {
     addEvent(EventType.DEPOSIT, 150, "deposit");
     feed.add(
         new LedgerEvent(
-            0, 1, 0, EventType.ALLOWANCE, PAYER, 100, null, "allowance", null, allowance));
+            0, 1, 0, EventType.ALLOWANCE, PAYER, 100, null, "allowance", null, allowance, null));
     addPayment(signPayment(0, 30), 30);
   }
 
@@ -120,9 +120,9 @@ class FeedReplayTest {
   void checkRefunds_totalAbovePayment_isViolation() {
     RefundReplay refunds = new RefundReplay(Cursor.parse("0"), violations);
     refunds.applyRefund(
-        new LedgerEvent(0, 3, 0, EventType.REFUND, PAYEE, 30, PAYER, "payment", null, null));
+        new LedgerEvent(0, 3, 0, EventType.REFUND, PAYEE, 30, PAYER, "payment", null, null, null));
     refunds.applyRefund(
-        new LedgerEvent(0, 4, 0, EventType.REFUND, PAYEE, 1, PAYER, "payment", null, null));
+        new LedgerEvent(0, 4, 0, EventType.REFUND, PAYEE, 1, PAYER, "payment", null, null, null));
     refunds.checkRefunds(PAYER, Map.of("payment", StatementEntry.of(PAYER, feed.get(2))));
     assertThat(violations.getDescriptions())
         .containsExactly("shard 0, position 4: refund payment exceeds its payment");
@@ -162,13 +162,24 @@ class FeedReplayTest {
   }
 
   private void addEvent(EventType type, long amount, String reference) {
-    feed.add(new LedgerEvent(0, feed.size(), 0, type, PAYER, amount, null, reference, null, null));
+    feed.add(
+        new LedgerEvent(0, feed.size(), 0, type, PAYER, amount, null, reference, null, null, null));
   }
 
   private void addPayment(SignedPayment signed, long amount) {
     feed.add(
         new LedgerEvent(
-            0, feed.size(), 0, EventType.PAYMENT, PAYER, amount, PAYEE, "payment", signed, null));
+            0,
+            feed.size(),
+            0,
+            EventType.PAYMENT,
+            PAYER,
+            amount,
+            PAYEE,
+            "payment",
+            signed,
+            null,
+            null));
   }
 
   private SignedPayment signPayment(long serial, long amount) {

@@ -1,6 +1,7 @@
 package org.offpay.gateway.banking;
 
 import org.jspecify.annotations.Nullable;
+import org.offpay.api.Validation;
 import org.offpay.api.history.EventType;
 import org.offpay.api.history.LedgerEvent;
 import org.offpay.ledger.api.feed.FeedEvent;
@@ -75,10 +76,11 @@ record EventConversion(int shard, long position, FeedEvent event) {
         event.timeMillis(),
         type,
         event.wallet(),
-        event.amount(),
+        Validation.clampInteger(event.amount()),
         recipient,
         reference,
         payment,
-        allowance);
+        allowance,
+        null);
   }
 }
