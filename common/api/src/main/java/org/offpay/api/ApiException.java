@@ -1,5 +1,7 @@
 package org.offpay.api;
 
+import java.time.Duration;
+
 /** A refused or failed request: thrown by a gateway's handlers, and again by the client. */
 public final class ApiException extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -8,9 +10,16 @@ public final class ApiException extends RuntimeException {
 
   private final transient Problem problem;
 
+  private final Duration retryAfter;
+
   public ApiException(Problem problem) {
+    this(problem, Duration.ZERO);
+  }
+
+  public ApiException(Problem problem, Duration retryAfter) {
     super(problem.code() + ": " + problem.detail());
     this.problem = problem;
+    this.retryAfter = retryAfter;
   }
 
   public ApiException(ErrorCode code, String detail) {
@@ -19,6 +28,11 @@ public final class ApiException extends RuntimeException {
 
   public Problem getProblem() {
     return problem;
+  }
+
+  /** Returns the response's {@code Retry-After}, or zero. */
+  public Duration getRetryAfter() {
+    return retryAfter;
   }
 
   /** Returns whether the problem has the code {@code expected}. */

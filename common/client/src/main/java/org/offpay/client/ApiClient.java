@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLHandshakeException;
 import okhttp3.ConnectionPool;
 import okhttp3.Headers;
@@ -21,22 +22,22 @@ import org.offpay.api.ApiException;
 
 /**
  * Sends calls to one listener of a cluster's gateways, and blocks. It stays with one gateway until
- * that fails or is overloaded, then tries the others in turn. Safe for concurrent use.
+ * that fails, then tries the others in turn, as {@link RetrySchedule} prescribes. Safe for
+ * concurrent use.
  */
 public final class ApiClient implements Closeable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration DEFAULT_RESPONSE_TIMEOUT = Duration.ofSeconds(30);
   private static final int MAX_IDLE_CONNECTIONS = 64;
   private static final long IDLE_CONNECTION_SECONDS = 20;
-  private static final long FIRST_BACKOFF_MILLIS = 100;
-  private static final long MAX_BACKOFF_MILLIS = 2_000;
+  private static final Pattern DELAY_SECONDS = Pattern.compile("[0-9]{1,6}");
 
   private final OkHttpClient http;
   private final List<URI> gateways;
   private final Duration retryTimeout;
   private volatile int preferredIndex;
 
-  /** Creates a client that tries each of {@code gateways} once for each call. */
+  /** Creates a client that tries each of {@code gateways} at most once, and never waits. */
   public ApiClient(List<URI> gateways, ClientTls tls) {
     this(createHttpClient(tls), gateways, Duration.ZERO);
   }
@@ -72,29 +73,32 @@ public final class ApiClient implements Closeable {
   /**
    * Sends {@code call} and returns its result.
    *
-   * @throws ApiException if the bank refused the call, or the last attempt found it unavailable
+   * @throws ApiException if the bank refused the call, or the last attempt found it unavailable and
+   *     the delay before another exceeds the retry timeout
    * @throws IOException if the last attempt got no answer; the call may have taken effect
    */
   public <R> R execute(ApiCall<R> call) throws IOException {
     long startNanos = System.nanoTime();
-    long backoffMillis = FIRST_BACKOFF_MILLIS;
-    int firstIndex = preferredIndex;
-    for (int attempt = 1; ; attempt++) {
-      int index = (firstIndex + attempt - 1) % gateways.size();
-      boolean endsRound = attempt % gateways.size() == 0;
+    RetrySchedule schedule = new RetrySchedule(gateways.size(), ThreadLocalRandom.current());
+    for (int index = preferredIndex; ; index = (index + 1) % gateways.size()) {
       try {
         R result = send(gateways.get(index), call);
         preferredIndex = index;
         return result;
-      } catch (IOException | ApiException e) {
-        boolean isFinal = e instanceof ApiException refusal && !refusal.isRetryable();
-        if (isFinal || (endsRound && System.nanoTime() - startNanos >= retryTimeout.toNanos())) {
+      } catch (IOException e) {
+        if (!waitForRetry(schedule.drawDelayMillis(RetrySchedule.NO_RESPONSE, 0), startNanos)) {
           throw e;
         }
-      }
-      if (endsRound) {
-        sleepWithJitter(backoffMillis);
-        backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
+      } catch (ApiException e) {
+        if (!e.isRetryable()) {
+          throw e;
+        }
+        preferredIndex = (index + 1) % gateways.size();
+        long delayMillis =
+            schedule.drawDelayMillis(e.getProblem().status(), e.getRetryAfter().toMillis());
+        if (!waitForRetry(delayMillis, startNanos)) {
+          throw e;
+        }
       }
     }
   }
@@ -114,7 +118,7 @@ public final class ApiClient implements Closeable {
                 call.method(), call.method().equals("GET") ? null : RequestBody.create(call.body()))
             .build();
     try (Response response = http.newCall(request).execute()) {
-      return call.parseResponse(response.code(), response.body().bytes());
+      return parseResponse(call, response);
     } catch (IOException e) {
       boolean isUntrusted =
           e instanceof SSLHandshakeException && e.getCause() instanceof CertificateException;
@@ -124,6 +128,17 @@ public final class ApiClient implements Closeable {
               + (isUntrusted ? " has an untrusted TLS certificate: " : ": ")
               + e.getMessage(),
           e);
+    }
+  }
+
+  private static <R> R parseResponse(ApiCall<R> call, Response response) throws IOException {
+    try {
+      return call.parseResponse(response.code(), response.body().bytes());
+    } catch (ApiException e) {
+      String seconds = response.header("Retry-After");
+      throw seconds != null && DELAY_SECONDS.matcher(seconds).matches()
+          ? new ApiException(e.getProblem(), Duration.ofSeconds(Long.parseLong(seconds)))
+          : e;
     }
   }
 
@@ -139,9 +154,15 @@ public final class ApiClient implements Closeable {
         .build();
   }
 
-  private static void sleepWithJitter(long backoffMillis) throws InterruptedIOException {
+  /** Returns false, without waiting, if the delay would end after the retry timeout. */
+  private boolean waitForRetry(long delayMillis, long startNanos) throws InterruptedIOException {
+    Duration remaining = retryTimeout.minusNanos(System.nanoTime() - startNanos);
+    if (delayMillis > Math.max(0, remaining.toMillis())) {
+      return false;
+    }
     try {
-      Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis));
+      Thread.sleep(delayMillis);
+      return true;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while waiting to retry");

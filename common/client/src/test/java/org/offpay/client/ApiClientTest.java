@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import mockwebserver3.MockResponse;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.offpay.api.ApiException;
 import org.offpay.api.ApiJson;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.Problem;
@@ -71,6 +73,26 @@ class ApiClientTest {
             () -> client.withRetryTimeout(Duration.ofMinutes(1)).execute(BankCalls.getPolicy()))
         .hasMessage("forbidden: wrong role");
     assertThat(gateway.getRequestCount()).isEqualTo(3);
+  }
+
+  @Test
+  void execute_retryAfterExceedsTheTimeout_triesNoOtherGateway() {
+    gateway.enqueue(
+        new MockResponse.Builder()
+            .code(429)
+            .addHeader("Retry-After", "25")
+            .body(new Buffer().write(ApiJson.write(Problem.of(ErrorCode.OVERLOADED, "busy"))))
+            .build());
+    enqueueJson(gateway, 200, POLICY);
+    URI address = gateway.url("/").uri();
+
+    try (ApiClient both = new ApiClient(List.of(address, address), ClientTls.trustPlatform())) {
+      assertThatThrownBy(
+              () -> both.withRetryTimeout(Duration.ofSeconds(20)).execute(BankCalls.getPolicy()))
+          .isInstanceOfSatisfying(
+              ApiException.class, refusal -> assertThat(refusal.getRetryAfter()).hasSeconds(25));
+    }
+    assertThat(gateway.getRequestCount()).isOne();
   }
 
   @ParameterizedTest

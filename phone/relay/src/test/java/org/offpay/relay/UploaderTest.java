@@ -5,13 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.offpay.api.ApiException;
 import org.offpay.api.Currency;
+import org.offpay.api.ErrorCode;
+import org.offpay.api.Problem;
 import org.offpay.api.policy.AllowanceLimits;
 import org.offpay.api.wallet.BankInfo;
 import org.offpay.protocol.BankSigner;
@@ -77,6 +81,24 @@ class UploaderTest {
     assertDelaysSpan(500);
   }
 
+  @Test
+  void uploadPackets_newUploaderOnAWeakLink_drainsInOneCall() throws IOException {
+    uplink.maxPacketCount = 20;
+
+    assertThat(uploader.uploadPackets()).isEqualTo(300);
+  }
+
+  @Test
+  void drawRetryDelay_afterARefusal_isAtLeastRetryAfter() {
+    uplink.maxPacketCount = 0;
+    uplink.failure =
+        new IOException(
+            new ApiException(Problem.of(ErrorCode.OVERLOADED, "busy"), Duration.ofSeconds(25)));
+
+    assertThatThrownBy(uploader::uploadPackets).isSameAs(uplink.failure);
+    assertThat(uploader.drawRetryDelay()).isGreaterThanOrEqualTo(Duration.ofSeconds(25));
+  }
+
   private void assertDelaysSpan(long maxMillis) {
     long[] delays =
         LongStream.generate(() -> uploader.drawRetryDelay().toMillis())
@@ -90,6 +112,7 @@ class UploaderTest {
   private final class ScriptedUplink implements Uplink {
     BankSigner signer = fixture.signer;
     BankKeys keys = fixture.keys;
+    IOException failure = new IOException("timeout");
     int maxPacketCount = Integer.MAX_VALUE;
     Function<byte[], UploadResult> decidePacket =
         packet -> new UploadResult.Decided(RelayFixture.signReceipt(signer, packet).encode());
@@ -97,7 +120,7 @@ class UploaderTest {
     @Override
     public List<UploadResult> uploadPackets(List<byte[]> packets) throws IOException {
       if (packets.size() > maxPacketCount) {
-        throw new IOException("timeout");
+        throw failure;
       }
       return packets.stream().map(decidePacket).toList();
     }

@@ -3,6 +3,9 @@ package org.offpay.relay.upload;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.offpay.api.ApiException;
+import org.offpay.client.BatchSizer;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.encoding.MalformedMessageException;
 import org.offpay.protocol.keys.BankKeys;
@@ -16,16 +19,13 @@ import org.offpay.relay.Relay;
  * relay has packets. One thread at a time may use it.
  */
 public final class Uploader {
-  /** About 80 kB a request. */
-  private static final int MAX_BATCH_SIZE = 256;
-
-  private static final int MIN_BATCH_SIZE = 8;
   private static final long FIRST_BACKOFF_MILLIS = 500;
   private static final long MAX_BACKOFF_MILLIS = 30_000;
 
   private final Relay relay;
   private final Uplink uplink;
-  private int batchSize = MAX_BATCH_SIZE;
+  private final BatchSizer batches = new BatchSizer();
+  private Duration retryAfter = Duration.ZERO;
   private long backoffMillis = FIRST_BACKOFF_MILLIS;
 
   public Uploader(Relay relay, Uplink uplink) {
@@ -41,24 +41,21 @@ public final class Uploader {
   public int uploadPackets() throws IOException {
     backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
     List<byte[]> packets = relay.listPackets();
-    int verdictCount = 0;
-    for (int start = 0; start < packets.size(); ) {
-      int end = Math.min(start + batchSize, packets.size());
-      verdictCount += uploadBatch(packets.subList(start, end));
-      start = end;
-    }
-    if (verdictCount > 0 || packets.isEmpty()) {
+    AtomicInteger verdictCount = new AtomicInteger();
+    retryAfter = Duration.ZERO;
+    batches.sendAll(packets, batch -> verdictCount.addAndGet(uploadBatch(batch)));
+    if (verdictCount.get() > 0 || packets.isEmpty()) {
       backoffMillis = FIRST_BACKOFF_MILLIS;
     }
-    return verdictCount;
+    return verdictCount.get();
   }
 
   /**
-   * Returns a uniformly random delay, so that a crowd does not retry in step. Its upper bound
-   * doubles with each upload that yields no verdict.
+   * Returns the gateway's {@code Retry-After} plus a uniformly random delay, so that a crowd does
+   * not retry in step. Its upper bound doubles with each upload that yields no verdict.
    */
   public Duration drawRetryDelay() {
-    return Duration.ofMillis((long) (relay.getOptions().random().nextDouble() * backoffMillis));
+    return retryAfter.plusMillis((long) (relay.getOptions().random().nextDouble() * backoffMillis));
   }
 
   private int uploadBatch(List<byte[]> packets) throws IOException {
@@ -71,11 +68,11 @@ public final class Uploader {
     } catch (MalformedMessageException e) {
       throw new IOException("the gateway's response is malformed: " + e.getMessage(), e);
     } catch (IOException e) {
-      // A weak signal may still complete a shorter request.
-      batchSize = Math.max(MIN_BATCH_SIZE, batchSize / 2);
+      if (e.getCause() instanceof ApiException refusal) {
+        retryAfter = refusal.getRetryAfter();
+      }
       throw e;
     }
-    batchSize = Math.min(MAX_BATCH_SIZE, 2 * batchSize);
     relay.recordCoverage();
     return relay.addVerdicts(verdicts);
   }
