@@ -39,4 +39,10 @@ public record Allowance(
   public boolean containsSerial(long serial) {
     return serial >= firstSerial && serial < firstSerial + serialCount;
   }
+
+  /** Returns the index of {@code serial} among the allowance's serials, which must contain it. */
+  public int getSerialIndex(long serial) {
+    Protocol.requireRange("serial", serial, firstSerial, firstSerial + serialCount - 1);
+    return (int) (serial - firstSerial);
+  }
 }

@@ -1,7 +1,8 @@
 package org.offpay.protocol;
 
 /** A message signed by one of the bank's online signing keys. */
-public sealed interface BankSigned permits SignedAllowance, PayeeCertificate, Verdict {
+public sealed interface BankSigned
+    permits SignedAllowance, TicketCertificate, PayeeCertificate, Verdict {
   Domain getDomain();
 
   int signingKeyId();

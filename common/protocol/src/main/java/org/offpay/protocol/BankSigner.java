@@ -21,6 +21,17 @@ public record BankSigner(BankId bankId, int keyId, SigningKey key) {
         allowance, keyId, Signature.create(key, Domain.ALLOWANCE, bankId, body));
   }
 
+  public TicketCertificate signTicketCertificate(
+      Allowance allowance, int sealingKeyId, TicketHash root) {
+    byte[] body = TicketCertificate.encodeBody(allowance, sealingKeyId, root, keyId);
+    return new TicketCertificate(
+        allowance,
+        sealingKeyId,
+        root,
+        keyId,
+        Signature.create(key, Domain.TICKET_CERTIFICATE, bankId, body));
+  }
+
   public PayeeCertificate signPayeeCertificate(
       PayeeAddress address, WalletKey payeeKey, String displayName) {
     byte[] body = PayeeCertificate.encodeBody(address, payeeKey, displayName, keyId);

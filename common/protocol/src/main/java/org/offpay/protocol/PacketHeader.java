@@ -2,6 +2,7 @@ package org.offpay.protocol;
 
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import org.bouncycastle.util.Pack;
 import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.crypto.Hpke;
 import org.offpay.protocol.encoding.ByteReader;
@@ -10,9 +11,14 @@ import org.offpay.protocol.encoding.ByteReader;
  * The clear start of a packet. Only the bank can authenticate it, so relays identify packets by
  * {@link PacketDigest}. Packets themselves are plain byte arrays of {@link #PACKET_LENGTH}.
  *
+ * @param sealingKeyId includes {@link #TICKET_FLAG} if a ticket of that key seals the packet
  * @param dropDay days since the Unix epoch; relays may drop the packet once that day has begun
  */
 public record PacketHeader(int sealingKeyId, PaymentId paymentId, int dropDay) {
+  /** The bit of {@code sealingKeyId} that distinguishes a ticket from HPKE. */
+  public static final int TICKET_FLAG = 0x8000;
+
+  public static final int PAYMENT_ID_OFFSET = 3;
   public static final int LENGTH = 39;
   public static final int PACKET_LENGTH =
       LENGTH + Hpke.OVERHEAD_LENGTH + PaymentLayout.SIGNED_LENGTH;
@@ -34,9 +40,18 @@ public record PacketHeader(int sealingKeyId, PaymentId paymentId, int dropDay) {
                 reader.readInt32()));
   }
 
+  /** Returns the {@code sealingKeyId} of the packet that starts at {@code offset}. */
+  public static int readSealingKeyId(byte[] source, int offset) {
+    return Pack.bigEndianToShort(source, offset + 1) & 0xffff;
+  }
+
   /** Rounds an upload deadline up to a whole day, so that it does not identify the allowance. */
   public static int computeDropDay(long uploadDeadlineMillis) {
     return (int) Math.min(Integer.MAX_VALUE, -Math.floorDiv(-uploadDeadlineMillis, MILLIS_PER_DAY));
+  }
+
+  public boolean hasTicket() {
+    return (sealingKeyId & TICKET_FLAG) != 0;
   }
 
   public long getDropAtMillis() {

@@ -1,6 +1,7 @@
 package org.offpay.protocol;
 
 import org.offpay.protocol.crypto.CryptoProvider;
+import org.offpay.protocol.crypto.ParityHint;
 import org.offpay.protocol.encoding.ByteReader;
 
 /** A payment with the payer's signature. */
@@ -22,5 +23,13 @@ public record SignedPayment(Payment payment, Signature signature) {
     return payment
         .payerKey()
         .verifySignature(crypto, Domain.PAYMENT, bankId, payment.encode(), signature);
+  }
+
+  /** Returns the hint of the signature. It costs as much as a verification. */
+  public ParityHint computeHint(BankId bankId) {
+    return ParityHint.compute(
+        payment.payerKey().toBytes(),
+        Domain.PAYMENT.bindMessage(bankId, payment.encode()),
+        signature.toBytes());
   }
 }

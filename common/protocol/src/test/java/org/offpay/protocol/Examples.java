@@ -27,6 +27,9 @@ import org.offpay.protocol.peer.RelayBundle;
 import org.offpay.protocol.peer.RequestTerms;
 import org.offpay.protocol.request.HttpCall;
 import org.offpay.protocol.request.WalletAuthorization;
+import org.offpay.protocol.ticket.TicketBook;
+import org.offpay.protocol.ticket.TicketKeys;
+import org.offpay.protocol.ticket.TicketNonce;
 import org.offpay.protocol.upload.PacketVerifier;
 
 /**
@@ -82,6 +85,11 @@ public final class Examples {
   public static final PaymentId PAYMENT_ID = PAYMENT.payment().computeId();
   public static final PaymentProof PROOF =
       new PaymentProof(PAYMENT, ALLOWANCE, SEAL_SEED, SIGNING_CERTIFICATE, SEALING_CERTIFICATE);
+  public static final TicketKeys TICKET_KEYS =
+      new TicketKeys(CRYPTO, BANK_ID, SEALING_CERTIFICATE.keyId(), createSecret(3));
+  public static final TicketBook TICKET_BOOK = TICKET_KEYS.issueBook(ALLOWANCE.allowance(), SIGNER);
+  public static final TicketNonce TICKET_NONCE =
+      new TicketNonce(HexFormat.of().parseHex("d0d1d2d3d4d5d6d7d8d9dadb"));
   public static final Verdict RECEIPT =
       SIGNER.signVerdict(PAYMENT_ID, Outcome.SETTLED, NOW_MILLIS + 60_000);
 
@@ -115,8 +123,8 @@ public final class Examples {
       new PacketVerifier(
           CRYPTO,
           BANK_ID,
-          Map.of(SEALING_CERTIFICATE.keyId(), SEALING_KEY),
-          Map.of(ADDRESS_KEY.version(), ADDRESS_KEY));
+          Map.of(SEALING_CERTIFICATE.keyId(), createSecret(3)),
+          Map.of(PAYEE_ADDRESS.keyVersion(), ADDRESS_KEY));
 
   private Examples() {}
 

@@ -43,7 +43,6 @@ import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.WalletKey;
-import org.offpay.protocol.crypto.AgreementKey;
 import org.offpay.protocol.crypto.CryptoProvider;
 import org.offpay.protocol.crypto.PortableCryptoProvider;
 import org.offpay.protocol.crypto.SecretBytes;
@@ -80,7 +79,7 @@ final class TestBank implements AutoCloseable {
   volatile boolean dropsAnswers;
 
   private final HttpServer server;
-  private final Map<Integer, AgreementKey> sealingKeys = new HashMap<>();
+  private final Map<Integer, SecretBytes> sealingKeys = new HashMap<>();
   private final Map<WalletId, String> names = new HashMap<>();
   private final Map<WalletId, Long> balances = new HashMap<>();
   private final Map<WalletId, LatestWrite> latestWrites = new HashMap<>();
@@ -107,7 +106,7 @@ final class TestBank implements AutoCloseable {
   synchronized void rotateKeys() {
     int keyId = sealingKeys.size() + 1;
     signer = new BankSigner(bankId, keyId, CRYPTO.importEd25519Key(SecretBytes.generate(random)));
-    sealingKeys.put(keyId, CRYPTO.importX25519Key(SecretBytes.generate(random)));
+    sealingKeys.put(keyId, SecretBytes.generate(random));
     long notAfterMillis = timeMillis + 365 * DAY_MILLIS;
     keys =
         keys.addKeys(
@@ -122,7 +121,7 @@ final class TestBank implements AutoCloseable {
                 root.certifyKey(
                     KeyPurpose.SEALING,
                     keyId,
-                    sealingKeys.get(keyId).getPublicKey(),
+                    CRYPTO.importX25519Key(sealingKeys.get(keyId)).getPublicKey(),
                     timeMillis,
                     notAfterMillis)),
             List.of());

@@ -3,18 +3,11 @@ package org.offpay.crypto;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.List;
-import java.util.Map;
-import java.util.Random;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
+import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.protocol.BankSigner;
 import org.offpay.protocol.Outcome;
-import org.offpay.protocol.crypto.AgreementKey;
-import org.offpay.protocol.crypto.CryptoProvider;
-import org.offpay.protocol.crypto.SecretBytes;
-import org.offpay.protocol.keys.AddressKey;
-import org.offpay.protocol.keys.KeyPurpose;
-import org.offpay.protocol.keys.RootSigner;
 import org.offpay.protocol.upload.PacketCheck;
 import org.offpay.protocol.upload.PacketVerifier;
 
@@ -25,28 +18,17 @@ import org.offpay.protocol.upload.PacketVerifier;
 public final class CryptoRoofline {
   private static final int PACKETS_PER_ROUND = 500;
   private static final int ROUND_COUNT = 50;
-  private static final int KEY_ID = 1;
 
   private final PacketVerifier verifier;
   private final BankSigner signer;
   private final List<byte[]> packets;
 
   public CryptoRoofline() {
-    CryptoProvider crypto = NativeCryptoProvider.INSTANCE;
-    Random random = new Random();
-    RootSigner root = new RootSigner(crypto.importEd25519Key(SecretBytes.generate(random)));
-    AgreementKey sealingKey = crypto.importX25519Key(SecretBytes.generate(random));
-    AddressKey addressKey = new AddressKey(root.getBankId(), KEY_ID, SecretBytes.generate(random));
-    verifier =
-        new PacketVerifier(
-            crypto, root.getBankId(), Map.of(KEY_ID, sealingKey), Map.of(KEY_ID, addressKey));
-    signer = new BankSigner(root.getBankId(), KEY_ID, root.key());
-    var payer =
-        new SyntheticPayer(
-            root.certifyKey(KeyPurpose.SEALING, KEY_ID, sealingKey.getPublicKey(), 0, 0),
-            addressKey);
-
-    packets = Stream.generate(() -> payer.createPacket(0)).limit(PACKETS_PER_ROUND).toList();
+    OnlineKeys keys = OnlineKeys.generateThrowaway(NativeCryptoProvider.INSTANCE);
+    verifier = keys.getPacketVerifier();
+    signer = keys.getSigner();
+    SyntheticPayer payer = new SyntheticPayer(keys);
+    packets = Stream.generate(() -> payer.createTicketPacket(0)).limit(PACKETS_PER_ROUND).toList();
   }
 
   /**

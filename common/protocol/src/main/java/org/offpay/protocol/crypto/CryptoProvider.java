@@ -19,7 +19,7 @@ public interface CryptoProvider {
 
   /** Returns a new instance of AES-GCM, by default the platform's. */
   default Cipher createAesGcmCipher() {
-    return Hpke.createCipher();
+    return AesGcm.createCipher();
   }
 
   boolean verifyEd25519(byte[] publicKey, byte[] message, byte[] signature);

@@ -3,12 +3,8 @@ package org.offpay.protocol.crypto;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.bouncycastle.util.Arrays.concatenate;
 
-import java.security.GeneralSecurityException;
 import java.util.Arrays;
-import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
-import javax.crypto.spec.GCMParameterSpec;
-import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +18,9 @@ public final class Hpke {
   /** The length of a public key, and of the encapsulated key that starts a sealed message. */
   public static final int PUBLIC_KEY_LENGTH = 32;
 
-  private static final int TAG_LENGTH = 16;
-
   /** The bytes that sealing adds to a plaintext. */
-  public static final int OVERHEAD_LENGTH = PUBLIC_KEY_LENGTH + TAG_LENGTH;
+  public static final int OVERHEAD_LENGTH = PUBLIC_KEY_LENGTH + AesGcm.TAG_LENGTH;
 
-  private static final int KEY_LENGTH = 16;
-  private static final int NONCE_LENGTH = 12;
   private static final byte[] EMPTY = {};
   private static final byte[] EMPTY_SALT = new byte[Sha256.LENGTH];
   private static final byte[] MODE_BASE = {0};
@@ -68,22 +60,17 @@ public final class Hpke {
       return null;
     }
     byte[] encapsulatedKey = ephemeralKey.getPublicKey();
-    try {
-      // A reused Cipher refuses to encrypt twice with one key and nonce, as recomputing a seal
-      // does.
-      Cipher cipher = createCipher();
-      initializeCipher(
-          cipher, Cipher.ENCRYPT_MODE, agreedSecret, concatenate(encapsulatedKey, recipientKey));
-      cipher.updateAAD(header);
-      return concatenate(header, encapsulatedKey, cipher.doFinal(plaintext));
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("AES-GCM encryption failed", e);
-    }
+    // A reused Cipher refuses to encrypt twice with one key and nonce, as recomputing a seal does.
+    Cipher cipher = AesGcm.createCipher();
+    initializeCipher(
+        cipher, Cipher.ENCRYPT_MODE, agreedSecret, concatenate(encapsulatedKey, recipientKey));
+    cipher.updateAAD(header);
+    return concatenate(header, encapsulatedKey, AesGcm.encryptMessage(cipher, plaintext));
   }
 
   /** Returns the plaintext of what {@link #seal} returned, or null if it is not authentic. */
   public byte @Nullable [] open(AgreementKey recipientKey, byte[] sealed, int headerLength) {
-    return open(recipientKey, sealed, headerLength, createCipher());
+    return open(recipientKey, sealed, headerLength, AesGcm.createCipher());
   }
 
   /** The same with an instance of AES-GCM that the calling thread reuses. */
@@ -98,31 +85,25 @@ public final class Hpke {
     if (agreedSecret == null) {
       return null;
     }
-    try {
-      initializeCipher(
-          cipher,
-          Cipher.DECRYPT_MODE,
-          agreedSecret,
-          concatenate(encapsulatedKey, recipientKey.getPublicKey()));
-      cipher.updateAAD(sealed, 0, headerLength);
-      return cipher.doFinal(sealed, ciphertextOffset, sealed.length - ciphertextOffset);
-    } catch (AEADBadTagException notAuthentic) {
-      return null;
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("AES-GCM decryption failed", e);
-    }
+    initializeCipher(
+        cipher,
+        Cipher.DECRYPT_MODE,
+        agreedSecret,
+        concatenate(encapsulatedKey, recipientKey.getPublicKey()));
+    cipher.updateAAD(sealed, 0, headerLength);
+    return AesGcm.decryptMessage(
+        cipher, sealed, ciphertextOffset, sealed.length - ciphertextOffset);
   }
 
-  private void initializeCipher(Cipher cipher, int mode, byte[] agreedSecret, byte[] kemContext)
-      throws GeneralSecurityException {
+  private void initializeCipher(Cipher cipher, int mode, byte[] agreedSecret, byte[] kemContext) {
     byte[] extractedSecret = extractKey(KEM_PREFIX, EMPTY_SALT, "eae_prk", agreedSecret);
     byte[] sharedSecret =
         expandKey(KEM_PREFIX, extractedSecret, "shared_secret", kemContext, Sha256.LENGTH);
     byte[] secret = extractKey(SUITE_PREFIX, sharedSecret, "secret", EMPTY);
-    byte[] key = expandKey(SUITE_PREFIX, secret, "key", scheduleContext, KEY_LENGTH);
-    byte[] nonce = expandKey(SUITE_PREFIX, secret, "base_nonce", scheduleContext, NONCE_LENGTH);
-    cipher.init(
-        mode, new SecretKeySpec(key, "AES"), new GCMParameterSpec(TAG_LENGTH * Byte.SIZE, nonce));
+    byte[] key = expandKey(SUITE_PREFIX, secret, "key", scheduleContext, AesGcm.KEY_LENGTH);
+    byte[] nonce =
+        expandKey(SUITE_PREFIX, secret, "base_nonce", scheduleContext, AesGcm.NONCE_LENGTH);
+    AesGcm.initializeCipher(cipher, mode, key, nonce, 0);
   }
 
   /** LabeledExtract. */
@@ -137,13 +118,5 @@ public final class Hpke {
     return Arrays.copyOf(
         Sha256.computeMac(key, encodedLength, prefix, label.getBytes(US_ASCII), info, FIRST_BLOCK),
         length);
-  }
-
-  static Cipher createCipher() {
-    try {
-      return Cipher.getInstance("AES/GCM/NoPadding");
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("the platform does not provide AES-GCM", e);
-    }
   }
 }

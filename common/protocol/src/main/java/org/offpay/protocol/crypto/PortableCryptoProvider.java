@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class PortableCryptoProvider implements CryptoProvider {
   public static final CryptoProvider INSTANCE = new PortableCryptoProvider();
 
-  private static final ECDomainParameters P256 =
+  static final ECDomainParameters P256 =
       new ECDomainParameters(CustomNamedCurves.getByName("secp256r1"));
   private static final int UNCOMPRESSED_POINT_LENGTH = 65;
   private static final int UNCOMPRESSED_POINT_PREFIX = 4;

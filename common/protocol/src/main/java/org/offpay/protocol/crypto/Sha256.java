@@ -34,17 +34,26 @@ public final class Sha256 {
     return digest.digest();
   }
 
+  /** Returns a new HMAC under {@code key}, for a caller that uses one key many times. */
+  public static Mac createMac(byte[] key) {
+    return initializeMac(new Sha256().mac, key);
+  }
+
   /** Returns the HMAC of the concatenation of {@code parts} under a non-empty {@code key}. */
   public static byte[] computeMac(byte[] key, byte[]... parts) {
-    Mac mac = INSTANCES.get().mac;
-    try {
-      mac.init(new SecretKeySpec(key, mac.getAlgorithm()));
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("HMAC refused a key of " + key.length + " bytes", e);
-    }
+    Mac mac = initializeMac(INSTANCES.get().mac, key);
     for (byte[] part : parts) {
       mac.update(part);
     }
     return mac.doFinal();
+  }
+
+  private static Mac initializeMac(Mac mac, byte[] key) {
+    try {
+      mac.init(new SecretKeySpec(key, mac.getAlgorithm()));
+      return mac;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("HMAC refused a key of " + key.length + " bytes", e);
+    }
   }
 }

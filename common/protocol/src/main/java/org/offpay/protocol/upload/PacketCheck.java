@@ -16,5 +16,5 @@ public sealed interface PacketCheck {
    *     by a gateway that knows that it has the cluster's current key ring and version
    */
   record Rejected(VerdictSubject subject, Outcome outcome, boolean provisional)
-      implements PacketCheck {}
+      implements PacketCheck, PacketOpening {}
 }

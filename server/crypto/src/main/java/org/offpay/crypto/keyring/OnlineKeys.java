@@ -9,11 +9,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.BankId;
 import org.offpay.protocol.BankSigner;
-import org.offpay.protocol.crypto.AgreementKey;
 import org.offpay.protocol.crypto.CryptoProvider;
 import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.keys.AddressKey;
 import org.offpay.protocol.keys.BankKeys;
+import org.offpay.protocol.ticket.TicketKeys;
 import org.offpay.protocol.upload.PacketVerifier;
 
 /** One version of the key ring, opened with a gateway's wrapping key. Immutable. */
@@ -25,24 +25,32 @@ public final class OnlineKeys {
   private final PacketVerifier packetVerifier;
   private final BankSigner activeSigner;
   private final AddressKey activeAddressKey;
+  private final TicketKeys activeTicketKeys;
 
   public OnlineKeys(CryptoProvider crypto, KeyRing ring, SecretBytes wrappingSecret) {
     this.ring = ring;
     List<SecretBytes> secrets = ring.unwrapSecrets(crypto.importX25519Key(wrappingSecret));
-    Map<Integer, AgreementKey> sealingKeys = new HashMap<>();
+    Map<Integer, SecretBytes> sealingSecrets = new HashMap<>();
     Map<Integer, AddressKey> addressKeys = new HashMap<>();
     for (int index = 0; index < secrets.size(); index++) {
       KeyEntry entry = ring.entries().get(index);
       SecretBytes secret = secrets.get(index);
       switch (entry.kind()) {
         case SIGNING -> addSigningKey(crypto, entry, secret);
-        case SEALING -> sealingKeys.put(entry.id(), crypto.importX25519Key(secret));
+        case SEALING -> sealingSecrets.put(entry.id(), secret);
         case ADDRESS ->
             addressKeys.put(entry.id(), new AddressKey(ring.getBankId(), entry.id(), secret));
         case ENROLMENT -> addEnrolmentKey(entry, secret);
       }
     }
-    packetVerifier = new PacketVerifier(crypto, ring.getBankId(), sealingKeys, addressKeys);
+    packetVerifier = new PacketVerifier(crypto, ring.getBankId(), sealingSecrets, addressKeys);
+    int sealingKeyId = ring.getActiveKey(KeyKind.SEALING).id();
+    activeTicketKeys =
+        new TicketKeys(
+            crypto,
+            ring.getBankId(),
+            sealingKeyId,
+            requireNonNull(sealingSecrets.get(sealingKeyId)));
     activeSigner = requireNonNull(signersById.get(ring.getActiveKey(KeyKind.SIGNING).id()));
     activeAddressKey = requireNonNull(addressKeys.get(ring.getActiveKey(KeyKind.ADDRESS).id()));
   }
@@ -92,6 +100,11 @@ public final class OnlineKeys {
   /** Returns the key for new payee addresses. */
   public AddressKey getAddressKey() {
     return activeAddressKey;
+  }
+
+  /** Returns the keys for new tickets, which derive from the active sealing key. */
+  public TicketKeys getTicketKeys() {
+    return activeTicketKeys;
   }
 
   /** Returns the key for new enrolment codes. */

@@ -23,7 +23,6 @@ import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.crypto.SigningKey;
-import org.offpay.protocol.keys.KeyPurpose;
 import org.offpay.protocol.request.HttpCall;
 import org.offpay.protocol.request.WalletAuthorization;
 import org.offpay.protocol.upload.UploadCodec;
@@ -125,10 +124,7 @@ final class WarmUpClient implements AutoCloseable {
   }
 
   private static List<byte[]> createPackets(OnlineKeys keys) {
-    SyntheticPayer payer =
-        new SyntheticPayer(
-            keys.getPublicKeys().findCurrentKey(KeyPurpose.SEALING, 0).orElseThrow(),
-            keys.getAddressKey());
+    SyntheticPayer payer = new SyntheticPayer(keys);
     List<byte[]> packets =
         IntStream.range(0, PACKET_COUNT)
             .mapToObj(index -> payer.createPacket(index % LoopbackNode.SHARD_COUNT))

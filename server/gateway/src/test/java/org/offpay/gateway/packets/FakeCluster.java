@@ -32,7 +32,6 @@ import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.PaymentLayout;
-import org.offpay.protocol.keys.KeyPurpose;
 import org.offpay.transport.RpcException;
 
 /** Shards that settle every payment once, and a key ring that a gateway may not have seen yet. */
@@ -70,10 +69,7 @@ public final class FakeCluster implements Cluster {
 
   /** Returns packets under the cluster's current keys. */
   public List<byte[]> createPackets(int shard, int count) {
-    SyntheticPayer payer =
-        new SyntheticPayer(
-            currentKeys.getPublicKeys().findCurrentKey(KeyPurpose.SEALING, 0).orElseThrow(),
-            currentKeys.getAddressKey());
+    SyntheticPayer payer = new SyntheticPayer(currentKeys);
     return Stream.generate(() -> payer.createPacket(shard)).limit(count).toList();
   }
 
