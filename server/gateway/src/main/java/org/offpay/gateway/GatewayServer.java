@@ -1,12 +1,13 @@
 package org.offpay.gateway;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import io.vertx.ext.web.Router;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.offpay.cluster.config.DocumentType;
@@ -22,6 +23,7 @@ import org.offpay.crypto.keyring.KeyRingDocument;
 import org.offpay.crypto.keyring.KeyRingOpener;
 import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.gateway.http.Listeners;
+import org.offpay.gateway.http.Route;
 import org.offpay.gateway.http.UploadHandler;
 import org.offpay.gateway.packets.Cluster;
 import org.offpay.gateway.packets.CryptoWorkers;
@@ -127,14 +129,11 @@ public final class GatewayServer implements AutoCloseable {
             dataDirectory.resolve("warm-up")));
     // Opens the links to the nodes that are up, so that no upload waits for a handshake.
     ledger.getTopology().nodes().forEach(node -> ledger.getShardClient().getNodeStatus(node.id()));
-    Router publicRouter = Router.router(listeners.getVertx());
-    Router bankRouter = Router.router(listeners.getVertx());
-    api.mountPublicRoutes(publicRouter);
-    WebWalletRoutes.mountRoutes(publicRouter);
-    api.mountBankRoutes(bankRouter);
-    listeners.startBankListener(config.bankListenAddress(), bankRouter);
-    listeners.startPublicListener(
-        config.publicListenAddress(), () -> new UploadHandler(pipeline, publicRouter, registry));
+    List<Route> publicRoutes = new ArrayList<>(api.listPublicRoutes());
+    publicRoutes.add(UploadHandler.createRoute(pipeline, registry));
+    publicRoutes.addAll(WebWalletRoutes.createRoutes());
+    listeners.startBankListener(config.bankListenAddress(), api.listBankRoutes(), registry);
+    listeners.startPublicListener(config.publicListenAddress(), publicRoutes, registry);
     readinessProblem = Optional.empty();
     logger.info(
         "Gateway {} listens on {} (public) and {} (bank)",

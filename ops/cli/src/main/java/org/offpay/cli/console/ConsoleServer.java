@@ -2,31 +2,32 @@ package org.offpay.cli.console;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.file.FileSystemOptions;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.ext.web.Router;
-import io.vertx.ext.web.RoutingContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.net.URI;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import org.offpay.admin.ClusterAdmin;
 import org.offpay.api.ApiException;
-import org.offpay.api.ApiJson;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.Problem;
 import org.offpay.api.Validation;
 import org.offpay.api.history.Cursor;
 import org.offpay.cluster.config.Address;
+import org.offpay.gateway.http.EventLoops;
+import org.offpay.gateway.http.HttpListener;
+import org.offpay.gateway.http.RequestHandler;
+import org.offpay.gateway.http.Route;
+import org.offpay.gateway.http.ServerRequest;
+import org.offpay.gateway.http.ServerResponse;
 import org.offpay.gateway.web.ResourceTree;
 import org.offpay.gateway.web.StaticFile;
 import org.offpay.protocol.WalletId;
@@ -47,24 +48,25 @@ public final class ConsoleServer implements AutoCloseable {
           + " require-trusted-types-for 'script'; trusted-types lit-html";
 
   private interface DataReader {
-    Object readData(RoutingContext request) throws IOException;
+    Object readData(ServerRequest request) throws IOException;
   }
 
   private final String accessToken =
       HexFormat.of().formatHex(SecretBytes.generate(new SecureRandom()).exposeBytes());
-  private final Vertx vertx =
-      Vertx.vertx(
-          new VertxOptions()
-              .setEventLoopPoolSize(1)
-              .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
-  private final Router router = Router.router(vertx);
+  private final EventLoops eventLoops = new EventLoops("console", 1);
+
+  /** Each route's request limit bounds the thread count. */
+  private final ExecutorService readerThreads =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("console-reader", true));
+
+  private final List<Route> routes = new ArrayList<>();
   private final ClusterMonitor monitor;
   private int boundPort;
 
   private ConsoleServer(ClusterAdmin admin) {
     monitor = new ClusterMonitor(admin);
     Lookups lookups = new Lookups(admin.getDirectory().configFile());
-    router.route("/api/*").handler(this::checkAccessToken);
+
     addDataRoute("/api/overview", request -> monitor.getOverview());
     addDataRoute("/api/wallet", request -> lookups.readWallet(getParameter(request, "wallet")));
     addDataRoute(
@@ -85,7 +87,8 @@ public final class ConsoleServer implements AutoCloseable {
     ConsoleServer server = new ConsoleServer(admin);
     try {
       server.addFileRoutes();
-      server.listen(address);
+      server.boundPort =
+          HttpListener.startPlain(address, server.routes, server.eventLoops).getPort();
       return server;
     } catch (IOException | RuntimeException e) {
       server.close();
@@ -101,24 +104,8 @@ public final class ConsoleServer implements AutoCloseable {
   @Override
   public void close() {
     monitor.close();
-    vertx.close().await();
-  }
-
-  private void listen(Address address) throws IOException {
-    try {
-      boundPort =
-          vertx
-              .createHttpServer()
-              .requestHandler(router)
-              .listen(address.port(), address.host())
-              .toCompletionStage()
-              .toCompletableFuture()
-              .join()
-              .actualPort();
-    } catch (CompletionException e) {
-      throw new IOException(
-          "cannot listen on " + address + ": " + Futures.unwrapError(e).getMessage(), e);
-    }
+    eventLoops.close();
+    readerThreads.shutdownNow();
   }
 
   private void addFileRoutes() throws IOException {
@@ -127,50 +114,51 @@ public final class ConsoleServer implements AutoCloseable {
     for (Map.Entry<String, byte[]> entry : contents.entrySet()) {
       String name = entry.getKey();
       StaticFile file = new StaticFile(name, entry.getValue(), SECURITY_POLICY);
-      router
-          .get(name.equals("index.html") ? "/" : "/" + name)
-          .handler(context -> file.writeResponse(context.request()));
+      routes.add(
+          new Route(
+              "GET", name.equals("index.html") ? "/" : "/" + name, /* maxBodyBytes= */ 0, file));
     }
   }
 
   /** Each route has its own limit, so that slow look-ups do not stop the overview. */
   private void addDataRoute(String path, DataReader reader) {
     Semaphore permits = new Semaphore(MAX_CONCURRENT_REQUESTS);
-    router
-        .get(path)
-        .handler(
-            context -> {
-              if (!permits.tryAcquire()) {
-                writeProblem(
-                    context,
-                    Problem.of(
-                        ErrorCode.OVERLOADED,
-                        MAX_CONCURRENT_REQUESTS + " requests are already running"));
-                return;
-              }
-              vertx
-                  .executeBlocking(() -> reader.readData(context), /* ordered= */ false)
-                  .onComplete(result -> permits.release())
-                  .onSuccess(data -> writeJson(context, HttpURLConnection.HTTP_OK, data))
-                  .onFailure(error -> writeProblem(context, describeError(error)));
-            });
+    RequestHandler handler =
+        request -> {
+          checkAccessToken(request);
+          if (!permits.tryAcquire()) {
+            throw new ApiException(
+                ErrorCode.OVERLOADED, MAX_CONCURRENT_REQUESTS + " requests are already running");
+          }
+          readerThreads.execute(
+              () -> {
+                ServerResponse response = createResponse(reader, request);
+                permits.release();
+                request.sendResponse(response.withHeader("X-Content-Type-Options", "nosniff"));
+              });
+        };
+    routes.add(new Route("GET", path, /* maxBodyBytes= */ 0, handler));
   }
 
-  private void checkAccessToken(RoutingContext context) {
-    String header = Objects.toString(context.request().getHeader(HttpHeaders.AUTHORIZATION), "");
-    if (MessageDigest.isEqual(("Bearer " + accessToken).getBytes(UTF_8), header.getBytes(UTF_8))) {
-      context.next();
-    } else {
-      writeProblem(
-          context,
-          Problem.of(
-              ErrorCode.UNAUTHENTICATED,
-              "the access token is missing or outdated: open the link that 'offpay console' printed"));
+  private static ServerResponse createResponse(DataReader reader, ServerRequest request) {
+    try {
+      return ServerResponse.ofJson(reader.readData(request));
+    } catch (IOException | RuntimeException e) {
+      return ServerResponse.ofProblem(describeError(e));
     }
   }
 
-  private static String getParameter(RoutingContext context, String name) {
-    return Validation.require(name, context.request().getParam(name)).strip();
+  private void checkAccessToken(ServerRequest request) {
+    String header = Objects.toString(request.getHeader("Authorization"), "");
+    if (!MessageDigest.isEqual(("Bearer " + accessToken).getBytes(UTF_8), header.getBytes(UTF_8))) {
+      throw new ApiException(
+          ErrorCode.UNAUTHENTICATED,
+          "the access token is missing or outdated: open the link that 'offpay console' printed");
+    }
+  }
+
+  private static String getParameter(ServerRequest request, String name) {
+    return Validation.require(name, request.parseQuery().get(name)).get(0).strip();
   }
 
   private static Problem describeError(Throwable error) {
@@ -182,19 +170,5 @@ public final class ConsoleServer implements AutoCloseable {
         : Problem.of(
             ErrorCode.UNAVAILABLE,
             "cannot read from the cluster: " + Futures.unwrapError(error).getMessage());
-  }
-
-  private static void writeProblem(RoutingContext context, Problem problem) {
-    writeJson(context, problem.status(), problem);
-  }
-
-  private static void writeJson(RoutingContext context, int status, Object body) {
-    context
-        .response()
-        .setStatusCode(status)
-        .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
-        .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
-        .putHeader("X-Content-Type-Options", "nosniff")
-        .end(Buffer.buffer(ApiJson.write(body)));
   }
 }

@@ -1,15 +1,17 @@
 package org.offpay.gateway.http;
 
 import java.util.LinkedHashSet;
-import java.util.Optional;
 import java.util.Set;
 
 /**
- * Bounds the bytes that one event loop's requests hold. When they run out, the requests that have
- * waited longest for their clients are evicted, so slow clients cannot lock out fast ones. Confined
- * to the event loop.
+ * Bounds the bytes of the large requests and responses of one event loop. When they run out, the
+ * connections that have waited longest for their clients are evicted, so slow clients cannot lock
+ * out fast ones. Confined to the event loop.
  */
 final class BufferBudget {
+  /** What each connection may hold outside the budget, so that small requests always fit. */
+  static final int UNCHARGED_BYTES = 32 << 10;
+
   private final Set<Lease> evictableLeases = new LinkedHashSet<>();
   private long availableBytes;
 
@@ -17,56 +19,55 @@ final class BufferBudget {
     availableBytes = maxBytes;
   }
 
-  /** Opens an evictable lease. {@code evictor} must close its connection. */
-  Lease openLease(Runnable evictor) {
-    Lease lease = new Lease(evictor);
-    lease.setEvictable(true);
-    return lease;
+  /** Returns an empty lease. {@code evictor} must close its connection. */
+  Lease createLease(Runnable evictor) {
+    return new Lease(evictor);
   }
 
-  /** The bytes of one request. */
+  /** The bytes that one connection holds. */
   final class Lease {
     private final Runnable evictor;
-    private long byteCount;
-    private boolean isReleased;
+    private int chargedBytes;
 
     private Lease(Runnable evictor) {
       this.evictor = evictor;
     }
 
-    /** Returns false if this lease has ended, or evicting the others would not make room. */
-    boolean reserveBytes(int count) {
-      while (!isReleased && availableBytes < count) {
-        Optional<Lease> oldest =
-            evictableLeases.stream().filter(lease -> lease != this).findFirst();
-        if (oldest.isEmpty()) {
+    /**
+     * Makes this an evictable lease of {@code byteCount} bytes. Returns false, and leaves it empty,
+     * if evicting the others does not make room.
+     */
+    boolean resize(int byteCount) {
+      release();
+      int requiredBytes = byteCount - UNCHARGED_BYTES;
+      if (requiredBytes <= 0) {
+        return true;
+      }
+      while (availableBytes < requiredBytes) {
+        if (evictableLeases.isEmpty()) {
           return false;
         }
-        oldest.get().release();
-        oldest.get().evictor.run();
+        Lease oldest = evictableLeases.iterator().next();
+        oldest.release();
+        oldest.evictor.run();
       }
-      if (isReleased) {
-        return false;
-      }
-      availableBytes -= count;
-      byteCount += count;
+      availableBytes -= requiredBytes;
+      chargedBytes = requiredBytes;
+      evictableLeases.add(this);
       return true;
     }
 
-    /** A lease is evictable while its request waits for the client, not for the cluster. */
-    void setEvictable(boolean isEvictable) {
-      if (isEvictable && !isReleased) {
-        evictableLeases.add(this);
-      } else {
+    /** Prevents eviction while the request waits for the server, not for its client. */
+    void pin() {
+      if (chargedBytes > 0) {
         evictableLeases.remove(this);
       }
     }
 
     void release() {
-      isReleased = true;
-      evictableLeases.remove(this);
-      availableBytes += byteCount;
-      byteCount = 0;
+      pin();
+      availableBytes += chargedBytes;
+      chargedBytes = 0;
     }
   }
 }

@@ -7,11 +7,6 @@ import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpServerOptions;
-import io.vertx.core.net.PemKeyCertOptions;
-import io.vertx.core.net.SSLEngineOptions;
-import io.vertx.core.spi.tls.SslContextFactory;
 import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -25,9 +20,9 @@ import org.offpay.cluster.tls.KeyPairCheck;
 
 /**
  * The TLS context of one listener, built for cheap handshakes: a phone often connects for a single
- * request. See journal/gateway-http.md.
+ * request.
  */
-final class ListenerTls extends SSLEngineOptions {
+final class ListenerTls {
   /** The post-quantum group costs more and comes last. Packets are sealed inside TLS anyway. */
   private static final String[] GROUPS = {"x25519", "secp256r1", "secp384r1", "X25519MLKEM768"};
 
@@ -46,37 +41,21 @@ final class ListenerTls extends SSLEngineOptions {
     context = createContext();
   }
 
-  /** Makes {@code options} use the current context. Vert.x requires key options all the same. */
-  HttpServerOptions applyTo(HttpServerOptions options) {
-    Buffer identity = Buffer.buffer(identityPem);
-    return options
-        .setSsl(true)
-        .setSslEngineOptions(this)
-        .setKeyCertOptions(new PemKeyCertOptions().setKeyValue(identity).setCertValue(identity));
+  SslContext getContext() {
+    return context;
   }
 
-  /** Returns whether the files have changed. Invalid files throw once and change nothing. */
-  boolean reloadFiles() {
+  /** Adopts changed files. Invalid files throw once and change nothing. */
+  void reloadFiles() {
     byte[] newIdentityPem = ConfigCodec.readBytes(identityFile.get());
     byte[] newAuthoritiesPem = readAuthorities();
     if (Arrays.equals(newIdentityPem, identityPem)
         && Arrays.equals(newAuthoritiesPem, authoritiesPem)) {
-      return false;
+      return;
     }
     identityPem = newIdentityPem;
     authoritiesPem = newAuthoritiesPem;
     context = createContext();
-    return true;
-  }
-
-  @Override
-  public SslContextFactory sslContextFactory() {
-    return () -> context;
-  }
-
-  @Override
-  public SSLEngineOptions copy() {
-    return this;
   }
 
   private byte[] readAuthorities() {

@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
 /**
  * Interrupt coalescing for one event loop. While events are frequent, a loop that has no work
  * sleeps for a fixed time instead of waking for the next event, because a wake-up with cold caches
- * costs as much as a request. See journal/gateway-http.md.
+ * costs as much as a request.
  */
 final class PollCoalescer implements SelectStrategy {
   private static final long SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);

@@ -1,10 +1,8 @@
 package org.offpay.gateway.routes;
 
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpServerRequest;
-import io.vertx.ext.web.RoutingContext;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -18,11 +16,12 @@ import org.offpay.api.wallet.Consistency;
 import org.offpay.gateway.banking.BankContext;
 import org.offpay.gateway.banking.PageRange;
 import org.offpay.gateway.banking.SignedRequest;
+import org.offpay.gateway.http.ServerRequest;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.request.HttpCall;
 import org.offpay.protocol.request.WalletAuthorization;
 
-/** A request, detached from its connection so that worker threads can read it. */
+/** A request to one endpoint, with its declared parameters. */
 record ApiRequest<Q>(
     Endpoint<Q, ?> endpoint,
     HttpCall call,
@@ -30,13 +29,15 @@ record ApiRequest<Q>(
     @Nullable String authorization) {
   private static final long DEFAULT_LIMIT = 100;
 
-  static <Q> ApiRequest<Q> read(Endpoint<Q, ?> endpoint, RoutingContext context) {
-    Map<String, String> parameters = new HashMap<>(context.pathParams());
-    for (Map.Entry<String, String> entry : context.queryParams()) {
+  static <Q> ApiRequest<Q> read(Endpoint<Q, ?> endpoint, ServerRequest request) {
+    Map<String, String> parameters = new HashMap<>(request.getPathParameters());
+    for (Map.Entry<String, List<String>> entry : request.parseQuery().entrySet()) {
       String name = entry.getKey();
       boolean isDeclared =
           endpoint.parameters().stream().anyMatch(declared -> declared.name().equals(name));
-      if (!isDeclared || parameters.put(name, entry.getValue()) != null) {
+      if (!isDeclared
+          || entry.getValue().size() > 1
+          || parameters.put(name, entry.getValue().get(0)) != null) {
         throw new ApiException(
             ErrorCode.INVALID_REQUEST,
             "parameter '"
@@ -44,13 +45,9 @@ record ApiRequest<Q>(
                 + (isDeclared ? "' is repeated" : "' is unknown"));
       }
     }
-    Buffer body = context.body().buffer();
-    HttpServerRequest request = context.request();
-    HttpCall call =
-        new HttpCall(
-            endpoint.method(), request.uri(), body == null ? new byte[0] : body.getBytes());
+    HttpCall call = new HttpCall(endpoint.method(), request.getTarget(), request.getBody());
     return new ApiRequest<>(
-        endpoint, call, parameters, request.getHeader(HttpHeaders.AUTHORIZATION));
+        endpoint, call, parameters, request.getHeader(HttpHeaderNames.AUTHORIZATION));
   }
 
   Q parseBody() {

@@ -98,7 +98,7 @@ final class BankRoutes {
     routes.addRoute(
         BankEndpoints.GET_STATEMENT_CSV,
         readStatement,
-        page -> ApiResponse.ofCsv(page, bank.policies().getCachedPolicy().currency()));
+        page -> CsvResponses.encodePage(page, bank.policies().getCachedPolicy().currency()));
     routes.addRoute(
         BankEndpoints.READ_FEED, request -> bank.history().readFeed(request.getPageRange()));
     routes.addRoute(

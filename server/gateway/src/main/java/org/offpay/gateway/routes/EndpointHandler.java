@@ -1,76 +1,97 @@
 package org.offpay.gateway.routes;
 
-import io.vertx.core.Context;
-import io.vertx.ext.web.RoutingContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import javax.net.ssl.SSLException;
+import org.offpay.api.Access;
 import org.offpay.api.ApiException;
 import org.offpay.api.Endpoint;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.Parameter;
-import org.offpay.api.Problem;
+import org.offpay.cluster.tls.Identity;
+import org.offpay.cluster.tls.Role;
+import org.offpay.cluster.tls.TlsCredentials;
+import org.offpay.gateway.http.RequestHandler;
+import org.offpay.gateway.http.ServerRequest;
+import org.offpay.gateway.http.ServerResponse;
 import org.offpay.transport.Futures;
 
 /**
  * Admits and answers the requests of one endpoint. Each endpoint has its own memory budget, so
  * requests that wait for an unreachable shard do not displace those of other endpoints.
  */
-final class EndpointHandler<Q> {
+final class EndpointHandler<Q> implements RequestHandler {
   private static final int BUDGET_KIB = 16 << 10;
+
+  /**
+   * A page is charged for its {@code limit} but is usually far shorter, so its budget is larger.
+   */
+  private static final int PAGED_BUDGETS_PER_HEAP = 32;
+
   private static final int REQUEST_COST_KIB = 2;
-  private static final int PAGE_COST_KIB = 512;
+  private static final int PAGE_ITEMS_PER_KIB = 2;
+  private static final int MAX_PAGE_COST_KIB = 512;
 
   private final Endpoint<Q, ?> endpoint;
-  private final Function<ApiRequest<Q>, CompletableFuture<ApiResponse>> operation;
-  private final Semaphore budgetKib = new Semaphore(BUDGET_KIB);
-  private final int baseCostKib;
+  private final Function<ApiRequest<Q>, CompletableFuture<ServerResponse>> operation;
+  private final TlsCredentials tls;
+  private final boolean isPaged;
+  private final Semaphore budgetKib;
 
   EndpointHandler(
-      Endpoint<Q, ?> endpoint, Function<ApiRequest<Q>, CompletableFuture<ApiResponse>> operation) {
+      Endpoint<Q, ?> endpoint,
+      Function<ApiRequest<Q>, CompletableFuture<ServerResponse>> operation,
+      TlsCredentials tls,
+      long maxHeapBytes) {
     this.endpoint = endpoint;
     this.operation = operation;
-    baseCostKib =
-        endpoint.parameters().contains(Parameter.LIMIT) ? PAGE_COST_KIB : REQUEST_COST_KIB;
+    this.tls = tls;
+    isPaged = endpoint.parameters().contains(Parameter.LIMIT);
+    int pagedBudgetKib = (int) ((maxHeapBytes / PAGED_BUDGETS_PER_HEAP) >> 10);
+    budgetKib = new Semaphore(Math.max(BUDGET_KIB, isPaged ? pagedBudgetKib : 0));
   }
 
-  Endpoint<Q, ?> getEndpoint() {
-    return endpoint;
+  /** Runs for every request, so that a revocation also applies to open connections. */
+  @Override
+  public void checkAccess(ServerRequest request) {
+    if (!endpoint.access().isBankListener()) {
+      return;
+    }
+    Identity caller;
+    try {
+      caller = tls.authenticatePeer(request.getTlsSession());
+    } catch (SSLException e) {
+      throw new ApiException(ErrorCode.UNAUTHENTICATED, "client certificate: " + e.getMessage());
+    }
+    boolean isPermitted =
+        caller.role() == Role.OPERATOR
+            || (caller.role() == Role.AUDITOR && endpoint.access() == Access.AUDITOR);
+    if (!isPermitted) {
+      throw new ApiException(ErrorCode.FORBIDDEN, caller + " may not call " + endpoint);
+    }
   }
 
-  /** Runs on the event loop, after the whole body has arrived. */
-  void handleRequest(RoutingContext context) {
-    ApiRequest<Q> request = ApiRequest.read(endpoint, context);
-    int costKib = baseCostKib + (request.call().body().length >> 10);
+  @Override
+  public void handleRequest(ServerRequest serverRequest) {
+    ApiRequest<Q> request = ApiRequest.read(endpoint, serverRequest);
+    int costKib = estimateCostKib(request);
     if (!budgetKib.tryAcquire(costKib)) {
       throw new ApiException(
           ErrorCode.OVERLOADED, "too many requests to " + endpoint + " are in progress");
     }
-    Context eventLoop = context.vertx().getOrCreateContext();
     Futures.captureError(() -> operation.apply(request))
-        .exceptionally(error -> ApiResponse.ofProblem(ErrorMapping.toProblem(error)))
+        .exceptionally(error -> ServerResponse.ofProblem(ErrorMapping.toProblem(error)))
         .thenAccept(
             response -> {
               budgetKib.release(costKib);
-              eventLoop.runOnContext(unused -> response.writeTo(context.response()));
+              serverRequest.sendResponse(response);
             });
   }
 
-  /** Answers a request that failed before its operation started. */
-  void handleFailure(RoutingContext context) {
-    ApiResponse.ofProblem(describeFailure(context)).writeTo(context.response());
-  }
-
-  private Problem describeFailure(RoutingContext context) {
-    if (context.statusCode() == ErrorCode.REQUEST_TOO_LARGE.getHttpStatus()) {
-      return Problem.of(
-          ErrorCode.REQUEST_TOO_LARGE,
-          "the body of " + endpoint + " is limited to " + endpoint.getMaxBodyBytes() + " bytes");
-    }
-    return context.statusCode() == ErrorCode.INTERNAL_ERROR.getHttpStatus()
-        ? ErrorMapping.toProblem(context.failure())
-        : Problem.of(
-            ErrorCode.INVALID_REQUEST,
-            "the query's percent-encoding is invalid, or the body is incomplete");
+  private int estimateCostKib(ApiRequest<Q> request) {
+    int pageKib =
+        isPaged ? Math.min(MAX_PAGE_COST_KIB, request.getLimit() / PAGE_ITEMS_PER_KIB) : 0;
+    return REQUEST_COST_KIB + (request.call().body().length >> 10) + pageKib;
   }
 }

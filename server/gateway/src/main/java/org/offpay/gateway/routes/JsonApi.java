@@ -2,7 +2,7 @@ package org.offpay.gateway.routes;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.vertx.ext.web.Router;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -12,10 +12,11 @@ import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.gateway.banking.Audits;
 import org.offpay.gateway.banking.BankContext;
 import org.offpay.gateway.banking.BankOperations;
+import org.offpay.gateway.http.Route;
 import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.protocol.crypto.CryptoProvider;
 
-/** The JSON APIs of one gateway. One instance serves the routers of all event loops. */
+/** The JSON APIs of one gateway. Thread-safe. */
 public final class JsonApi implements AutoCloseable {
   private static final int MAX_WORKER_COUNT = 16;
 
@@ -38,24 +39,27 @@ public final class JsonApi implements AutoCloseable {
     BankOperations operations =
         BankOperations.create(new BankContext(ledger, keys, crypto, workers));
     audits = operations.audits();
-    publicRoutes = new RouteTable(cryptoThreads, tls);
-    bankRoutes = new RouteTable(workers, tls);
+    long maxHeapBytes = Runtime.getRuntime().maxMemory();
+    publicRoutes = new RouteTable(cryptoThreads, tls, maxHeapBytes);
+    bankRoutes = new RouteTable(workers, tls, maxHeapBytes);
     PublicRoutes.addRoutes(publicRoutes, operations);
     BankRoutes.addRoutes(bankRoutes, operations);
+    publicRoutes.addDocumentRoute(workers);
+    bankRoutes.addDocumentRoute(workers);
   }
 
   public void registerMetrics(MeterRegistry registry) {
     audits.registerGauges(registry);
   }
 
-  /** Adds the routes of the listener for phones. */
-  public void mountPublicRoutes(Router router) {
-    publicRoutes.mountRoutes(router);
+  /** Returns the routes of the listener for phones. */
+  public List<Route> listPublicRoutes() {
+    return publicRoutes.listRoutes();
   }
 
-  /** Adds the routes of the listener that requires a client certificate. */
-  public void mountBankRoutes(Router router) {
-    bankRoutes.mountRoutes(router);
+  /** Returns the routes of the listener that requires a client certificate. */
+  public List<Route> listBankRoutes() {
+    return bankRoutes.listRoutes();
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.victools.jsonschema.generator.SchemaBuilder;
+import java.net.HttpURLConnection;
 import java.util.List;
 import java.util.Locale;
 import org.offpay.api.Access;
@@ -13,13 +14,15 @@ import org.offpay.api.Parameter;
 import org.offpay.api.Problem;
 import org.offpay.api.PublicEndpoints;
 import org.offpay.cluster.tls.Role;
+import org.offpay.gateway.http.ServerResponse;
 import org.offpay.protocol.request.WalletAuthorization;
 import org.offpay.protocol.upload.UploadCodec;
 
 /** Generates the OpenAPI 3.1 document from the endpoint tables and their records. */
 final class OpenApiDocument {
   /** Generated when the class is first used. */
-  static final ApiResponse RESPONSE = ApiResponse.ofJson(new OpenApiDocument().generateDocument());
+  static final ServerResponse RESPONSE =
+      ServerResponse.ofJson(new OpenApiDocument().generateDocument());
 
   private static final String WALLET_SCHEME = "walletSignature";
   private static final String CERTIFICATE_SCHEME = "clientCertificate";
@@ -77,18 +80,19 @@ final class OpenApiDocument {
           .set("schema", schemas.createSchemaReference(parameter.type()));
     }
     if (endpoint.hasRequestBody()) {
-      addContent(operation.putObject("requestBody").put("required", true), ApiResponse.JSON_TYPE)
+      addContent(operation.putObject("requestBody").put("required", true), ServerResponse.JSON_TYPE)
           .set("schema", schemas.createSchemaReference(endpoint.requestType()));
     }
     ObjectNode response = addSuccessResponse(operation);
-    addContent(response, endpoint.hasCsvResponse() ? ApiResponse.CSV_TYPE : ApiResponse.JSON_TYPE)
+    addContent(
+            response, endpoint.hasCsvResponse() ? CsvResponses.CSV_TYPE : ServerResponse.JSON_TYPE)
         .set("schema", schemas.createSchemaReference(endpoint.responseType()));
     if (endpoint.hasCsvResponse()) {
       for (String header :
           List.of(
-              ApiResponse.NEXT_CURSOR_HEADER,
-              ApiResponse.HAS_MORE_HEADER,
-              ApiResponse.TRUNCATED_HEADER)) {
+              CsvResponses.NEXT_CURSOR_HEADER,
+              CsvResponses.HAS_MORE_HEADER,
+              CsvResponses.TRUNCATED_HEADER)) {
         response
             .withObjectProperty("headers")
             .putObject(header)
@@ -127,7 +131,7 @@ final class OpenApiDocument {
   private static ObjectNode addSuccessResponse(ObjectNode operation) {
     return operation
         .withObjectProperty("responses")
-        .putObject(String.valueOf(ApiResponse.OK))
+        .putObject(String.valueOf(HttpURLConnection.HTTP_OK))
         .put("description", "Success.");
   }
 

@@ -62,7 +62,7 @@ final class PublicRoutes {
     routes.addRoute(
         PublicEndpoints.GET_STATEMENT_CSV,
         readStatement,
-        page -> ApiResponse.ofCsv(page, bank.policies().getCachedPolicy().currency()));
+        page -> CsvResponses.encodePage(page, bank.policies().getCachedPolicy().currency()));
   }
 
   /** Runs {@code operation} on a worker once the request's key is known to be the wallet's. */

@@ -1,12 +1,13 @@
 package org.offpay.gateway.warmup;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import io.vertx.ext.web.Router;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.offpay.cluster.config.Address;
 import org.offpay.cluster.monitoring.MonitoringServer;
@@ -15,8 +16,9 @@ import org.offpay.cluster.tls.TlsCredentials;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.crypto.keyring.KeyRingDocument;
 import org.offpay.crypto.keyring.OnlineKeys;
+import org.offpay.gateway.http.HttpListener;
 import org.offpay.gateway.http.Listeners;
-import org.offpay.gateway.http.Listeners.Listener;
+import org.offpay.gateway.http.Route;
 import org.offpay.gateway.http.UploadHandler;
 import org.offpay.gateway.packets.CryptoWorkers;
 import org.offpay.gateway.packets.LedgerCluster;
@@ -70,7 +72,7 @@ public record WarmUp(
         JsonApi api =
             new JsonApi(ledger, () -> keys, CRYPTO, workers::queueRequestTask, credentials);
         Spool spool = new Spool(directory, 0, registry);
-        Listener listener =
+        HttpListener listener =
             startListener(
                 new PacketPipeline(
                     new LedgerCluster(ledger, watchKeys(ledger, keys)),
@@ -81,11 +83,7 @@ public record WarmUp(
                 api,
                 registry);
         WarmUpClient client =
-            new WarmUpClient(
-                listeners.getVertx(),
-                new Address(FREE_PORT.host(), listener.getPort()),
-                keys,
-                walletKey)) {
+            new WarmUpClient(new Address(FREE_PORT.host(), listener.getPort()), keys, walletKey)) {
       long startNanos = System.nanoTime();
       int roundCount = 0;
       do {
@@ -96,12 +94,11 @@ public record WarmUp(
     }
   }
 
-  private Listener startListener(PacketPipeline pipeline, JsonApi api, MeterRegistry registry)
+  private HttpListener startListener(PacketPipeline pipeline, JsonApi api, MeterRegistry registry)
       throws IOException {
-    Router router = Router.router(listeners.getVertx());
-    api.mountPublicRoutes(router);
-    return listeners.startPublicListener(
-        FREE_PORT, () -> new UploadHandler(pipeline, router, registry));
+    List<Route> routes = new ArrayList<>(api.listPublicRoutes());
+    routes.add(UploadHandler.createRoute(pipeline, registry));
+    return listeners.startPublicListener(FREE_PORT, routes, registry);
   }
 
   private static RpcServer startNode(Transport transport, SigningKey walletKey) throws IOException {

@@ -1,25 +1,30 @@
 package org.offpay.gateway.warmup;
 
-import io.vertx.core.Future;
-import io.vertx.core.Vertx;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpClient;
-import io.vertx.core.http.HttpClientOptions;
-import io.vertx.core.http.HttpClientResponse;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpMethod;
-import io.vertx.core.http.HttpResponseExpectation;
-import io.vertx.core.http.PoolOptions;
-import io.vertx.core.net.OpenSSLEngineOptions;
-import java.util.ArrayList;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslContextOption;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import io.netty.util.ReferenceCountUtil;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLException;
 import org.offpay.api.PublicEndpoints;
 import org.offpay.cluster.config.Address;
 import org.offpay.crypto.SyntheticPayer;
 import org.offpay.crypto.keyring.OnlineKeys;
+import org.offpay.gateway.http.EventLoops;
 import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.crypto.SigningKey;
@@ -37,24 +42,22 @@ final class WarmUpClient implements AutoCloseable {
   private static final long ROUND_TIMEOUT_SECONDS = 30;
 
   // A round waits about 20 ms for paced writes and polls, so small rounds leave the compiler idle.
-  private static final int UPLOADS_PER_ROUND = 64;
-  private static final int READS_PER_ROUND = 32;
-  private static final int HANDSHAKES_PER_ROUND = 8;
+  private static final int CONNECTIONS_PER_ROUND = 32;
   private static final int MAX_PACKETS_PER_UPLOAD = 8;
   private static final int DAMAGED_PACKET_INTERVAL = 40;
 
   private final Random random = new Random();
-  private final HttpClient client;
+  private final EventLoops eventLoops = new EventLoops("warm-up", 1);
+  private final Address address;
+  private final SslContext tls;
   private final List<byte[]> packets;
   private final String balancePath;
   private final String authorization;
   private int nextPacketIndex;
 
-  WarmUpClient(Vertx vertx, Address address, OnlineKeys keys, SigningKey walletKey) {
-    client =
-        vertx.createHttpClient(
-            createOptions(address),
-            new PoolOptions().setHttp1MaxSize(UPLOADS_PER_ROUND + READS_PER_ROUND));
+  WarmUpClient(Address address, OnlineKeys keys, SigningKey walletKey) throws SSLException {
+    this.address = address;
+    tls = createTlsContext();
     packets = createPackets(keys);
     WalletId wallet = WalletId.of(0, 1);
     balancePath = PublicEndpoints.GET_BALANCE.path().replace("{wallet}", wallet.toString());
@@ -71,35 +74,30 @@ final class WarmUpClient implements AutoCloseable {
 
   /** Sends one round of concurrent requests, and throws unless all succeed. */
   void sendRound() {
-    List<Future<Buffer>> responses = new ArrayList<>();
-    for (int index = 0; index < UPLOADS_PER_ROUND; index++) {
-      responses.add(
-          sendRequest(
-              HttpMethod.POST,
-              PublicEndpoints.PACKETS_PATH,
-              HttpHeaders.CONNECTION,
-              index < HANDSHAKES_PER_ROUND ? HttpHeaders.CLOSE : HttpHeaders.KEEP_ALIVE,
-              UploadCodec.encodeRequest(takePackets())));
-      if (index < READS_PER_ROUND) {
-        responses.add(
-            sendRequest(
-                HttpMethod.GET,
-                balancePath,
-                HttpHeaders.AUTHORIZATION,
-                authorization,
-                new byte[0]));
-      }
+    CompletableFuture<?>[] sessions = new CompletableFuture<?>[CONNECTIONS_PER_ROUND];
+    for (int index = 0; index < sessions.length; index++) {
+      List<FullHttpRequest> requests = List.of(createUpload(), createUpload(), createBalanceRead());
+      sessions[index] =
+          ScriptedConnection.sendRequests(eventLoops.listLoops().get(0), address, tls, requests);
     }
-    Future.all(responses)
-        .toCompletionStage()
-        .toCompletableFuture()
-        .orTimeout(ROUND_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-        .join();
+    CompletableFuture.allOf(sessions).orTimeout(ROUND_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
   }
 
   @Override
   public void close() {
-    client.close();
+    eventLoops.close();
+    ReferenceCountUtil.release(tls);
+  }
+
+  private FullHttpRequest createUpload() {
+    return createRequest(
+        HttpMethod.POST, PublicEndpoints.PACKETS_PATH, UploadCodec.encodeRequest(takePackets()));
+  }
+
+  private FullHttpRequest createBalanceRead() {
+    FullHttpRequest request = createRequest(HttpMethod.GET, balancePath, new byte[0]);
+    request.headers().set(HttpHeaderNames.AUTHORIZATION, authorization);
+    return request;
   }
 
   /** Consecutive uploads overlap, which makes copies. */
@@ -110,17 +108,13 @@ final class WarmUpClient implements AutoCloseable {
     return taken;
   }
 
-  private Future<Buffer> sendRequest(
-      HttpMethod method, String path, CharSequence header, CharSequence value, byte[] body) {
-    return client
-        .request(method, path)
-        .compose(
-            request ->
-                request
-                    .putHeader(header, value)
-                    .send(Buffer.buffer(body))
-                    .expecting(HttpResponseExpectation.SC_OK)
-                    .compose(HttpClientResponse::body));
+  private FullHttpRequest createRequest(HttpMethod method, String target, byte[] body) {
+    FullHttpRequest request =
+        new DefaultFullHttpRequest(
+            HttpVersion.HTTP_1_1, method, target, Unpooled.wrappedBuffer(body));
+    request.headers().set(HttpHeaderNames.HOST, address.host());
+    HttpUtil.setContentLength(request, body.length);
+    return request;
   }
 
   private static List<byte[]> createPackets(OnlineKeys keys) {
@@ -138,16 +132,12 @@ final class WarmUpClient implements AutoCloseable {
   }
 
   /** The peer is this process and the packets are worthless, so its certificate is not checked. */
-  private static HttpClientOptions createOptions(Address address) {
-    HttpClientOptions options =
-        new HttpClientOptions()
-            .setDefaultHost(address.host())
-            .setDefaultPort(address.port())
-            .setSsl(true)
-            .setTrustAll(true)
-            .setVerifyHost(false);
-    return OpenSSLEngineOptions.isAvailable()
-        ? options.setSslEngineOptions(new OpenSSLEngineOptions())
-        : options;
+  private static SslContext createTlsContext() throws SSLException {
+    return SslContextBuilder.forClient()
+        .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK)
+        .option(OpenSslContextOption.GROUPS, new String[] {"x25519"})
+        .trustManager(InsecureTrustManagerFactory.INSTANCE)
+        .endpointIdentificationAlgorithm(null)
+        .build();
   }
 }

@@ -1,25 +1,39 @@
 package org.offpay.gateway.web;
 
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.http.HttpServerResponse;
-import io.vertx.core.http.MimeMapping;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.util.Base64;
+import java.util.Map;
 import java.util.Objects;
 import java.util.zip.GZIPOutputStream;
+import org.offpay.gateway.http.RequestHandler;
+import org.offpay.gateway.http.ServerRequest;
+import org.offpay.gateway.http.ServerResponse;
 import org.offpay.protocol.crypto.Sha256;
 
 /** One file, compressed once, which a browser revalidates by its digest. */
-public final class StaticFile {
-  private final String contentType;
-  private final String securityPolicy;
+public final class StaticFile implements RequestHandler {
+  private static final Map<String, String> CONTENT_TYPES_BY_EXTENSION =
+      Map.of(
+          "css",
+          "text/css",
+          "html",
+          "text/html",
+          "js",
+          "text/javascript",
+          "json",
+          "application/json",
+          "png",
+          "image/png",
+          "svg",
+          "image/svg+xml");
+
   private final String entityTag;
-  private final byte[] content;
-  private final byte[] compressedContent;
+  private final ServerResponse plainResponse;
+  private final ServerResponse compressedResponse;
+  private final ServerResponse notModifiedResponse;
 
   /**
    * Prepares the responses.
@@ -28,16 +42,26 @@ public final class StaticFile {
    * @param securityPolicy the value of the Content-Security-Policy header
    */
   public StaticFile(String fileName, byte[] content, String securityPolicy) throws IOException {
-    this.content = content;
-    this.securityPolicy = securityPolicy;
-    contentType =
-        Objects.requireNonNullElse(MimeMapping.mimeTypeForFilename(fileName), "text/plain");
     entityTag = "W/\"" + formatDigest(content) + "\"";
-    ByteArrayOutputStream compressed = new ByteArrayOutputStream();
-    try (GZIPOutputStream stream = new GZIPOutputStream(compressed)) {
-      stream.write(content);
-    }
-    compressedContent = compressed.toByteArray();
+    String extension = fileName.substring(fileName.lastIndexOf('.') + 1);
+    Map<String, String> headers =
+        Map.ofEntries(
+            Map.entry(
+                ServerResponse.CONTENT_TYPE,
+                CONTENT_TYPES_BY_EXTENSION.getOrDefault(extension, "text/plain")),
+            Map.entry("Cache-Control", "no-cache"),
+            Map.entry("ETag", entityTag),
+            Map.entry("Vary", "accept-encoding"),
+            Map.entry("Content-Security-Policy", securityPolicy),
+            Map.entry("Cross-Origin-Opener-Policy", "same-origin"),
+            Map.entry("Referrer-Policy", "no-referrer"),
+            Map.entry("X-Content-Type-Options", "nosniff"));
+    plainResponse = new ServerResponse(HttpURLConnection.HTTP_OK, headers, content);
+    compressedResponse =
+        new ServerResponse(HttpURLConnection.HTTP_OK, headers, compressContent(content))
+            .withHeader("Content-Encoding", "gzip");
+    notModifiedResponse =
+        new ServerResponse(HttpURLConnection.HTTP_NOT_MODIFIED, headers, new byte[0]);
   }
 
   /** Returns the digest in the form of Content-Security-Policy and Subresource Integrity. */
@@ -45,27 +69,23 @@ public final class StaticFile {
     return "sha256-" + Base64.getEncoder().encodeToString(Sha256.computeDigest(content));
   }
 
-  public void writeResponse(HttpServerRequest request) {
-    HttpServerResponse response =
-        request
-            .response()
-            .putHeader(HttpHeaders.CONTENT_TYPE, contentType)
-            .putHeader(HttpHeaders.CACHE_CONTROL, "no-cache")
-            .putHeader(HttpHeaders.ETAG, entityTag)
-            .putHeader(HttpHeaders.VARY, HttpHeaders.ACCEPT_ENCODING)
-            .putHeader("Content-Security-Policy", securityPolicy)
-            .putHeader("Cross-Origin-Opener-Policy", "same-origin")
-            .putHeader("Referrer-Policy", "no-referrer")
-            .putHeader("X-Content-Type-Options", "nosniff");
-    if (entityTag.equals(request.getHeader(HttpHeaders.IF_NONE_MATCH))) {
-      response.setStatusCode(HttpURLConnection.HTTP_NOT_MODIFIED).end();
-    } else if (Objects.toString(request.getHeader(HttpHeaders.ACCEPT_ENCODING), "")
+  @Override
+  public void handleRequest(ServerRequest request) {
+    if (entityTag.equals(request.getHeader(HttpHeaderNames.IF_NONE_MATCH))) {
+      request.sendResponse(notModifiedResponse);
+    } else if (Objects.toString(request.getHeader(HttpHeaderNames.ACCEPT_ENCODING), "")
         .contains("gzip")) {
-      response
-          .putHeader(HttpHeaders.CONTENT_ENCODING, "gzip")
-          .end(Buffer.buffer(compressedContent));
+      request.sendResponse(compressedResponse);
     } else {
-      response.end(Buffer.buffer(content));
+      request.sendResponse(plainResponse);
     }
+  }
+
+  private static byte[] compressContent(byte[] content) throws IOException {
+    ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+    try (GZIPOutputStream stream = new GZIPOutputStream(compressed)) {
+      stream.write(content);
+    }
+    return compressed.toByteArray();
   }
 }

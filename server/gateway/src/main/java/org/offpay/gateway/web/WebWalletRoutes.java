@@ -3,11 +3,10 @@ package org.offpay.gateway.web;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.offpay.api.wallet.WebWalletLinks.PATH;
 
-import io.vertx.core.http.HttpMethod;
-import io.vertx.ext.web.Router;
-import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -15,6 +14,9 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.offpay.api.ApiJson;
+import org.offpay.gateway.http.RequestHandler;
+import org.offpay.gateway.http.Route;
+import org.offpay.gateway.http.ServerResponse;
 
 /** Serves the web wallet on the public listener. */
 public final class WebWalletRoutes {
@@ -35,24 +37,18 @@ public final class WebWalletRoutes {
 
   private WebWalletRoutes() {}
 
-  public static void mountRoutes(Router router) throws IOException {
-    Map<String, StaticFile> filesByPath = loadFiles();
-    router.get("/").handler(context -> context.redirect(PATH));
-    router
-        .get(PATH + "*")
-        .method(HttpMethod.HEAD)
-        .handler(context -> serveFile(context, filesByPath));
-  }
-
-  private static void serveFile(RoutingContext context, Map<String, StaticFile> filesByPath) {
-    StaticFile file = filesByPath.get(context.normalizedPath());
-    if (file != null) {
-      file.writeResponse(context.request());
-    } else if (PATH.equals(context.normalizedPath() + "/")) {
-      context.redirect(PATH);
-    } else {
-      context.next();
+  public static List<Route> createRoutes() throws IOException {
+    Map<String, RequestHandler> handlersByPath = new HashMap<>(loadFiles());
+    for (String shortPath : List.of("/", PATH.substring(0, PATH.length() - 1))) {
+      handlersByPath.put(
+          shortPath, request -> request.sendResponse(ServerResponse.ofRedirect(PATH)));
     }
+    List<Route> routes = new ArrayList<>();
+    for (String method : List.of("GET", "HEAD")) {
+      handlersByPath.forEach(
+          (path, handler) -> routes.add(new Route(method, path, /* maxBodyBytes= */ 0, handler)));
+    }
+    return routes;
   }
 
   private static Map<String, StaticFile> loadFiles() throws IOException {

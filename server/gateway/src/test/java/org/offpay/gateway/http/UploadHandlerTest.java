@@ -4,9 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.offpay.gateway.packets.PipelineFixture.waitUntil;
 
-import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
-import io.vertx.ext.web.Router;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -29,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.api.ApiJson;
 import org.offpay.api.Problem;
+import org.offpay.cluster.config.Address;
 import org.offpay.gateway.packets.FakeCluster;
 import org.offpay.gateway.packets.PipelineFixture;
 import org.offpay.protocol.upload.UploadCodec;
@@ -38,28 +36,20 @@ import org.offpay.protocol.upload.UploadResult;
 class UploadHandlerTest {
   private static final String HOST = "127.0.0.1";
 
-  private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1));
+  private final EventLoops eventLoops = new EventLoops("test", 1);
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final List<Socket> sockets = new ArrayList<>();
   private FakeCluster cluster;
   private PipelineFixture gateway;
-  private volatile int port;
+  private int port;
 
   @BeforeEach
   void startServer(@TempDir Path directory) throws IOException {
     cluster = new FakeCluster(directory);
     gateway = new PipelineFixture(cluster, directory, 1 << 20);
-    vertx
-        .deployVerticle(
-            context ->
-                vertx
-                    .createHttpServer()
-                    .requestHandler(
-                        new UploadHandler(gateway.pipeline, Router.router(vertx), gateway.registry))
-                    .listen(0, HOST)
-                    .onSuccess(server -> port = server.actualPort()))
-        .await();
+    Route route = UploadHandler.createRoute(gateway.pipeline, gateway.registry);
+    port = HttpListener.startPlain(new Address(HOST, 0), List.of(route), eventLoops).getPort();
   }
 
   @AfterEach
@@ -67,7 +57,7 @@ class UploadHandlerTest {
     for (Socket socket : sockets) {
       socket.close();
     }
-    vertx.close().await();
+    eventLoops.close();
     gateway.close();
   }
 

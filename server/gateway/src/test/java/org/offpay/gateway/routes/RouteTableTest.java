@@ -6,9 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.vertx.core.Vertx;
-import io.vertx.ext.web.Route;
-import io.vertx.ext.web.Router;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -30,39 +27,38 @@ import org.offpay.api.Problem;
 import org.offpay.api.PublicEndpoints;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.wallet.BankInfo;
+import org.offpay.cluster.config.Address;
 import org.offpay.gateway.banking.BankOperations;
+import org.offpay.gateway.http.EventLoops;
+import org.offpay.gateway.http.HttpListener;
 import org.offpay.ledgerclient.shard.ShardUnavailableException;
 
 class RouteTableTest {
   private static final String STATEMENT_PATH = "/v1/wallets/0000000000000001/statement";
+  private static final String FULL_PAGE_TARGET = STATEMENT_PATH + "?limit=1000";
 
-  private final Vertx vertx = Vertx.vertx();
-  private final Router router = Router.router(vertx);
-  private final RouteTable routes = new RouteTable(Runnable::run, null);
+  private final EventLoops eventLoops = new EventLoops("test", 1);
+  private final RouteTable routes =
+      new RouteTable(Runnable::run, null, /* maxHeapBytes= */ 512 << 20);
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private int port;
 
   @AfterEach
-  void closeVertx() {
-    vertx.close().await();
+  void stopServer() {
+    eventLoops.close();
   }
 
   @Test
-  void mountRoutes_bothListeners_matchOpenApiDocument() throws IOException {
+  void listRoutes_bothListeners_matchOpenApiDocument() throws IOException {
     BankOperations uncalled =
         new BankOperations(
             null, null, null, null, null, null, null, null, null, null, null, null, null, null);
     PublicRoutes.addRoutes(routes, uncalled);
     BankRoutes.addRoutes(routes, uncalled);
-    routes.mountRoutes(router);
+    routes.addDocumentRoute(Runnable::run);
     List<String> mounted = new ArrayList<>(List.of("POST " + PublicEndpoints.PACKETS_PATH));
-    for (Route route : router.getRoutes()) {
-      route
-          .methods()
-          .forEach(
-              method -> mounted.add(method + " " + route.getPath().replaceAll(":(\\w+)", "{$1}")));
-    }
+    routes.listRoutes().forEach(route -> mounted.add(route.toString()));
 
     List<String> documented = new ArrayList<>(List.of("GET " + PublicEndpoints.OPENAPI_PATH));
     new ObjectMapper()
@@ -77,7 +73,7 @@ class RouteTableTest {
   }
 
   @Test
-  void handleRequest_budgetExhausted_refusesOnlyThatEndpointAndRecovers() {
+  void handleRequest_budgetExhausted_refusesOnlyThatEndpointAndRecovers() throws IOException {
     CompletableFuture<StatementPage> stalled = new CompletableFuture<>();
     AtomicInteger admittedCount = new AtomicInteger();
     routes.addRoute(
@@ -91,22 +87,40 @@ class RouteTableTest {
     startServer();
 
     List<CompletableFuture<HttpResponse<String>>> responses =
-        Stream.generate(() -> sendGet(STATEMENT_PATH)).limit(40).toList();
+        Stream.generate(() -> sendGet(FULL_PAGE_TARGET)).limit(40).toList();
     await()
         .atMost(Duration.ofMinutes(1))
         .until(
             () ->
                 admittedCount.get() + responses.stream().filter(CompletableFuture::isDone).count()
                     == 40);
-    HttpResponse<String> refusal = sendGet(STATEMENT_PATH).join();
+    HttpResponse<String> refusal = sendGet(FULL_PAGE_TARGET).join();
     assertThat(refusal.statusCode()).isEqualTo(429);
     assertThat(refusal.headers().firstValue("Retry-After")).contains("1");
     assertThat(sendGet("/v1/keys").join().statusCode()).isEqualTo(200);
 
     stalled.completeExceptionally(new ShardUnavailableException(2, false, "no leader"));
-    HttpResponse<String> admitted = sendGet(STATEMENT_PATH).join();
+    HttpResponse<String> admitted = sendGet(FULL_PAGE_TARGET).join();
     assertThat(admitted.statusCode()).isEqualTo(503);
     assertThat(admitted.body()).contains("shard 2");
+  }
+
+  @Test
+  void handleRequest_manyOneEntryStatements_admitsAll() throws IOException {
+    AtomicInteger admittedCount = new AtomicInteger();
+    routes.addRoute(
+        PublicEndpoints.GET_STATEMENT,
+        request -> {
+          admittedCount.incrementAndGet();
+          return new CompletableFuture<>();
+        });
+    startServer();
+
+    List<CompletableFuture<HttpResponse<String>>> responses =
+        Stream.generate(() -> sendGet(STATEMENT_PATH + "?limit=1")).limit(200).toList();
+
+    await().atMost(Duration.ofMinutes(1)).until(() -> admittedCount.get() == responses.size());
+    assertThat(responses).noneMatch(CompletableFuture::isDone);
   }
 
   @ParameterizedTest
@@ -118,8 +132,8 @@ class RouteTableTest {
     STATEMENT_PATH + "?limit=1&limit=2,400,is repeated",
     STATEMENT_PATH + "?wallet=0000000000000002,400,is repeated"
   })
-  void handleRequest_failure_returnsProblemWithoutInternals(
-      String target, int status, String text) {
+  void handleRequest_failure_returnsProblemWithoutInternals(String target, int status, String text)
+      throws IOException {
     routes.addRoute(
         PublicEndpoints.GET_KEYS, request -> failedFuture(new IllegalStateException("secret")));
     routes.addRoute(PublicEndpoints.ENROL, request -> new CompletableFuture<>());
@@ -132,10 +146,10 @@ class RouteTableTest {
     assertThat(response.body()).contains(text).doesNotContain("secret");
   }
 
-  private void startServer() {
-    routes.mountRoutes(router);
+  private void startServer() throws IOException {
     port =
-        vertx.createHttpServer().requestHandler(router).listen(0, "127.0.0.1").await().actualPort();
+        HttpListener.startPlain(new Address("127.0.0.1", 0), routes.listRoutes(), eventLoops)
+            .getPort();
   }
 
   private CompletableFuture<HttpResponse<String>> sendGet(String target) {

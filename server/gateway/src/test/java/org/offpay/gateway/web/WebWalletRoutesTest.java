@@ -3,8 +3,6 @@ package org.offpay.gateway.web;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.vertx.core.Vertx;
-import io.vertx.ext.web.Router;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
@@ -18,24 +16,27 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.offpay.cluster.config.Address;
+import org.offpay.gateway.http.EventLoops;
+import org.offpay.gateway.http.HttpListener;
 
 class WebWalletRoutesTest {
-  private static final Vertx VERTX = Vertx.vertx();
+  private static final EventLoops EVENT_LOOPS = new EventLoops("test", 1);
   private static final HttpClient CLIENT =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private static int port;
 
   @BeforeAll
   static void startServer() throws IOException {
-    Router router = Router.router(VERTX);
-    WebWalletRoutes.mountRoutes(router);
     port =
-        VERTX.createHttpServer().requestHandler(router).listen(0, "127.0.0.1").await().actualPort();
+        HttpListener.startPlain(
+                new Address("127.0.0.1", 0), WebWalletRoutes.createRoutes(), EVENT_LOOPS)
+            .getPort();
   }
 
   @AfterAll
   static void stopServer() {
-    VERTX.close().await();
+    EVENT_LOOPS.close();
   }
 
   @Test

@@ -1,0 +1,51 @@
+package org.offpay.gateway.http;
+
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import org.offpay.api.ApiException;
+import org.offpay.api.ErrorCode;
+
+/** Collects the body of one request. Its memory grows with the bytes that have arrived. */
+final class BodyBuffer {
+  private final Route route;
+  private final BufferBudget.Lease lease;
+  private final int maxLength;
+  private byte[] bytes = new byte[0];
+  private int length;
+
+  /** A {@code declaredLength} of -1 stands for a chunked body. */
+  BodyBuffer(Route route, long declaredLength, BufferBudget.Lease lease) {
+    this.route = route;
+    this.lease = lease;
+    checkLength(declaredLength);
+    maxLength = declaredLength < 0 ? route.maxBodyBytes() : (int) declaredLength;
+  }
+
+  /** Throws an {@link ApiException} if the route's limit or the buffer budget is exceeded. */
+  void appendChunk(ByteBuf chunk) {
+    int newLength = length + chunk.readableBytes();
+    checkLength(newLength);
+    if (newLength > bytes.length) {
+      int capacity = Math.min(maxLength, 2 * newLength);
+      if (!lease.resize(capacity)) {
+        throw new ApiException(ErrorCode.OVERLOADED, "the buffers for large requests are full");
+      }
+      bytes = Arrays.copyOf(bytes, capacity);
+    }
+    chunk.readBytes(bytes, length, newLength - length);
+    length = newLength;
+  }
+
+  byte[] getBytes() {
+    return length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
+  }
+
+  private void checkLength(long byteCount) {
+    if (byteCount > route.maxBodyBytes()) {
+      throw new ApiException(
+          ErrorCode.REQUEST_TOO_LARGE,
+          "the body of %s is limited to %d bytes, but has at least %d"
+              .formatted(route, route.maxBodyBytes(), byteCount));
+    }
+  }
+}

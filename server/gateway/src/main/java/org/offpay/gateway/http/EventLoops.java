@@ -1,0 +1,40 @@
+package org.offpay.gateway.http;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** The I/O threads of listeners. A thread starts with its first task. */
+public final class EventLoops implements AutoCloseable {
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 2;
+
+  private final EventLoopGroup group;
+  private final List<EventLoop> loops;
+
+  public EventLoops(String threadName, int threadCount) {
+    group =
+        new MultiThreadIoEventLoopGroup(
+            threadCount,
+            new DefaultThreadFactory(threadName, true),
+            Epoll.isAvailable()
+                ? EpollIoHandler.newFactory(/* maxEvents= */ 0, PollCoalescer::new)
+                : NioIoHandler.newFactory());
+    loops = Stream.generate(group::next).limit(threadCount).toList();
+  }
+
+  public List<EventLoop> listLoops() {
+    return loops;
+  }
+
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+}

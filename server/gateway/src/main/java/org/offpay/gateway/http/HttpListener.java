@@ -1,0 +1,97 @@
+package org.offpay.gateway.http;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.Future;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.offpay.cluster.config.Address;
+
+/** An HTTP/1.1 server on one address. */
+public final class HttpListener implements AutoCloseable {
+  /** Under a second of handshakes, so that a client has not given up when its turn comes. */
+  private static final int ACCEPT_BACKLOG = 4096;
+
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(3);
+  private static final int MAX_PLAIN_CONNECTION_COUNT = 256;
+
+  private final Channel serverChannel =
+      Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+  private final List<ConnectionWorker> workers;
+
+  HttpListener(
+      ListenerOptions options, List<Route> routes, EventLoops eventLoops, MeterRegistry registry)
+      throws IOException {
+    Router router = new Router(routes);
+    ConnectionMetrics metrics = new ConnectionMetrics(registry, options.name());
+    List<EventLoop> loops = eventLoops.listLoops();
+    int maxCountPerLoop = options.maxConnectionCount() / loops.size();
+    workers =
+        loops.stream()
+            .map(
+                loop -> new ConnectionWorker(loop, options.tls(), router, maxCountPerLoop, metrics))
+            .toList();
+    metrics.registerGauges(this::getConnectionCount, options.maxConnectionCount());
+
+    serverChannel.config().setOption(ChannelOption.SO_REUSEADDR, true);
+    serverChannel.config().setOption(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG);
+    serverChannel
+        .config()
+        .setRecvByteBufAllocator(
+            new ServerChannelRecvByteBufAllocator()
+                .maxMessagesPerRead(loops.size() * ConnectionWorker.MAX_QUEUED_COUNT));
+    serverChannel.pipeline().addLast(new ConnectionAcceptor(serverChannel, workers, metrics));
+    loops.get(0).register(serverChannel).syncUninterruptibly();
+    bindAddress(options.address());
+  }
+
+  /** Starts a listener without TLS or metrics, for a few clients on the same host. */
+  public static HttpListener startPlain(Address address, List<Route> routes, EventLoops eventLoops)
+      throws IOException {
+    return new HttpListener(
+        new ListenerOptions("plain", address, Optional.empty(), MAX_PLAIN_CONNECTION_COUNT),
+        routes,
+        eventLoops,
+        new CompositeMeterRegistry());
+  }
+
+  public int getPort() {
+    return ((InetSocketAddress) serverChannel.localAddress()).getPort();
+  }
+
+  int getConnectionCount() {
+    return workers.stream().mapToInt(ConnectionWorker::getConnectionCount).sum();
+  }
+
+  /** Stops accepting, and closes each connection once its request in progress is answered. */
+  @Override
+  public void close() {
+    if (!serverChannel.isOpen()) {
+      return;
+    }
+    serverChannel.close().awaitUninterruptibly();
+    long deadlineNanos = System.nanoTime() + SHUTDOWN_TIMEOUT.toNanos();
+    for (Future<?> closure : workers.stream().map(ConnectionWorker::closeConnections).toList()) {
+      closure.awaitUninterruptibly(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void bindAddress(Address address) throws IOException {
+    Throwable error = serverChannel.bind(address.resolve()).awaitUninterruptibly().cause();
+    if (error != null) {
+      close();
+      throw new IOException("cannot listen on " + address + ": " + error.getMessage(), error);
+    }
+  }
+}

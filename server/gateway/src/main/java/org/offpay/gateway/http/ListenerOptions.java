@@ -1,0 +1,15 @@
+package org.offpay.gateway.http;
+
+import io.netty.handler.ssl.SslContext;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.offpay.cluster.config.Address;
+
+/**
+ * The settings of an {@link HttpListener}.
+ *
+ * @param name the value of the {@code listener} label of its metrics
+ * @param tls supplies the current context for each connection; empty for plain HTTP
+ */
+record ListenerOptions(
+    String name, Address address, Optional<Supplier<SslContext>> tls, int maxConnectionCount) {}

@@ -1,0 +1,67 @@
+package org.offpay.gateway.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.util.List;
+
+/**
+ * Decodes one request, and the next only after {@link #resumeDecoding}. Meanwhile the socket is
+ * read only to detect a disconnect: a client that pipelines requests is blocked by TCP.
+ */
+final class SerialRequestDecoder extends HttpRequestDecoder {
+  private static final int MAX_CHUNK_BYTES = 64 << 10;
+
+  private boolean isPaused;
+
+  SerialRequestDecoder() {
+    super(new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES));
+  }
+
+  void resumeDecoding(Channel channel) {
+    if (actualReadableBytes() == 0) {
+      isPaused = false;
+      channel.config().setAutoRead(true);
+    } else {
+      // A separate task, because the decoder is not reentrant and other connections have a turn.
+      channel.eventLoop().execute(() -> decodeBufferedBytes(channel));
+    }
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output)
+      throws Exception {
+    if (isPaused) {
+      context.channel().config().setAutoRead(false);
+      return;
+    }
+    super.decode(context, input, output);
+    isPaused = !output.isEmpty() && output.get(output.size() - 1) instanceof LastHttpContent;
+  }
+
+  /** The superclass requests more input whenever a read has produced no message. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    if (context.channel().config().isAutoRead()) {
+      super.channelReadComplete(context);
+    }
+  }
+
+  private void decodeBufferedBytes(Channel channel) {
+    ChannelHandlerContext context = channel.pipeline().context(this);
+    if (context == null) {
+      return;
+    }
+    isPaused = false;
+    channel.config().setAutoRead(true);
+    try {
+      channelRead(context, Unpooled.EMPTY_BUFFER);
+    } catch (Exception e) {
+      context.fireExceptionCaught(e);
+    }
+  }
+}

@@ -1,0 +1,233 @@
+package org.offpay.gateway.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.ReferenceCountUtil;
+import java.net.HttpURLConnection;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
+import org.offpay.api.ApiException;
+import org.offpay.api.ErrorCode;
+import org.offpay.api.Validation;
+import org.offpay.gateway.http.ConnectionMetrics.DropReason;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One HTTP/1.1 connection, with at most one request in progress. Confined to its event loop. */
+final class ServerConnection extends ChannelInboundHandlerAdapter {
+  private static final Logger logger = LoggerFactory.getLogger(ServerConnection.class);
+
+  private final Channel channel;
+  private final Router router;
+  private final ConnectionTable table;
+  private final SerialRequestDecoder decoder;
+  private final BufferBudget.Lease lease;
+
+  /** From its accepted head until its response has been written. */
+  private @Nullable ServerRequest request;
+
+  /** Null unless the body of {@code request} is arriving. That of a refused one is discarded. */
+  private @Nullable BodyBuffer body;
+
+  // An exchange ends when both are false. A refusal can be written before its request is read.
+  private boolean isReading;
+  private boolean isResponding;
+
+  private boolean isHeadRequest;
+  private boolean isKeepAlive;
+  private HttpVersion version = HttpVersion.HTTP_1_1;
+
+  ServerConnection(
+      Channel channel, SerialRequestDecoder decoder, Router router, ConnectionTable table) {
+    this.channel = channel;
+    this.decoder = decoder;
+    this.router = router;
+    this.table = table;
+    lease = table.getBudget().createLease(() -> drop(DropReason.BUFFER_LIMIT));
+  }
+
+  EventLoop getEventLoop() {
+    return channel.eventLoop();
+  }
+
+  boolean isOpen() {
+    return channel.isOpen();
+  }
+
+  SSLSession getTlsSession() {
+    return channel.pipeline().get(SslHandler.class).engine().getSession();
+  }
+
+  void sendResponse(ServerRequest answeredRequest, ServerResponse response) {
+    if (answeredRequest.equals(request)) {
+      writeResponse(response);
+    }
+  }
+
+  /** Closes the connection now if it is idle, or else after the response in progress. */
+  ChannelFuture closeGracefully() {
+    isKeepAlive = false;
+    if (!isResponding) {
+      channel.close();
+    }
+    return channel.closeFuture();
+  }
+
+  void drop(DropReason reason) {
+    table.getMetrics().countDrop(reason);
+    closeSocket();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    try {
+      readMessage((HttpObject) message);
+    } catch (ApiException refusal) {
+      body = null;
+      if (request != null) {
+        request.getRoute().handler().recordRefusal(refusal.getProblem());
+      }
+      writeResponse(ServerResponse.ofProblem(refusal.getProblem()));
+    } catch (RuntimeException e) {
+      logger.error("A request handler failed", e);
+      closeSocket();
+    } finally {
+      ReferenceCountUtil.release(message);
+    }
+    if (message instanceof LastHttpContent) {
+      isReading = false;
+      finishExchangeIfComplete();
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof SslHandshakeCompletionEvent handshake) {
+      table.getMetrics().countHandshake(handshake.isSuccess());
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    table.removeConnection(this);
+    lease.release();
+    request = null;
+  }
+
+  /** Phones lose their connections all the time. */
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    logger.debug("A connection failed", error);
+    closeSocket();
+  }
+
+  private void readMessage(HttpObject message) {
+    table.markIdle(this);
+    if (message.decoderResult().isFailure()) {
+      // The end of a malformed request is unknown, so its connection cannot be reused.
+      isReading = false;
+      isResponding = true;
+      isKeepAlive = false;
+      String cause = String.valueOf(message.decoderResult().cause().getMessage());
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST, "malformed HTTP request: " + Validation.abbreviate(cause));
+    }
+    if (message instanceof HttpRequest head) {
+      readHead(head);
+    }
+    if (message instanceof HttpContent chunk && body != null) {
+      body.appendChunk(chunk.content());
+      if (chunk instanceof LastHttpContent) {
+        byte[] bytes = body.getBytes();
+        body = null;
+        lease.pin();
+        table.markBusy(this);
+        requireNonNull(request).runHandler(bytes);
+      }
+    }
+  }
+
+  private void readHead(HttpRequest head) {
+    isReading = true;
+    isResponding = true;
+    isHeadRequest = head.method().equals(HttpMethod.HEAD);
+    isKeepAlive = HttpUtil.isKeepAlive(head);
+    version = head.protocolVersion();
+    if (HttpUtil.is100ContinueExpected(head)) {
+      channel.writeAndFlush(
+          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+    request = new ServerRequest(this, head, router.findRoute(head.method().name(), head.uri()));
+    Route route = request.getRoute();
+    route.handler().checkAccess(request);
+    body = new BodyBuffer(route, HttpUtil.getContentLength(head, -1L), lease);
+  }
+
+  private void writeResponse(ServerResponse response) {
+    FullHttpResponse message =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(response.status()),
+            isHeadRequest ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(response.body()));
+    response.headers().forEach(message.headers()::add);
+    if (response.status() != HttpURLConnection.HTTP_NOT_MODIFIED) {
+      message.headers().addInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length);
+    }
+    HttpUtil.setKeepAlive(message.headers(), version, isKeepAlive);
+
+    table.markIdle(this);
+    ChannelFuture write = channel.writeAndFlush(message);
+    if (!write.isDone() && !lease.resize(response.body().length)) {
+      drop(DropReason.BUFFER_LIMIT);
+    }
+    write.addListener(result -> handleWriteResult(result.isSuccess()));
+  }
+
+  private void handleWriteResult(boolean isWritten) {
+    if (isWritten) {
+      request = null;
+      isResponding = false;
+      lease.release();
+      finishExchangeIfComplete();
+    } else {
+      closeSocket();
+    }
+  }
+
+  private void finishExchangeIfComplete() {
+    if (isReading || isResponding) {
+      return;
+    }
+    if (isKeepAlive) {
+      decoder.resumeDecoding(channel);
+    } else {
+      channel.close();
+    }
+  }
+
+  /** Bypasses the TLS handler, which would keep the descriptor until the client reads its alert. */
+  private void closeSocket() {
+    if (channel.isOpen()) {
+      channel.pipeline().firstContext().close();
+    }
+  }
+}

@@ -1,0 +1,304 @@
+package org.offpay.gateway.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import javax.net.SocketFactory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.offpay.cluster.config.Address;
+import org.offpay.gateway.http.RawClient.RawResponse;
+
+@Timeout(120)
+class HttpListenerTest {
+  private static final int MAX_CONNECTION_COUNT = 16;
+
+  /** The rest of the limit is reserved for accepted sockets that are not yet registered. */
+  private static final int MAX_OPEN_COUNT = 13;
+
+  private static final int MAX_ECHO_BYTES = 100_000;
+  private static final int LARGE_BYTES = 16 << 20;
+  private static final ServerResponse EMPTY = ServerResponse.ofContent("text/plain", new byte[0]);
+
+  private final EventLoops eventLoops = new EventLoops("test", 1);
+  private final MeterRegistry registry = new SimpleMeterRegistry();
+  private final BlockingQueue<ServerRequest> heldRequests = new LinkedBlockingQueue<>();
+
+  private final List<RawClient> clients = new ArrayList<>();
+  private HttpListener listener;
+
+  @BeforeEach
+  void startListener() throws IOException {
+    RequestHandler describe =
+        request ->
+            request.sendResponse(
+                ServerResponse.ofJson(List.of(request.getPathParameters(), request.parseQuery())));
+    List<Route> routes =
+        List.of(
+            new Route("GET", "/items/{id}", 0, describe),
+            new Route("HEAD", "/items/{id}", 0, describe),
+            new Route(
+                "POST",
+                "/echo",
+                MAX_ECHO_BYTES,
+                request ->
+                    request.sendResponse(
+                        ServerResponse.ofContent("text/plain", request.getBody()))),
+            new Route("POST", "/held", LARGE_BYTES, heldRequests::add));
+    listener =
+        new HttpListener(
+            new ListenerOptions(
+                "test", new Address("127.0.0.1", 0), Optional.empty(), MAX_CONNECTION_COUNT),
+            routes,
+            eventLoops,
+            registry);
+  }
+
+  @AfterEach
+  void stopListener() throws IOException {
+    for (RawClient client : clients) {
+      client.close();
+    }
+    eventLoops.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      /items/a%20b+c?q=1+2      | 200 | [{"id":"a b+c"},{"q":["1 2"]}]
+      /items/7/                 | 200 | "id":"7"
+      https://example/items/7   | 200 | "id":"7"
+      /items/%zz                | 400 | is not a valid URI
+      /items/7?q=%zz            | 400 | percent-encoding
+      /items                    | 404 | not_found
+      /items/7/8                | 404 | not_found
+      *                         | 404 | not_found
+      /echo                     | 405 | method_not_allowed
+      """)
+  void get_target_isRoutedOrRefused(String target, int status, String text) throws IOException {
+    RawResponse response = connect().writeGet(target).readResponse();
+
+    assertThat(response.status()).isEqualTo(status);
+    assertThat(response.body()).contains(text);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\u0016\u0003\u0001 not HTTP\r\n\r\n",
+        "POST /echo HTTP/1.1\r\nContent-Length: -1\r\n\r\n",
+        "POST /echo HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\nab",
+        "POST /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nxyz\r\n"
+      })
+  void request_malformed_returns400AndCloses(String text) throws IOException {
+    RawClient client = connect().writeText(text);
+
+    assertThat(client.readResponse().body()).contains("invalid_request", "malformed HTTP request");
+    assertThat(client.isClosedByServer()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"HTTP/1.0", "HTTP/1.1\r\nConnection: close"})
+  void request_withoutKeepAlive_closesAfterResponse(String suffix) throws IOException {
+    RawClient client = connect().writeText("GET /items/1 " + suffix + "\r\n\r\n");
+
+    assertThat(client.readResponse().status()).isEqualTo(200);
+    assertThat(client.isClosedByServer()).isTrue();
+  }
+
+  @Test
+  void head_thenExpectContinue_keepsResponsesFramed() throws IOException {
+    RawClient client = connect().writeText("HEAD /items/1 HTTP/1.1\r\n\r\n");
+    assertThat(client.readHead().headers()).containsEntry("Content-Length", "15");
+
+    client.writeText("POST /echo HTTP/1.1\r\nContent-Length: 2\r\nExpect: 100-continue\r\n\r\n");
+    assertThat(client.readResponse().status()).isEqualTo(100);
+    assertThat(client.writeText("ab").readResponse().body()).isEqualTo("ab");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void pipelinedRequests_randomFragments_getOneResponseEachInOrder(long seed) throws Exception {
+    Random random = new Random(seed);
+    StringBuilder stream = new StringBuilder();
+    List<String> expectedTexts = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      String body = index + "x".repeat(random.nextInt(1 << random.nextInt(19)));
+      boolean isRouted = random.nextInt(5) > 0;
+      stream.append(isRouted ? "POST /echo" : "POST /absent").append(" HTTP/1.1\r\n");
+      stream.append(
+          random.nextBoolean()
+              ? "Content-Length: %d\r\n\r\n%s".formatted(body.length(), body)
+              : "Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n"
+                  .formatted(body.length(), body));
+      String routedText = body.length() > MAX_ECHO_BYTES ? "request_too_large" : body;
+      expectedTexts.add(isRouted ? routedText : "not_found");
+    }
+    RawClient client = connect();
+    FutureTask<Void> writer =
+        new FutureTask<>(
+            () -> {
+              for (int start = 0, end; start < stream.length(); start = end) {
+                end =
+                    Math.min(stream.length(), start + 1 + random.nextInt(1 << random.nextInt(16)));
+                client.writeText(stream.substring(start, end));
+              }
+              return null;
+            });
+    new Thread(writer).start();
+
+    for (String expectedText : expectedTexts) {
+      assertThat(client.readResponse().body()).contains(expectedText);
+    }
+    writer.get();
+  }
+
+  @Test
+  void pipelinedRequests_firstInProgress_secondIsNotStarted() throws Exception {
+    RawClient client = connect().writeText("POST /held HTTP/1.1\r\n\r\n".repeat(2));
+    ServerRequest first = heldRequests.take();
+    assertServed(connect());
+    assertThat(heldRequests).isEmpty();
+
+    first.sendResponse(EMPTY);
+    heldRequests.take().sendResponse(EMPTY);
+
+    assertThat(client.readResponse().status()).isEqualTo(200);
+    assertThat(client.readResponse().status()).isEqualTo(200);
+  }
+
+  @Test
+  void isConnected_clientDisconnectsDuringRequest_becomesFalse() throws Exception {
+    RawClient client = connect();
+    ServerRequest request = startHeldRequest(client, 0);
+    assertThat(request.isConnected()).isTrue();
+
+    client.close();
+
+    await().until(() -> listener.getConnectionCount() == 0);
+    assertThat(request.isConnected()).isFalse();
+  }
+
+  @Test
+  void accept_atLimit_evictsLongestIdleButNoRequestInProgress() throws Exception {
+    RawClient busy = connect();
+    ServerRequest request = startHeldRequest(busy, 0);
+    RawClient recentlyUsed = connect();
+    RawClient silent = connect();
+    RawClient abandoned = assertServed(connect());
+    while (clients.size() < MAX_OPEN_COUNT) {
+      assertServed(connect());
+    }
+    assertServed(recentlyUsed);
+
+    assertServed(connect());
+    assertServed(connect());
+
+    assertThat(silent.isClosedByServer()).isTrue();
+    assertThat(abandoned.isClosedByServer()).isTrue();
+    assertThat(getDropCount("connection_limit")).isEqualTo(2);
+    assertServed(recentlyUsed);
+    request.sendResponse(EMPTY);
+    assertThat(busy.readResponse().status()).isEqualTo(200);
+  }
+
+  @Test
+  void accept_allConnectionsBusy_closesNewConnection() throws Exception {
+    List<ServerRequest> requests = new ArrayList<>();
+    while (clients.size() < MAX_OPEN_COUNT) {
+      requests.add(startHeldRequest(connect(), 0));
+    }
+
+    assertThat(connect().isClosedByServer()).isTrue();
+    assertThat(requests).allMatch(ServerRequest::isConnected);
+  }
+
+  @Test
+  void post_largeRequestsHoldAllBuffers_refusesOnlyLargeRequests() throws Exception {
+    ServerRequest first = startHeldRequest(connect(), LARGE_BYTES);
+    startHeldRequest(connect(), LARGE_BYTES);
+    startHeldRequest(connect(), LARGE_BYTES);
+    startHeldRequest(connect(), 4 * BufferBudget.UNCHARGED_BYTES);
+    RawClient client = connect();
+
+    assertThat(sendEcho(client, MAX_ECHO_BYTES)).isEqualTo(429);
+    assertThat(sendEcho(client, BufferBudget.UNCHARGED_BYTES)).isEqualTo(200);
+
+    first.sendResponse(EMPTY);
+    clients.get(0).readResponse();
+    assertThat(sendEcho(client, MAX_ECHO_BYTES)).isEqualTo(200);
+  }
+
+  @Test
+  void sendResponse_clientsDoNotRead_evictsOldestAtBufferLimit() throws Exception {
+    ServerResponse large = ServerResponse.ofContent("text/plain", new byte[LARGE_BYTES]);
+    for (int index = 0; index < 4; index++) {
+      startHeldRequest(connect(), 0).sendResponse(large);
+    }
+
+    await().until(() -> getDropCount("buffer_limit") == 1);
+    assertThat(clients.get(0).readResponse().body().length()).isLessThan(LARGE_BYTES);
+    assertThat(clients.get(3).readResponse().body().length()).isEqualTo(LARGE_BYTES);
+  }
+
+  @Test
+  void close_requestInProgress_isAnsweredFirst() throws Exception {
+    RawClient idle = assertServed(connect());
+    RawClient busy = connect();
+    ServerRequest request = startHeldRequest(busy, 0);
+
+    CompletableFuture<Void> closure = CompletableFuture.runAsync(listener::close);
+    assertThat(idle.isClosedByServer()).isTrue();
+    request.sendResponse(EMPTY);
+
+    assertThat(busy.readResponse().headers()).containsEntry("Connection", "close");
+    assertThat(busy.isClosedByServer()).isTrue();
+    closure.join();
+  }
+
+  private RawClient connect() throws IOException {
+    RawClient client = new RawClient(listener.getPort(), SocketFactory.getDefault());
+    clients.add(client);
+    return client;
+  }
+
+  private ServerRequest startHeldRequest(RawClient client, int length) throws Exception {
+    client.writePost("/held", length, new byte[length]);
+    return heldRequests.take();
+  }
+
+  private static int sendEcho(RawClient client, int length) throws IOException {
+    return client.writePost("/echo", length, new byte[length]).readResponse().status();
+  }
+
+  private static RawClient assertServed(RawClient client) throws IOException {
+    assertThat(client.writeGet("/items/1").readResponse().status()).isEqualTo(200);
+    return client;
+  }
+
+  private double getDropCount(String reason) {
+    return registry
+        .get("offpay.gateway.connections.dropped")
+        .tag("reason", reason)
+        .counter()
+        .count();
+  }
+}
