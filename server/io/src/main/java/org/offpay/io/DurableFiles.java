@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 
 /** Owner-only file writes that are atomic and survive a power loss. */
 public final class DurableFiles {
@@ -32,6 +33,19 @@ public final class DurableFiles {
       Files.deleteIfExists(temporaryFile);
     }
     sync(directory);
+  }
+
+  /** Rewrites {@code file} unless it holds {@code expectedContent}, and returns whether it did. */
+  public static boolean repairFile(Path file, byte[] expectedContent) throws IOException {
+    try {
+      if (Arrays.equals(Files.readAllBytes(file), expectedContent)) {
+        return false;
+      }
+    } catch (IOException e) {
+      // A missing or unreadable file is replaced too.
+    }
+    write(file, expectedContent);
+    return true;
   }
 
   /** Durably creates {@code directory} and its missing parents, accessible by the owner only. */

@@ -3,7 +3,6 @@ package org.offpay.io;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -17,7 +16,7 @@ import java.nio.file.Path;
  * zeros and written again when more bytes follow. Not thread-safe.
  */
 public final class FileAppender implements Closeable {
-  private static final int BLOCK_BYTES = 4096;
+  private static final int BLOCK_BYTES = DirectIo.BLOCK_BYTES;
   private static final int BUFFER_BYTES = 2 << 20;
   private static final byte[] PADDING = new byte[BLOCK_BYTES];
 
@@ -58,7 +57,7 @@ public final class FileAppender implements Closeable {
 
   /** Returns an aligned buffer, which consecutive appenders can share. */
   public static ByteBuffer allocateBuffer() {
-    return ByteBuffer.allocateDirect(BUFFER_BYTES + BLOCK_BYTES - 1).alignedSlice(BLOCK_BYTES);
+    return DirectIo.allocateBuffer(BUFFER_BYTES);
   }
 
   /** Returns the offset after the last appended byte. */
@@ -112,14 +111,8 @@ public final class FileAppender implements Closeable {
   }
 
   private static FileChannel openChannel(Path file, CachePolicy policy) throws IOException {
-    try {
-      if (policy == CachePolicy.BYPASS
-          && BLOCK_BYTES % Files.getFileStore(file).getBlockSize() == 0) {
-        return FileChannel.open(file, READ, WRITE, ExtendedOpenOption.DIRECT);
-      }
-    } catch (IOException | UnsupportedOperationException e) {
-      // The file system has no direct I/O. An error with any other cause recurs below.
-    }
-    return FileChannel.open(file, READ, WRITE);
+    return policy == CachePolicy.BYPASS
+        ? DirectIo.openChannel(file, READ, WRITE)
+        : FileChannel.open(file, READ, WRITE);
   }
 }

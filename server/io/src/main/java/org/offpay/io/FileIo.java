@@ -17,10 +17,15 @@ public final class FileIo {
   /** Throws {@link EOFException} if the file ends before {@code offset + byteCount}. */
   public static ByteBuffer readFully(FileChannel channel, long offset, int byteCount)
       throws IOException {
-    ByteBuffer buffer = ByteBuffer.allocate(byteCount);
+    return readFully(channel, offset, ByteBuffer.allocate(byteCount));
+  }
+
+  /** Fills the cleared {@code buffer} and flips it. */
+  public static ByteBuffer readFully(FileChannel channel, long offset, ByteBuffer buffer)
+      throws IOException {
     while (buffer.hasRemaining()) {
       if (channel.read(buffer, offset + buffer.position()) < 0) {
-        throw new EOFException("the file ends before offset " + (offset + byteCount));
+        throw new EOFException("the file ends before offset " + (offset + buffer.limit()));
       }
     }
     return buffer.flip();

@@ -25,7 +25,7 @@ import org.offpay.storage.rows.RowCompactor;
  * empty or from a snapshot, never from what an earlier store left behind.
  */
 public final class ShardStore implements AutoCloseable {
-  private static final String DATABASE_DIRECTORY = "database";
+  static final String DATABASE_DIRECTORY = "database";
 
   private final StoreHealth health = new StoreHealth();
   private final AtomicBoolean closed = new AtomicBoolean();

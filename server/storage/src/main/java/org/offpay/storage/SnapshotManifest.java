@@ -14,7 +14,7 @@ import org.offpay.storage.archive.ArchiveState;
 record SnapshotManifest(ArchiveState archive, long sweptPosition) {
   static final SnapshotManifest EMPTY = new SnapshotManifest(ArchiveState.ofWholeRecords(0), 0);
 
-  private static final String FILE_NAME = "store.manifest";
+  static final String FILE_NAME = "store.manifest";
   private static final int FORMAT_VERSION = 2;
 
   private static final int MIN_FORMAT_VERSION = 1;

@@ -258,7 +258,7 @@ class ArchiveTest extends StoreFixture {
     }
   }
 
-  private static byte[] createRecord(long position) {
+  static byte[] createRecord(long position) {
     byte[] record = new byte[FeedCodec.RECORD_LENGTH];
     new SplittableRandom(position).nextBytes(record);
     return record;

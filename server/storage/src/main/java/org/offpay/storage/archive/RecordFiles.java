@@ -22,10 +22,20 @@ import org.offpay.io.FileAppender.CachePolicy;
  * extension's number. One thread writes; any thread reads.
  */
 final class RecordFiles implements AutoCloseable {
-  private static final String WHOLE_RECORDS_DIRECTORY = "archive";
-  private static final String BODIES_DIRECTORY = "archive-bodies";
-  private static final String EXTENSIONS_DIRECTORY = "archive-extensions";
+  static final String WHOLE_RECORDS_DIRECTORY = "archive";
+  static final String BODIES_DIRECTORY = "archive-bodies";
+  static final String EXTENSIONS_DIRECTORY = "archive-extensions";
   private static final int REFERENCE_LENGTH = Short.BYTES + Integer.BYTES;
+
+  /** The length of a slot's content, by directory. */
+  static final Map<String, Integer> CONTENT_LENGTHS =
+      Map.of(
+          WHOLE_RECORDS_DIRECTORY,
+          RECORD_LENGTH,
+          BODIES_DIRECTORY,
+          BODY_LENGTH + REFERENCE_LENGTH,
+          EXTENSIONS_DIRECTORY,
+          EXTENSION_LENGTH);
 
   private final long wholeRecordCount;
   private final SlotLog wholeRecords;

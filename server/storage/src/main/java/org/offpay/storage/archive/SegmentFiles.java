@@ -3,7 +3,6 @@ package org.offpay.storage.archive;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedByInterruptException;
@@ -22,8 +21,10 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.offpay.io.CorruptStorageException;
 import org.offpay.io.FileAppender;
 import org.offpay.io.FileAppender.CachePolicy;
+import org.offpay.io.FileIo;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 final class SegmentFiles implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentFiles.class);
-  private static final String SUFFIX = ".segment";
+  static final String SUFFIX = ".segment";
   private static final int MAX_OPEN_FILES = 64;
 
   private final Path directory;
@@ -43,7 +44,7 @@ final class SegmentFiles implements AutoCloseable {
   private final NavigableSet<Long> firstPositions = new ConcurrentSkipListSet<>();
   private final LoadingCache<Long, FileChannel> readChannels;
 
-  /** The checksums of the segments that this instance has sealed, by first position. */
+  /** The checksums of the segments that this instance has sealed or exported, by first position. */
   private final Map<Long, Long> checksums = new HashMap<>();
 
   private @Nullable ByteBuffer writeBuffer;
@@ -56,7 +57,7 @@ final class SegmentFiles implements AutoCloseable {
     this.maxSegmentBytes = maxSegmentBytes;
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
       for (Path file : files) {
-        firstPositions.add(Long.parseLong(file.getFileName().toString().replace(SUFFIX, "")));
+        firstPositions.add(parseFirstPosition(file));
       }
     }
     readChannels =
@@ -88,7 +89,10 @@ final class SegmentFiles implements AutoCloseable {
         return false;
       }
       try {
-        readFully(readChannels.get(firstPosition), (position - firstPosition) * slotLength, slot);
+        FileIo.readFully(
+            readChannels.get(firstPosition),
+            (position - firstPosition) * slotLength,
+            ByteBuffer.wrap(slot));
         return true;
       } catch (ClosedByInterruptException e) {
         throw e;
@@ -135,6 +139,7 @@ final class SegmentFiles implements AutoCloseable {
       Path target = resolveSegment(targetDirectory, firstPosition);
       if (tail != null && firstPosition == firstPositions.last()) {
         tail.trimPadding();
+        checksums.put(firstPosition, tail.getChecksum());
         Files.copy(source, target);
       } else {
         Files.createLink(target, source);
@@ -155,17 +160,16 @@ final class SegmentFiles implements AutoCloseable {
     }
   }
 
-  private static Path resolveSegment(Path parent, long firstPosition) {
-    return parent.resolve(String.format(Locale.ROOT, "%019d%s", firstPosition, SUFFIX));
+  static long parseFirstPosition(Path file) throws CorruptStorageException {
+    try {
+      return Long.parseLong(file.getFileName().toString().replace(SUFFIX, ""));
+    } catch (NumberFormatException e) {
+      throw new CorruptStorageException(file, "its name is not a position");
+    }
   }
 
-  private static void readFully(FileChannel channel, long offset, byte[] bytes) throws IOException {
-    ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    while (buffer.hasRemaining()) {
-      if (channel.read(buffer, offset + buffer.position()) < 0) {
-        throw new EOFException("the segment ends before offset " + (offset + bytes.length));
-      }
-    }
+  private static Path resolveSegment(Path parent, long firstPosition) {
+    return parent.resolve(String.format(Locale.ROOT, "%019d%s", firstPosition, SUFFIX));
   }
 
   private static void closeFile(@Nullable Closeable file) {

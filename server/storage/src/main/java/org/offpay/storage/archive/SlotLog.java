@@ -37,7 +37,9 @@ final class SlotLog implements AutoCloseable {
 
   /** Adds a slot with the first bytes of {@code content}. */
   void addSlot(byte[] content) {
-    pendingSlots.put(content, 0, contentLength).putInt(computeChecksum(endPosition++, content));
+    pendingSlots
+        .put(content, 0, contentLength)
+        .putInt(computeChecksum(endPosition++, content, contentLength));
   }
 
   /** Writes the added slots, which makes them readable. */
@@ -55,7 +57,7 @@ final class SlotLog implements AutoCloseable {
     if (!segments.readSlot(position, slot)) {
       return null;
     }
-    if (ByteBuffer.wrap(slot).getInt(contentLength) != computeChecksum(position, slot)) {
+    if (!isIntact(position, slot)) {
       throw new IOException("checksum mismatch");
     }
     return slot;
@@ -69,8 +71,14 @@ final class SlotLog implements AutoCloseable {
     return segments.exportTo(targetDirectory);
   }
 
+  static boolean isIntact(long position, byte[] slot) {
+    int contentLength = slot.length - Integer.BYTES;
+    return ByteBuffer.wrap(slot).getInt(contentLength)
+        == computeChecksum(position, slot, contentLength);
+  }
+
   /** Includes the position, so that an intact slot at the wrong offset is detected too. */
-  private int computeChecksum(long position, byte[] content) {
+  private static int computeChecksum(long position, byte[] content, int contentLength) {
     return Checksums.computeCrc32c(content, 0, contentLength) ^ (int) position;
   }
 

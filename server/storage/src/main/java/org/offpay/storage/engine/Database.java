@@ -69,13 +69,7 @@ public final class Database implements AutoCloseable {
     this.environment = environment;
     this.directory = directory;
     this.health = health;
-    List<ColumnFamilyDescriptor> descriptors =
-        Stream.of(Table.values())
-            .map(
-                table ->
-                    new ColumnFamilyDescriptor(
-                        table.getColumnFamilyName(), environment.getTableOptions(table)))
-            .toList();
+    List<ColumnFamilyDescriptor> descriptors = Table.listDescriptors(environment::getTableOptions);
     List<ColumnFamilyHandle> openedHandles = new ArrayList<>();
     try {
       database =
@@ -98,7 +92,7 @@ public final class Database implements AutoCloseable {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(checkpointDirectory)) {
       for (Path file : files) {
         Path target = directory.resolve(file.getFileName());
-        if (file.toString().endsWith(".sst")) {
+        if (CheckpointVerifier.isTableFile(file.toString())) {
           Files.createLink(target, file);
         } else {
           Files.copy(file, target);

@@ -2,6 +2,12 @@ package org.offpay.storage.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyOptions;
+
 /** The RocksDB column families of a store. */
 public enum Table {
   ROWS("default"),
@@ -14,7 +20,13 @@ public enum Table {
     this.columnFamilyName = columnFamilyName;
   }
 
-  byte[] getColumnFamilyName() {
-    return columnFamilyName.getBytes(UTF_8);
+  static List<ColumnFamilyDescriptor> listDescriptors(
+      Function<Table, ColumnFamilyOptions> options) {
+    return Stream.of(values())
+        .map(
+            table ->
+                new ColumnFamilyDescriptor(
+                    table.columnFamilyName.getBytes(UTF_8), options.apply(table)))
+        .toList();
   }
 }
