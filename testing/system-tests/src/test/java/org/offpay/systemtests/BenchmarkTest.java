@@ -32,7 +32,9 @@ class BenchmarkTest {
                                   "overspend": 0.05, "serial_conflict": 0.05, "garbage": 0.05},
             "history": {"settled_payments": 300, "replay_fraction": 0.1},
             "expiring_allowances": {"fraction": 0.3, "at_s": 1},
-            "uplink": {"slow_fraction": 0.1, "slow_bytes_per_s": 20000, "hangup_fraction": 0.2},
+            "uplink": {"slow_fraction": 0.1, "slow_bytes_per_s": 20000, "hangup_fraction": 0.2,
+                       "abandoned_fraction": 0.5},
+            "junk_connections": 1,
             "faults": [{"at_s": 2, "action": "kill", "target": "node", "duration_s": 1}]
             """);
 
@@ -45,6 +47,7 @@ class BenchmarkTest {
         .isPositive()
         .isEqualTo(report.get("new_payment_count").asLong());
     assertThat(report.at("/faults/0/recovered_after_s").asDouble()).isPositive();
+    assertThat(report.get("junk_verdict_count").asLong()).isPositive();
     assertThat(Files.readString(directory.resolve("history")))
         .contains("\"outcome\":\"overspend\"", "\"outcome\":\"expired\"", "\"outcome\":null");
   }

@@ -1,6 +1,7 @@
 package org.offpay.bench.http;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -8,9 +9,13 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.offpay.cluster.config.Address;
 
@@ -26,9 +31,12 @@ final class ConnectionPool {
 
   /**
    * Without a limit, one slow response starts a handshake for every request behind it, and those
-   * handshakes delay the next responses (journal/load-generator.md).
+   * handshakes delay the next responses.
    */
   private static final int MAX_PERSISTENT_HANDSHAKES = 2;
+
+  /** An older handshake no longer counts toward that limit, so it cannot block a healed gateway. */
+  private static final long STALLED_HANDSHAKE_MILLIS = 500;
 
   /** A gateway's listener, resolved once so that no event loop blocks on DNS. */
   record Target(Address address, InetSocketAddress socketAddress, SslContext sslContext) {}
@@ -38,20 +46,23 @@ final class ConnectionPool {
   private final ConnectionProfile profile;
   private final boolean isSlow;
   private final int maxConnectionCount;
+  private final AbandonedConnections abandoned;
   private final Deque<HttpConnection> idleConnections = new ArrayDeque<>();
 
   /** Bounded by the request rate times the response timeout. */
   private final Deque<Exchange> waitingExchanges = new ArrayDeque<>();
 
   private int connectionCount;
-  private int connectingCount;
+  private final Set<HttpConnection> awaitedHandshakes = new HashSet<>();
 
   ConnectionPool(
       EventLoop eventLoop,
       Target target,
       ConnectionProfile profile,
       boolean isSlow,
-      int maxConnectionCount) {
+      int maxConnectionCount,
+      AbandonedConnections abandoned) {
+    this.abandoned = abandoned;
     this.eventLoop = eventLoop;
     this.target = target;
     this.profile = profile;
@@ -82,14 +93,13 @@ final class ConnectionPool {
   }
 
   void handleConnected(HttpConnection connection) {
-    connectingCount--;
+    awaitedHandshakes.remove(connection);
     handleIdle(connection);
     openMissingConnections();
   }
 
-  void handleConnectFailure(String reason) {
-    connectingCount--;
-    if (!waitingExchanges.isEmpty()) {
+  void handleConnectFailure(HttpConnection connection, String reason) {
+    if (awaitedHandshakes.remove(connection) && !waitingExchanges.isEmpty()) {
       waitingExchanges.remove().finish(null, reason);
     }
   }
@@ -116,6 +126,17 @@ final class ConnectionPool {
     return profile.requestsPerConnection() == 0 || requestCount < profile.requestsPerConnection();
   }
 
+  /** Closes or abandons {@code channel} after its last response. */
+  void retireChannel(Channel channel) {
+    if (ThreadLocalRandom.current().nextDouble() < profile.uplink().abandonedFraction()) {
+      abandoned.addChannel(channel);
+    } else {
+      // A reset avoids TIME_WAIT, which would exhaust the ports of the one client address.
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      channel.close();
+    }
+  }
+
   String getAuthority() {
     return target.address().toString();
   }
@@ -130,7 +151,7 @@ final class ConnectionPool {
   private void openMissingConnections() {
     int maxConnectingCount =
         profile.isPersistent() ? MAX_PERSISTENT_HANDSHAKES : maxConnectionCount;
-    while (connectingCount < Math.min(waitingExchanges.size(), maxConnectingCount)
+    while (awaitedHandshakes.size() < Math.min(waitingExchanges.size(), maxConnectingCount)
         && connectionCount < maxConnectionCount
         && !eventLoop.isShuttingDown()) {
       openConnection();
@@ -138,7 +159,7 @@ final class ConnectionPool {
   }
 
   private void openConnection() {
-    connectingCount++;
+
     connectionCount++;
     Channel channel = Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
     if (isSlow) {
@@ -146,15 +167,32 @@ final class ConnectionPool {
       channel.pipeline().addLast(new SlowLinkHandler(channel, bytesPerSecond));
     }
     HttpConnection connection = new HttpConnection(this, channel);
+    awaitHandshake(connection);
     Address address = target.address();
+    SslHandler tls =
+        target.sslContext().newHandler(channel.alloc(), address.host(), address.port());
+    int timeoutMillis = (int) profile.responseTimeout().toMillis();
+    tls.setHandshakeTimeoutMillis(timeoutMillis);
+    channel.config().setConnectTimeoutMillis(timeoutMillis);
     channel
         .pipeline()
         .addLast(
-            target.sslContext().newHandler(channel.alloc(), address.host(), address.port()),
-            new HttpClientCodec(),
-            new HttpObjectAggregator(MAX_RESPONSE_BYTES),
-            connection);
+            tls, new HttpClientCodec(), new HttpObjectAggregator(MAX_RESPONSE_BYTES), connection);
     eventLoop.register(channel).addListener(registration -> connect(channel, connection));
+  }
+
+  private void awaitHandshake(HttpConnection connection) {
+    awaitedHandshakes.add(connection);
+    if (profile.isPersistent()) {
+      eventLoop.schedule(
+          () -> {
+            if (awaitedHandshakes.remove(connection)) {
+              openMissingConnections();
+            }
+          },
+          STALLED_HANDSHAKE_MILLIS,
+          TimeUnit.MILLISECONDS);
+    }
   }
 
   private void connect(Channel channel, HttpConnection connection) {

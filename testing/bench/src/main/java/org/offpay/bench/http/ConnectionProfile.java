@@ -21,7 +21,7 @@ public record ConnectionProfile(
   /** For set-up and the final audit: fast, persistent connections spread evenly. */
   public static final ConnectionProfile UNTIMED =
       new ConnectionProfile(
-          0, 0, new Uplink(0, 0, 0), Duration.ofSeconds(30), Duration.ofMinutes(5));
+          0, 0, new Uplink(0, 0, 0, 0), Duration.ofSeconds(30), Duration.ofMinutes(5));
 
   /** A working gateway answers within 2 s, if only with {@code pending}. */
   private static final Duration TIMED_RESPONSE_TIMEOUT = Duration.ofSeconds(5);

@@ -15,6 +15,7 @@ public final class GatewayActivity {
   private final BitSet[] failedSeconds;
   private int inFlightCount;
   private long retryCount;
+  private long forcedCloseCount;
   private long lastProgressMicros;
 
   GatewayActivity(int gatewayCount, Duration stallTimeout) {
@@ -43,6 +44,15 @@ public final class GatewayActivity {
 
   synchronized void recordAbandonment() {
     inFlightCount--;
+  }
+
+  synchronized void recordForcedClose() {
+    forcedCloseCount++;
+  }
+
+  /** Returns how many abandoned connections the generator closed for lack of descriptors. */
+  public synchronized long getForcedCloseCount() {
+    return forcedCloseCount;
   }
 
   synchronized boolean isStalled() {

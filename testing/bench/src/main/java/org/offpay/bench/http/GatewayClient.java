@@ -49,16 +49,34 @@ public final class GatewayClient implements AutoCloseable {
             .map(address -> new Target(address, address.resolve(), sslContext))
             .toList();
     activity = new GatewayActivity(gateways.size(), profile.stallTimeout());
-    int limit = computeConnectionLimit() / threadCount;
+    // Fast, slow and abandoned connections share four fifths of the descriptors.
+    long descriptorCount = getMaxDescriptorCount() / 5 * 4 / threadCount;
+    int speedCount = profile.uplink().slowFraction() > 0 ? 2 : 1;
+    long abandonedLimit = profile.uplink().abandonedFraction() > 0 ? descriptorCount / 4 * 3 : 0;
+    int limit =
+        (int)
+            Math.min(
+                MAX_CONNECTIONS_PER_SPEED / threadCount,
+                (descriptorCount - abandonedLimit) / speedCount);
     retryLoops =
-        Stream.generate(() -> new RetryLoop(eventLoops.next(), targets, profile, activity, limit))
+        Stream.generate(
+                () ->
+                    new RetryLoop(
+                        eventLoops.next(), targets, profile, activity, limit, (int) abandonedLimit))
             .limit(threadCount)
             .toList();
   }
 
   public void submit(Operation operation) {
     activity.recordStart();
-    retryLoops.get(ThreadLocalRandom.current().nextInt(retryLoops.size())).submit(operation);
+    drawLoop().submit(operation);
+  }
+
+  /**
+   * Repeats {@code operation} without pause on a connection of its own, until this client closes.
+   */
+  public void repeatOperation(Operation operation) {
+    drawLoop().repeatOperation(operation);
   }
 
   /** Sends a call until it succeeds or is refused. Each attempt builds, and so signs, it anew. */
@@ -82,9 +100,13 @@ public final class GatewayClient implements AutoCloseable {
     eventLoops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  private static int computeConnectionLimit() {
+  private RetryLoop drawLoop() {
+    return retryLoops.get(ThreadLocalRandom.current().nextInt(retryLoops.size()));
+  }
+
+  private static long getMaxDescriptorCount() {
     return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-        ? (int) Math.min(MAX_CONNECTIONS_PER_SPEED, system.getMaxFileDescriptorCount() / 5 * 2)
-        : MAX_CONNECTIONS_PER_SPEED;
+        ? system.getMaxFileDescriptorCount()
+        : Integer.MAX_VALUE;
   }
 }

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -56,7 +55,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse>
       exchange = null;
     }
     if (!isConnected) {
-      pool.handleConnectFailure(reason);
+      pool.handleConnectFailure(this, reason);
     }
     pool.handleClosed(this);
   }
@@ -95,9 +94,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse>
     if (HttpUtil.isKeepAlive(response) && pool.canReuse(requestCount)) {
       pool.handleIdle(this);
     } else {
-      // A reset avoids TIME_WAIT, which would exhaust the ports of the one client address.
-      channel.config().setOption(ChannelOption.SO_LINGER, 0);
-      close("last request");
+      isClosed = true;
+      pool.retireChannel(channel);
+      pool.handleClosed(this);
     }
   }
 

@@ -5,17 +5,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
-import org.offpay.bench.http.Attempt.Response;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.offpay.bench.http.ConnectionPool.Target;
 import org.offpay.bench.plan.WeightedSampler;
 
-/** Runs operations on one event loop: chooses their gateway, and fails over with backoff. */
+/**
+ * Runs operations on one event loop: chooses their gateway, and retries as the shipped client does.
+ */
 final class RetryLoop {
-  private static final long FIRST_BACKOFF_MILLIS = 25;
-  private static final long MAX_BACKOFF_MILLIS = 4_000;
+  private static final long RECONNECT_DELAY_MILLIS = 100;
 
   private final EventLoop eventLoop;
+  private final List<Target> targets;
   private final GatewayActivity activity;
+  private final AbandonedConnections abandoned;
   private final WeightedSampler gatewaySampler;
   private final SplittableRandom random = new SplittableRandom();
   private final List<ConnectionPool> fastPools = new ArrayList<>();
@@ -27,22 +31,31 @@ final class RetryLoop {
       List<Target> targets,
       ConnectionProfile profile,
       GatewayActivity activity,
-      int maxConnectionCount) {
+      int maxConnectionCount,
+      int maxAbandonedCount) {
     this.eventLoop = eventLoop;
+    this.targets = targets;
     this.activity = activity;
+    abandoned = new AbandonedConnections(maxAbandonedCount, activity);
     gatewaySampler = WeightedSampler.createZipf(targets.size(), profile.gatewayZipfExponent());
     for (int gateway = 0; gateway < targets.size(); gateway++) {
       // Half of the limit follows the traffic, and half is spread evenly for failover.
       double share = (gatewaySampler.getProbability(gateway) + 1.0 / targets.size()) / 2;
       int limit = (int) Math.ceil(share * maxConnectionCount);
-      fastPools.add(new ConnectionPool(eventLoop, targets.get(gateway), profile, false, limit));
-      slowPools.add(new ConnectionPool(eventLoop, targets.get(gateway), profile, true, limit));
+      fastPools.add(
+          new ConnectionPool(eventLoop, targets.get(gateway), profile, false, limit, abandoned));
+      slowPools.add(
+          new ConnectionPool(eventLoop, targets.get(gateway), profile, true, limit, abandoned));
     }
   }
 
   void submit(Operation operation) {
     eventLoop.execute(
-        () -> startAttempt(operation, gatewaySampler.drawIndex(random), operation.isSlow(), 0));
+        () -> startAttempt(operation, gatewaySampler.drawIndex(random), operation.isSlow(), null));
+  }
+
+  void repeatOperation(Operation operation) {
+    eventLoop.execute(() -> connectAndRepeat(operation));
   }
 
   void openConnections(double count) {
@@ -55,13 +68,14 @@ final class RetryLoop {
         });
   }
 
-  private void startAttempt(Operation operation, int gateway, boolean isSlow, int retryCount) {
+  private void startAttempt(
+      Operation operation, int gateway, boolean isSlow, @Nullable Failover failover) {
     Exchange exchange =
-        new Exchange(operation, gateway, attempt -> handleAttempt(operation, attempt, retryCount));
+        new Exchange(operation, gateway, attempt -> handleAttempt(operation, attempt, failover));
     (isSlow ? slowPools : fastPools).get(gateway).startExchange(exchange);
   }
 
-  private void handleAttempt(Operation operation, Attempt attempt, int retryCount) {
+  private void handleAttempt(Operation operation, Attempt attempt, @Nullable Failover failover) {
     boolean isComplete = operation.handleAttempt(attempt);
     activity.recordAttempt(attempt, isComplete);
     if (isComplete) {
@@ -71,30 +85,38 @@ final class RetryLoop {
       operation.abandon(attempt);
       activity.recordAbandonment();
     } else if (!eventLoop.isShuttingDown()) {
+      Failover next = failover != null ? failover : new Failover(targets.size(), attempt.gateway());
       // A retry is never slow, or a request that outlasts the gateway's timeout would never end.
-      int gateway = drawOtherGateway(attempt.gateway());
       eventLoop.schedule(
-          () -> startAttempt(operation, gateway, false, retryCount + 1),
-          computeBackoffMillis(attempt, retryCount),
+          () -> startAttempt(operation, next.takeNextGateway(), false, next),
+          next.drawDelayMillis(attempt),
           TimeUnit.MILLISECONDS);
     }
   }
 
-  private int drawOtherGateway(int gateway) {
-    int gatewayCount = fastPools.size();
-    return gatewayCount == 1 ? 0 : (gateway + random.nextInt(1, gatewayCount)) % gatewayCount;
+  private void connectAndRepeat(Operation operation) {
+    int gateway = gatewaySampler.drawIndex(random);
+    repeatAttempt(
+        operation,
+        gateway,
+        new ConnectionPool(
+            eventLoop, targets.get(gateway), ConnectionProfile.UNTIMED, false, 1, abandoned));
   }
 
-  /** The first failover is immediate. Later ones back off with jitter and honor Retry-After. */
-  private long computeBackoffMillis(Attempt attempt, int retryCount) {
-    if (retryCount == 0 && fastPools.size() > 1) {
-      return 0;
-    }
-    Response response = attempt.response();
-    long retryAfterMillis =
-        response == null ? 0 : TimeUnit.SECONDS.toMillis(response.retryAfterSeconds());
-    long backoffMillis =
-        Math.min(MAX_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << Math.min(retryCount, 16));
-    return retryAfterMillis + random.nextLong(backoffMillis);
+  private void repeatAttempt(Operation operation, int gateway, ConnectionPool pool) {
+    Consumer<Attempt> listener =
+        attempt -> {
+          operation.handleAttempt(attempt);
+          if (eventLoop.isShuttingDown()) {
+            return;
+          }
+          if (attempt.response() != null) {
+            repeatAttempt(operation, gateway, pool);
+          } else {
+            eventLoop.schedule(
+                () -> connectAndRepeat(operation), RECONNECT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+          }
+        };
+    pool.startExchange(new Exchange(operation, gateway, listener));
   }
 }

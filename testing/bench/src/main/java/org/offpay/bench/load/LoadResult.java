@@ -1,6 +1,7 @@
 package org.offpay.bench.load;
 
 import java.util.List;
+import java.util.Map;
 import org.offpay.bench.check.RunConditions.Outage;
 import org.offpay.bench.report.Report.FaultFigures;
 import org.offpay.bench.report.TrafficStatistics;
@@ -10,4 +11,4 @@ record LoadResult(
     TrafficStatistics statistics,
     List<FaultFigures> faults,
     List<Outage> outages,
-    double cryptoUnderLoadMicros) {}
+    Map<String, Object> extraFigures) {}

@@ -5,7 +5,6 @@ import static org.offpay.bench.history.HistoryClock.MICROS_PER_SECOND;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.offpay.bench.BackgroundTasks.Task;
@@ -81,7 +80,7 @@ public final class PlanRunner {
             load.faults(),
             window.computeFigures(),
             load.statistics().computeFigures(),
-            Map.of("crypto_under_load_us", load.cryptoUnderLoadMicros()));
+            load.extraFigures());
     return new RunResult(report, history, model, load.statistics(), start, endMicros);
   }
 

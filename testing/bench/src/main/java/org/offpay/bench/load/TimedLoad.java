@@ -4,7 +4,10 @@ import static org.offpay.bench.history.HistoryClock.MICROS_PER_SECOND;
 import static org.offpay.bench.history.HistoryClock.NEVER;
 
 import java.util.DoubleSummaryStatistics;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.offpay.bench.BackgroundTasks;
 import org.offpay.bench.check.Check;
@@ -15,7 +18,9 @@ import org.offpay.bench.history.History;
 import org.offpay.bench.history.HistoryClock;
 import org.offpay.bench.history.ReadLog;
 import org.offpay.bench.history.UploadLog;
+import org.offpay.bench.http.ConnectionProfile;
 import org.offpay.bench.http.GatewayClient;
+import org.offpay.bench.http.JunkSender;
 import org.offpay.bench.http.UploadOperation;
 import org.offpay.bench.plan.PaymentSampler;
 import org.offpay.bench.plan.UploadSchedule;
@@ -25,6 +30,7 @@ import org.offpay.bench.setup.ClusterFixture;
 import org.offpay.bench.setup.Wallets;
 import org.offpay.bench.workload.Fault;
 import org.offpay.bench.workload.Workload;
+import org.offpay.protocol.keys.BankKeys;
 
 /** The timed run: open-loop uploads, reads and allowance requests, with snapshots and faults. */
 final class TimedLoad {
@@ -47,6 +53,7 @@ final class TimedLoad {
   private final TrafficStatistics statistics;
   private final Pacer pacer;
   private final DoubleSummaryStatistics cryptoMicros = new DoubleSummaryStatistics();
+  private final LongAdder junkVerdictCount = new LongAdder();
 
   TimedLoad(RunContext context, GatewayClient client, UploadLog uploadLog, long startMicros) {
     this.context = context;
@@ -78,6 +85,9 @@ final class TimedLoad {
       tasks.startTask(() -> sendUploads(selectRequests(false)));
       tasks.startTask(this::sampleCryptoCost);
       tasks.startTask(this::sendReads);
+      if (workload.junkConnections() > 0) {
+        tasks.startTask(this::sendJunk);
+      }
       tasks.startTask(this::requestAllowances);
       if (fixture.getGenerator().isFirst()) {
         tasks.startTask(() -> context.runStep(Check.SNAPSHOT, this::takeSnapshots));
@@ -95,7 +105,34 @@ final class TimedLoad {
     sleepUntilSecond(workload.getDurationSeconds());
     summarizeUploads();
     return new LoadResult(
-        statistics, injector.listFaults(), injector.listOutages(), cryptoMicros.getAverage());
+        statistics, injector.listFaults(), injector.listOutages(), listExtraFigures());
+  }
+
+  private Map<String, Object> listExtraFigures() {
+    Map<String, Object> figures = new LinkedHashMap<>();
+    figures.put("crypto_under_load_us", cryptoMicros.getAverage());
+    if (workload.junkConnections() > 0) {
+      figures.put("junk_verdict_count", junkVerdictCount.sum());
+    }
+    if (workload.uplink().abandonedFraction() > 0) {
+      figures.put("abandoned_closed_count", client.getActivity().getForcedCloseCount());
+    }
+    return figures;
+  }
+
+  /** Uses its own client, so that building junk does not delay the measured requests. */
+  private void sendJunk() throws InterruptedException {
+    BankKeys keys = fixture.getConnection().fetchKeys();
+    try (GatewayClient junkClient =
+        fixture.getConnection().createPublicClient(ConnectionProfile.UNTIMED)) {
+      HistoryClock.sleepUntil(startMicros);
+      for (int index = 0; index < workload.junkConnections(); index++) {
+        junkClient.repeatOperation(
+            new JunkSender(
+                keys, junkVerdictCount, message -> violations.add(Check.REJECTION, message)));
+      }
+      sleepUntilSecond(workload.getDurationSeconds());
+    }
   }
 
   private int[] selectRequests(boolean isMeasured) {

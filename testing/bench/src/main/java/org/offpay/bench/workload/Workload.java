@@ -38,6 +38,7 @@ public record Workload(
     SettledHistory history,
     ExpiringAllowances expiringAllowances,
     Uplink uplink,
+    int junkConnections,
     List<Fault> faults) {
 
   static final int MAX_DURATION_SECONDS = 7200;
@@ -45,6 +46,7 @@ public record Workload(
   private static final int MAX_ZIPF_EXPONENT = 30;
   private static final int MAX_SERIAL_COUNT = 4096;
   private static final int MAX_PACKETS_PER_REQUEST = 1024;
+  private static final int MAX_JUNK_CONNECTIONS = 2048;
 
   /** The order in which the serials of one payer first arrive. */
   public enum SerialOrder {
@@ -108,11 +110,12 @@ public record Workload(
     }
   }
 
-  /** Slow connections and requests that are closed unread. */
+  /** Slow connections, requests that are closed unread, and connections that are never closed. */
   public record Uplink(
       double slowFraction,
       @JsonProperty("slow_bytes_per_s") int slowBytesPerSecond,
-      double hangupFraction) {
+      double hangupFraction,
+      double abandonedFraction) {
     public Uplink {
       checkFraction("uplink.slow_fraction", slowFraction);
       checkRange(
@@ -121,6 +124,7 @@ public record Workload(
           slowFraction > 0 ? 1 : 0,
           Integer.MAX_VALUE);
       checkFraction("uplink.hangup_fraction", hangupFraction);
+      checkFraction("uplink.abandoned_fraction", abandonedFraction);
     }
   }
 
@@ -141,6 +145,7 @@ public record Workload(
     checkRange("requests_per_connection", requestsPerConnection, 0, Integer.MAX_VALUE);
     checkRange("gateway_zipf_exponent", gatewayZipfExponent, 0, MAX_ZIPF_EXPONENT);
     checkFraction("hot_payee_read_fraction", hotPayeeReadFraction);
+    checkRange("junk_connections", junkConnections, 0, MAX_JUNK_CONNECTIONS);
     checkInvalidFractions(invalidFractions);
 
     double durationSeconds = sumDurations(phases);

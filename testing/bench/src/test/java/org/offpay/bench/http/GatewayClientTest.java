@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -33,6 +34,7 @@ import org.offpay.bench.history.History;
 import org.offpay.bench.history.HistoryClock;
 import org.offpay.bench.history.UploadLog;
 import org.offpay.bench.workload.Workload;
+import org.offpay.client.PublicCalls;
 import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.FileNames;
 import org.offpay.protocol.Verdict;
@@ -125,6 +127,33 @@ class GatewayClientTest {
     assertThat(log.isAnswered(0)).isTrue();
     assertThat(log.getDeliveryMicros(0) - log.getStartMicros(0)).isGreaterThan(1_200_000);
     assertThat(log.getEndMicros(0) - log.getDeliveryMicros(0)).isGreaterThan(300_000);
+  }
+
+  @Test
+  void sendRequest_firstHandshakeStalls_opensAnotherConnectionWithoutRetry() throws Exception {
+
+    AtomicInteger connectionCount = new AtomicInteger();
+    HttpsServer server = HttpsServer.create(new Address(HOST, 0).resolve(), 0);
+    servers.add(server);
+    server.setHttpsConfigurator(servers.get(0).getHttpsConfigurator());
+    server.setExecutor(
+        task -> {
+          if (connectionCount.getAndIncrement() > 0) {
+            task.run();
+          }
+        });
+    server.createContext("/", exchange -> answerRequest(0, exchange));
+    server.start();
+
+    try (GatewayClient client =
+        new GatewayClient(
+            List.of(new Address(HOST, server.getAddress().getPort())),
+            clientTls,
+            ConnectionProfile.UNTIMED)) {
+      client.sendCall(() -> PublicCalls.uploadPackets(List.of(new byte[1]))).join();
+
+      assertThat(client.getActivity().getRetryCount()).isZero();
+    }
   }
 
   private UploadLog sendRequests(String members, int requestCount) {
