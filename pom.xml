@@ -27,6 +27,7 @@
     <module>server/node</module>
     <module>server/gateway</module>
     <module>ops/admin</module>
+    <module>ops/daemon</module>
     <module>ops/cli</module>
     <module>testing/test-support</module>
     <module>testing/local-cluster</module>

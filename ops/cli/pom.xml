@@ -19,12 +19,7 @@
     </dependency>
     <dependency>
       <groupId>org.offpay</groupId>
-      <artifactId>offpay-gateway</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.offpay</groupId>
-      <artifactId>offpay-node</artifactId>
+      <artifactId>offpay-daemon</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -35,14 +30,6 @@
     <dependency>
       <groupId>com.google.zxing</groupId>
       <artifactId>core</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>ch.qos.logback</groupId>
-      <artifactId>logback-classic</artifactId>
     </dependency>
     <dependency>
       <groupId>de.siegmar</groupId>
@@ -119,6 +106,17 @@
             </goals>
             <configuration>
               <artifact>${project.groupId}:${project.artifactId}:${project.version}</artifact>
+              <stripVersion>true</stripVersion>
+            </configuration>
+          </execution>
+          <execution>
+            <id>copy-daemon-jar</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy</goal>
+            </goals>
+            <configuration>
+              <artifact>${project.groupId}:offpay-daemon:${project.version}</artifact>
               <stripVersion>true</stripVersion>
             </configuration>
           </execution>

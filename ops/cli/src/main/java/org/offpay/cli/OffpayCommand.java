@@ -1,6 +1,5 @@
 package org.offpay.cli;
 
-import java.util.Objects;
 import org.offpay.cli.audit.AuditCommand;
 import org.offpay.cli.bank.BankCommand;
 import org.offpay.cli.bench.BenchCommand;
@@ -15,6 +14,7 @@ import org.offpay.cli.cluster.TopologyCommand;
 import org.offpay.cli.console.ConsoleCommand;
 import org.offpay.cli.demo.DemoCommand;
 import org.offpay.cli.keys.KeysCommand;
+import org.offpay.cli.root.RootCommand;
 import org.offpay.cli.server.GatewayCommand;
 import org.offpay.cli.server.NodeCommand;
 import org.offpay.cli.simulate.SimulateCommand;
@@ -22,20 +22,9 @@ import org.offpay.cli.wallet.WalletCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
-import picocli.CommandLine.IVersionProvider;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.ScopeType;
 
-/** The root command. It exits with 0 on success, 1 on failure and 2 on a usage error. */
+/** The entry point with every subcommand. */
 @Command(
-    name = "offpay",
-    description = "Escrowed offline payments, settled exactly once.",
-    mixinStandardHelpOptions = true,
-    scope = ScopeType.INHERIT,
-    sortOptions = false,
-    sortSynopsis = false,
-    usageHelpWidth = 100,
-    versionProvider = OffpayCommand.ManifestVersion.class,
     subcommands = {
       DemoCommand.class,
       ClusterCommand.class,
@@ -57,13 +46,7 @@ import picocli.CommandLine.ScopeType;
       SimulateCommand.class,
       HelpCommand.class,
     })
-public final class OffpayCommand {
-  @Option(
-      names = "--stack-trace",
-      scope = ScopeType.INHERIT,
-      description = "Print the stack trace of a failure.")
-  private boolean stackTraceRequested;
-
+public final class OffpayCommand extends RootCommand {
   private OffpayCommand() {}
 
   public static void main(String[] arguments) {
@@ -72,20 +55,6 @@ public final class OffpayCommand {
 
   /** Returns the parser with every subcommand and the shared error handling. */
   public static CommandLine createCommandLine() {
-    OffpayCommand root = new OffpayCommand();
-    ErrorReporter errorReporter = new ErrorReporter(() -> root.stackTraceRequested);
-    return new CommandLine(root)
-        .setExpandAtFiles(false)
-        .setCaseInsensitiveEnumValuesAllowed(true)
-        .setParameterExceptionHandler(errorReporter)
-        .setExecutionExceptionHandler(errorReporter);
-  }
-
-  static final class ManifestVersion implements IVersionProvider {
-    @Override
-    public String[] getVersion() {
-      String version = OffpayCommand.class.getPackage().getImplementationVersion();
-      return new String[] {"offpay " + Objects.requireNonNullElse(version, "(unpackaged)")};
-    }
+    return new OffpayCommand().createParser();
   }
 }

@@ -10,10 +10,12 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaPackage;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
 import java.time.Clock;
 import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.jar.JarFile;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
@@ -64,6 +66,15 @@ class ArchitectureTest {
         .map(JavaPackage::getRelativeName)
         .filter(module -> !module.equals("cli"))
         .map(module -> DynamicTest.dynamicTest(module, () -> checkDependencies(module)));
+  }
+
+  @Test
+  void serverClasspath_holdsNoOperatorOrTestTool() throws IOException {
+    try (JarFile jar = new JarFile(System.getProperty("offpay.home") + "/lib/offpay-daemon.jar")) {
+      assertThat(jar.getManifest().getMainAttributes().getValue("Class-Path"))
+          .contains("offpay-gateway", "offpay-node")
+          .doesNotContainPattern("offpay-(bench|simulator|local-cluster|admin|cli|wallet)-");
+    }
   }
 
   @Test

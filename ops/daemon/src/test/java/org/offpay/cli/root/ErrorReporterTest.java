@@ -1,4 +1,4 @@
-package org.offpay.cli;
+package org.offpay.cli.root;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

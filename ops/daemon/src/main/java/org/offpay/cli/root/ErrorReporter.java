@@ -1,4 +1,4 @@
-package org.offpay.cli;
+package org.offpay.cli.root;
 
 import java.io.PrintWriter;
 import java.nio.file.AccessDeniedException;

@@ -1,0 +1,46 @@
+package org.offpay.cli.root;
+
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/**
+ * A subclass adds the subcommands. It exits with 0 on success, 1 on failure and 2 on a usage error.
+ */
+@Command(
+    name = "offpay",
+    description = "Escrowed offline payments, settled exactly once.",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    sortOptions = false,
+    sortSynopsis = false,
+    usageHelpWidth = 100,
+    versionProvider = RootCommand.ManifestVersion.class)
+public abstract class RootCommand {
+  @Option(
+      names = "--stack-trace",
+      scope = ScopeType.INHERIT,
+      description = "Print the stack trace of a failure.")
+  private boolean stackTraceRequested;
+
+  /** Returns the parser with every subcommand and the shared error handling. */
+  protected final CommandLine createParser() {
+    ErrorReporter errorReporter = new ErrorReporter(() -> stackTraceRequested);
+    return new CommandLine(this)
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler(errorReporter)
+        .setExecutionExceptionHandler(errorReporter);
+  }
+
+  static final class ManifestVersion implements IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = RootCommand.class.getPackage().getImplementationVersion();
+      return new String[] {"offpay " + Objects.requireNonNullElse(version, "(unpackaged)")};
+    }
+  }
+}
