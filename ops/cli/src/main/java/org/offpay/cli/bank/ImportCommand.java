@@ -1,23 +1,15 @@
 package org.offpay.cli.bank;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
 import org.offpay.api.Currency;
 import org.offpay.api.Validation;
-import org.offpay.cli.bank.csv.BatchPipeline;
-import org.offpay.cli.bank.csv.Column;
-import org.offpay.cli.bank.csv.CsvRow;
-import org.offpay.cli.bank.csv.CsvTable;
 import org.offpay.cli.common.OutputOption;
-import org.offpay.protocol.crypto.Sha256;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -39,52 +31,82 @@ abstract class ImportCommand<T> extends BankApiCommand {
   private @Nullable Character decimalSeparator;
 
   @Option(
+      names = "--ignore-column",
+      paramLabel = "HEADER",
+      description = "A column that does not affect the import. May be repeated.")
+  private List<String> ignoredHeaders = new ArrayList<>();
+
+  @Option(
       names = "--ignore-unknown-columns",
-      description = "Import even if an unknown header could be a misspelled column.")
+      description = "As --ignore-column, for every column that the import does not read.")
   private boolean ignoresUnknownColumns;
 
-  @Option(names = "--dry-run", description = "Check and sum the file without importing it.")
+  @Option(
+      names = "--expected-total",
+      paramLabel = "AMOUNT",
+      description = "The control total from the file's source. The amounts must add up to it.")
+  private @Nullable String expectedTotal;
+
+  @Option(
+      names = "--dry-run",
+      description = "Check each row against the ledger and report the result, but change nothing.")
   private boolean isDryRun;
 
   @Mixin private OutputOption output;
 
-  /** 64 bits of a digest stand for the key, so millions of rows take little memory. */
-  private record CheckedRow(long lineNumber, String key, long keyDigest, long amount) {}
-
-  abstract List<Column> getColumns();
-
-  abstract T parseRow(CsvRow row, ToLongFunction<String> amountParser);
-
-  abstract long getAmount(T row);
-
-  /** Describes what the bank identifies the row by. Two rows of a file must not share it. */
-  abstract String describeKey(T row);
-
-  abstract void sendBatch(BankSession bank, List<T> rows, ImportProgress progress)
-      throws IOException;
+  abstract ImportFormat<T> createFormat(BankSession bank, LedgerLookups lookups);
 
   @Override
   protected final void runCommand(BankSession bank) throws IOException {
-    ToLongFunction<String> amountParser = createAmountParser(bank.getCurrency());
-    CsvTable table = CsvTable.open(file, getColumns());
-    checkHeaders(table);
-    ImportProgress progress = new ImportProgress(this::printNotice);
-    checkRows(table, amountParser, progress);
+    try (LedgerLookups lookups = new LedgerLookups(bank)) {
+      importFile(createFormat(bank, lookups), bank.getCurrency());
+    }
+  }
+
+  private void importFile(ImportFormat<T> format, Currency currency) throws IOException {
+    ToLongFunction<String> amountParser = createAmountParser(currency);
+    Long controlTotal = expectedTotal == null ? null : amountParser.applyAsLong(expectedTotal);
+    ImportFile<T> importFile = new ImportFile<>(file, format, currency, amountParser);
+    ImportFileCheck<T> check = new ImportFileCheck<>(importFile, this::printNotice);
+    check.checkRows();
+    check.checkTotal(controlTotal, currency);
+    check.checkColumns(this::isIgnored);
+
+    ImportProgress progress =
+        new ImportProgress(check.getRowCount(), check.getTotal(), this::printNotice);
+    if (isDryRun) {
+      importFile.processValidRows(format::predictOutcomes, progress::recordOutcome);
+    }
+    if (check.getErrorCount() > 0) {
+      throw new IllegalArgumentException(
+          "nothing was imported; errors in " + file + ": " + check.getErrorCount());
+    }
     if (!isDryRun) {
-      BatchPipeline.processTable(
-          table,
-          rows ->
-              sendRows(bank, table.parseRows(rows, row -> parseRow(row, amountParser)), progress),
-          progress::recordSentRows);
+      importRows(importFile, format, progress);
     }
-    ImportProgress.Summary summary = progress.getSummary();
-    output.printResult(summary, summary.formatTable(bank.getCurrency()));
+
+    ImportProgress.Summary summary = progress.getSummary(isDryRun);
+    output.printResult(summary, summary.formatTable(currency));
     if (summary.refusedRowCount() > 0) {
-      throw new IllegalStateException(
-          "the bank refused "
-              + summary.refusedRowCount()
-              + " of the rows; the others are imported");
+      String message =
+          isDryRun
+              ? "the import would refuse %d of the rows"
+              : "the import refused %d of the rows; the others are imported";
+      throw new IllegalStateException(message.formatted(summary.refusedRowCount()));
     }
+  }
+
+  private void importRows(
+      ImportFile<T> importFile, ImportFormat<T> format, ImportProgress progress) {
+    try {
+      importFile.processValidRows(format::importRows, progress::recordOutcome);
+    } catch (IOException | ApiException e) {
+      throw new IllegalStateException("the import is incomplete; run it again to finish it", e);
+    }
+  }
+
+  private boolean isIgnored(String header) {
+    return ignoresUnknownColumns || ignoredHeaders.stream().anyMatch(header::equalsIgnoreCase);
   }
 
   private ToLongFunction<String> createAmountParser(Currency currency) {
@@ -97,64 +119,5 @@ abstract class ImportCommand<T> extends BankApiCommand {
         "--decimal-separator must be '.' or ','",
         separator.toString());
     return text -> currency.parseAmount(text, separator);
-  }
-
-  private void checkHeaders(CsvTable table) {
-    List<String> unknownHeaders = table.getUnknownHeaders();
-    if (unknownHeaders.isEmpty()) {
-      return;
-    }
-    List<Column> absentColumns =
-        getColumns().stream().filter(column -> !table.hasColumn(column)).toList();
-    if (!absentColumns.isEmpty() && !ignoresUnknownColumns) {
-      throw new IllegalArgumentException(
-          "%s has the unknown columns %s and lacks %s; rename them, or pass --ignore-unknown-columns"
-              .formatted(file, unknownHeaders, absentColumns));
-    }
-    printNotice("Ignoring the columns " + unknownHeaders);
-  }
-
-  private void checkRows(
-      CsvTable table, ToLongFunction<String> amountParser, ImportProgress progress)
-      throws IOException {
-
-    Long2LongOpenHashMap linesByKey = new Long2LongOpenHashMap();
-    BatchPipeline.processTable(
-        table,
-        rows -> table.parseRows(rows, row -> checkRow(row, amountParser)),
-        checkedRows -> {
-          for (CheckedRow row : checkedRows) {
-            table.runForLine(row.lineNumber(), () -> recordRow(row, linesByKey, progress));
-          }
-        });
-    if (linesByKey.isEmpty()) {
-      throw new IllegalArgumentException(file + " has no rows below its header");
-    }
-  }
-
-  private CheckedRow checkRow(CsvRow row, ToLongFunction<String> amountParser) {
-    T parsed = parseRow(row, amountParser);
-    String key = describeKey(parsed);
-    long keyDigest = ByteBuffer.wrap(Sha256.computeDigest(key.getBytes(UTF_8))).getLong();
-    return new CheckedRow(row.lineNumber(), key, keyDigest, getAmount(parsed));
-  }
-
-  private static void recordRow(
-      CheckedRow row, Long2LongOpenHashMap linesByKey, ImportProgress progress) {
-    long earlierLine = linesByKey.put(row.keyDigest(), row.lineNumber());
-    if (earlierLine != 0) {
-      throw new IllegalArgumentException(row.key() + " is also on line " + earlierLine);
-    }
-    progress.recordRow(row.amount());
-  }
-
-  /** Returns the number of rows sent. */
-  private int sendRows(BankSession bank, List<T> rows, ImportProgress progress) {
-    try {
-      sendBatch(bank, rows, progress);
-      return rows.size();
-    } catch (IOException | ApiException e) {
-      throw new IllegalStateException("the import is incomplete; run it again to finish it", e);
-    }
   }
 }

@@ -1,31 +1,26 @@
 package org.offpay.cli.bank;
 
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.offpay.api.Currency;
 import org.offpay.api.Problem;
-import org.offpay.api.Validation;
-import org.offpay.api.bank.BatchItem;
-import org.offpay.api.bank.RegisteredWallet;
-import org.offpay.api.bank.Transaction;
 import org.offpay.cli.common.TextTable;
-import org.offpay.protocol.Protocol;
 
-/** Counts what an import read and what the bank did with it. Thread-safe. */
+/** Counts the outcomes of an import's rows, and prints each refusal. */
 final class ImportProgress {
   private static final long ROWS_PER_NOTICE = 1_000_000;
 
+  private final long rowCount;
+  private final long fileTotal;
   private final Consumer<String> noticePrinter;
-  private long rowCount;
-  private long sentRowCount;
-  private long fileTotal;
+  private long processedRowCount;
   private long newWalletCount;
   private long newDepositCount;
   private long newDepositTotal;
   private long refusedRowCount;
 
-  /** The result. Rows that an earlier run or attempt applied are not new. */
+  /** The result, or a dry run's prediction. Rows that an earlier attempt applied are not new. */
   record Summary(
+      boolean dryRun,
       long rowCount,
       long fileTotal,
       long newWalletCount,
@@ -33,58 +28,47 @@ final class ImportProgress {
       long newDepositTotal,
       long refusedRowCount) {
     TextTable formatTable(Currency currency) {
+      String suffix = dryRun ? " (dry run)" : "";
       return new TextTable(
               "Rows in the file", String.valueOf(rowCount), currency.formatAmount(fileTotal))
-          .addRow("New wallets", newWalletCount, "")
-          .addRow("New deposits", newDepositCount, currency.formatAmount(newDepositTotal))
-          .addRow("Refused rows", refusedRowCount, "");
+          .addRow("New wallets" + suffix, newWalletCount, "")
+          .addRow("New deposits" + suffix, newDepositCount, currency.formatAmount(newDepositTotal))
+          .addRow("Refused rows" + suffix, refusedRowCount, "");
     }
   }
 
-  ImportProgress(Consumer<String> noticePrinter) {
+  ImportProgress(long rowCount, long fileTotal, Consumer<String> noticePrinter) {
+    this.rowCount = rowCount;
+    this.fileTotal = fileTotal;
     this.noticePrinter = noticePrinter;
   }
 
-  synchronized void recordRow(long amount) {
-    rowCount++;
-    fileTotal += amount;
-    Protocol.requireRange(
-        "the sum of the amounts in minor units", fileTotal, 0, Validation.MAX_AMOUNT);
-  }
-
-  synchronized void recordRegistration(long lineNumber, BatchItem<RegisteredWallet> item) {
-    recordRefusal(lineNumber, item.problem());
-    RegisteredWallet wallet = item.result();
-    if (wallet != null && !wallet.repeated()) {
+  void recordOutcome(RowOutcome outcome, long lineNumber) {
+    if (outcome.isNewWallet()) {
       newWalletCount++;
     }
-  }
-
-  synchronized void recordDeposit(long lineNumber, BatchItem<Transaction> item) {
-    recordRefusal(lineNumber, item.problem());
-    Transaction deposit = item.result();
-    if (deposit != null && !deposit.repeated()) {
+    if (outcome.newDepositAmount() > 0) {
       newDepositCount++;
-      newDepositTotal += deposit.amount();
+      newDepositTotal += outcome.newDepositAmount();
     }
-  }
-
-  synchronized void recordSentRows(int batchSize) {
-    sentRowCount += batchSize;
-    if (sentRowCount % ROWS_PER_NOTICE < batchSize) {
-      noticePrinter.accept("Sent " + sentRowCount + " of " + rowCount + " rows");
-    }
-  }
-
-  synchronized Summary getSummary() {
-    return new Summary(
-        rowCount, fileTotal, newWalletCount, newDepositCount, newDepositTotal, refusedRowCount);
-  }
-
-  private void recordRefusal(long lineNumber, @Nullable Problem problem) {
-    if (problem != null) {
+    Problem refusal = outcome.refusal();
+    if (refusal != null) {
       refusedRowCount++;
-      noticePrinter.accept("line " + lineNumber + ": " + problem.code() + ": " + problem.detail());
+      noticePrinter.accept("line " + lineNumber + ": " + refusal.code() + ": " + refusal.detail());
     }
+    if (++processedRowCount % ROWS_PER_NOTICE == 0) {
+      noticePrinter.accept("Processed " + processedRowCount + " of " + rowCount + " rows");
+    }
+  }
+
+  Summary getSummary(boolean isDryRun) {
+    return new Summary(
+        isDryRun,
+        rowCount,
+        fileTotal,
+        newWalletCount,
+        newDepositCount,
+        newDepositTotal,
+        refusedRowCount);
   }
 }

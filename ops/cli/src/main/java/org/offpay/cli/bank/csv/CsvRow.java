@@ -7,10 +7,13 @@ import java.util.regex.Pattern;
 import org.offpay.api.Validation;
 
 /** A non-empty row below the header. */
-public record CsvRow(long lineNumber, List<String> cells, Map<String, Integer> indexesByColumn) {
+public record CsvRow(
+    long lineNumber,
+    List<String> cells,
+    boolean followsEmptyRow,
+    Map<String, Integer> indexesByColumn) {
   private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
   private static final Pattern FORMULA_ERROR = Pattern.compile("#(N/A|[A-Z/0]+[!?])");
-  private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)((grand |sub-?)?totals?|sum):?");
 
   /** Returns the trimmed text in NFC; empty if the file or the row lacks the column. */
   public String getCell(Column column) {
@@ -27,7 +30,6 @@ public record CsvRow(long lineNumber, List<String> cells, Map<String, Integer> i
     refuseMatch(
         ROUNDED_NUMBER, column, text, "was rounded by a spreadsheet; format the column as text");
     refuseMatch(FORMULA_ERROR, column, text, "is a formula error");
-    refuseMatch(TOTAL_LABEL, column, text, "marks a row of totals; remove that row");
     return text;
   }
 

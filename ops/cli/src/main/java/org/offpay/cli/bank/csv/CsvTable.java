@@ -7,13 +7,12 @@ import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.offpay.api.Validation;
 
 /**
@@ -28,7 +27,6 @@ public final class CsvTable {
   private final char separator;
   private final CsvRecord header;
   private final Map<String, Integer> indexesByColumn = new HashMap<>();
-  private final List<String> unknownHeaders = new ArrayList<>();
   private int columnCount;
 
   private CsvTable(Path file, char separator, CsvRecord header, List<Column> columns) {
@@ -65,37 +63,38 @@ public final class CsvTable {
     return indexesByColumn.containsKey(column.name());
   }
 
-  /** Returns the headers that match no column. */
-  public List<String> getUnknownHeaders() {
-    return unknownHeaders;
+  /**
+   * Returns the columns that match no {@link Column} and have text in one of {@code rows}. Each is
+   * named by its header or, if that is empty, by its position, as in {@code #3}.
+   */
+  public List<String> findUnknownColumns(List<CsvRow> rows) {
+    return IntStream.range(0, columnCount)
+        .filter(index -> !indexesByColumn.containsValue(index))
+        .filter(index -> rows.stream().anyMatch(row -> hasTextAt(row.cells(), index)))
+        .mapToObj(
+            index ->
+                hasTextAt(header.getFields(), index)
+                    ? CsvRow.stripSpaces(header.getField(index))
+                    : "#" + (index + 1))
+        .toList();
   }
 
-  /** Runs {@code step}. An {@code IllegalArgumentException} gains the file and the line. */
-  public void runForLine(long lineNumber, Runnable step) {
-    try {
-      step.run();
-    } catch (IllegalArgumentException error) {
-      throw new IllegalArgumentException(
-          file + ", line " + lineNumber + ": " + error.getMessage(), error);
-    }
-  }
-
-  /** Applies {@code parser} to each row, with errors as in {@link #runForLine}. */
-  public <R> List<R> parseRows(List<CsvRow> rows, Function<CsvRow, R> parser) {
-    List<R> results = new ArrayList<>(rows.size());
-    for (CsvRow row : rows) {
-      runForLine(row.lineNumber(), () -> results.add(parser.apply(row)));
-    }
-    return results;
-  }
-
-  /** Streams the rows, with errors as in {@link #runForLine}. */
+  /** Streams the rows. An {@code IllegalArgumentException} gains the file and the line. */
   public void readRows(Consumer<CsvRow> consumer) throws IOException {
-    scanRows(row -> runForLine(row.lineNumber(), () -> consumer.accept(row)));
+    scanRows(
+        row -> {
+          try {
+            checkLayout(row);
+            consumer.accept(row);
+          } catch (IllegalArgumentException error) {
+            throw new IllegalArgumentException(
+                file + ", line " + row.lineNumber() + ": " + error.getMessage(), error);
+          }
+        });
   }
 
+  /** Streams the rows without {@link #checkLayout}. */
   void scanRows(Consumer<CsvRow> consumer) throws IOException {
-
     boolean followsEmptyRow = false;
     try (CsvReader<CsvRecord> reader = openReader(file, separator)) {
       for (CsvRecord record : reader) {
@@ -104,9 +103,7 @@ public final class CsvTable {
         if (lineNumber > header.getStartingLineNumber()
             && hasText(cells, 0)
             && !cells.equals(header.getFields())) {
-          boolean isAfterGap = followsEmptyRow;
-          runForLine(lineNumber, () -> checkCells(cells, isAfterGap));
-          consumer.accept(new CsvRow(lineNumber, cells, indexesByColumn));
+          consumer.accept(new CsvRow(lineNumber, cells, followsEmptyRow, indexesByColumn));
         }
         followsEmptyRow = !hasText(cells, 0);
       }
@@ -120,16 +117,16 @@ public final class CsvTable {
   private void assignColumn(int index, String text, List<Column> columns) {
     Optional<Column> column =
         columns.stream().filter(known -> known.matchesHeader(text)).findFirst();
-    if (column.isEmpty()) {
-      unknownHeaders.add(text);
-    } else if (indexesByColumn.put(column.get().name(), index) != null) {
+    if (column.isPresent() && indexesByColumn.put(column.get().name(), index) != null) {
       throw new IllegalArgumentException(
           "%s: '%s' is a second header for the column %s".formatted(file, text, column.get()));
     }
   }
 
-  private void checkCells(List<String> cells, boolean followsEmptyRow) {
-    if (columnCount > 1 && !hasText(cells, 1) && (cells.size() == 1 || followsEmptyRow)) {
+  /** Throws {@code IllegalArgumentException} if the cells of {@code row} do not fit the header. */
+  public void checkLayout(CsvRow row) {
+    List<String> cells = row.cells();
+    if (columnCount > 1 && !hasText(cells, 1) && (cells.size() == 1 || row.followsEmptyRow())) {
       throw new IllegalArgumentException(
           "'%s' may be a note or a row; remove it, or fill in the row"
               .formatted(Validation.abbreviate(cells.get(0))));
@@ -143,11 +140,15 @@ public final class CsvTable {
 
   private static boolean hasText(List<String> cells, int fromIndex) {
     for (int index = fromIndex; index < cells.size(); index++) {
-      if (!CsvRow.stripSpaces(cells.get(index)).isEmpty()) {
+      if (hasTextAt(cells, index)) {
         return true;
       }
     }
     return false;
+  }
+
+  private static boolean hasTextAt(List<String> cells, int index) {
+    return index < cells.size() && !CsvRow.stripSpaces(cells.get(index)).isEmpty();
   }
 
   private static Optional<CsvRecord> findHeader(Path file, char separator, List<Column> required)

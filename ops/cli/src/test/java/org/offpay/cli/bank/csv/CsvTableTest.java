@@ -16,6 +16,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Chars;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,7 +54,6 @@ class CsvTableTest {
       value = {
         "b,Smith, J|more cells",
         "1.23457E+15,x|rounded",
-        "Total,x|row of totals",
         "Exported in May|may be a note",
         "#REF!,x|formula error",
         ",x|external_reference must be",
@@ -80,17 +80,19 @@ class CsvTableTest {
   }
 
   @Test
-  void readRows_manyBatches_keepsOrderAndReportsTheFirstError() throws IOException {
-    List<String> references =
-        new ArrayList<>(IntStream.range(0, 50_000).mapToObj(index -> "r" + index).toList());
-    String header = "external_reference\n";
-    assertThat(readRows((header + String.join("\n", references)).getBytes(UTF_8)))
-        .isEqualTo(references.stream().map(reference -> reference + "=").toList());
+  void processTable_manyBatches_keepsOrder(@TempDir Path directory) throws IOException {
+    List<String> references = IntStream.range(0, 50_000).mapToObj(index -> "r" + index).toList();
+    Path file =
+        Files.writeString(
+            directory.resolve("rows.csv"), "external_reference\n" + String.join("\n", references));
+    List<String> results = new ArrayList<>();
 
-    references.set(7_999, "#N/A");
-    references.set(8_000, "#REF!");
-    assertThatThrownBy(() -> readRows((header + String.join("\n", references)).getBytes(UTF_8)))
-        .hasMessageContainingAll("line 8001", "#N/A");
+    BatchPipeline.processTable(
+        CsvTable.open(file, List.of(REFERENCE)),
+        rows -> rows.stream().map(row -> row.getIdentifier(REFERENCE)).toList(),
+        results::addAll);
+
+    assertThat(results).isEqualTo(references);
   }
 
   @Property(seed = "1", tries = 200)
@@ -109,11 +111,7 @@ class CsvTableTest {
     try {
       List<String> rows = new ArrayList<>();
       CsvTable table = CsvTable.open(file, List.of(REFERENCE, NAME));
-      BatchPipeline.processTable(
-          table,
-          batch ->
-              table.parseRows(batch, row -> row.getIdentifier(REFERENCE) + "=" + row.getCell(NAME)),
-          rows::addAll);
+      table.readRows(row -> rows.add(row.getIdentifier(REFERENCE) + "=" + row.getCell(NAME)));
       return rows;
     } finally {
       Files.delete(file);

@@ -1,0 +1,111 @@
+package org.offpay.cli.bank;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.offpay.api.Currency;
+import org.offpay.api.Validation;
+import org.offpay.cli.bank.csv.BatchPipeline;
+import org.offpay.cli.bank.csv.Column;
+import org.offpay.cli.bank.csv.CsvRow;
+import org.offpay.cli.bank.csv.CsvTable;
+
+/**
+ * Parses the rows of an import file, in concurrent batches.
+ *
+ * @param <T> a parsed row
+ */
+final class ImportFile<T> {
+  private static final Column CURRENCY = Column.optional("currency");
+
+  private final CsvTable table;
+  private final ImportFormat<T> format;
+  private final Currency currency;
+  private final ToLongFunction<String> amountParser;
+
+  /** Has either a value or an error. The amount is 0 if it is absent or malformed. */
+  record ParsedRow<T>(long lineNumber, long amount, @Nullable T value, @Nullable String error) {}
+
+  /** Returns an outcome for each of a batch of rows. */
+  interface RowProcessor<T> {
+    List<RowOutcome> processRows(List<T> rows) throws IOException;
+  }
+
+  private record ProcessedBatch<T>(List<ParsedRow<T>> rows, List<RowOutcome> outcomes) {}
+
+  ImportFile(
+      Path path, ImportFormat<T> format, Currency currency, ToLongFunction<String> amountParser)
+      throws IOException {
+    List<Column> columns = new ArrayList<>(format.getColumns());
+    columns.add(CURRENCY);
+    this.table = CsvTable.open(path, columns);
+    this.format = format;
+    this.currency = currency;
+    this.amountParser = amountParser;
+  }
+
+  CsvTable getTable() {
+    return table;
+  }
+
+  ImportFormat<T> getFormat() {
+    return format;
+  }
+
+  ParsedRow<T> parseRow(CsvRow row) {
+    long amount = 0;
+    try {
+      table.checkLayout(row);
+      amount = parseAmount(row);
+      return new ParsedRow<>(row.lineNumber(), amount, format.parseRow(row, amount), null);
+    } catch (IllegalArgumentException error) {
+      return new ParsedRow<>(row.lineNumber(), amount, null, error.getMessage());
+    }
+  }
+
+  /** Passes the outcome and line number of each well-formed row to {@code consumer}, in order. */
+  void processValidRows(RowProcessor<T> processor, ObjLongConsumer<RowOutcome> consumer)
+      throws IOException {
+    try {
+      BatchPipeline.processTable(
+          table,
+          rows -> processBatch(rows, processor),
+          batch -> {
+            for (int index = 0; index < batch.rows().size(); index++) {
+              consumer.accept(batch.outcomes().get(index), batch.rows().get(index).lineNumber());
+            }
+          });
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  private ProcessedBatch<T> processBatch(List<CsvRow> rows, RowProcessor<T> processor) {
+    List<ParsedRow<T>> validRows =
+        rows.stream().map(this::parseRow).filter(row -> row.value() != null).toList();
+    List<T> values = validRows.stream().map(ParsedRow::value).toList();
+    try {
+      return new ProcessedBatch<>(
+          validRows, values.isEmpty() ? List.of() : processor.processRows(values));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private long parseAmount(CsvRow row) {
+    Column column = format.getAmountColumn();
+    String text = row.getCell(column);
+    long amount = text.isEmpty() && !column.isRequired() ? 0 : amountParser.applyAsLong(text);
+    String code = row.getCell(CURRENCY);
+    if (!code.isEmpty() || (amount > 0 && table.hasColumn(CURRENCY))) {
+      Validation.check(
+          code.equalsIgnoreCase(currency.code()), "currency must be " + currency.code(), code);
+    }
+    return amount;
+  }
+}

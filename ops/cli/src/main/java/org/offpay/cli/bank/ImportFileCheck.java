@@ -1,0 +1,145 @@
+package org.offpay.cli.bank;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.offpay.api.Currency;
+import org.offpay.cli.bank.csv.BatchPipeline;
+import org.offpay.cli.bank.csv.Column;
+import org.offpay.cli.bank.csv.CsvRow;
+import org.offpay.cli.bank.csv.CsvTable;
+import org.offpay.protocol.crypto.Sha256;
+
+/**
+ * Finds and prints every error that an import file has by itself, without the ledger.
+ *
+ * @param <T> a parsed row
+ */
+final class ImportFileCheck<T> {
+  private final ImportFile<T> file;
+  private final Consumer<String> errorPrinter;
+  private final Long2LongOpenHashMap linesByKeyDigest = new Long2LongOpenHashMap();
+  private final Set<String> unknownColumns = new LinkedHashSet<>();
+  private final RowAmounts amounts = new RowAmounts();
+  private long rowCount;
+  private long errorCount;
+
+  /** 64 bits of a digest stand for the key, so millions of rows take little memory. */
+  private record KeyedRow<T>(ImportFile.ParsedRow<T> row, long keyDigest) {}
+
+  private record KeyedBatch<T>(List<KeyedRow<T>> rows, List<String> unknownColumns) {}
+
+  ImportFileCheck(ImportFile<T> file, Consumer<String> errorPrinter) {
+    this.file = file;
+    this.errorPrinter = errorPrinter;
+  }
+
+  /** Reads the file. The other methods use what this one has read. */
+  void checkRows() throws IOException {
+    CsvTable table = file.getTable();
+    BatchPipeline.processTable(
+        table,
+        rows ->
+            new KeyedBatch<>(
+                rows.stream().map(this::parseRow).toList(), table.findUnknownColumns(rows)),
+        batch -> {
+          batch.rows().forEach(keyed -> recordRow(keyed.row(), keyed.keyDigest()));
+          unknownColumns.addAll(batch.unknownColumns());
+        });
+    if (rowCount == 0) {
+      reportError("the file has no rows below its header");
+    }
+  }
+
+  /** A matching control total proves that no row of totals is counted as a credit. */
+  void checkTotal(@Nullable Long expectedTotal, Currency currency) {
+    if (expectedTotal == null) {
+      for (long lineNumber : amounts.findLinesWithTotals()) {
+        reportError(
+            lineNumber,
+            "the amount is the sum of other rows. If the row is a total, remove it; if not, pass"
+                + " the control total of the file as --expected-total");
+      }
+    } else if (expectedTotal != getTotal()) {
+      reportError(
+          "the amounts add up to %s, but --expected-total is %s"
+              .formatted(currency.formatAmount(getTotal()), currency.formatAmount(expectedTotal)));
+    }
+  }
+
+  /**
+   * An unknown column may change what an amount means, as a debit marker does, or be a misspelling
+   * of an absent column.
+   */
+  void checkColumns(Predicate<String> isIgnored) {
+    List<Column> absentColumns =
+        file.getFormat().getColumns().stream()
+            .filter(column -> !file.getTable().hasColumn(column))
+            .toList();
+    String renameAdvice =
+        absentColumns.isEmpty() ? "" : "; if it is one of " + absentColumns + ", rename it";
+    for (String header : unknownColumns) {
+      if (!isIgnored.test(header)) {
+        reportError(
+            "the import would ignore the column '%1$s'. If every row is to be imported regardless of it, pass --ignore-column '%1$s'%2$s"
+                .formatted(header, renameAdvice));
+      }
+    }
+  }
+
+  long getRowCount() {
+    return rowCount;
+  }
+
+  long getTotal() {
+    return amounts.getTotal();
+  }
+
+  long getErrorCount() {
+    return errorCount;
+  }
+
+  private KeyedRow<T> parseRow(CsvRow cells) {
+    ImportFile.ParsedRow<T> row = file.parseRow(cells);
+    T value = row.value();
+    if (value == null) {
+      return new KeyedRow<>(row, 0);
+    }
+    byte[] key = file.getFormat().describeKey(value).getBytes(UTF_8);
+    return new KeyedRow<>(row, ByteBuffer.wrap(Sha256.computeDigest(key)).getLong());
+  }
+
+  private void recordRow(ImportFile.ParsedRow<T> row, long keyDigest) {
+    rowCount++;
+    amounts.addRow(row.lineNumber(), row.amount());
+    T value = row.value();
+    if (value == null) {
+      reportError(row.lineNumber(), requireNonNull(row.error()));
+      return;
+    }
+    long earlierLine = linesByKeyDigest.putIfAbsent(keyDigest, row.lineNumber());
+    if (earlierLine != 0) {
+      reportError(
+          row.lineNumber(),
+          file.getFormat().describeKey(value) + " is also on line " + earlierLine);
+    }
+  }
+
+  private void reportError(long lineNumber, String message) {
+    reportError("line " + lineNumber + ": " + message);
+  }
+
+  private void reportError(String message) {
+    errorCount++;
+    errorPrinter.accept(message);
+  }
+}

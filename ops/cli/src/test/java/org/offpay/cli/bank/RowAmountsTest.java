@@ -1,0 +1,68 @@
+package org.offpay.cli.bank;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.LongRange;
+import net.jqwik.api.constraints.Size;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RowAmountsTest {
+  @ParameterizedTest
+  @CsvSource({
+    "100 50 150, 3",
+    "150 100 50, 1",
+    "100 150 0 50, 2",
+    "100 100, 1 2",
+    "10 10 20 7 7, 3 5",
+    "20 10 10 7 7, 1 4",
+    "10 10 20 7 7 27, 3 5 6",
+    "27 10 10 20 7 7, 1 4 6",
+    "5 5 7 7 12, 2 4 5",
+    "100, ''",
+    "0 0, ''",
+    "100 100 100, ''",
+    "100 100 100 100, ''",
+    "100 100 100 100 100, ''",
+    "50 50 100 30, ''"
+  })
+  void findLinesWithTotals_amounts_returnsTotalsOnly(String amounts, String expectedLines) {
+    assertThat(findLines(parseNumbers(amounts))).isEqualTo(parseNumbers(expectedLines));
+  }
+
+  @Property(seed = "1", tries = 300)
+  void findLinesWithTotals_groupedReport_findsEveryTotal(
+      @ForAll @Size(min = 1, max = 6)
+          List<@Size(min = 2, max = 6) List<@LongRange(min = 1, max = 9) Long>> groups,
+      @ForAll boolean hasGrandTotal) {
+    List<Long> amounts = new ArrayList<>();
+    List<Long> expectedLines = new ArrayList<>();
+    for (List<Long> group : groups) {
+      amounts.addAll(group);
+      amounts.add(group.stream().mapToLong(Long::longValue).sum());
+      expectedLines.add((long) amounts.size());
+    }
+    if (hasGrandTotal) {
+      amounts.add(amounts.stream().mapToLong(Long::longValue).sum() / 2);
+      expectedLines.add((long) amounts.size());
+    }
+    assertThat(findLines(amounts)).containsAll(expectedLines);
+  }
+
+  private static List<Long> findLines(List<Long> amounts) {
+    RowAmounts rows = new RowAmounts();
+    for (int index = 0; index < amounts.size(); index++) {
+      rows.addRow(index + 1, amounts.get(index));
+    }
+    return rows.findLinesWithTotals();
+  }
+
+  private static List<Long> parseNumbers(String text) {
+    return text.isEmpty() ? List.of() : Arrays.stream(text.split(" ")).map(Long::valueOf).toList();
+  }
+}

@@ -1,0 +1,167 @@
+package org.offpay.systemtests.banking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.offpay.api.bank.Registration;
+import org.offpay.api.bank.TransactionRequest;
+import org.offpay.client.BankCalls;
+import org.offpay.protocol.WalletId;
+
+/** Files that would create money if they were read naively. */
+class CsvImportTest {
+  private static final String WALLET_HEADER = "external_reference,display_name,opening_balance";
+  private static final String DEPOSIT_HEADER = "wallet_reference,amount,deposit_reference";
+
+  @RegisterExtension static final SharedCluster cluster = new SharedCluster();
+
+  @TempDir Path directory;
+  private long initialTotal;
+
+  @BeforeEach
+  void recordTotal() throws IOException {
+    initialTotal = cluster.test.getBank().takeSnapshot().balanceTotal();
+  }
+
+  @Test
+  void importWallets_rowIsSumOfOthers_needsMatchingControlTotal() throws IOException {
+    Path file = writeFile(WALLET_HEADER, "T-1,Ann,100.00", "T-2,Ben,50.00", "Z9,2,150.00");
+
+    assertThat(cluster.runOffpay("bank import-wallets", file).requireFailure())
+        .contains("line 4: the amount is the sum", "--expected-total");
+    assertThat(cluster.runOffpay("bank import-wallets --expected-total=150", file).requireFailure())
+        .contains("add up to 300.00 EUR");
+    assertCredited(0);
+
+    cluster.runOffpay("bank import-wallets --expected-total=300", file).requireSuccess();
+    assertCredited(30_000);
+  }
+
+  @Test
+  void importDeposits_foreignCurrency_isRefusedDespiteOptions() throws IOException {
+    registerWallet("fx");
+    Path file =
+        writeFile(
+            DEPOSIT_HEADER + ",Currency", "fx,100,a,USD", "fx,5000,b,JPY", "fx,7,c,eur", "fx,8,d,");
+
+    assertThat(
+            cluster
+                .runOffpay("bank import-deposits --ignore-unknown-columns", file)
+                .requireFailure())
+        .contains("line 2: currency must be EUR", "line 3: currency", "line 5: currency")
+        .doesNotContain("line 4");
+    assertCredited(0);
+  }
+
+  @Test
+  void importDeposits_unreadColumns_mustEachBeNamed() throws IOException {
+    registerWallet("dc");
+    Path file =
+        writeFile(DEPOSIT_HEADER + ",,status,unused", "dc,1,a,CR,BOOKED,", "dc,2,b,DR,REVERSED,");
+
+    assertThat(cluster.runOffpay("bank import-deposits", file).requireFailure())
+        .contains("--ignore-column '#4'", "--ignore-column 'status'")
+        .doesNotContain("unused");
+    cluster.runOffpay("bank import-deposits --ignore-column=status", file).requireFailure();
+    assertCredited(0);
+
+    cluster
+        .runOffpay("bank import-deposits --ignore-column=Status --ignore-column=#4", file)
+        .requireSuccess();
+    assertCredited(300);
+  }
+
+  @Test
+  void importWallets_balanceOfWalletInUse_isNotCreditedAgain() throws IOException {
+    cluster.callBank(
+        BankCalls.depositFunds(TransactionRequest.of(registerWallet("bob"), 18_150, "salary")));
+    registerWallet("interrupted");
+
+    Path export = writeFile("external_reference,name,balance", "bob,bob,181.50");
+    assertThat(cluster.runOffpay("bank import-wallets", export).requireFailure())
+        .contains("would ignore the column 'balance'");
+    Path renamed = writeFile(WALLET_HEADER, "bob,bob,181.50", "interrupted,interrupted,1");
+    assertThat(cluster.runOffpay("bank import-wallets", renamed).requireFailure())
+        .contains("line 2", "already in use")
+        .doesNotContain("line 3");
+    assertCredited(18_150 + 100);
+  }
+
+  @Test
+  void importDeposits_walletRegisteredAfterFirstRun_isCreditedBySecond() throws IOException {
+    Path file = writeFile(DEPOSIT_HEADER, "late,4,a");
+    assertThat(cluster.runOffpay("bank import-deposits", file).requireFailure())
+        .contains("line 2: not_found");
+
+    registerWallet("late");
+    cluster.runOffpay("bank import-deposits", file).requireSuccess();
+    assertCredited(400);
+  }
+
+  @Test
+  void dryRun_severalKindsOfBadRow_reportsAllInOneRun() throws IOException {
+    cluster.callBank(
+        BankCalls.depositFunds(TransactionRequest.of(registerWallet("dry"), 500, "used")));
+    Path file =
+        writeFile(
+            DEPOSIT_HEADER,
+            "absent,10,a",
+            "dry,99,used",
+            "dry,-1,b",
+            "dry,1,c,surplus",
+            "#REF!,3,d",
+            "dry,4,e",
+            "dry,4,e");
+
+    assertThat(cluster.runOffpay("bank import-deposits --dry-run", file).requireFailure())
+        .contains(
+            "line 2: not_found",
+            "line 3: reference_conflict",
+            "line 4: amount '-1'",
+            "line 5: the row has more cells",
+            "line 6: wallet_reference '#REF!'",
+            "line 8: deposit 'e' to 'dry' is also on line 7");
+    Path renamed = writeFile(WALLET_HEADER, "dry,Another name,");
+    assertThat(cluster.runOffpay("bank import-wallets --dry-run", renamed).requireFailure())
+        .contains("line 2: reference_conflict", "would refuse 1 of the rows");
+    assertCredited(500);
+  }
+
+  @Test
+  void dryRun_partlyImportedFile_predictsTheSummary() throws IOException {
+    cluster.runOffpay("bank import-wallets", writeFile(WALLET_HEADER, "p1,p1,5")).requireSuccess();
+    registerWallet("p2");
+    Path file = writeFile(WALLET_HEADER, "p1,p1,5", "p2,p2,7", "Total,Fuel station,11", "p4,p4,");
+
+    var predicted = (ObjectNode) cluster.runOffpayJson("bank import-wallets --dry-run", file);
+    assertCredited(500);
+    var actual = cluster.runOffpayJson("bank import-wallets", file);
+
+    assertThat(actual).isEqualTo(predicted.put("dry_run", false));
+    assertThat(actual.get("new_wallet_count").asLong()).isEqualTo(2);
+    assertCredited(2_300);
+  }
+
+  private void assertCredited(long expectedAmount) throws IOException {
+    assertThat(cluster.test.getBank().takeSnapshot().balanceTotal() - initialTotal)
+        .isEqualTo(expectedAmount);
+  }
+
+  private static WalletId registerWallet(String reference) throws IOException {
+    return cluster
+        .callBank(BankCalls.registerWallet(new Registration(reference, reference, null)))
+        .wallet();
+  }
+
+  private Path writeFile(String... lines) throws IOException {
+    return Files.writeString(
+        Files.createTempFile(directory, "import", ".csv"), String.join("\n", lines));
+  }
+}
