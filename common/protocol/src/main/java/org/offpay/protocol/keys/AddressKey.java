@@ -45,4 +45,9 @@ public final class AddressKey {
         (expected.macHigh() ^ address.macHigh()) | (expected.macLow() ^ address.macLow());
     return difference == 0 && address.keyVersion() == version;
   }
+
+  @Override
+  public String toString() {
+    return "AddressKey[version=" + version + ", secret redacted]";
+  }
 }
