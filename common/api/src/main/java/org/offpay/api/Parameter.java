@@ -64,6 +64,8 @@ public record Parameter<T>(
           "from_name", String.class, Parameter::parseReference, "The previous page's next_name.");
   public static final Parameter<Long> SERIAL =
       ofInteger("serial", 0, Validation.MAX_AMOUNT, "The payment's serial.");
+  public static final Parameter<Long> FIRST_SERIAL =
+      ofInteger("first_serial", 0, Validation.MAX_AMOUNT, "The allowance's first serial.");
   public static final Parameter<Long> FROM_SERIAL =
       ofInteger("from_serial", 0, Validation.MAX_AMOUNT, "The previous page's next_serial.");
   public static final Parameter<Long> EPOCH =

@@ -67,6 +67,16 @@ public final class PublicEndpoints {
           "List the unretired allowances",
           Parameter.WALLET,
           Parameter.FROM_SERIAL);
+  public static final Endpoint<Void, IssuedAllowance> GET_ALLOWANCE =
+      TABLE.addRead(
+          "getOwnAllowance",
+          Access.WALLET,
+          "/v1/wallets/{wallet}/allowances/{first_serial}",
+          IssuedAllowance.class,
+          "Get an allowance and its sealing tickets under the current keys",
+          Parameter.WALLET,
+          Parameter.FIRST_SERIAL);
+
   public static final Endpoint<Void, PayeeIdentity> GET_PAYEE_CERTIFICATE =
       TABLE.addRead(
           "getPayeeCertificate",

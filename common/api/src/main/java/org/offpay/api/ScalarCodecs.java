@@ -31,6 +31,7 @@ import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.encoding.ByteText;
+import org.offpay.protocol.ticket.TicketBook;
 
 /** Codecs of JSON scalars that never coerce: {@code 1.5} and {@code "1"} are not integers. */
 final class ScalarCodecs {
@@ -63,6 +64,11 @@ final class ScalarCodecs {
     addHex(PayeeCertificate.class, PayeeCertificate::decode, PayeeCertificate::encode);
     addHex(SignedAllowance.class, SignedAllowance::decode, SignedAllowance::encode);
     addHex(SignedPayment.class, SignedPayment::decode, SignedPayment::encode);
+    // The one large value: base64url is a third shorter than hexadecimal.
+    addString(
+        TicketBook.class,
+        text -> TicketBook.decode(ByteText.decodeBase64Url("the value", text)),
+        book -> ByteText.encodeBase64Url(book.encode()));
   }
 
   SimpleModule getModule() {
@@ -74,14 +80,21 @@ final class ScalarCodecs {
   }
 
   private <T> void addHex(Class<T> type, Function<byte[], T> decode, Function<T, byte[]> encode) {
-    addText(type, text -> decode.apply(ByteText.decodeHex("the value", text)));
+    addString(
+        type,
+        text -> decode.apply(ByteText.decodeHex("the value", text)),
+        value -> ByteText.encodeHex(encode.apply(value)));
+  }
+
+  private <T> void addString(Class<T> type, Function<String, T> parse, Function<T, String> format) {
+    addText(type, parse);
     module.addSerializer(
         type,
         new JsonSerializer<T>() {
           @Override
           public void serialize(T value, JsonGenerator generator, SerializerProvider provider)
               throws IOException {
-            generator.writeString(ByteText.encodeHex(encode.apply(value)));
+            generator.writeString(format.apply(value));
           }
         });
   }

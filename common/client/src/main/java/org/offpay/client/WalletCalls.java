@@ -47,6 +47,13 @@ public record WalletCalls(BankId bankId, WalletId wallet, SigningKey key, long b
         0);
   }
 
+  /** Gets an allowance and its sealing tickets under the bank's current keys. */
+  public ApiCall<IssuedAllowance> getAllowance(long firstSerial) {
+    return signCall(
+        startCall(PublicEndpoints.GET_ALLOWANCE).with(Parameter.FIRST_SERIAL, firstSerial).build(),
+        0);
+  }
+
   public ApiCall<PayeeIdentity> getPayeeCertificate() {
     return signCall(startCall(PublicEndpoints.GET_PAYEE_CERTIFICATE).build(), 0);
   }

@@ -22,6 +22,7 @@ import org.offpay.crypto.keyring.KeyFiles;
 import org.offpay.crypto.keyring.KeyRingDocument;
 import org.offpay.crypto.keyring.KeyRingOpener;
 import org.offpay.crypto.keyring.OnlineKeys;
+import org.offpay.gateway.banking.TicketSupport;
 import org.offpay.gateway.http.Listeners;
 import org.offpay.gateway.http.Route;
 import org.offpay.gateway.http.UploadHandler;
@@ -98,6 +99,7 @@ public final class GatewayServer implements AutoCloseable {
                 config.peerAddresses(),
                 dataDirectory));
     Cluster cluster = new LedgerCluster(ledger, watchKeys(ledger, directory));
+    TicketSupport.announceSupport(ledger, cluster.getKeys().getRing(), config.gatewayId());
     CertificateMetrics.registerGauge(registry, credentials);
     KeyMetrics.registerGauges(registry, () -> cluster.getKeys().getRing());
 

@@ -1,5 +1,7 @@
 package org.offpay.api.policy;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -14,10 +16,19 @@ public record Policy(
     @JsonPropertyDescription("How long after its upload deadline an allowance's records are kept.")
         long retentionMillis,
     @JsonPropertyDescription("Absent if the bank pays no compensation.")
-        @Nullable Guarantee guarantee) {
-  public static final Policy DEFAULT =
+        @Nullable Guarantee guarantee,
+    // Omitted from the stored policy if null, because earlier releases refuse an unknown field.
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+        @JsonPropertyDescription(
+            "Whether allowances come with sealing tickets. Absent means false, and in an update, unchanged.")
+        @Nullable Boolean sealingTickets) {
+  /** The first policy of a bank created before sealing tickets, whose sellers may not read them. */
+  public static final Policy DEFAULT_WITHOUT_TICKETS =
       new Policy(new Currency("EUR", 2), AllowanceLimits.DEFAULT, TimeUnit.DAYS.toMillis(90), null);
 
+  public static final Policy DEFAULT = DEFAULT_WITHOUT_TICKETS.withSealingTickets(true);
+
+  @JsonCreator
   public Policy {
     Validation.require("currency", currency);
     Validation.require("allowance_limits", allowanceLimits);
@@ -25,15 +36,31 @@ public record Policy(
         "retention_millis", retentionMillis, 0, AllowanceLimits.MAX_DURATION_MILLIS);
   }
 
+  public Policy(
+      Currency currency,
+      AllowanceLimits allowanceLimits,
+      long retentionMillis,
+      @Nullable Guarantee guarantee) {
+    this(currency, allowanceLimits, retentionMillis, guarantee, null);
+  }
+
+  public boolean hasSealingTickets() {
+    return Boolean.TRUE.equals(sealingTickets);
+  }
+
+  public Policy withSealingTickets(@Nullable Boolean isEnabled) {
+    return new Policy(currency, allowanceLimits, retentionMillis, guarantee, isEnabled);
+  }
+
   public Policy withAllowanceLimits(AllowanceLimits limits) {
-    return new Policy(currency, limits, retentionMillis, guarantee);
+    return new Policy(currency, limits, retentionMillis, guarantee, sealingTickets);
   }
 
   public Policy withRetentionMillis(long millis) {
-    return new Policy(currency, allowanceLimits, millis, guarantee);
+    return new Policy(currency, allowanceLimits, millis, guarantee, sealingTickets);
   }
 
   public Policy withGuarantee(Guarantee newGuarantee) {
-    return new Policy(currency, allowanceLimits, retentionMillis, newGuarantee);
+    return new Policy(currency, allowanceLimits, retentionMillis, newGuarantee, sealingTickets);
   }
 }

@@ -17,14 +17,19 @@ public record BankInfo(
         byte[] keySet,
     Currency currency,
     AllowanceLimits allowanceLimits,
-    @JsonPropertyDescription("True if this gateway accepts refund_id.")
-        @Nullable Boolean refundIds) {
+    @JsonPropertyDescription("True if this gateway accepts refund_id.") @Nullable Boolean refundIds,
+    @JsonPropertyDescription("True if allowances come with sealing tickets.")
+        @Nullable Boolean sealingTickets) {
   @JsonCreator
   public BankInfo {}
 
   public BankInfo(
       BankId bankId, byte[] keySet, Currency currency, AllowanceLimits allowanceLimits) {
-    this(bankId, keySet, currency, allowanceLimits, null);
+    this(bankId, keySet, currency, allowanceLimits, null, null);
+  }
+
+  public BankInfo withSealingTickets(@Nullable Boolean isEnabled) {
+    return new BankInfo(bankId, keySet, currency, allowanceLimits, refundIds, isEnabled);
   }
 
   /** Decodes the key set and verifies that it belongs to the bank that the caller has pinned. */

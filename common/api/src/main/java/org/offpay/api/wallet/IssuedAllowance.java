@@ -1,8 +1,11 @@
 package org.offpay.api.wallet;
 
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.Allowance;
 import org.offpay.protocol.AllowanceId;
 import org.offpay.protocol.SignedAllowance;
+import org.offpay.protocol.ticket.TicketBook;
 
 /** A signed allowance, with its terms repeated in readable form. */
 public record IssuedAllowance(
@@ -13,8 +16,15 @@ public record IssuedAllowance(
     int serialCount,
     long expiresAtMillis,
     long uploadDeadlineMillis,
-    SignedAllowance signedAllowance) {
+    SignedAllowance signedAllowance,
+    @JsonPropertyDescription(
+            "The sealing tickets, in base64url. Absent in lists, and if the policy has none.")
+        @Nullable TicketBook ticketBook) {
   public static IssuedAllowance of(SignedAllowance signed) {
+    return of(signed, null);
+  }
+
+  public static IssuedAllowance of(SignedAllowance signed, @Nullable TicketBook ticketBook) {
     Allowance terms = signed.allowance();
     return new IssuedAllowance(
         terms.id(),
@@ -24,6 +34,7 @@ public record IssuedAllowance(
         terms.serialCount(),
         terms.expiresAtMillis(),
         terms.uploadDeadlineMillis(),
-        signed);
+        signed,
+        ticketBook);
   }
 }

@@ -65,6 +65,13 @@ final class PolicyCommand extends BankApiCommand {
       description = "Decimals of the currency; required with --currency.")
   private @Nullable Integer minorUnitDigits;
 
+  @Option(
+      names = "--sealing-tickets",
+      negatable = true,
+      description =
+          "Issue sealing tickets with allowances. Sellers need wallets of 0.5.0 or later.")
+  private @Nullable Boolean sealingTickets;
+
   @ArgGroup(exclusive = false)
   private @Nullable GuaranteeOptions guarantee;
 
@@ -133,7 +140,8 @@ final class PolicyCommand extends BankApiCommand {
             : new Guarantee(
                 bank.resolveWallet(guarantee.wallet).wallet(),
                 currency.parseAmount(guarantee.allowanceCap),
-                currency.parseAmount(guarantee.payeeCap)));
+                currency.parseAmount(guarantee.payeeCap)),
+        sealingTickets == null ? policy.sealingTickets() : sealingTickets);
   }
 
   private static Range parseRange(String option, String text, ToLongFunction<String> parser) {
@@ -159,6 +167,7 @@ final class PolicyCommand extends BankApiCommand {
         .addRow("Serials", formatRange(limits.serialCount(), String::valueOf))
         .addRow("Lifetime", formatRange(limits.lifetimeMillis(), DurationText::formatMillis))
         .addRow("Grace", formatRange(limits.graceMillis(), DurationText::formatMillis))
+        .addRow("Sealing tickets", policy.hasSealingTickets() ? "on" : "off")
         .addRow("Retention", DurationText.formatMillis(policy.retentionMillis()))
         .addRow(
             "Guarantee",

@@ -22,7 +22,8 @@ import org.offpay.protocol.keys.RootSigner;
  * One version of the {@code key-ring} cluster document. The root key signs all of it, so the nodes
  * that store it can neither read nor replace a key.
  *
- * @param protocolVersion the highest packet version that the cluster accepts
+ * @param protocolVersion what a gateway must implement before it may reject an unknown kind of
+ *     packet
  * @param publicKeys what phones get: a certificate for each key that has been active, and the
  *     revocations
  */
@@ -32,6 +33,11 @@ public record KeyRing(
     BankKeys publicKeys,
     List<KeyEntry> entries,
     List<Recipient> recipients) {
+  /**
+   * The protocol version that added sealing tickets, and the highest that this release implements.
+   */
+  public static final int TICKET_PROTOCOL_VERSION = 2;
+
   /** The secrets of this many keys fit in a recipient's uint16 length. */
   static final int MAX_KEY_COUNT = 2000;
 
@@ -60,6 +66,16 @@ public record KeyRing(
           }
           return ring;
         });
+  }
+
+  /** Returns whether this release knows every kind of packet that the cluster accepts. */
+  public boolean isProtocolSupported() {
+    return protocolVersion <= TICKET_PROTOCOL_VERSION;
+  }
+
+  /** Returns whether the bank was created by a release with sealing tickets. */
+  public boolean requiresTicketSupport() {
+    return protocolVersion >= TICKET_PROTOCOL_VERSION;
   }
 
   public BankId getBankId() {

@@ -33,7 +33,7 @@ public final class KeyRingEditor {
   private final List<SecretBytes> secrets = new ArrayList<>();
   private final Map<String, Curve25519Key> wrappingKeysByName = new LinkedHashMap<>();
   private BankKeys publicKeys;
-  private int protocolVersion = Protocol.VERSION;
+  private int protocolVersion = KeyRing.TICKET_PROTOCOL_VERSION;
 
   private KeyRingEditor(OfflineKeys offlineKeys, long version, BankKeys publicKeys) {
     this.offlineKeys = offlineKeys;

@@ -47,10 +47,41 @@ public final class Allowances {
     return selectPolicy(caller, request)
         .thenCompose(policy -> bank.ledger().executeDebit(createCommand(caller, request, policy)))
         .thenApplyAsync(
-            terms ->
-                IssuedAllowance.of(
-                    bank.getSigner(terms.signingKeyId()).signAllowance(toAllowance(terms))),
+            terms -> signWithTickets(toAllowance(terms), bank.getSigner(terms.signingKeyId())),
             bank.workers());
+  }
+
+  /**
+   * Returns an allowance with tickets under the current keys, to the holder of its payer key only.
+   */
+  public CompletableFuture<IssuedAllowance> reissueAllowance(
+      AuthenticatedWallet caller, long firstSerial) {
+    WalletId wallet = caller.getWallet();
+    WalletKey key = caller.request().claims().key();
+    return bank.ledger()
+        .callHomeShard(wallet, new ListAllowances(wallet, firstSerial, 1))
+        .thenApplyAsync(
+            result ->
+                result.allowances().stream()
+                    .map(state -> toAllowance(state.terms()))
+                    .filter(
+                        terms -> terms.firstSerial() == firstSerial && terms.payerKey().equals(key))
+                    .map(terms -> signWithTickets(terms, bank.getKeys().getSigner()))
+                    .findFirst()
+                    .orElseThrow(
+                        () ->
+                            new ApiException(
+                                ErrorCode.NOT_FOUND,
+                                "this key has no allowance with first_serial " + firstSerial)),
+            bank.workers());
+  }
+
+  private IssuedAllowance signWithTickets(Allowance allowance, BankSigner signer) {
+    return IssuedAllowance.of(
+        signer.signAllowance(allowance),
+        policies.getCachedPolicy().hasSealingTickets()
+            ? bank.getKeys().getTicketKeys().issueBook(allowance, signer)
+            : null);
   }
 
   /** Signs each under the current key, so that a wallet can replace those of a revoked key. */

@@ -18,7 +18,10 @@ import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledgerclient.document.DocumentWatcher;
 import org.offpay.transport.Futures;
 
-/** The policy, kept as a cluster document whose version 0 is {@link Policy#DEFAULT}. */
+/**
+ * The policy, kept as a cluster document whose version 0 is the default of the release that created
+ * the bank.
+ */
 public final class Policies {
   public static final DocumentType<Policy> DOCUMENT_TYPE =
       DocumentType.ofJson("policy", Policy.class);
@@ -28,7 +31,11 @@ public final class Policies {
 
   Policies(BankContext bank) {
     this.bank = bank;
-    document = bank.ledger().getDocuments().watchDocument(DOCUMENT_TYPE, Policy.DEFAULT);
+    Policy initial =
+        bank.getKeys().getRing().requiresTicketSupport()
+            ? Policy.DEFAULT
+            : Policy.DEFAULT_WITHOUT_TICKETS;
+    document = bank.ledger().getDocuments().watchDocument(DOCUMENT_TYPE, initial);
   }
 
   /** Returns the last version that this gateway has seen. It needs no shard. */
@@ -40,10 +47,11 @@ public final class Policies {
     OnlineKeys keys = bank.getKeys();
     Policy policy = getCachedPolicy();
     return new BankInfo(
-        keys.getBankId(),
-        keys.getPublicKeys().encode(),
-        policy.currency(),
-        policy.allowanceLimits());
+            keys.getBankId(),
+            keys.getPublicKeys().encode(),
+            policy.currency(),
+            policy.allowanceLimits())
+        .withSealingTickets(policy.sealingTickets());
   }
 
   /** Reads the latest committed version. */
@@ -60,10 +68,11 @@ public final class Policies {
         storePolicy(updated), RefusalCode.VERSION_CONFLICT, () -> storePolicy(updated));
   }
 
-  private CompletableFuture<VersionedPolicy> storePolicy(VersionedPolicy updated) {
+  private CompletableFuture<VersionedPolicy> storePolicy(VersionedPolicy requested) {
     return readPolicy()
         .thenCompose(
             current -> {
+              VersionedPolicy updated = resolveTicketSetting(current.policy(), requested);
               if (current.equals(updated)) {
                 return completedFuture(updated);
               }
@@ -77,6 +86,7 @@ public final class Policies {
               }
               checkGuaranteeChange(current.policy().guarantee(), updated.policy().guarantee());
               return checkCurrencyChange(current.policy().currency(), updated.policy().currency())
+                  .thenCompose(unused -> checkTicketChange(current.policy(), updated.policy()))
                   .thenCompose(
                       unused -> document.compareAndSet(current.version(), updated.policy()))
                   .thenApply(latest -> updated);
@@ -94,6 +104,25 @@ public final class Policies {
               + current.wallet()
               + "; set its caps to 0 to stop compensation");
     }
+  }
+
+  /**
+   * The stored field changes only with its meaning, so it stays absent while gateways are upgraded.
+   */
+  private static VersionedPolicy resolveTicketSetting(Policy current, VersionedPolicy requested) {
+    Policy next = requested.policy();
+    boolean isChanged =
+        next.sealingTickets() != null && next.hasSealingTickets() != current.hasSealingTickets();
+    return isChanged
+        ? requested
+        : new VersionedPolicy(
+            requested.version(), next.withSealingTickets(current.sealingTickets()));
+  }
+
+  private CompletableFuture<?> checkTicketChange(Policy current, Policy next) {
+    return next.hasSealingTickets() && !current.hasSealingTickets()
+        ? TicketSupport.requireSupport(bank.ledger(), bank.getKeys().getRing())
+        : completedFuture(current);
   }
 
   private CompletableFuture<?> checkCurrencyChange(Currency current, Currency next) {

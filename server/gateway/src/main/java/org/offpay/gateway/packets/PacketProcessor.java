@@ -18,7 +18,6 @@ import org.offpay.ledgerclient.shard.ShardSaturatedException;
 import org.offpay.protocol.BankSigner;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PaymentLayout;
-import org.offpay.protocol.Protocol;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.encoding.ByteWriter;
@@ -90,7 +89,7 @@ final class PacketProcessor {
   /** With {@code isConfirmed}, the key ring and topology were read after the packets arrived. */
   private void verifyBatch(List<PacketTask> tasks, boolean isConfirmed) {
     OnlineKeys keys = cluster.getKeys();
-    boolean mayRejectUnknown = isConfirmed && keys.getRing().protocolVersion() <= Protocol.VERSION;
+    boolean mayRejectUnknown = isConfirmed && keys.getRing().isProtocolSupported();
     Map<Integer, List<VerifiedTask>> tasksByShard = new HashMap<>();
     List<PacketTask> unconfirmed = new ArrayList<>();
     for (PacketTask task : tasks) {

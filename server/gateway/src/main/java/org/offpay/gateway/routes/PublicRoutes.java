@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.offpay.api.Parameter;
 import org.offpay.api.PublicEndpoints;
 import org.offpay.api.history.StatementPage;
 import org.offpay.gateway.banking.AuthenticatedWallet;
@@ -38,6 +39,13 @@ final class PublicRoutes {
             bank,
             (request, caller) ->
                 bank.allowances().listAllowances(caller.getWallet(), request.getFromSerial())));
+    routes.addRoute(
+        PublicEndpoints.GET_ALLOWANCE,
+        authenticate(
+            bank,
+            (request, caller) ->
+                bank.allowances()
+                    .reissueAllowance(caller, request.requireParameter(Parameter.FIRST_SERIAL))));
     routes.addRoute(
         PublicEndpoints.GET_PAYEE_CERTIFICATE,
         authenticate(

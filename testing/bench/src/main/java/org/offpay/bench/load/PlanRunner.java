@@ -5,7 +5,9 @@ import static org.offpay.bench.history.HistoryClock.MICROS_PER_SECOND;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.offpay.bench.BackgroundTasks.Task;
 import org.offpay.bench.BenchmarkException;
@@ -22,7 +24,9 @@ import org.offpay.bench.history.UploadLog;
 import org.offpay.bench.http.ClientWarmUp;
 import org.offpay.bench.http.ConnectionProfile;
 import org.offpay.bench.http.GatewayClient;
+import org.offpay.bench.plan.UploadSchedule;
 import org.offpay.bench.report.Report;
+import org.offpay.bench.report.TrafficStatistics;
 import org.offpay.bench.setup.ClusterFixture;
 import org.offpay.bench.setup.PolicyOverride;
 import org.offpay.bench.setup.RunPreparation;
@@ -30,6 +34,7 @@ import org.offpay.bench.setup.Wallets;
 import org.offpay.bench.workload.Fault;
 import org.offpay.bench.workload.Workload;
 import org.offpay.ledgerclient.shard.ReplicaStatus;
+import org.offpay.protocol.PacketHeader;
 
 /** Runs one plan on funded wallets: preparation, the timed load, then the audit. */
 public final class PlanRunner {
@@ -53,7 +58,8 @@ public final class PlanRunner {
   /** Runs the plan; {@code concurrentTask} starts with the timed load and ends before the audit. */
   public RunResult run(Task concurrentTask) throws IOException, InterruptedException {
     UploadLog uploadLog = history.addUploadLog(history.plan().timedUploads());
-    Optional<SharedInstant> fixedStart = prepareLoad();
+    RunPreparation preparation = new RunPreparation(fixture, context.wallets(), history);
+    Optional<SharedInstant> fixedStart = prepareLoad(preparation);
     connection.replacePublicClient();
     MeasurementWindow window = new MeasurementWindow(fixture.getMeter());
     List<Long> initialTerms = readTerms();
@@ -71,6 +77,9 @@ public final class PlanRunner {
         new LedgerAudit(context, determineConditions(load, initialTerms, retentionMillis))
             .auditLedger(computeExpiryMicros(start));
     load.statistics().countNewPayments(countNewPayments(model));
+    countSeals(load.statistics());
+    Map<String, Object> details = new TreeMap<>(preparation.getIssueFigures());
+    details.putAll(load.extraFigures());
     Report report =
         new Report(
             workload,
@@ -80,14 +89,13 @@ public final class PlanRunner {
             load.faults(),
             window.computeFigures(),
             load.statistics().computeFigures(),
-            load.extraFigures());
+            details);
     return new RunResult(report, history, model, load.statistics(), start, endMicros);
   }
 
   /** Returns the start of the load if the deadlines of expiring allowances have fixed it. */
-  private Optional<SharedInstant> prepareLoad() throws IOException, InterruptedException {
-    RunPreparation preparation =
-        new RunPreparation(connection, context.wallets(), history, fixture.getProgress());
+  private Optional<SharedInstant> prepareLoad(RunPreparation preparation)
+      throws IOException, InterruptedException {
     preparation.prepareLastingPayers();
     if (workload.hasFault(Fault.Action.ROLLBACK)) {
       context.reportStep("copying disks for rollback");
@@ -149,5 +157,18 @@ public final class PlanRunner {
     return IntStream.range(workload.history().settledPayments(), history.plan().payments().size())
         .filter(model.getResults()::isSettled)
         .count();
+  }
+
+  /** Reads each timed upload's path from the bytes that were sent. Garbage has neither. */
+  private void countSeals(TrafficStatistics statistics) {
+    UploadSchedule uploads = history.plan().timedUploads();
+    for (int upload = 0; upload < uploads.getUploadCount(); upload++) {
+      PacketHeader header =
+          PacketHeader.tryParse(
+              history.packets().getPacket(history.plan().getPacket(uploads, upload)));
+      if (header != null) {
+        statistics.countSeal(header.hasTicket());
+      }
+    }
   }
 }

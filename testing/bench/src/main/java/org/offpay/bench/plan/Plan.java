@@ -1,6 +1,7 @@
 package org.offpay.bench.plan;
 
 import java.util.Arrays;
+import java.util.SplittableRandom;
 import org.offpay.bench.workload.Workload;
 
 /**
@@ -35,6 +36,15 @@ public record Plan(
   /** Returns the index of the packet that an upload carries. */
   public int getPacket(UploadSchedule schedule, int upload) {
     return firstPackets[schedule.getPayment(upload)] + schedule.getSealIndex(upload);
+  }
+
+  /**
+   * Returns whether {@code hpke_fraction} selects a packet. Resealed copies are drawn separately.
+   */
+  public boolean isSealedWithHpke(int packet) {
+    return new SplittableRandom(Long.rotateLeft(workload.seed(), Integer.SIZE) + packet)
+            .nextDouble()
+        < workload.hpkeFraction();
   }
 
   /** Returns the wallet index of the payer of an intact payment. */

@@ -99,6 +99,7 @@ public record Report(
         PASSED %s
           uploads       %,d (%,.0f/s), %s
           new payments  %,d (%,.0f/s)
+          sealed with   tickets %.1f%%, HPKE %.1f%%
           reads         %,d, %s
           allowances    %,d, %s
           CPU per new payment: gateways %.1f us, nodes %.1f us (crypto roofline %.1f us)
@@ -109,6 +110,8 @@ public record Report(
         formatLatency(traffic.uploadLatencyMs()),
         traffic.newPaymentCount(),
         traffic.newPaymentsPerSecond(),
+        100 * traffic.ticketShare(),
+        100 * traffic.hpkeShare(),
         traffic.readLatencyMs().count(),
         formatLatency(traffic.readLatencyMs()),
         traffic.allowanceLatencyMs().count(),

@@ -7,6 +7,7 @@ import java.util.List;
  * Throughput and latency as the clients saw them.
  *
  * @param windowSeconds from the first scheduled send to the last verdict on a fast link
+ * @param ticketShare the share of the uploads that a ticket sealed
  * @param generatorLagMs how late the generator started requests; it is part of their latency
  */
 public record TrafficFigures(
@@ -16,6 +17,8 @@ public record TrafficFigures(
     @JsonProperty("new_payments_per_s") double newPaymentsPerSecond,
     @JsonProperty("window_s") double windowSeconds,
     long retryCount,
+    double ticketShare,
+    double hpkeShare,
     Percentiles uploadLatencyMs,
     Percentiles readLatencyMs,
     Percentiles allowanceLatencyMs,

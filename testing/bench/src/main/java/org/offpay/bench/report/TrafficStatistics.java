@@ -25,6 +25,8 @@ public final class TrafficStatistics {
   private final List<Histogram> uploadLatenciesBySecond;
   private final long[] uploadCountsBySecond;
   private long newPaymentCount;
+  private long ticketUploadCount;
+  private long hpkeUploadCount;
   private long retryCount;
   private long firstSendMicros = HistoryClock.NEVER;
   private long lastVerdictMicros;
@@ -70,6 +72,14 @@ public final class TrafficStatistics {
     newPaymentCount += count;
   }
 
+  public synchronized void countSeal(boolean hasTicket) {
+    if (hasTicket) {
+      ticketUploadCount++;
+    } else {
+      hpkeUploadCount++;
+    }
+  }
+
   public synchronized void countRetries(long count) {
     retryCount += count;
   }
@@ -84,6 +94,8 @@ public final class TrafficStatistics {
       uploadCountsBySecond[second] += other.uploadCountsBySecond[second];
     }
     newPaymentCount += other.newPaymentCount;
+    ticketUploadCount += other.ticketUploadCount;
+    hpkeUploadCount += other.hpkeUploadCount;
     retryCount += other.retryCount;
     firstSendMicros = Math.min(firstSendMicros, other.firstSendMicros);
     lastVerdictMicros = Math.max(lastVerdictMicros, other.lastVerdictMicros);
@@ -104,6 +116,8 @@ public final class TrafficStatistics {
         newPaymentCount / windowSeconds,
         windowSeconds,
         retryCount,
+        (double) ticketUploadCount / Math.max(1, uploadCount),
+        (double) hpkeUploadCount / Math.max(1, uploadCount),
         computePercentiles(uploadLatencies),
         computePercentiles(readLatencies),
         computePercentiles(allowanceLatencies),

@@ -44,6 +44,7 @@ public final class SettlementBenchmark {
       List.of(
           "phases.uploads_per_s",
           "copy_spread_ms",
+          "hpke_fraction",
           "packets_per_request",
           "requests_per_connection",
           "gateway_zipf_exponent",
@@ -84,8 +85,7 @@ public final class SettlementBenchmark {
       long[] deposits = setupPlan.computeDeposits(1);
       Wallets wallets = fixture.createWallets(workload, deposits, null);
       History history = History.create(setupPlan, wallets.getIds(), deposits);
-      new RunPreparation(fixture.getConnection(), wallets, history, progress)
-          .prepareLastingPayers();
+      new RunPreparation(fixture, wallets, history).prepareLastingPayers();
       List<PaymentStream> streams = createStreams(fixture, wallets, history);
       MeasurementWindow window = new MeasurementWindow(fixture.getMeter());
       long startMicros = sendPayments(fixture, streams, window);

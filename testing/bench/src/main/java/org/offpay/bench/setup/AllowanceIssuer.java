@@ -5,6 +5,7 @@ import static org.offpay.bench.history.HistoryClock.MICROS_PER_MILLI;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ObjIntConsumer;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.IssuedAllowance;
 import org.offpay.bench.history.AllowanceLog.Issue;
@@ -34,19 +35,23 @@ public final class AllowanceIssuer {
     this.expiringDeadlineMicros = expiringDeadlineMicros;
   }
 
-  void issueAll(int[] allowanceIndexes) throws InterruptedException {
+  /** Passes each answer to {@code listener}, with its allowance index. */
+  void issueAll(int[] allowanceIndexes, ObjIntConsumer<IssuedAllowance> listener)
+      throws InterruptedException {
     ClosedLoop.runTasks(
         allowanceIndexes.length,
         wallets.getMaxCallsInFlight(),
-        index -> issueAllowance(allowanceIndexes[index]));
+        index ->
+            issueAllowance(allowanceIndexes[index])
+                .thenAccept(issued -> listener.accept(issued, allowanceIndexes[index])));
   }
 
   /** Requests an allowance once the wallet's previous request has ended, and records it. */
-  public CompletableFuture<Void> issueAllowance(int allowance) {
+  public CompletableFuture<IssuedAllowance> issueAllowance(int allowance) {
     int wallet = allowances.getWallet(allowance);
     CompletableFuture<Void> ended = new CompletableFuture<>();
     CompletableFuture<Void> previous = lastRequestByWallet.put(wallet, ended);
-    CompletableFuture<Void> result =
+    CompletableFuture<IssuedAllowance> result =
         previous == null
             ? sendRequest(allowance)
             : previous.thenCompose(unused -> sendRequest(allowance));
@@ -57,14 +62,14 @@ public final class AllowanceIssuer {
         });
   }
 
-  private CompletableFuture<Void> sendRequest(int allowance) {
+  private CompletableFuture<IssuedAllowance> sendRequest(int allowance) {
     int wallet = allowances.getWallet(allowance);
     long startMicros = HistoryClock.getMicros();
     AllowanceRequest request = createRequest(allowance, startMicros);
     long sequence = wallets.takeRequestSequence(wallet);
     return client
         .sendCall(() -> wallets.createCalls(wallet).issueAllowance(request, sequence))
-        .thenAccept(
+        .thenApply(
             reply -> {
               IssuedAllowance issued = reply.value();
               Issue issue =
@@ -76,6 +81,7 @@ public final class AllowanceIssuer {
                       startMicros,
                       reply.attempt().endMicros());
               history.allowances().recordIssue(allowance, issue);
+              return issued;
             });
   }
 

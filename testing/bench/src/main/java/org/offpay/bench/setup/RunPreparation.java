@@ -2,9 +2,13 @@ package org.offpay.bench.setup;
 
 import static org.offpay.bench.history.HistoryClock.NEVER;
 
+import java.util.Map;
 import java.util.stream.IntStream;
+import org.offpay.admin.ServerId;
 import org.offpay.bench.Progress;
 import org.offpay.bench.cluster.BankConnection;
+import org.offpay.bench.cluster.ClusterMeter;
+import org.offpay.bench.cluster.UsageSample;
 import org.offpay.bench.history.History;
 import org.offpay.bench.history.HistoryClock;
 import org.offpay.bench.http.UploadOperation;
@@ -25,12 +29,15 @@ public final class RunPreparation {
   private final History history;
   private final Plan plan;
   private final Progress progress;
+  private final ClusterMeter meter;
+  private final PlannedTickets tickets;
   private final PacketFactory packetFactory;
   private final StepTimer issueTimer = new StepTimer(100);
   private final StepTimer sealTimer =
       new StepTimer(400.0 / Runtime.getRuntime().availableProcessors());
   private final StepTimer settleTimer = new StepTimer(40);
   private final Share expiringShare;
+  private double issueCpuSeconds;
 
   /** The work for either the expiring payers or the others. */
   private record Share(int[] allowances, int[] payments, long packetCount, int[] historyPayments) {}
@@ -62,14 +69,15 @@ public final class RunPreparation {
     }
   }
 
-  public RunPreparation(
-      BankConnection connection, Wallets wallets, History history, Progress progress) {
-    this.connection = connection;
+  public RunPreparation(ClusterFixture fixture, Wallets wallets, History history) {
+    this.connection = fixture.getConnection();
+    this.meter = fixture.getMeter();
+    this.progress = fixture.getProgress();
     this.wallets = wallets;
     this.history = history;
     this.plan = history.plan();
-    this.progress = progress;
-    packetFactory = new PacketFactory(wallets, history, connection.fetchKeys());
+    tickets = new PlannedTickets(plan);
+    packetFactory = new PacketFactory(wallets, history, connection.fetchKeys(), tickets);
     expiringShare = selectShare(true);
   }
 
@@ -90,11 +98,36 @@ public final class RunPreparation {
     prepareShare(expiringShare, deadlineMicros);
   }
 
+  /** Returns the report's fields on what set-up issued, and on the servers' CPU time for that. */
+  public Map<String, Object> getIssueFigures() {
+    return Map.of(
+        "setup_allowance_count",
+        plan.setupAllowanceCount(),
+        "setup_ticket_count",
+        tickets.getIssuedCount(),
+        "setup_allowance_cpu_s",
+        issueCpuSeconds);
+  }
+
+  private void issueAllowances(int[] allowances, long deadlineMicros) throws InterruptedException {
+    UsageSample before = meter.sampleUsage();
+    new AllowanceIssuer(wallets, history, connection.getPublicClient(), deadlineMicros)
+        .issueAll(allowances, tickets::storeTickets);
+    UsageSample after = meter.sampleUsage();
+    for (ServerId.Kind kind : ServerId.Kind.values()) {
+      issueCpuSeconds += after.computeCpuSeconds(kind, before);
+    }
+    if (tickets.getIssuedCount() == 0 && plan.workload().hpkeFraction() < 1) {
+      progress.reportStep(
+          "warning: the bank's policy has no sealing tickets, so every packet uses HPKE");
+    }
+  }
+
   private void prepareShare(Share share, long deadlineMicros) throws InterruptedException {
-    AllowanceIssuer issuer =
-        new AllowanceIssuer(wallets, history, connection.getPublicClient(), deadlineMicros);
     issueTimer.runStep(
-        "issuing allowances", share.allowances.length, () -> issuer.issueAll(share.allowances));
+        "issuing allowances",
+        share.allowances.length,
+        () -> issueAllowances(share.allowances, deadlineMicros));
     sealTimer.runStep(
         "signing and sealing packets",
         share.packetCount,

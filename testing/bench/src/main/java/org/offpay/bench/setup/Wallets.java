@@ -131,11 +131,15 @@ public final class Wallets {
     return new WalletKey(publicKeys.read(wallet, WalletKey.LENGTH));
   }
 
-  SigningKey derivePrivateKey(int wallet) {
+  private SigningKey derivePrivateKey(int wallet) {
+    return NativeCryptoProvider.INSTANCE.importP256Key(derivePrivateScalar(wallet));
+  }
+
+  SecretBytes derivePrivateScalar(int wallet) {
     byte[] scalar = Sha256.computeDigest(getExternalReference(wallet).getBytes(UTF_8));
     // Clearing the top bit keeps the scalar below the group order.
     scalar[0] &= Byte.MAX_VALUE;
-    return NativeCryptoProvider.INSTANCE.importP256Key(new SecretBytes(scalar));
+    return new SecretBytes(scalar);
   }
 
   WalletCalls createCalls(int wallet) {

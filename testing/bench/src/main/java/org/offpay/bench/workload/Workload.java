@@ -27,6 +27,7 @@ public record Workload(
     Range copies,
     @JsonProperty("copy_spread_ms") CopySpread copySpread,
     double resealedFraction,
+    double hpkeFraction,
     Range packetsPerRequest,
     int requestsPerConnection,
     double gatewayZipfExponent,
@@ -141,6 +142,7 @@ public record Workload(
     checkFraction("serial_gap_fraction", serialGapFraction);
     copies.checkBounds("copies", 1_000_000);
     checkFraction("resealed_fraction", resealedFraction);
+    checkFraction("hpke_fraction", hpkeFraction);
     packetsPerRequest.checkBounds("packets_per_request", MAX_PACKETS_PER_REQUEST);
     checkRange("requests_per_connection", requestsPerConnection, 0, Integer.MAX_VALUE);
     checkRange("gateway_zipf_exponent", gatewayZipfExponent, 0, MAX_ZIPF_EXPONENT);

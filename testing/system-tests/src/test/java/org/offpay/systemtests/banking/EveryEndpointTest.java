@@ -236,6 +236,12 @@ class EveryEndpointTest {
       case "getBalance" -> calls.getBalance(Consistency.STRONG);
       case "issueAllowance" -> calls.issueAllowance(AllowanceRequest.of(10), 1);
       case "listOwnAllowances" -> calls.listAllowances(0);
+      case "getOwnAllowance" ->
+          calls.getAllowance(
+              cluster
+                  .publicApi
+                  .execute(calls.issueAllowance(AllowanceRequest.of(10), 1))
+                  .firstSerial());
       case "getPayeeCertificate" -> calls.getPayeeCertificate();
       case "getOwnStatement" -> calls.getStatement(null, 10);
       case "getOwnStatementCsv", "getStatementCsv" ->
