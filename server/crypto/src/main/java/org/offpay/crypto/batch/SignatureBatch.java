@@ -1,23 +1,37 @@
 package org.offpay.crypto.batch;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.crypto.CryptoProvider;
 import org.offpay.protocol.crypto.ParityHint;
 
-/** Collects signatures and verifies them together. Reusable after {@link #clear}; one thread. */
+/**
+ * Collects signatures and verifies them together. The library decides each one that the batch
+ * equation does not accept. Reusable after {@link #clear}; one thread.
+ */
 public final class SignatureBatch {
-  private record Entry(byte[] publicKey, byte[] message, byte[] signature, ParityHint hint) {}
-
+  private final BatchVerifier verifier;
   private final CryptoProvider library;
-  private final List<Entry> entries = new ArrayList<>();
+  private final LongSupplier cpuClock;
+  private final int recheckInterval;
+  private final List<HintedSignature> signatures = new ArrayList<>();
   private final BitSet validIndexes = new BitSet();
+  private @Nullable BatchEquation equation;
   private int verifiedCount;
 
-  SignatureBatch(CryptoProvider library) {
+  SignatureBatch(
+      BatchVerifier verifier, CryptoProvider library, LongSupplier cpuClock, int recheckInterval) {
+    this.verifier = verifier;
     this.library = library;
+    this.cpuClock = cpuClock;
+    this.recheckInterval = recheckInterval;
   }
 
   /**
@@ -25,22 +39,35 @@ public final class SignatureBatch {
    * their index. The arrays must not change until {@link #verify} has returned.
    */
   public int add(byte[] publicKey, byte[] message, byte[] signature, ParityHint hint) {
-    entries.add(new Entry(publicKey, message, signature, hint));
-    return entries.size() - 1;
+    signatures.add(new HintedSignature(publicKey, message, signature, hint));
+    return signatures.size() - 1;
   }
 
   public int size() {
-    return entries.size();
+    return signatures.size();
   }
 
   /** Decides every signature that has been added. */
   public void verify() {
-    for (int index = 0; index < entries.size(); index++) {
-      Entry entry = entries.get(index);
-      validIndexes.set(
-          index, library.verifyP256(entry.publicKey(), entry.message(), entry.signature()));
+    verifiedCount = 0;
+    validIndexes.clear();
+    BatchVerifier.Acceleration acceleration = verifier.getAcceleration();
+    if (acceleration != null) {
+      try {
+        applyEquation(acceleration);
+        recheckSample();
+      } catch (RuntimeException e) {
+        validIndexes.clear();
+        verifier.disable(e);
+      }
     }
-    verifiedCount = entries.size();
+    verifier.recordVerdicts(validIndexes.cardinality(), size());
+    for (int index = 0; index < size(); index++) {
+      if (!validIndexes.get(index)) {
+        validIndexes.set(index, signatures.get(index).verifyWith(library));
+      }
+    }
+    verifiedCount = size();
   }
 
   /** Returns the verdict of a signature that was added before the last {@link #verify}. */
@@ -49,7 +76,43 @@ public final class SignatureBatch {
   }
 
   public void clear() {
-    entries.clear();
+    signatures.clear();
     verifiedCount = 0;
+  }
+
+  private void applyEquation(BatchVerifier.Acceleration acceleration) {
+    int[] indexes =
+        IntStream.range(0, size()).filter(index -> signatures.get(index).isBatchable()).toArray();
+    int start = 0;
+    while (indexes.length - start >= BatchEquation.MIN_SIZE) {
+      int end = Math.min(start + BatchEquation.CAPACITY, indexes.length);
+      applyEquationToChunk(acceleration, Arrays.copyOfRange(indexes, start, end));
+      start = end;
+    }
+  }
+
+  private void applyEquationToChunk(BatchVerifier.Acceleration acceleration, int[] indexes) {
+    BatchBudget budget = acceleration.budget();
+    if (budget.isExhausted()) {
+      budget.recordBypass(indexes.length);
+      return;
+    }
+    if (equation == null) {
+      equation = acceleration.equationFactory().get();
+    }
+    long startNanos = cpuClock.getAsLong();
+    BitSet accepted =
+        equation.findValidSignatures(Arrays.stream(indexes).mapToObj(signatures::get).toList());
+    budget.recordBatch(indexes.length, accepted.cardinality(), cpuClock.getAsLong() - startNanos);
+    accepted.stream().forEach(position -> validIndexes.set(indexes[position]));
+  }
+
+  private void recheckSample() {
+    int firstIndex = ThreadLocalRandom.current().nextInt(recheckInterval);
+    for (int index = firstIndex; index < size(); index += recheckInterval) {
+      if (validIndexes.get(index) && !signatures.get(index).verifyWith(library)) {
+        throw new IllegalStateException("the batch accepted a signature that the library refuses");
+      }
+    }
   }
 }

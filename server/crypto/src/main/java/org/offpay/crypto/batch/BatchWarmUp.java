@@ -1,0 +1,106 @@
+package org.offpay.crypto.batch;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.offpay.protocol.crypto.CryptoProvider;
+import org.offpay.protocol.crypto.ParityHint;
+import org.offpay.protocol.crypto.SecretBytes;
+import org.offpay.protocol.crypto.SigningKey;
+
+/**
+ * Runs the batch equation on generated signatures until the JIT compiler has made it faster than
+ * the library. Every round is also a self-test.
+ */
+final class BatchWarmUp {
+  private static final String VECTOR_MODULE = "jdk.incubator.vector";
+  private static final String OPTIMIZING_COMPILER_LEVEL = "4";
+  private static final long MAX_CPU_NANOS = Duration.ofSeconds(60).toNanos();
+  private static final int SIGNATURE_COUNT = 64;
+  private static final int REQUIRED_FAST_ROUNDS = 300;
+  private static final int FORGED_INDEX = 0;
+
+  /** By then every kernel is queued for compilation, and more rounds would delay the compiler. */
+  private static final int ROUNDS_WITHOUT_PAUSE = 16;
+
+  private static final long PAUSE_MILLIS = 100;
+
+  private final CryptoProvider library;
+  private final LongSupplier cpuClock;
+  private final List<HintedSignature> signatures = new ArrayList<>();
+
+  BatchWarmUp(CryptoProvider library, LongSupplier cpuClock, Random random) {
+    this.library = library;
+    this.cpuClock = cpuClock;
+    SigningKey key = library.importP256Key(SecretBytes.generate(random));
+    byte[] publicKey = key.getPublicKey();
+    for (int index = 0; index < SIGNATURE_COUNT; index++) {
+      byte[] message = {(byte) index};
+      byte[] signature = key.sign(message);
+      ParityHint hint = ParityHint.compute(publicKey, message, signature);
+      signatures.add(
+          new HintedSignature(
+              publicKey, index == FORGED_INDEX ? new byte[0] : message, signature, hint));
+    }
+  }
+
+  /** Returns why this JVM cannot run the vector code at speed, or null if it can. */
+  static @Nullable String findMissingRequirement() {
+    if (ModuleLayer.boot().findModule(VECTOR_MODULE).isEmpty()) {
+      return "the JVM was started without --add-modules=" + VECTOR_MODULE;
+    }
+    var hotSpot = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    if (!hotSpot.getVMOption("TieredStopAtLevel").getValue().equals(OPTIMIZING_COMPILER_LEVEL)) {
+      return "the C2 compiler is disabled";
+    }
+    return MontgomeryArithmetic.hasHardwareSupport() ? null : "the JVM has no 512-bit vectors";
+  }
+
+  /**
+   * Returns whether {@code equation} became faster than the library within the CPU time limit.
+   *
+   * @throws IllegalStateException if it gives a wrong result
+   */
+  boolean runUntilFaster(BatchEquation equation) throws InterruptedException {
+    long libraryRoundNanos = measureLibraryNanos() * SIGNATURE_COUNT;
+    long deadlineNanos = cpuClock.getAsLong() + MAX_CPU_NANOS;
+    int fastRoundCount = 0;
+    for (int round = 0; fastRoundCount < REQUIRED_FAST_ROUNDS; round++) {
+      long startNanos = cpuClock.getAsLong();
+      if (startNanos > deadlineNanos) {
+        return false;
+      }
+      BitSet accepted = equation.findValidSignatures(signatures);
+      if (accepted.get(FORGED_INDEX) || accepted.cardinality() != SIGNATURE_COUNT - 1) {
+        throw new IllegalStateException("the self-test accepted the indexes " + accepted);
+      }
+      if (cpuClock.getAsLong() - startNanos < libraryRoundNanos) {
+        fastRoundCount++;
+      } else if (round >= ROUNDS_WITHOUT_PAUSE) {
+        Thread.sleep(PAUSE_MILLIS);
+      }
+    }
+    return true;
+  }
+
+  /** Returns the median CPU time of one verification by the library. */
+  long measureLibraryNanos() {
+    long[] durations = new long[SIGNATURE_COUNT];
+    for (int index = 0; index < SIGNATURE_COUNT; index++) {
+      long startNanos = cpuClock.getAsLong();
+      if (signatures.get(index).verifyWith(library) == (index == FORGED_INDEX)) {
+        throw new IllegalStateException("the library failed the self-test at index " + index);
+      }
+      durations[index] = cpuClock.getAsLong() - startNanos;
+    }
+    Arrays.sort(durations);
+    return durations[SIGNATURE_COUNT / 2];
+  }
+}

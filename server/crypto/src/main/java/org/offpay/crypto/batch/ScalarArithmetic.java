@@ -1,0 +1,70 @@
+package org.offpay.crypto.batch;
+
+import static jdk.incubator.vector.VectorOperators.ASHR;
+import static jdk.incubator.vector.VectorOperators.L2D;
+import static jdk.incubator.vector.VectorOperators.LSHL;
+import static org.offpay.crypto.batch.Limbs.LANES;
+import static org.offpay.crypto.batch.Limbs.LIMB_BITS;
+import static org.offpay.crypto.batch.Limbs.LIMB_COUNT;
+import static org.offpay.crypto.batch.Limbs.LIMB_MASK;
+
+import java.math.BigInteger;
+import java.util.Arrays;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.LongVector;
+
+/** Arithmetic modulo the group order n. It is 1% of all multiplications, so it is not unrolled. */
+class ScalarArithmetic extends MontgomeryArithmetic {
+  private static final long[] ORDER = Limbs.broadcast(P256.ORDER);
+  private static final long NEGATED_INVERSE =
+      P256.ORDER.negate().modInverse(BigInteger.ONE.shiftLeft(LIMB_BITS)).longValueExact();
+
+  ScalarArithmetic() {
+    super(P256.ORDER);
+  }
+
+  @Override
+  void multiply(long[] out, long[] a, long[] b) {
+    long[] lows = new long[2 * LIMB_COUNT * LANES];
+    double[] highs = new double[lows.length];
+    long[] quotient = new long[LANES];
+    Arrays.fill(highs, BIAS);
+    for (int offset = 0; offset < a.length; offset += LANES) {
+      addRow(lows, highs, offset, a, offset, b);
+      LongVector.fromArray(LONGS, lows, offset)
+          .mul(NEGATED_INVERSE)
+          .and(LIMB_MASK)
+          .intoArray(quotient, 0);
+      addRow(lows, highs, offset, quotient, 0, ORDER);
+      carryColumn(lows, highs, offset);
+    }
+    for (int offset = a.length; offset < lows.length - LANES; offset += LANES) {
+      carryColumn(lows, highs, offset);
+    }
+    System.arraycopy(lows, a.length, out, 0, out.length);
+  }
+
+  /** Adds the product of one limb of {@code a} and all of {@code b} to the columns. */
+  private static void addRow(
+      long[] lows, double[] highs, int columnOffset, long[] a, int aOffset, long[] b) {
+    LongVector x = LongVector.fromArray(LONGS, a, aOffset);
+    DoubleVector xd = (DoubleVector) x.convertShape(L2D, DOUBLES, 0);
+    for (int offset = 0; offset < LIMB_COUNT * LANES; offset += LANES) {
+      LongVector y = LongVector.fromArray(LONGS, b, offset);
+      DoubleVector yd = (DoubleVector) y.convertShape(L2D, DOUBLES, 0);
+      int column = columnOffset + offset;
+      x.mul(y).add(LongVector.fromArray(LONGS, lows, column)).intoArray(lows, column);
+      xd.fma(yd, DoubleVector.fromArray(DOUBLES, highs, column)).intoArray(highs, column);
+    }
+  }
+
+  private static void carryColumn(long[] lows, double[] highs, int offset) {
+    LongVector low = LongVector.fromArray(LONGS, lows, offset);
+    LongVector high = DoubleVector.fromArray(DOUBLES, highs, offset).reinterpretAsLongs();
+    LongVector error = low.sub(high.lanewise(LSHL, HIGH_SHIFT));
+    LongVector carry =
+        error.lanewise(ASHR, LIMB_BITS).add(high.lanewise(LSHL, CARRY_SHIFT).sub(CARRY_BIAS));
+    low.and(LIMB_MASK).intoArray(lows, offset);
+    carry.add(LongVector.fromArray(LONGS, lows, offset + LANES)).intoArray(lows, offset + LANES);
+  }
+}
