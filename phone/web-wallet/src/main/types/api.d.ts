@@ -3,12 +3,14 @@
 export interface BankInfo {
   key_set: string;
   currency: { code: string; minor_unit_digits: number };
-  allowance_limits: { max_ceiling: number };
+  allowance_limits: { max_ceiling: number; max_payment_amount: number; max_escrow?: number };
+  refund_ids?: boolean;
 }
 
 export interface PayeeIdentity {
   wallet: string;
   certificate: string;
+  device?: { name: string; may_refund: boolean };
 }
 
 export interface Balance {
@@ -16,6 +18,8 @@ export interface Balance {
   lower_bound: boolean;
   request_sequence: number;
   bank_time_millis: number;
+  escrow: number;
+  may_unload?: boolean;
 }
 
 export interface IssuedAllowance {
@@ -30,4 +34,20 @@ export interface AllowancePage {
     released: boolean;
   }[];
   next_serial?: number;
+}
+
+export interface StatementEntry {
+  type: string;
+  time_millis: number;
+  amount: number;
+  reference: string;
+  refund_id?: string;
+  device_name?: string;
+  signed_payment?: string;
+}
+
+export interface StatementPage {
+  entries: StatementEntry[];
+  next_cursor: string;
+  has_more: boolean;
 }

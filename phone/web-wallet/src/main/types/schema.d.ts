@@ -1,27 +1,53 @@
-/** Version 1 of the stored records. A change needs a new schema version and a migration. */
+/** Version 2 of the stored records. A change needs a new schema version and a migration. */
 
 import type { DBSchema } from "idb";
 import type { BankKeys } from "../resources/web-wallet/protocol/bank-keys.js";
 import type { Bytes } from "../resources/web-wallet/protocol/bytes.js";
 import type * as messages from "../resources/web-wallet/protocol/messages.js";
+import type { Clock } from "../resources/web-wallet/wallet/clock.js";
 import type { Currency } from "../resources/web-wallet/wallet/money.js";
 
 export interface Settings {
   /** Present after the first contact with a gateway. It is enough to carry packets. */
-  bank: { keys: BankKeys; currency: Currency; maxCeiling: number; clockOffsetMillis: number };
+  bank: Clock & {
+    keys: BankKeys;
+    currency: Currency;
+    maxCeiling: number;
+    maxPaymentAmount: number;
+    maxEscrow?: number;
+    /** Whether the gateway has refund ids, and signed payments in statements. */
+    hasRefundIds?: boolean;
+  };
   walletKey: { privateKey: CryptoKey; publicKey: string };
+  /** The key of an enrolment, until that succeeds. */
+  enrolmentKey: Settings["walletKey"];
   /** Present after enrolment. */
   account: {
     walletId: string;
     certificate: messages.PayeeCertificate;
+    /** Present if this phone is an added device, which sells but does not pay. */
+    device?: { name: string; mayRefund: boolean };
+    /** Whether the bank has refused `walletKey`. */
+    isLockedOut?: boolean;
+    mayUnload?: boolean;
     requestSequence: number;
-    /** The body of the allowance request with `requestSequence`, until its definite answer. */
-    pendingLoad?: string;
+    /** The latest load, until the user dismisses its outcome. */
+    load?: Load;
     balance?: { amount: number; isLowerBound: boolean; readAtMillis: number };
     /** The largest unsettled total to accept from one payer. */
     payerLimit?: number;
+    currentRequestId?: string;
+    statementCursor?: string;
   };
 }
+
+/** `ceiling` is `amount` plus the remainders of the allowances in `mergedIds`. */
+export type Load = { amount: number } & (
+  | { state: "queued" }
+  | { state: "sent"; ceiling: number; requestSequence: number; mergedIds: string[] }
+  | { state: "loaded"; loadedAtMillis: number }
+  | { state: "refused"; reason: string }
+);
 
 export interface AllowanceRecord {
   allowance: messages.Allowance;
@@ -35,6 +61,7 @@ export interface RequestRecord {
   request: messages.PaymentRequest;
   privateReplyKey: Bytes;
   storedAtMillis: number;
+  isCancelled?: boolean;
 }
 
 export interface PacketRecord {
@@ -43,18 +70,43 @@ export interface PacketRecord {
   paymentId: string;
 }
 
-export interface PaymentRecord extends PacketRecord {
-  direction: "sent" | "received";
-  state: "unconfirmed" | "accepted" | "declined" | "settled" | "rejected" | "unresolved";
+export interface PaymentFacts {
+  paymentId: string;
+  direction: "sent" | "received" | "unloaded";
   payment: messages.Payment;
-  uploadDeadlineMillis: number;
-  storedAtMillis: number;
+  /** The time of the sale, by this phone's estimate of the bank's time. */
+  soldAtMillis: number;
+  /** The sum of the payment's paid refunds. */
+  refundedAmount: number;
+  /** With the next two fields, of a payment that this phone has signed or accepted. */
+  packet?: Bytes;
+  packetDigest?: string;
+  uploadDeadlineMillis?: number;
   /** Of a sent payment. */
   payee?: messages.PayeeCertificate;
   /** Of a sent payment. */
   reply?: messages.PaymentReply;
+  /** The payee's decision. */
   acknowledgedStatus?: messages.Acknowledgement["status"];
   verdict?: messages.Verdict;
+  isOnStatement?: boolean;
+  /** Of a sale that another device of the account made. */
+  deviceName?: string;
+}
+
+export interface PaymentRecord extends PaymentFacts {
+  state: "unconfirmed" | "accepted" | "declined" | "settled" | "rejected" | "unresolved";
+  /** An index lists only the records that have its key. */
+  indexKeys: { upload?: number; refundDue?: number; ownSerial?: (string | number)[] };
+}
+
+export interface RefundRecord {
+  paymentId: string;
+  refundId: string;
+  amount: number;
+  state: "queued" | "paid" | "refused";
+  /** Of a refusal. */
+  reason?: string;
 }
 
 export interface VerdictRecord {
@@ -74,15 +126,23 @@ export interface Schema extends DBSchema {
       request: [PaymentRecord["direction"], string];
       packetDigest: string;
       state: PaymentRecord["state"];
-      storedAt: number;
-      decidedAt: number;
+      soldAt: number;
+      signingKey: number;
+      upload: number;
+      refundDue: number;
+      ownSerial: [string, number];
     };
+  };
+  refunds: {
+    key: [string, string];
+    value: RefundRecord;
+    indexes: { payment: string; state: RefundRecord["state"] };
   };
   /** Carried for other phones. */
   packets: { key: string; value: PacketRecord };
   verdicts: {
     key: [messages.Verdict["subjectType"], string];
     value: VerdictRecord;
-    indexes: { storedAt: number };
+    indexes: { storedAt: number; signingKey: number };
   };
 }

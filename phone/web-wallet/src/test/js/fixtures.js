@@ -1,6 +1,6 @@
 /** The bank, payer and payee of the test vectors, with their stores in memory. */
 
-import "fake-indexeddb/auto";
+import "./browser-globals.js";
 import { createECDH, randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { decodeBankKeys } from "#web-wallet/protocol/bank-keys.js";
@@ -8,6 +8,7 @@ import { concatBytes, decodeHex, encodeBase64Url, encodeHex } from "#web-wallet/
 import { decodeValue } from "#web-wallet/protocol/codec.js";
 import { ALLOWANCE, PAYEE_CERTIFICATE } from "#web-wallet/protocol/messages.js";
 import { encodeDomain } from "#web-wallet/protocol/signatures.js";
+import { createClock } from "#web-wallet/wallet/clock.js";
 import { Store } from "#web-wallet/wallet/store.js";
 
 /** @import { Codec, SignedCodec } from "#web-wallet/protocol/codec.js" */
@@ -27,12 +28,14 @@ export const ALLOWANCE_TERMS = decodeVector(ALLOWANCE, "allowance");
 export const PAYER_KEY = await importWalletKey(5);
 export const PAYEE_KEY = await importWalletKey(6);
 
-// Node 20 has no Web Locks. The browser tests cover concurrency.
-Object.defineProperty(globalThis, "navigator", {
-  value: {
-    locks: { request: (/** @type {string} */ _, /** @type {() => unknown} */ action) => action() },
-  },
-});
+/**
+ * @template T
+ * @param {T | undefined} value
+ */
+export function requireValue(value) {
+  if (value === undefined) throw new Error("expected a value, got undefined");
+  return value;
+}
 
 /** @param {string} name */
 export function getVector(name) {
@@ -77,9 +80,14 @@ export async function signAsBank(codec, body) {
 /** Returns the store of a phone without a wallet. */
 export async function createCarrier() {
   const store = await Store.open(randomUUID(), () => {});
-  const clockOffsetMillis = NOW_MILLIS - Date.now();
   await store.commitChanges({
-    bank: { keys: KEYS, currency: EURO, maxCeiling: 10_000, clockOffsetMillis },
+    bank: {
+      keys: KEYS,
+      currency: EURO,
+      maxCeiling: 10_000,
+      maxPaymentAmount: 10_000,
+      ...createClock(NOW_MILLIS),
+    },
   });
   return store;
 }
@@ -99,12 +107,10 @@ export async function createPayer(termChanges = [{}]) {
   await store.updateSetting("account", { walletId: ALLOWANCE_TERMS.walletId });
   for (const changes of termChanges) {
     const allowance = await signAsBank(ALLOWANCE, { ...ALLOWANCE_TERMS, ...changes });
-    await store.database.add("allowances", {
-      allowance,
-      usedSerialCount: 0,
-      spentAmount: 0,
-      isSpendable: true,
-    });
+    const record = { allowance, usedSerialCount: 0, spentAmount: 0, isSpendable: true };
+    await store.commitChanges({}, (transaction) => [
+      transaction.objectStore("allowances").add(record),
+    ]);
   }
   return store;
 }

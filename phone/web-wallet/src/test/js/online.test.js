@@ -1,89 +1,210 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { openDB } from "idb";
-import { loadAllowance, removeWallet, synchronizeWallet } from "#web-wallet/wallet/online.js";
-import { requestPayment } from "#web-wallet/wallet/payee.js";
-import { payRequest } from "#web-wallet/wallet/payer.js";
-import { Store } from "#web-wallet/wallet/store.js";
-import { createPayee, createPayer, getVector, NOW_MILLIS } from "./fixtures.js";
+import { removeWallet } from "#web-wallet/wallet/enrolment.js";
+import { queueLoad } from "#web-wallet/wallet/loads.js";
+import { synchronizeWallet, unloadAllowances } from "#web-wallet/wallet/online.js";
+import { listRefunds, queueRefund } from "#web-wallet/wallet/refunds.js";
+import { listPackets } from "#web-wallet/wallet/relay.js";
+import { SyncScheduler } from "#web-wallet/wallet/sync-scheduler.js";
+import { HOUR_MILLIS, OPENING_BALANCE } from "./fake-ledger.js";
+import {
+  computeTotals,
+  forgetSpending,
+  getSpendableAmount,
+  loadMoney,
+  RELIABLE_NETWORK,
+  runSale,
+  Simulation,
+} from "./simulation.js";
 
-const ISSUED_ALLOWANCE = { signed_allowance: getVector("allowance") };
-
-/**
- * Replaces `fetch`, and returns the sequence of each allowance request that it receives.
- * @param {import("node:test").TestContext} context
- * @param {{ loadResponses?: Response[], allowances?: unknown[], keySet?: string }} answers
- */
-function mockGateway(
-  context,
-  { loadResponses = [], allowances = [], keySet = getVector("key_set") },
-) {
-  /** @type {number[]} */
-  const sequences = [];
-  /** @type {(target: string, options: { method?: string, headers: { Authorization: string } }) => Promise<unknown>} */
-  const answerRequest = async (target, { method, headers }) => {
-    if (method === "POST") {
-      const token = Buffer.from(headers.Authorization.replace("Offpay ", ""), "base64url");
-      sequences.push(Number(token.readBigInt64BE(82)));
-      return loadResponses.shift();
-    }
-    if (target.includes("/allowances")) return Response.json({ allowances });
-    if (target.includes("/balance"))
-      return Response.json({ request_sequence: 6, bank_time_millis: NOW_MILLIS });
-    const currency = { code: "EUR", minor_unit_digits: 2 };
-    return Response.json({ key_set: keySet, currency, allowance_limits: { max_ceiling: 10_000 } });
-  };
-  context.mock.method(globalThis, "fetch", answerRequest);
-  return sequences;
+/** Returns a seller, and a payer who has loaded 1000. */
+async function startMarket() {
+  const simulation = await Simulation.start();
+  const [payer, payee] = [await simulation.enrolPhone(), await simulation.enrolPhone()];
+  await loadMoney(payer, 1000);
+  return { simulation, payer, payee };
 }
 
-test("loadAllowance_indefiniteAnswers_repeatsOneSequence", async (context) => {
+test("synchronizeWallet_indefiniteAnswersToALoad_issuesOneAllowance", async () => {
+  const simulation = await Simulation.start();
+  const payer = await simulation.enrolPhone();
+  /** @type {[Response, RegExp][]} */
   const failures = [
-    new Response("<html>A proxy's page</html>", { status: 408 }),
-    Response.json({ code: "overloaded" }, { status: 429 }),
-    Response.json({ code: "unavailable" }, { status: 503 }),
+    [new Response("<html>A proxy's page</html>", { status: 408 }), /cannot be reached/],
+    [new Response("<html>Sign in</html>"), /sign in/],
+    [Response.json({ code: "overloaded" }, { status: 429 }), /busy/],
+    [Response.json({ code: "unavailable" }, { status: 503 }), /unavailable/],
   ];
-  const sequences = mockGateway(context, {
-    loadResponses: [...failures, Response.json(ISSUED_ALLOWANCE)],
-  });
-  const payer = await createPayer([]);
 
-  for (const message of [/cannot be reached/, /busy/, /unavailable/]) {
-    await assert.rejects(loadAllowance(payer, 10_000), message);
+  for (const [failure, message] of failures) {
+    simulation.network = (_, { method }, forward) =>
+      forward().then((response) => (method === "POST" ? failure : response));
+    await assert.rejects(loadMoney(payer, 10_000), message);
   }
-  await loadAllowance(payer, 10_000);
+  simulation.network = RELIABLE_NETWORK;
+  await loadMoney(payer, 10_000);
 
-  assert.deepEqual(sequences, [7, 7, 7, 7]);
-  assert.equal(await payer.database.count("allowances"), 1);
+  assert.equal((await simulation.getBankAccount(payer)).escrows.length, 1);
+  assert.equal(await getSpendableAmount(payer), 10_000);
 });
 
-test("synchronizeWallet_bankHasSeenMorePayments_stopsSpending", async (context) => {
-  mockGateway(context, {
-    allowances: [{ allowance: ISSUED_ALLOWANCE, spent: 5, decided_count: 1 }],
+test("synchronizeWallet_loginPageInPlaceOfVerdicts_keepsThePackets", async () => {
+  const { simulation, payer, payee } = await startMarket();
+  await runSale(payer, payee, 100);
+  simulation.network = async (target, _, forward) =>
+    target === "/v1/packets" ? new Response("<html>Sign in</html>") : forward();
+  await assert.rejects(synchronizeWallet(payee), /sign in/);
+  assert.equal((await listPackets(payee)).length, 1);
+});
+
+for (const byteLimit of [50_000, 15_000]) {
+  test(`synchronizeWallet_connectionsCutAfter${byteLimit}Bytes_settles200Sales`, async (context) => {
+    const { simulation, payer, payee } = await startMarket();
+    for (let index = 0; index < 200; index++) await runSale(payer, payee, 5);
+    let byteCount = 0;
+    simulation.network = async (_, { body }, forward) => {
+      byteCount += (await new Response(body).blob()).size;
+      if (byteCount > byteLimit) throw new TypeError("connection reset");
+      const response = await forward();
+      byteCount += (await response.clone().blob()).size;
+      if (byteCount > byteLimit) throw new TypeError("connection reset");
+      return response;
+    };
+
+    let attemptCount = 0;
+    for (let isComplete = false; !isComplete; attemptCount++) {
+      let hasProgressed = false;
+      byteCount = 0;
+      isComplete = await synchronizeWallet(payee, () => (hasProgressed = true)).then(
+        () => true,
+        () => false,
+      );
+      assert.ok(isComplete || hasProgressed, `attempt ${attemptCount} made no progress`);
+    }
+
+    context.diagnostic(`${attemptCount} attempts`);
+    assert.equal((await computeTotals(payee, "received")).settled, 1000);
   });
-  const payer = await createPayer();
+}
+
+test("synchronizeWallet_bankHasSeenMorePayments_stopsSpending", async () => {
+  const { payer, payee } = await startMarket();
+  await runSale(payer, payee, 5);
+  await synchronizeWallet(payee);
+  await forgetSpending(payer);
   await synchronizeWallet(payer);
-  await assert.rejects(
-    payRequest(payer, await requestPayment(await createPayee(), 1)),
-    /Load money/,
-  );
+  await assert.rejects(runSale(payer, payee, 1), /Load money/);
 });
 
-test("synchronizeWallet_anotherRootKey_throws", async (context) => {
-  mockGateway(context, { keySet: `01${"07".repeat(32)}00000000` });
-  await assert.rejects(synchronizeWallet(await createPayer()), /another bank/);
+test("synchronizeWallet_anotherRootKey_throws", async () => {
+  const { simulation, payer } = await startMarket();
+  simulation.network = async () => Response.json({ key_set: `01${"07".repeat(32)}00000000` });
+  await assert.rejects(synchronizeWallet(payer), /another bank/);
 });
 
-test("removeWallet_pendingPayment_throws", async () => {
-  const payer = await createPayer();
-  await payRequest(payer, await requestPayment(await createPayee(), 1));
+test("synchronizeWallet_statementReadAgainInReverse_changesNothing", async () => {
+  const { simulation, payer, payee } = await startMarket();
+  await queueRefund(payee, (await runSale(payer, payee, 300)).paymentId, 100);
+  await synchronizeWallet(payee);
+  await synchronizeWallet(payee);
+  const expected = await payee.database.getAll("payments");
+  await payee.updateSetting("account", { statementCursor: undefined });
+  simulation.network = async (_target, _options, forward) => {
+    const answer = await (await forward()).json();
+    return Response.json({ ...answer, entries: answer.entries?.toReversed() });
+  };
+
+  await synchronizeWallet(payee);
+
+  assert.equal(expected[0]?.refundedAmount, 100);
+  assert.deepEqual(await payee.database.getAll("payments"), expected);
+});
+
+test("synchronizeWallet_dueRefundIsRefused_repeatsItUnderANewId", async () => {
+  const { simulation, payer, payee } = await startMarket();
+  await payee.updateSetting("account", { payerLimit: 1 });
+  const { paymentId } = await runSale(payer, payee, 300);
+  await synchronizeWallet(payer);
+  const account = await simulation.getBankAccount(payee);
+  const states = [];
+  for (const balance of [299, 300]) {
+    account.balance = balance;
+    await synchronizeWallet(payee);
+    states.push(...(await listRefunds(payee, paymentId)).map((refund) => refund.state));
+  }
+  assert.deepEqual([states, account.balance], [["refused", "paid"], 0]);
+});
+
+test("queueRefund_moreThanIsLeftAfterQueuedRefunds_throws", async () => {
+  const { payer, payee } = await startMarket();
+  const { paymentId } = await runSale(payer, payee, 300);
+  await queueRefund(payee, paymentId, 200);
+  await assert.rejects(queueRefund(payee, paymentId, 101), /at most €1.00/);
+});
+
+for (const constraint of ["balance", "escrowCap"]) {
+  test(`queueLoad_${constraint}BelowTheMergedCeiling_unloadsFirst`, async () => {
+    const { simulation, payer, payee } = await startMarket();
+    if (constraint === "balance") (await simulation.getBankAccount(payer)).balance = 300;
+    else simulation.gateway.maxEscrow = 1300;
+    await loadMoney(payer, 300);
+    assert.equal((await runSale(payer, payee, 1300)).result, "paid");
+  });
+}
+
+test("queueLoad_refused_keepsTheLoadedMoney", async () => {
+  const { simulation, payer } = await startMarket();
+  (await simulation.getBankAccount(payer)).balance = 299;
+  await queueLoad(payer, 300);
+  await synchronizeWallet(payer);
+  assert.equal((await payer.requireSetting("account")).load?.state, "refused");
+  assert.equal(await getSpendableAmount(payer), 1000);
+});
+
+test("unloadAllowances_expiredMoney_returnsIt", async () => {
+  const { simulation, payer } = await startMarket();
+  simulation.ledger.advanceTime(25 * HOUR_MILLIS);
+  await unloadAllowances(payer);
+  await synchronizeWallet(payer);
+  assert.equal((await simulation.getBankAccount(payer)).balance, OPENING_BALANCE);
+});
+
+test("unloadAllowances_restoredDatabase_throwsEvenAfterItCatchesUp", async () => {
+  const { payer, payee } = await startMarket();
+  await runSale(payer, payee, 300);
+  await forgetSpending(payer);
+  await assert.rejects(unloadAllowances(payer), /no money that it can unload/);
+  await runSale(payer, payee, 1);
+  await assert.rejects(unloadAllowances(payer), /no money that it can unload/);
+});
+
+test("removeWallet_pendingPaymentOrRefund_throws", async () => {
+  const { payer, payee } = await startMarket();
+  const { paymentId } = await runSale(payer, payee, 1);
+  await synchronizeWallet(payee);
+  await queueRefund(payee, paymentId, 1);
   await assert.rejects(removeWallet(payer), /still pending/);
+  await assert.rejects(removeWallet(payee), /refunds are not paid/);
 });
 
-test("open_laterSchemaVersion_namesTheCause", async () => {
-  (await openDB("later", 2)).close();
-  await assert.rejects(
-    Store.open("later", () => {}),
-    /later version/,
-  );
+test("requestSync_duringRetryAfter_sendsNothing", async (context) => {
+  const { simulation, payer } = await startMarket();
+  context.mock.method(globalThis, "setTimeout", () => 0);
+  simulation.network = async () =>
+    Response.json({ code: "overloaded" }, { status: 429, headers: { "Retry-After": "3600" } });
+  /** @type {SyncScheduler} */
+  const failed = await new Promise((resolve) => {
+    const scheduler = new SyncScheduler(
+      payer,
+      () => true,
+      () => {
+        if (scheduler.lastError) resolve(scheduler);
+      },
+    );
+    scheduler.requestSync();
+  });
+
+  failed.requestSync();
+
+  assert.equal(failed.getStatus(), "outdated");
 });

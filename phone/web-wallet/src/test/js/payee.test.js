@@ -10,8 +10,9 @@ import {
 } from "#web-wallet/protocol/messages.js";
 import { openReply, sealReply } from "#web-wallet/protocol/sealing.js";
 import { signMessage } from "#web-wallet/protocol/signatures.js";
-import { acceptPayment, requestPayment } from "#web-wallet/wallet/payee.js";
-import { EMPTY_BUNDLE, importBundle } from "#web-wallet/wallet/relay.js";
+import { acceptPayment } from "#web-wallet/wallet/payee.js";
+import { requestPayment } from "#web-wallet/wallet/requests.js";
+import { EMPTY_BUNDLE, importBundle, listPackets } from "#web-wallet/wallet/relay.js";
 import {
   createPayee,
   createSecret,
@@ -64,7 +65,12 @@ async function createReply(request, changes = {}) {
  */
 async function runSale(payee, changes = {}) {
   const reply = await createReply(await requestPayment(payee, AMOUNT), changes);
-  return (await acceptPayment(payee, reply)).status;
+  return (await acceptPayment(payee, reply)).acknowledgement.status;
+}
+
+/** @param {import("#web-wallet/wallet/store.js").Store} store */
+async function listStates({ database }) {
+  return (await database.getAllFromIndex("payments", "state")).map((record) => record.state);
 }
 
 const expiringSigningKey = await signAsBank(KEY_CERTIFICATE, {
@@ -135,22 +141,28 @@ for (const [status, cases] of Object.entries(CASES_BY_STATUS)) {
     test(`acceptPayment_${condition}_${status}`, async () => {
       const payee = await createPayee();
       assert.equal(await runSale(payee, changes), status);
-      assert.equal(await payee.database.count("payments"), status === "accepted" ? 1 : 0);
+      const isOwnSale = condition !== "otherPayee" && condition !== "otherRequest";
+      assert.deepEqual(
+        await listStates(payee),
+        isOwnSale ? [status === "accepted" ? "accepted" : "declined"] : [],
+      );
+      assert.equal((await listPackets(payee)).length, status === "accepted" ? 1 : 0);
     });
   }
 }
 
-test("acceptPayment_secondReplyToOneRequest_storesNothing", async () => {
+test("acceptPayment_secondReplyToOneRequest_isStoredAsDeclined", async () => {
   const payee = await createPayee();
   const request = await requestPayment(payee, AMOUNT);
   const statuses = [];
   for (const serial of [400, 400, 401]) {
     statuses.push(
-      (await acceptPayment(payee, await createReply(request, { payment: { serial } }))).status,
+      (await acceptPayment(payee, await createReply(request, { payment: { serial } })))
+        .acknowledgement.status,
     );
   }
   assert.deepEqual(statuses, ["accepted", "already_accepted", "request_already_paid"]);
-  assert.equal(await payee.database.count("payments"), 1);
+  assert.deepEqual(await listStates(payee), ["accepted", "declined"]);
 });
 
 test("acceptPayment_expiringKeyWithAnotherCertificate_isInvalid", async () => {

@@ -2,9 +2,10 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import fc from "fast-check";
 import { sumPayments } from "#web-wallet/wallet/money.js";
-import { PAYMENT_REQUEST } from "#web-wallet/protocol/messages.js";
+import { ACKNOWLEDGEMENT, PAYMENT, PAYMENT_REQUEST } from "#web-wallet/protocol/messages.js";
 import { signMessage } from "#web-wallet/protocol/signatures.js";
-import { acceptPayment, requestPayment } from "#web-wallet/wallet/payee.js";
+import { acceptPayment } from "#web-wallet/wallet/payee.js";
+import { requestPayment } from "#web-wallet/wallet/requests.js";
 import { confirmPayment, payRequest } from "#web-wallet/wallet/payer.js";
 import { WalletError } from "#web-wallet/wallet/wallet-error.js";
 import {
@@ -40,7 +41,7 @@ test("payRequest_anyRequestsWithRepeats_paysOnceWithinTheAllowance", async () =>
       const record = await payRequest(payer, request);
       assert.deepEqual(await payRequest(payer, request), record);
       assert.ok(record.reply);
-      assert.equal((await acceptPayment(payee, record.reply)).status, "accepted");
+      assert.equal((await acceptPayment(payee, record.reply)).acknowledgement.status, "accepted");
       assert.deepEqual(
         (await payee.database.get("payments", record.paymentId))?.packet,
         record.packet,
@@ -99,18 +100,24 @@ test("payRequest_failingWrite_storesNothing", async (context) => {
   assert.equal((await payRequest(payer, request)).payment.serial, ALLOWANCE_TERMS.firstSerial);
 });
 
-test("confirmPayment_declinedThenResent_endsAccepted", async () => {
+test("confirmPayment_declineOrLaterAcceptance_isRecorded", async () => {
   const [payer, payee] = [await createPayer(), await createPayee()];
   await payee.updateSetting("account", { payerLimit: 1 });
   const request = await requestPayment(payee, 100);
-  const { reply } = await payRequest(payer, request);
+  const { reply, payment } = await payRequest(payer, request);
   assert.ok(reply);
-  const refusal = await acceptPayment(payee, reply);
+  const { acknowledgement: refusal } = await acceptPayment(payee, reply);
 
   await assert.rejects(confirmPayment(payer, { ...refusal, status: "accepted" }), /did not sign/);
   assert.equal((await confirmPayment(payer, refusal)).state, "declined");
-  assert.equal((await payRequest(payer, request)).state, "unconfirmed");
-  await payee.updateSetting("account", { payerLimit: undefined });
-  assert.equal((await confirmPayment(payer, await acceptPayment(payee, reply))).state, "accepted");
+  await assert.rejects(payRequest(payer, request), /has declined/);
+  // Release 0.4.0 could accept a payment that it had declined.
+  const acceptance = await signMessage(
+    { ...PAYEE_KEY, bankId: KEYS.bankId },
+    ACKNOWLEDGEMENT,
+    { ...refusal, status: "accepted" },
+    PAYMENT.body.encode(payment),
+  );
+  assert.equal((await confirmPayment(payer, acceptance)).state, "accepted");
   assert.equal((await confirmPayment(payer, refusal)).state, "accepted");
 });

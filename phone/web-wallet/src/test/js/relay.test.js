@@ -4,7 +4,9 @@ import { concatBytes, generateBytes } from "#web-wallet/protocol/bytes.js";
 import { RELAY_BUNDLE, VERDICT } from "#web-wallet/protocol/messages.js";
 import { computeDigest } from "#web-wallet/protocol/signatures.js";
 import { createQrBundles } from "#web-wallet/wallet/bundles.js";
-import { acceptPayment, requestPayment } from "#web-wallet/wallet/payee.js";
+import { createClock } from "#web-wallet/wallet/clock.js";
+import { acceptPayment } from "#web-wallet/wallet/payee.js";
+import { requestPayment } from "#web-wallet/wallet/requests.js";
 import { payRequest } from "#web-wallet/wallet/payer.js";
 import {
   EMPTY_BUNDLE,
@@ -20,6 +22,7 @@ import {
   decodeVector,
   getVectorBytes,
   KEYS,
+  NOW_MILLIS,
   signAsBank,
 } from "./fixtures.js";
 
@@ -63,6 +66,17 @@ test("importBundle_receipt_deletesThePacketAndRefusesItsCopies", async () => {
   });
   assert.deepEqual(await listPackets(carrier), []);
   assert.deepEqual(await listVerdicts(carrier), [receipt]);
+});
+
+test("importBundle_fastClock_carriesPacketsUntilTheStoreIsFull", async () => {
+  const carrier = await createCarrier();
+  await carrier.updateSetting("bank", createClock(2 * NOW_MILLIS));
+  await importItems(carrier, { packets: [packet] });
+  assert.deepEqual(await listPackets(carrier), [packet]);
+
+  const packets = Array.from({ length: MAX_CARRIED_COUNT }, createDamagedCopy);
+  assert.equal((await importItems(carrier, { packets })).packetCount, MAX_CARRIED_COUNT);
+  assert.equal((await listPackets(carrier)).length, MAX_CARRIED_COUNT);
 });
 
 test("importBundle_fullStore_refusesPacketsAndEvictsVerdicts", async () => {

@@ -1,5 +1,5 @@
 /**
- * Opens databases that schema version 1 wrote. Never change their files: a new version adds a
+ * Opens databases that each schema version wrote. Never change their files: a new version adds a
  * migration, and its own files from `formatDump` of the stores of `writeSampleStores`.
  */
 
@@ -7,10 +7,13 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { mock, test } from "node:test";
 import { VERDICT } from "#web-wallet/protocol/messages.js";
-import { acceptPayment, findOpenRequest, requestPayment } from "#web-wallet/wallet/payee.js";
+import { SCHEMA_VERSION } from "#web-wallet/wallet/migrations.js";
+import { acceptPayment } from "#web-wallet/wallet/payee.js";
 import { confirmPayment, payRequest } from "#web-wallet/wallet/payer.js";
-import { listRecentPayments, listSettledPayments } from "#web-wallet/wallet/payments.js";
+import { listPaymentsSince, listRecentPayments } from "#web-wallet/wallet/payments.js";
+import { queueRefund } from "#web-wallet/wallet/refunds.js";
 import { EMPTY_BUNDLE, importBundle, listPackets, listVerdicts } from "#web-wallet/wallet/relay.js";
+import { findOpenRequest, requestPayment } from "#web-wallet/wallet/requests.js";
 import { Store } from "#web-wallet/wallet/store.js";
 import { dumpDatabase, formatDump, parseDump, restoreDatabase } from "./database-dump.js";
 import {
@@ -26,18 +29,30 @@ import {
 
 /** @typedef {"payer" | "payee"} Role */
 
+/** @type {import("../../main/types/schema.js").Load} */
+const SENT_LOAD = { state: "sent", amount: 500, ceiling: 500, requestSequence: 2, mergedIds: [] };
+
 let clockMillis = NOW_MILLIS + 60_000;
 mock.method(Date, "now", () => clockMillis++);
 
-/** @param {Role} role */
-function readFixture(role) {
-  const text = readFileSync(new URL(`../resources/${role}-v1.json`, import.meta.url), "utf8");
+/**
+ * @param {Role} role
+ * @param {number} version
+ */
+function readFixture(role, version) {
+  const text = readFileSync(
+    new URL(`../resources/${role}-v${version}.json`, import.meta.url),
+    "utf8",
+  );
   return parseDump(text, (role === "payer" ? PAYER_KEY : PAYEE_KEY).privateKey);
 }
 
-/** @param {Role} role */
-async function openFixture(role) {
-  return Store.open(await restoreDatabase(readFixture(role)), () => {});
+/**
+ * @param {Role} role
+ * @param {number} version
+ */
+async function openFixture(role, version) {
+  return Store.open(await restoreDatabase(readFixture(role, version)), () => {});
 }
 
 /** Writes a settled, an accepted and an unconfirmed payment, a carried packet and every setting. */
@@ -48,7 +63,7 @@ async function writeSampleStores() {
   const settled = await payAmount(100);
   for (const { reply } of [settled, await payAmount(200)]) {
     assert.ok(reply);
-    await confirmPayment(payer, await acceptPayment(payee, reply));
+    await confirmPayment(payer, (await acceptPayment(payee, reply)).acknowledgement);
   }
   await payAmount(300);
   const receipt = await signAsBank(VERDICT, {
@@ -65,10 +80,11 @@ async function writeSampleStores() {
   });
   await payer.updateSetting("account", {
     requestSequence: 2,
-    pendingLoad: '{"ceiling":500}',
+    load: SENT_LOAD,
     balance: { amount: 700, isLowerBound: false, readAtMillis: NOW_MILLIS },
   });
   await payee.updateSetting("account", { payerLimit: 500 });
+  await queueRefund(payee, settled.paymentId, 50);
   return { payer, payee };
 }
 
@@ -84,45 +100,64 @@ function describeFormat(dump) {
   );
 }
 
-test("open_version1_readsPaymentsPacketsAndVerdicts", async () => {
-  const payee = await openFixture("payee");
-  const [accepted, settled] = await listRecentPayments(payee, 10);
+for (let version = 1; version <= SCHEMA_VERSION; version++) {
+  test(`open_version${version}_readsPaymentsPacketsAndVerdicts`, async () => {
+    const payee = await openFixture("payee", version);
+    const [accepted, settled] = await listRecentPayments(payee, 10);
 
-  assert.deepEqual([accepted?.state, accepted?.payment.amount], ["accepted", 200]);
-  assert.deepEqual([settled?.state, settled?.payment.amount], ["settled", 100]);
-  assert.deepEqual(await listSettledPayments(payee, NOW_MILLIS), [settled]);
-  assert.deepEqual(await listPackets(payee), [accepted?.packet, getVectorBytes("packet")]);
-  const bundle = { ...EMPTY_BUNDLE, verdicts: await listVerdicts(payee) };
-  assert.equal((await importBundle(await openFixture("payer"), bundle)).settledCount, 1);
-});
+    assert.deepEqual([accepted?.state, accepted?.payment.amount], ["accepted", 200]);
+    assert.deepEqual([settled?.state, settled?.payment.amount], ["settled", 100]);
+    assert.deepEqual(await listPaymentsSince(payee, NOW_MILLIS), [settled, accepted]);
+    assert.deepEqual(await listPackets(payee), [accepted?.packet, getVectorBytes("packet")]);
+    const bundle = { ...EMPTY_BUNDLE, verdicts: await listVerdicts(payee) };
+    assert.equal((await importBundle(await openFixture("payer", version), bundle)).settledCount, 1);
+  });
 
-test("open_version1_finishesInterruptedSale", async () => {
-  const [payer, payee] = [await openFixture("payer"), await openFixture("payee")];
-  const request = await findOpenRequest(payee, 0);
-  assert.ok(request);
+  test(`open_version${version}_finishesInterruptedSale`, async () => {
+    const [payer, payee] = [
+      await openFixture("payer", version),
+      await openFixture("payee", version),
+    ];
+    const request = (await findOpenRequest(payee))?.request;
+    assert.ok(request);
 
-  const { reply, payment } = await payRequest(payer, request);
+    const { reply, payment } = await payRequest(payer, request);
 
-  assert.ok(reply);
-  assert.deepEqual([payment.amount, payment.serial], [300, ALLOWANCE_TERMS.firstSerial + 2]);
-  assert.equal((await confirmPayment(payer, await acceptPayment(payee, reply))).state, "accepted");
-});
+    assert.ok(reply);
+    assert.deepEqual([payment.amount, payment.serial], [300, ALLOWANCE_TERMS.firstSerial + 2]);
+    assert.equal(
+      (await confirmPayment(payer, (await acceptPayment(payee, reply)).acknowledgement)).state,
+      "accepted",
+    );
+  });
 
-test("open_version1_keepsUsedSerialsAndPayerLimit", async () => {
-  const [payer, payee] = [await openFixture("payer"), await openFixture("payee")];
+  test(`open_version${version}_keepsUsedSerialsAndPayerLimit`, async () => {
+    const [payer, payee] = [
+      await openFixture("payer", version),
+      await openFixture("payee", version),
+    ];
 
-  const { reply, payment } = await payRequest(payer, await requestPayment(payee, 301));
+    const { reply, payment } = await payRequest(payer, await requestPayment(payee, 301));
 
-  assert.ok(reply);
-  assert.equal(payment.serial, ALLOWANCE_TERMS.firstSerial + 3);
-  assert.equal((await payer.database.get("allowances", payment.allowanceId))?.spentAmount, 901);
-  assert.equal((await acceptPayment(payee, reply)).status, "payer_limit_exceeded");
-});
+    assert.ok(reply);
+    assert.equal(payment.serial, ALLOWANCE_TERMS.firstSerial + 3);
+    assert.equal((await payer.database.get("allowances", payment.allowanceId))?.spentAmount, 901);
+    assert.equal(
+      (await acceptPayment(payee, reply)).acknowledgement.status,
+      "payer_limit_exceeded",
+    );
+  });
+
+  test(`open_version${version}_keepsUnansweredLoad`, async () => {
+    const payer = await openFixture("payer", version);
+    assert.deepEqual((await payer.requireSetting("account")).load, SENT_LOAD);
+  });
+}
 
 test("commitChanges_sampleRecords_matchFormatOfLatestFixture", async () => {
   const stores = await writeSampleStores();
   for (const role of /** @type {Role[]} */ (["payer", "payee"])) {
-    const dump = await dumpDatabase(stores[role].database.name);
-    assert.deepEqual(describeFormat(dump), describeFormat(readFixture(role)));
+    const dump = await dumpDatabase(stores[role].name);
+    assert.deepEqual(describeFormat(dump), describeFormat(readFixture(role, SCHEMA_VERSION)));
   }
 });

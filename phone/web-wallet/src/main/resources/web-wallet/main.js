@@ -8,6 +8,8 @@ import { Store } from "./wallet/store.js";
 import { WalletError } from "./wallet/wallet-error.js";
 
 const DATABASE_NAME = "offpay-wallet";
+/** Screens depend on the time: money expires, and results and figures grow old. */
+const RENDER_INTERVAL_MILLIS = 15_000;
 
 startApp().catch((error) => render(renderError(error), document.body));
 
@@ -27,14 +29,16 @@ async function startApp() {
   };
   for (const type of ["online", "offline", "visibilitychange"]) addEventListener(type, resumeApp);
   addEventListener("hashchange", () => openEnrolmentLink(app));
+  setInterval(() => app.requestRender(), RENDER_INTERVAL_MILLIS);
   openEnrolmentLink(app);
   resumeApp();
 }
 
 /** @param {App} app */
 function openEnrolmentLink(app) {
-  const code = parseEnrolmentLink(location.href);
-  if (!code) return;
+  // Only enrolment links have a fragment, so any other is a damaged one.
+  if (!location.href.includes("#")) return;
+  const code = parseEnrolmentLink(location.href) ?? "";
   // The code is a secret, so it leaves the address bar.
   history.replaceState(null, "", location.pathname);
   app.openRoute({ screen: "enrolment", code });

@@ -187,6 +187,7 @@ export const ACKNOWLEDGEMENT = defineSigned(
       "expired",
       "double_spend",
       "payer_limit_exceeded",
+      "request_cancelled",
     ]),
   }),
 );

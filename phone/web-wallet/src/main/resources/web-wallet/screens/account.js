@@ -2,98 +2,126 @@
 
 import { html, nothing } from "lit-html";
 import { renderAmountForm } from "../ui/amount-form.js";
-import { formatCount, formatTime, renderButton } from "../ui/widgets.js";
-import { getUnspentAmount, isUsable } from "../wallet/allowances.js";
-import { formatAmount } from "../wallet/money.js";
-import { loadAllowance, removeWallet } from "../wallet/online.js";
+import { formatCount, formatTime } from "../ui/text.js";
+import { renderButton, renderNotice } from "../ui/widgets.js";
+import {
+  countFreeSerials,
+  getUnspentAmount,
+  isUsable,
+  sumUnspentAmounts,
+} from "../wallet/allowances.js";
+import { removeWallet } from "../wallet/enrolment.js";
+import { formatAmount, sumPayments } from "../wallet/money.js";
+import { unloadAllowances } from "../wallet/online.js";
+import { canUnload, listPendingUnloads } from "../wallet/unloading.js";
+import { describeUnspentMoney, formatBalance, listUnspentAllowances } from "./funds.js";
 
 /** @import { AllowanceRecord } from "../../../types/schema.js" */
 /** @import { App } from "../ui/app.js" */
 /** @import { Context } from "../wallet/store.js" */
+/** @import { Route } from "./routes.js" */
 
 const REMOVAL_QUESTION =
-  "Remove this wallet from the phone? You will need a new enrolment link, and loaded money stays locked until it returns to your bank balance.";
-
-/** @param {Context} context */
-export function formatBalance({ account: { balance }, bank }) {
-  if (!balance) return "not known yet";
-  return (balance.isLowerBound ? "at least " : "") + formatAmount(bank.currency, balance.amount);
-}
+  "Remove this wallet and its history from the phone? You will need a new enrolment link, and loaded money stays locked until it returns to your bank balance.";
+const STORAGE_WARNING =
+  "The browser may erase this wallet when the phone is full. Add it to the home screen.";
 
 /** @param {App} app */
 export async function renderAccount(app) {
   const context = await app.store.readContext();
-  const { balance, payerLimit, walletId } = context.account;
-  const allowances = await app.store.database.getAll("allowances");
-  const limit = payerLimit ? formatAmount(context.bank.currency, payerLimit) : "none";
-  const confirmRemoval = async () => {
-    if (!confirm(REMOVAL_QUESTION)) return;
-    await removeWallet(app.store);
-    app.openHome();
-  };
+  const { currency } = context.bank;
+  const { balance, device, payerLimit, walletId } = context.account;
+  const allowances = await listUnspentAllowances(app.store);
+  const unloadableAmount = await getUnloadableAmount(app, context);
+  const limit = payerLimit ? formatAmount(currency, payerLimit) : "none";
+  const confirmRemoval = async () =>
+    confirm(REMOVAL_QUESTION) ? removeWallet(app.store).then(() => null) : undefined;
   const content = html`
-    ${
-      app.installation.isStoragePersistent
-        ? nothing
-        : html`<p class="notice warning">
-            The browser may erase this wallet when the phone is full. Add it to the home screen.
-          </p>`
-    }
+    ${await renderUnloadNotice(app, context)}
     <section class="card" aria-label="Bank balance">
       <h2>Bank balance</h2>
       <p class="count">${formatBalance(context)}</p>
       <p class="hint">
         ${balance && html`As of ${formatTime(balance.readAtMillis)}<br />`} Wallet ${walletId}
+        ${device && html`<br />This phone is <bdi>${device.name}</bdi>. It may sell${device.mayRefund ? " and refund" : ", but not refund"}.`}
       </p>
     </section>
-    ${allowances.filter((record) => getUnspentAmount(record) > 0).map((record) => renderAllowance(context, record))}
+    ${allowances.map((record) => renderAllowance(context, record))}
+    ${unloadableAmount > 0 ? renderButton("Unload", () => app.openRoute({ screen: "unload" }), "secondary") : nothing}
     ${renderButton(`Limit per customer: ${limit}`, () => app.openRoute({ screen: "payerLimit" }), "secondary")}
+    ${app.installation.isStoragePersistent ? nothing : renderNotice("warning", STORAGE_WARNING)}
     ${renderButton("Remove wallet from this phone", () => app.runAction(confirmRemoval), "link")}
   `;
   return { title: "Wallet", content };
 }
 
 /**
+ * @param {App} app
  * @param {Context} context
- * @param {AllowanceRecord} record
  */
-function renderAllowance({ bank, nowMillis }, record) {
-  const { ceiling, serialCount, expiresAtMillis, uploadDeadlineMillis } = record.allowance;
-  const usage = isUsable(record, bank, nowMillis)
-    ? `Up to ${formatCount(serialCount - record.usedSerialCount, "more payment")} until ${formatTime(expiresAtMillis)}.`
-    : "This phone cannot spend it.";
-  return html`<section class="card">
-    <h2>Loaded ${formatAmount(bank.currency, ceiling)}</h2>
-    <p class="count">${formatAmount(bank.currency, getUnspentAmount(record))} left</p>
-    <p class="hint">${usage} Unspent money returns on ${formatTime(uploadDeadlineMillis)}.</p>
-  </section>`;
+export async function renderUnloadNotice(app, { bank }) {
+  const amount = sumPayments(await listPendingUnloads(app.store));
+  const text = `${formatAmount(bank.currency, amount)} is on its way to your bank balance.`;
+  return amount > 0 ? renderNotice("pending", text) : nothing;
 }
 
 /** @param {App} app */
-export async function renderLoad(app) {
-  const form = await renderAmountForm(app, "Load onto this phone", async (amount) => {
-    await loadAllowance(app.store, amount).finally(() => app.sync.requestSync());
-    app.openHome();
-  });
-  const balance = formatBalance(await app.store.readContext());
-  const content = html`<p class="hint">
-      Your bank balance is ${balance}. Loaded money cannot be unloaded; what you do not spend
-      returns after it expires.
-    </p>
-    ${form}`;
-  return { title: "Load money", content };
+export async function renderUnload(app) {
+  const context = await app.store.readContext();
+  const unloadableAmount = await getUnloadableAmount(app, context);
+  if (unloadableAmount === 0) return renderAccount(app);
+  const amount = formatAmount(context.bank.currency, unloadableAmount);
+  /** @returns {Promise<Route>} */
+  const submitUnload = async () => {
+    await unloadAllowances(app.store);
+    app.sync.requestSync();
+    return { screen: "account" };
+  };
+  const content = html`<section class="centered">
+    <p class="amount">${amount}</p>
+    <p>goes back to your bank balance now.</p>
+    <p class="hint">This needs signal. Payments that you have made still settle.</p>
+  </section>`;
+  const actions = renderButton(`Unload ${amount}`, () => app.runAction(submitUnload));
+  return { title: "Unload", content, actions };
 }
 
 /** @param {App} app */
 export async function renderPayerLimit(app) {
-  const saveLimit = async (/** @type {number | undefined} */ payerLimit) => {
+  /** @type {(payerLimit: number | undefined) => Promise<Route>} */
+  const saveLimit = async (payerLimit) => {
     await app.store.updateSetting("account", { payerLimit });
-    app.openRoute({ screen: "account" });
+    return { screen: "account" };
   };
   const content = html`
     <p class="hint">The most that you accept from one customer until the bank has settled it.</p>
     ${await renderAmountForm(app, "Set limit", saveLimit)}
-    ${renderButton("No limit", () => app.runAction(() => saveLimit(undefined)), "link")}
   `;
-  return { title: "Limit", content };
+  const actions = renderButton("No limit", () => app.runAction(() => saveLimit(undefined)), "link");
+  return { title: "Limit", content, actions };
+}
+
+/**
+ * @param {App} app
+ * @param {Context} context
+ */
+async function getUnloadableAmount(app, context) {
+  const records = await app.store.database.getAll("allowances");
+  return sumUnspentAmounts(records.filter((record) => canUnload(context, record)));
+}
+
+/**
+ * @param {Context} context
+ * @param {AllowanceRecord} record
+ */
+function renderAllowance(context, record) {
+  const { bank, nowMillis } = context;
+  const usage = `Up to ${formatCount(countFreeSerials(record), "more payment")}.`;
+  return html`<section class="card">
+    <h2>Loaded ${formatAmount(bank.currency, record.allowance.ceiling)}</h2>
+    <p class="count">${formatAmount(bank.currency, getUnspentAmount(record))} left</p>
+    <p class="hint">
+      ${isUsable(record, bank, nowMillis) ? usage : ""} ${describeUnspentMoney(context, record)}
+    </p>
+  </section>`;
 }

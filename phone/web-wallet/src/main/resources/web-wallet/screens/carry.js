@@ -4,7 +4,8 @@ import { html } from "lit-html";
 import { RELAY_BUNDLE } from "../protocol/messages.js";
 import { formatMessage } from "../protocol/peer-text.js";
 import { renderQrCode } from "../ui/qr-code.js";
-import { formatCount, renderButton } from "../ui/widgets.js";
+import { formatCount } from "../ui/text.js";
+import { renderButton } from "../ui/widgets.js";
 import { createBundle, createQrBundles } from "../wallet/bundles.js";
 import { listPackets, listVerdicts, MAX_CARRIED_COUNT } from "../wallet/relay.js";
 
@@ -25,9 +26,9 @@ export async function renderCarry(app) {
     </p>
     ${renderCard("packets", (await listPackets(app.store)).length, "payment", "Waiting to reach the bank")}
     ${renderCard("verdicts", (await listVerdicts(app.store)).length, "receipt", "From the bank, for phones without signal")}
-    <footer>${renderButton("Scan another phone", () => app.openRoute({ screen: "scan" }))}</footer>
   `;
-  return { title: "Carry", content };
+  const actions = renderButton("Scan another phone", () => app.openRoute({ screen: "scan" }));
+  return { title: "Carry", content, actions };
 }
 
 /**
@@ -50,9 +51,8 @@ export async function renderHandOver(app, kind) {
     <section class="centered">
       <h2>${formatCount(items[kind].length, kind === "packets" ? "payment" : "receipt")}</h2>
       <p>Hold still until the other phone says “${formatCount(texts.length, "code")} read”.</p>
-      ${renderQrCode(texts, () => formatMessage(RELAY_BUNDLE, createBundle(keys, items)))}
+      ${renderQrCode(texts, { getCopyText: () => formatMessage(RELAY_BUNDLE, createBundle(keys, items)) })}
     </section>
-    <footer>${renderButton("Done", () => app.openHome())}</footer>
   `;
-  return { title: "Carry", content };
+  return { title: "Carry", content, actions: renderButton("Done", () => app.openHome()) };
 }

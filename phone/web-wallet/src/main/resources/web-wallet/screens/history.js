@@ -1,43 +1,57 @@
 import { html, nothing } from "lit-html";
-import { encodeHex } from "../protocol/bytes.js";
-import { PAYMENT } from "../protocol/messages.js";
-import { formatTime, renderButton, renderCopyButton, renderOutcome } from "../ui/widgets.js";
+import { formatTime } from "../ui/text.js";
+import { renderButton } from "../ui/widgets.js";
 import { formatAmount } from "../wallet/money.js";
+import { getNetAmount } from "../wallet/payment-record.js";
 import { listRecentPayments } from "../wallet/payments.js";
-import { WalletError } from "../wallet/wallet-error.js";
-import { getCounterpartyName, OUTCOME_TEXTS, STATES, STATUS_TEXTS } from "./wording.js";
+import { downloadCsv } from "./csv-export.js";
+import { describePayment, getCounterpartyName } from "./wording.js";
 
 /** @import { PaymentRecord } from "../../../types/schema.js" */
 /** @import { App } from "../ui/app.js" */
+
+const SIGNS_BY_DIRECTION = { sent: "−", received: "+", unloaded: "" };
 
 /**
  * @param {App} app
  * @param {number} limit
  */
 export async function renderHistory(app, limit) {
-  const { currency } = await app.store.requireSetting("bank");
+  const context = await app.store.readContext();
   const records = await listRecentPayments(app.store, limit);
+  if (records.length === 0) {
+    return { title: "History", content: html`<p class="centered">No payments yet.</p>` };
+  }
   const content = html`
-    ${records.length === 0 ? html`<p class="centered">No payments yet.</p>` : renderPaymentList(app, currency, records)}
+    ${renderPaymentList(app, context, records)}
     ${records.length === limit ? renderButton("Show more", () => app.openRoute({ screen: "history", limit: 4 * limit }), "link") : nothing}
   `;
-  return { title: "History", content };
+  const actions = html`<div class="columns">
+    ${renderButton("Takings", () => app.openRoute({ screen: "takings" }), "secondary")}
+    ${renderButton("Export as CSV", () => app.runAction(() => downloadCsv(app.store)), "secondary")}
+  </div>`;
+  return { title: "History", content, actions };
 }
 
 /**
  * @param {App} app
- * @param {import("../wallet/money.js").Currency} currency
+ * @param {import("../wallet/store.js").Context} context
  * @param {PaymentRecord[]} records
  */
-export function renderPaymentList(app, currency, records) {
+export function renderPaymentList(app, { bank, nowMillis }, records) {
   const renderRow = (/** @type {PaymentRecord} */ record) => {
-    const { label, severity } = STATES[record.state];
-    const sign = record.direction === "sent" ? "−" : "+";
+    const { label, severity } = describePayment(record, nowMillis);
+    const amount =
+      SIGNS_BY_DIRECTION[record.direction] + formatAmount(bank.currency, record.payment.amount);
+    const isVoid = getNetAmount(record) === 0 && record.state !== "unresolved";
     return html`<li>
       <button @click=${() => app.openRoute({ screen: "payment", paymentId: record.paymentId })}>
         <bdi>${getCounterpartyName(record)}</bdi>
-        <b>${sign}${formatAmount(currency, record.payment.amount)}</b>
-        <small>${formatTime(record.storedAtMillis)}</small>
+        ${isVoid ? html`<s>${amount}</s>` : html`<b>${amount}</b>`}
+        <small
+          >${formatTime(record.soldAtMillis)}
+          ${record.deviceName && html`· <bdi>${record.deviceName}</bdi>`}</small
+        >
         <small class=${severity}>${label}</small>
       </button>
     </li>`;
@@ -45,43 +59,4 @@ export function renderPaymentList(app, currency, records) {
   return html`<ul class="payments">
     ${records.map(renderRow)}
   </ul>`;
-}
-
-/**
- * @param {App} app
- * @param {string} paymentId
- */
-export async function renderPayment(app, paymentId) {
-  const { currency } = await app.store.requireSetting("bank");
-  const record = await app.store.database.get("payments", paymentId);
-  if (!record) throw new WalletError("This payment is no longer on this phone.");
-  const { direction, state, payment, verdict, acknowledgedStatus } = record;
-  const { label, severity, text } = STATES[state];
-  const declineReason =
-    state === "declined" && acknowledgedStatus ? STATUS_TEXTS[acknowledgedStatus] : "";
-  const reason = verdict ? OUTCOME_TEXTS[verdict.outcome] : declineReason;
-  const canResend = record.reply && !acknowledgedStatus && state !== "rejected";
-  const content = html`
-    ${renderOutcome(severity, label, formatAmount(currency, payment.amount), `${reason} ${text}`)}
-    <dl class="card details">
-      <dt>${direction === "sent" ? "To" : "From"}</dt>
-      <dd><bdi>${getCounterpartyName(record)}</bdi></dd>
-      <dt>Time</dt>
-      <dd>${formatTime(record.storedAtMillis)}</dd>
-      <dt>Reference</dt>
-      <dd><small>${paymentId}</small></dd>
-    </dl>
-    <footer>
-      ${canResend ? renderButton("Show code again", () => app.openRoute({ screen: "reply", paymentId }), "secondary") : nothing}
-      ${
-        direction === "received" && state === "rejected"
-          ? renderCopyButton("Copy the claim for your bank", () =>
-              encodeHex(PAYMENT.encode(payment)),
-            )
-          : nothing
-      }
-      ${renderButton("Done", () => app.openHome())}
-    </footer>
-  `;
-  return { title: direction === "sent" ? "Purchase" : "Sale", content };
 }

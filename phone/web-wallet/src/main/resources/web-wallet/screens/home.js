@@ -1,75 +1,97 @@
 import { html, nothing } from "lit-html";
-import { formatTime, renderButton } from "../ui/widgets.js";
-import { getUnspentAmount, isUsable, sumUnspentAmounts } from "../wallet/allowances.js";
-import { formatAmount, sumPayments } from "../wallet/money.js";
-import { findOpenRequest } from "../wallet/payee.js";
-import {
-  listPendingPayments,
-  listRecentPayments,
-  listSettledPayments,
-} from "../wallet/payments.js";
-import { formatBalance } from "./account.js";
+import { sanitizeName } from "../protocol/display-name.js";
+import { renderButton, renderNotice } from "../ui/widgets.js";
+import { isUsable, sumUnspentAmounts } from "../wallet/allowances.js";
+import { findReportableLoad } from "../wallet/loads.js";
+import { formatAmount } from "../wallet/money.js";
+import { listRecentPayments } from "../wallet/payments.js";
+import { findOpenRequest } from "../wallet/requests.js";
+import { renderUnloadNotice } from "./account.js";
+import { describeUnspentMoney, formatBalance, listUnspentAllowances } from "./funds.js";
 import { renderPaymentList } from "./history.js";
+import { LOAD_STATES } from "./load.js";
+import { renderTotals } from "./totals.js";
 
-/** @import { AllowanceRecord, PaymentRecord } from "../../../types/schema.js" */
 /** @import { App } from "../ui/app.js" */
 /** @import { Context } from "../wallet/store.js" */
 
 const RECENT_PAYMENT_COUNT = 3;
-const OPEN_SALE_MILLIS = 10 * 60_000;
 
 /** @param {App} app */
 export async function renderHome(app) {
   const context = await app.store.readContext();
-  const { currency } = context.bank;
+  const { certificate, device } = context.account;
   const recent = await listRecentPayments(app.store, RECENT_PAYMENT_COUNT);
-  const pending = await listPendingPayments(app.store);
-  const settled = await listSettledPayments(
-    app.store,
-    new Date(context.nowMillis).setHours(0, 0, 0, 0),
-  );
-  const request = await findOpenRequest(app.store, Date.now() - OPEN_SALE_MILLIS);
+  const request = (await findOpenRequest(app.store))?.request;
   const content = html`
-    ${renderNotice(app, context)}
-    ${await renderFunds(app, context, recent[0]?.direction === "received")}
-    ${renderTotals(context, "received", pending, settled)}
-    ${renderTotals(context, "sent", pending, settled)} ${renderPaymentList(app, currency, recent)}
-    <footer>
-      ${request ? renderButton(`Continue the ${formatAmount(currency, request.amount)} sale`, () => app.openRoute({ screen: "request", request }), "secondary") : nothing}
-      <div class="columns main-actions">
-        ${renderButton("Sell", () => app.openRoute({ screen: "price" }))}
-        ${renderButton("Scan", () => app.openRoute({ screen: "scan" }))}
-      </div>
-      <nav>
-        ${renderButton("Load", () => app.openRoute({ screen: "load" }), "link")}
-        ${renderButton("Carry", () => app.openRoute({ screen: "carry" }), "link")}
-        ${renderButton("History", () => app.openRoute({ screen: "history", limit: 50 }), "link")}
-        ${renderButton("Wallet", () => app.openRoute({ screen: "account" }), "link")}
-      </nav>
-    </footer>
+    ${renderStatusNotice(app, context)} ${renderLoadNotice(app, context)}
+    ${await renderUnloadNotice(app, context)} ${await renderRefundNotice(app, context)}
+    ${device ? html`<p class="hint">Selling as <bdi>${device.name}</bdi>.</p>` : await renderFunds(app, context, recent[0]?.direction === "received")}
+    ${await renderTotals(app, context)} ${renderPaymentList(app, context, recent)}
   `;
-  return { title: context.account.certificate.displayName || "My wallet", content };
+  const actions = html`
+    ${request ? renderButton(`Continue the ${formatAmount(context.bank.currency, request.amount)} sale`, () => app.openRoute({ screen: "request", request }), "secondary") : nothing}
+    <div class="columns main-actions">
+      ${renderButton("Sell", () => app.openRoute({ screen: "price" }))}
+      ${renderButton("Scan", () => app.openRoute({ screen: "scan" }))}
+    </div>
+    <nav>
+      ${device ? nothing : renderButton("Load", () => app.openRoute({ screen: "load" }), "link")}
+      ${renderButton("Carry", () => app.openRoute({ screen: "carry" }), "link")}
+      ${renderButton("History", () => app.openRoute({ screen: "history", limit: 50 }), "link")}
+      ${renderButton("Wallet", () => app.openRoute({ screen: "account" }), "link")}
+    </nav>
+  `;
+  return {
+    title: sanitizeName(certificate.displayName) || "My wallet",
+    content,
+    actions,
+    isHome: true,
+  };
 }
 
 /**
  * @param {App} app
  * @param {Context} context
  */
-function renderNotice(app, { account }) {
+function renderStatusNotice(app, { account }) {
   const { installation } = app;
+  if (account.isLockedOut) {
+    const text = "The bank no longer accepts this phone. Set it up again with a new link.";
+    return renderNotice("failure", text, () => app.openRoute({ screen: "enrolment" }));
+  }
   if (!installation.isAvailableOffline) {
-    return html`<p class="notice warning">Not ready for offline use yet. Stay connected.</p>`;
+    return renderNotice("warning", "Not ready for offline use yet. Stay connected.");
   }
-  if (account.pendingLoad) {
-    return html`<p class="notice warning">Your last load finishes when you have signal.</p>`;
-  }
+  const installApp = () => app.runAction(() => installation.installApp());
   return installation.installPrompt
-    ? renderButton(
-        "Install on this phone",
-        () => app.runAction(() => installation.installApp()),
-        "link",
-      )
+    ? renderButton("Install on this phone", installApp, "link")
     : nothing;
+}
+
+/**
+ * @param {App} app
+ * @param {Context} context
+ */
+function renderLoadNotice(app, context) {
+  const load = findReportableLoad(context);
+  if (!load) return nothing;
+  const { label, severity } = LOAD_STATES[load.state];
+  const text = `${label}: ${formatAmount(context.bank.currency, load.amount)}`;
+  return renderNotice(severity, text, () => app.openRoute({ screen: "load" }));
+}
+
+/**
+ * @param {App} app
+ * @param {Context} context
+ */
+async function renderRefundNotice(app, { bank }) {
+  const refund = await app.store.database.getFromIndex("refunds", "state", "refused");
+  if (!refund) return nothing;
+  const text = `A refund of ${formatAmount(bank.currency, refund.amount)} was not paid.`;
+  return renderNotice("failure", text, () =>
+    app.openRoute({ screen: "payment", paymentId: refund.paymentId }),
+  );
 }
 
 /**
@@ -78,68 +100,20 @@ function renderNotice(app, { account }) {
  * @param {boolean} isSeller hides the card if no money is loaded
  */
 async function renderFunds(app, context, isSeller) {
-  const { bank, nowMillis } = context;
-  const records = await app.store.database.getAll("allowances");
+  const { account, bank, nowMillis } = context;
+  const records = await listUnspentAllowances(app.store);
+  if (records.length === 0 && isSeller) return nothing;
   const usable = records.filter((record) => isUsable(record, bank, nowMillis));
-  const [nextReturn] = records
-    .filter((record) => getUnspentAmount(record) > 0)
-    .sort((a, b) => a.allowance.uploadDeadlineMillis - b.allowance.uploadDeadlineMillis);
-  if (!nextReturn && isSeller) return nothing;
-  const hasBalance = Boolean(context.account.balance?.amount);
+  const hasBalance = Boolean(account.balance?.amount);
   const nextStep = hasBalance ? "Load some of it to pay without signal." : "Tap Sell to get paid.";
-  const hint = nextReturn
-    ? describeReturn(bank.currency, nextReturn, usable.includes(nextReturn))
-    : `Your bank balance is ${formatBalance(context)}. ${nextStep}`;
+  const hints =
+    records.length > 0
+      ? records.map((record) => describeUnspentMoney(context, record))
+      : [`Your bank balance is ${formatBalance(context)}. ${nextStep}`];
   return html`<section class="card" aria-label="Ready to spend">
     <h2>Ready to spend</h2>
     <p class="amount">${formatAmount(bank.currency, sumUnspentAmounts(usable))}</p>
-    <p class="hint">${hint}</p>
-    ${nextReturn || !hasBalance ? nothing : renderButton("Load money", () => app.openRoute({ screen: "load" }), "secondary")}
-  </section>`;
-}
-
-/**
- * @param {import("../wallet/money.js").Currency} currency
- * @param {AllowanceRecord} record
- * @param {boolean} canSpend
- */
-function describeReturn(currency, record, canSpend) {
-  const { expiresAtMillis, uploadDeadlineMillis } = record.allowance;
-  const condition = canSpend ? `Unless spent by ${formatTime(expiresAtMillis)}, ` : "";
-  const amount = formatAmount(currency, getUnspentAmount(record));
-  return `${condition}${amount} returns to your bank balance on ${formatTime(uploadDeadlineMillis)}.`;
-}
-
-/**
- * @param {Context} context
- * @param {PaymentRecord["direction"]} direction
- * @param {PaymentRecord[]} allPending
- * @param {PaymentRecord[]} allSettled
- */
-function renderTotals({ bank }, direction, allPending, allSettled) {
-  const pending = allPending.filter((record) => record.direction === direction);
-  const settled = allSettled.filter((record) => record.direction === direction);
-  if (pending.length + settled.length === 0) return nothing;
-  const title = direction === "received" ? "Sales" : "Purchases";
-  const deadlineMillis = Math.min(...pending.map((record) => record.uploadDeadlineMillis));
-  return html`<section class="card" aria-label=${title}>
-    <h2>${title}</h2>
-    <dl class="columns totals">
-      <div>
-        <dt>Pending</dt>
-        <dd class="pending">${formatAmount(bank.currency, sumPayments(pending))}</dd>
-      </div>
-      <div>
-        <dt>Settled today</dt>
-        <dd class="success">${formatAmount(bank.currency, sumPayments(settled))}</dd>
-      </div>
-    </dl>
-    ${
-      direction === "received" && pending.length > 0
-        ? html`<p class="hint">
-            Pending sales must reach the bank by ${formatTime(deadlineMillis)}.
-          </p>`
-        : nothing
-    }
+    ${hints.map((hint) => html`<p class="hint">${hint}</p>`)}
+    ${usable.length > 0 || !hasBalance ? nothing : renderButton("Load money", () => app.openRoute({ screen: "load" }), "secondary")}
   </section>`;
 }

@@ -7,8 +7,9 @@ import { renderQrCode } from "../ui/qr-code.js";
 import { renderButton } from "../ui/widgets.js";
 import { formatAmount } from "../wallet/money.js";
 import { payRequest } from "../wallet/payer.js";
+import { isDeclined } from "../wallet/payment-record.js";
 import { listRecentPayments } from "../wallet/payments.js";
-import { renderPayment } from "./history.js";
+import { renderPayment } from "./payment.js";
 import { getCounterpartyName, getPayeeName } from "./wording.js";
 
 /** @import { PaymentRequest } from "../protocol/messages.js" */
@@ -23,10 +24,11 @@ const REPEAT_WARNING_MILLIS = 5 * 60_000;
 export async function renderConfirmation(app, request) {
   const { currency } = await app.store.requireSetting("bank");
   const amount = formatAmount(currency, request.amount);
+  /** @returns {Promise<import("./routes.js").Route>} */
   const submitPayment = async () => {
     const { paymentId } = await payRequest(app.store, request);
-    app.openRoute({ screen: "reply", paymentId });
     app.sync.requestSync();
+    return { screen: "reply", paymentId };
   };
   const content = html`
     ${
@@ -42,12 +44,12 @@ export async function renderConfirmation(app, request) {
       <h2><bdi>${getPayeeName(request.payee)}</bdi></h2>
       <p class="hint">Name verified by the bank.<br />A payment cannot be cancelled.</p>
     </section>
-    <footer>
-      ${renderButton(`Pay ${amount}`, () => app.runAction(submitPayment))}
-      ${renderButton("Cancel", () => app.openHome(), "secondary")}
-    </footer>
   `;
-  return { title: "Pay", content };
+  const actions = html`
+    ${renderButton(`Pay ${amount}`, () => app.runAction(submitPayment))}
+    ${renderButton("Cancel", () => app.openHome(), "secondary")}
+  `;
+  return { title: "Pay", content, actions };
 }
 
 /**
@@ -65,14 +67,14 @@ export async function renderReply(app, paymentId) {
       <p>Show this to <bdi>${getCounterpartyName(record)}</bdi>.</p>
       ${renderQrCode([formatMessage(PAYMENT_REPLY, record.reply)])}
     </section>
-    <footer>
-      <div class="columns">
-        ${renderButton("Scan their confirmation", () => app.openRoute({ screen: "scan" }), "secondary")}
-        ${renderButton("Done", () => app.openHome())}
-      </div>
-    </footer>
   `;
-  return { title: "Pay", content };
+  const actions = html`
+    <div class="columns">
+      ${renderButton("Scan their confirmation", () => app.openRoute({ screen: "scan" }), "secondary")}
+      ${renderButton("Done", () => app.openHome())}
+    </div>
+  `;
+  return { title: "Pay", content, actions };
 }
 
 /**
@@ -81,10 +83,12 @@ export async function renderReply(app, paymentId) {
  * @param {PaymentRequest} request
  */
 async function repeatsLastPayment(app, { payee, amount }) {
+  const { nowMillis } = await app.store.readContext();
   const [last] = await listRecentPayments(app.store, 1);
   return (
     last?.payment.payee === payee.address &&
     last.payment.amount === amount &&
-    Date.now() - last.storedAtMillis < REPEAT_WARNING_MILLIS
+    !isDeclined(last) &&
+    nowMillis - last.soldAtMillis < REPEAT_WARNING_MILLIS
   );
 }

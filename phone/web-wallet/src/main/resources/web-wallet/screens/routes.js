@@ -1,22 +1,30 @@
-import { renderAccount, renderLoad, renderPayerLimit } from "./account.js";
+import { renderAccount, renderPayerLimit, renderUnload } from "./account.js";
 import { renderCarry, renderHandOver } from "./carry.js";
 import { renderEnrolment } from "./enrolment.js";
-import { renderHistory, renderPayment } from "./history.js";
+import { renderHistory } from "./history.js";
 import { renderHome } from "./home.js";
+import { renderLoad } from "./load.js";
 import { renderConfirmation, renderReply } from "./pay.js";
+import { renderPayment, renderRefund } from "./payment.js";
 import { renderScan } from "./scan.js";
-import { renderAcceptance, renderPrice, renderRequest } from "./sell.js";
+import { renderPrice, renderRequest, renderResult } from "./sell.js";
+import { renderTakings } from "./takings.js";
 
-/** @import { Acknowledgement, PaymentRequest } from "../protocol/messages.js" */
-
-/** @typedef {{ title: string, content: unknown }} Screen */
+/** @import { PaymentRequest } from "../protocol/messages.js" */
 
 /**
- * @typedef {{ screen: "price" | "load" | "account" | "payerLimit" | "carry" }
- *   | { screen: "enrolment", code: string }
+ * `content` scrolls, and `actions` stay at the bottom edge.
+ * @typedef {{ title: string, content: unknown, actions?: unknown, isHome?: boolean }} Screen
+ */
+
+/**
+ * @typedef {{ screen: "price" | "load" | "unload" | "account" | "payerLimit" | "carry" }
+ *   | { screen: "enrolment", code?: string }
  *   | { screen: "request" | "confirmation", request: PaymentRequest }
  *   | { screen: "scan", sale?: PaymentRequest, totals?: import("./scan.js").ImportTotals }
- *   | { screen: "acceptance", acknowledgement: Acknowledgement, sale?: PaymentRequest }
+ *   | { screen: "result", acceptance: import("../wallet/payee.js").Acceptance }
+ *   | { screen: "refund", paymentId: string, isPartial?: boolean }
+ *   | { screen: "takings", dayCount?: number }
  *   | { screen: "reply" | "payment", paymentId: string }
  *   | { screen: "history", limit: number }
  *   | { screen: "handOver", kind: "packets" | "verdicts" }} Route
@@ -41,8 +49,14 @@ export async function renderRoute(app, route) {
       return renderConfirmation(app, route.request);
     case "reply":
       return renderReply(app, route.paymentId);
-    case "acceptance":
-      return renderAcceptance(app, route.acknowledgement, route.sale);
+    case "result":
+      return renderResult(app, route.acceptance);
+    case "refund":
+      return renderRefund(app, route.paymentId, route.isPartial);
+    case "takings":
+      return renderTakings(app, route.dayCount);
+    case "unload":
+      return renderUnload(app);
     case "history":
       return renderHistory(app, route.limit);
     case "payment":

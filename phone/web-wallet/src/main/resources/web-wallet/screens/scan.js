@@ -3,7 +3,8 @@
 import { html } from "lit-html";
 import { parseMessage } from "../protocol/peer-text.js";
 import "../ui/qr-scanner.js";
-import { formatCount, renderButton, renderPasteField } from "../ui/widgets.js";
+import { formatCount } from "../ui/text.js";
+import { renderButton, renderNotice, renderPasteField } from "../ui/widgets.js";
 import { acceptPayment } from "../wallet/payee.js";
 import { checkRequest, confirmPayment } from "../wallet/payer.js";
 import { importBundle } from "../wallet/relay.js";
@@ -24,20 +25,21 @@ import { parseEnrolmentLink } from "./enrolment.js";
 export function renderScan(app, sale, totals) {
   const submitText = (/** @type {string} */ text) =>
     app.runAction(async () => {
-      app.openRoute(await processText(app, text, sale, totals));
+      const route = await processText(app, text, sale, totals);
       if (navigator.userActivation.hasBeenActive) navigator.vibrate?.(60);
+      return route;
     });
   const content = html`
     <qr-scanner .onText=${submitText}></qr-scanner>
     <section class="centered" role="status">
       ${totals ? renderTotals(totals) : html`<p>Fill the frame with the other phone's code.</p>`}
     </section>
-    <footer>
-      ${renderPasteField("Or paste the code here", submitText)}
-      ${totals && renderButton("Done", () => app.openHome())}
-    </footer>
   `;
-  return { title: sale ? "Scan payment" : "Scan", content };
+  const actions = html`
+    ${renderPasteField("Or paste the code here", submitText)}
+    ${totals && renderButton("Done", () => app.openHome())}
+  `;
+  return { title: sale ? "Scan payment" : "Scan", content, actions };
 }
 
 /**
@@ -58,9 +60,9 @@ async function processText(app, text, sale, totals) {
     return processRequest(app, request);
   }
   if (reply) {
-    const answer = await acceptPayment(app.store, reply);
+    const acceptance = await acceptPayment(app.store, reply, sale?.requestId);
     app.sync.requestSync();
-    return { screen: "acceptance", acknowledgement: answer, sale };
+    return { screen: "result", acceptance };
   }
   if (acknowledgement) {
     const { paymentId } = await confirmPayment(app.store, acknowledgement);
@@ -76,7 +78,7 @@ async function processText(app, text, sale, totals) {
  */
 async function processRequest(app, request) {
   const stored = await checkRequest(app.store, request);
-  if (!stored || stored.state === "declined") return { screen: "confirmation", request };
+  if (!stored) return { screen: "confirmation", request };
   return { screen: stored.acknowledgedStatus ? "payment" : "reply", paymentId: stored.paymentId };
 }
 
@@ -97,7 +99,7 @@ async function processBundle(app, bundle, previousTotals) {
 /** @param {ImportTotals} totals */
 function renderTotals(totals) {
   const { settledCount, rejectedCount, invalidVerdictCount, refusedPacketCount } = totals;
-  /** @type {[number, string, string][]} */
+  /** @type {[number, import("../ui/widgets.js").Severity, string][]} */
   const notices = [
     [settledCount, "success", `${settledCount} of your payments settled.`],
     [rejectedCount, "failure", `The bank rejected ${rejectedCount} of your payments.`],
@@ -114,6 +116,6 @@ function renderTotals(totals) {
       ${formatCount(totals.packetCount, "new payment")},
       ${formatCount(totals.verdictCount, "new receipt")}
     </p>
-    ${notices.filter(([count]) => count > 0).map(([, severity, text]) => html`<p class="notice ${severity}">${text}</p>`)}
+    ${notices.filter(([count]) => count > 0).map(([, severity, text]) => renderNotice(severity, text))}
   `;
 }

@@ -5,20 +5,33 @@ import { ACKNOWLEDGEMENT, PAYMENT_REQUEST } from "../protocol/messages.js";
 import { formatMessage } from "../protocol/peer-text.js";
 import { renderAmountForm } from "../ui/amount-form.js";
 import { renderQrCode } from "../ui/qr-code.js";
-import { formatTime, renderButton, renderOutcome } from "../ui/widgets.js";
+import { formatTime } from "../ui/text.js";
+import { renderButton, renderOutcome } from "../ui/widgets.js";
 import { formatAmount } from "../wallet/money.js";
-import { findReceivedPayment, requestPayment } from "../wallet/payee.js";
-import { isAcceptance } from "../wallet/payments.js";
+import { isUnscanned } from "../wallet/payment-record.js";
+import {
+  cancelRequest,
+  findOpenRequest,
+  findRequestPayment,
+  requestPayment,
+} from "../wallet/requests.js";
+import { renderPayment } from "./payment.js";
 import { OUTCOME_TEXTS, STATUS_TEXTS } from "./wording.js";
 
-/** @import { Acknowledgement, PaymentRequest } from "../protocol/messages.js" */
+/** @import { PaymentRequest } from "../protocol/messages.js" */
 /** @import { App } from "../ui/app.js" */
+/** @import { Acceptance } from "../wallet/payee.js" */
+/** @import { Route } from "./routes.js" */
+
+/** After this time a result is no longer green, so nobody takes it for the next customer's. */
+const RESULT_LIFETIME_MILLIS = 2 * 60_000;
 
 /** @param {App} app */
 export async function renderPrice(app) {
-  const content = await renderAmountForm(app, "Show code", async (amount) =>
-    app.openRoute({ screen: "request", request: await requestPayment(app.store, amount) }),
-  );
+  const content = await renderAmountForm(app, "Show code", async (amount) => ({
+    screen: "request",
+    request: await requestPayment(app.store, amount),
+  }));
   return { title: "Sell", content };
 }
 
@@ -28,83 +41,135 @@ export async function renderPrice(app) {
  */
 export async function renderRequest(app, request) {
   const { currency } = await app.store.requireSetting("bank");
-  const content = html`
-    <section class="centered">
-      <p class="amount">${formatAmount(currency, request.amount)}</p>
-      <p>Let the customer scan this.</p>
-      ${renderQrCode([formatMessage(PAYMENT_REQUEST, request)])}
-    </section>
-    <footer>
-      ${renderButton("Scan their payment", () => app.openRoute({ screen: "scan", sale: request }))}
-    </footer>
-  `;
-  return { title: "Sell", content };
+  const amount = formatAmount(currency, request.amount);
+  const scanButton = renderButton("Scan their payment", () =>
+    app.openRoute({ screen: "scan", sale: request }),
+  );
+  const record = await findRequestPayment(app.store, request.requestId);
+  if (record && !isUnscanned(record)) return renderPayment(app, record.paymentId);
+  if (record) {
+    const text =
+      "Someone has paid this code. Scan the customer's phone to be sure that it was them.";
+    const actions = html`${scanButton} ${renderNextSale(app, "secondary")}`;
+    return {
+      title: "Sell",
+      content: renderOutcome("pending", "Money arrived", amount, text),
+      actions,
+    };
+  }
+  if (!(await findOpenRequest(app.store, request.requestId))) {
+    const content = renderOutcome(
+      "warning",
+      "Cancelled",
+      "",
+      "If a customer has paid this code, the money goes back.",
+    );
+    return { title: "Sell", content, actions: renderNextSale(app) };
+  }
+  const cancelAndOpen = (/** @type {Route | null} */ route) =>
+    app.runAction(() => cancelRequest(app.store, request.requestId).then(() => route));
+  const content = html`<section class="centered">
+    <p class="amount">${amount}</p>
+    <p>Let the customer scan this.</p>
+    ${renderQrCode([formatMessage(PAYMENT_REQUEST, request)], {
+      links: [
+        renderButton("Change price", () => cancelAndOpen({ screen: "price" }), "link"),
+        renderButton("Cancel sale", () => cancelAndOpen(null), "link"),
+      ],
+    })}
+  </section>`;
+  return { title: "Sell", content, actions: scanButton };
 }
 
 /**
  * @param {App} app
- * @param {Acknowledgement} acknowledgement
- * @param {PaymentRequest} [sale] the request that the seller was showing
+ * @param {Acceptance} acceptance
  */
-export async function renderAcceptance(app, acknowledgement, sale) {
-  const openSale = sale && !(await isSalePaid(app, sale, acknowledgement)) ? sale : undefined;
+export async function renderResult(app, acceptance) {
+  const openSale = (await findOpenRequest(app.store, acceptance.saleId))?.request;
+  const hint =
+    acceptance.result === "declined"
+      ? "Let the customer scan this."
+      : "Confirmation, if the customer wants it";
   const content = html`
-    ${await renderStatus(app, acknowledgement, openSale)}
+    ${await renderStatus(app, acceptance, openSale)}
     <section class="centered compact">
-      <p class="hint">Confirmation, if the customer wants it</p>
-      ${renderQrCode([formatMessage(ACKNOWLEDGEMENT, acknowledgement)])}
+      <p class="hint">${hint}</p>
+      ${renderQrCode([formatMessage(ACKNOWLEDGEMENT, acceptance.acknowledgement)])}
     </section>
-    <footer>
-      ${
-        openSale
-          ? renderButton("Back to this sale", () =>
-              app.openRoute({ screen: "request", request: openSale }),
-            )
-          : renderButton("Next sale", () => app.openRoute({ screen: "price" }))
-      }
-    </footer>
   `;
-  return { title: "Sell", content };
+  const actions = openSale
+    ? renderButton("Back to this sale", () =>
+        app.openRoute({ screen: "request", request: openSale }),
+      )
+    : renderNextSale(app);
+  return { title: "Sell", content, actions };
 }
 
 /**
- * New money of the right amount pays the sale even if the seller has typed the price again since.
  * @param {App} app
- * @param {PaymentRequest} sale
- * @param {Acknowledgement} acknowledgement
+ * @param {"primary" | "secondary"} kind
  */
-async function isSalePaid({ store }, sale, { requestId, status }) {
-  const paidRequestId = status === "accepted" ? requestId : sale.requestId;
-  return (await findReceivedPayment(store, paidRequestId))?.payment.amount === sale.amount;
+function renderNextSale(app, kind = "primary") {
+  return renderButton("Next sale", () => app.openRoute({ screen: "price" }), kind);
 }
 
 /**
- * Only new money for the current sale is green. A valid reply to a cheaper request, or one shown a
+ * Only new money for the current sale is green. A valid reply to another request, or one shown a
  * second time, must not make the seller hand over goods.
  * @param {App} app
- * @param {Acknowledgement} acknowledgement
+ * @param {Acceptance} acceptance
  * @param {PaymentRequest} [openSale] the current sale, if it is still unpaid
  */
-async function renderStatus(app, { requestId, status }, openSale) {
-  const { currency } = await app.store.requireSetting("bank");
-  const record = isAcceptance(status) && (await findReceivedPayment(app.store, requestId));
-  if (!record) return renderOutcome("failure", "Not paid", "", STATUS_TEXTS[status]);
-  if (record.verdict && record.state !== "settled") {
-    return renderOutcome("failure", "Not paid", "", OUTCOME_TEXTS[record.verdict.outcome]);
+async function renderStatus(
+  app,
+  { acknowledgement, result, paymentId, scannedAtMillis },
+  openSale,
+) {
+  const { bank, nowMillis } = await app.store.readContext();
+  const record = await app.store.database.get("payments", paymentId);
+  const statusText = STATUS_TEXTS[acknowledgement.status];
+  if (!record) return renderOutcome("failure", "Not paid", "", statusText);
+  const amount = formatAmount(bank.currency, record.payment.amount);
+  const dueText = openSale ? ` ${formatAmount(bank.currency, openSale.amount)} is still due.` : "";
+  switch (result) {
+    case "declined":
+      return renderOutcome(
+        "failure",
+        "Not paid",
+        "",
+        `${statusText} The customer gets this money back.`,
+      );
+    case "refused_by_bank":
+      return renderOutcome(
+        "failure",
+        "Not paid",
+        "",
+        record.verdict && OUTCOME_TEXTS[record.verdict.outcome],
+      );
+    case "repeated_reply":
+      return renderOutcome(
+        "warning",
+        "Already counted",
+        amount,
+        `Paid on ${formatTime(record.soldAtMillis)}. It is not new money.${dueText}`,
+      );
+    case "amount_mismatch":
+    case "other_request": {
+      const paid = await app.store.database.get("requests", record.payment.requestId);
+      const time = formatTime(paid?.request.createdAtMillis ?? record.soldAtMillis);
+      return renderOutcome(
+        "warning",
+        "Different sale",
+        amount,
+        `This pays your code of ${time}.${dueText}`,
+      );
+    }
+    case "paid": {
+      const text = `Paid on ${formatTime(scannedAtMillis)}.`;
+      return Math.abs(nowMillis - scannedAtMillis) > RESULT_LIFETIME_MILLIS
+        ? renderOutcome("neutral", "Earlier sale", amount, text)
+        : renderOutcome("success", "Accepted", amount, text);
+    }
   }
-  const amount = formatAmount(currency, record.payment.amount);
-  if (status === "already_accepted") {
-    const text = `${STATUS_TEXTS[status]} (${formatTime(record.storedAtMillis)})`;
-    return renderOutcome("warning", "Already counted", amount, text);
-  }
-  if (openSale) {
-    const text = `This pays an earlier code. ${formatAmount(currency, openSale.amount)} is still due.`;
-    return renderOutcome("warning", "Different sale", amount, text);
-  }
-  return renderOutcome(
-    "success",
-    "Accepted",
-    amount,
-    record.verdict ? OUTCOME_TEXTS.settled : STATUS_TEXTS.accepted,
-  );
 }

@@ -1,27 +1,64 @@
 /** The protocol's codes in the user's language. */
 
+import { sanitizeName } from "../protocol/display-name.js";
+import { isDeclined, isOverdue, isUnscanned } from "../wallet/payment-record.js";
+
 /** @import { PaymentRecord } from "../../../types/schema.js" */
 /** @import { Acknowledgement, PayeeCertificate, Verdict } from "../protocol/messages.js" */
 /** @import { Severity } from "../ui/widgets.js" */
 
-/** @type {Record<PaymentRecord["state"], { label: string, severity: Severity, text: string }>} */
-export const STATES = {
+/** @typedef {{ label: string, severity: Severity, text: string }} Description */
+
+export const DIRECTION_TITLES = { sent: "Purchase", received: "Sale", unloaded: "Unload" };
+
+/** @type {Record<PaymentRecord["state"] | "overdue" | "unloading" | "unscanned" | "refundDue" | "refunded" | "partlyRefunded", Description>} */
+const DESCRIPTIONS = {
   unconfirmed: {
     label: "Unconfirmed",
     severity: "pending",
-    text: "The seller has not confirmed it. It may still settle and cannot be cancelled.",
+    text: "The seller has not confirmed it. If it is declined, the money comes back to you.",
   },
   accepted: {
     label: "Pending",
     severity: "pending",
     text: "Accepted. It settles when any phone takes it to the bank.",
   },
+  unloading: {
+    label: "Pending",
+    severity: "pending",
+    text: "It reaches your bank balance when you have signal.",
+  },
+  overdue: {
+    label: "Overdue",
+    severity: "warning",
+    text: "Its deadline has passed. It counts only if another phone took it to the bank in time. Connect to find out.",
+  },
   declined: {
     label: "Declined",
     severity: "failure",
-    text: "The amount returns to your bank balance with your unspent money, unless a copy reaches the bank.",
+    text: "The money returns to the customer's bank balance.",
   },
   settled: { label: "Settled", severity: "success", text: "The money has moved." },
+  unscanned: {
+    label: "Not scanned",
+    severity: "warning",
+    text: "The bank has paid you this, but you never scanned it. Refund it if the customer got nothing.",
+  },
+  refundDue: {
+    label: "Refund due",
+    severity: "pending",
+    text: "It was declined but reached the bank, so it will be refunded.",
+  },
+  refunded: {
+    label: "Refunded",
+    severity: "neutral",
+    text: "The money is back in the customer's bank balance.",
+  },
+  partlyRefunded: {
+    label: "Partly refunded",
+    severity: "neutral",
+    text: "A part is back in the customer's bank balance.",
+  },
   rejected: { label: "Rejected", severity: "failure", text: "No money has moved." },
   unresolved: {
     label: "Unknown",
@@ -41,6 +78,7 @@ export const STATUS_TEXTS = {
   expired: "The customer's money has expired, or the date on a phone is wrong.",
   double_spend: "The customer's phone has spent this money before.",
   payer_limit_exceeded: "It is over the seller's limit for one customer.",
+  request_cancelled: "This sale was cancelled.",
 };
 
 /** @type {Record<Verdict["outcome"], string>} */
@@ -57,10 +95,44 @@ export const OUTCOME_TEXTS = {
 
 /** @param {PayeeCertificate} payee */
 export function getPayeeName(payee) {
-  return payee.displayName || `Wallet ${payee.address.slice(0, 16)}`;
+  return sanitizeName(payee.displayName) || `Wallet ${payee.address.slice(0, 16)}`;
 }
 
 /** @param {PaymentRecord} record */
-export function getCounterpartyName({ payee, payment }) {
+export function getCounterpartyName({ direction, payee, payment }) {
+  if (direction === "unloaded") return "Your bank balance";
   return payee ? getPayeeName(payee) : `Customer ${payment.payer.slice(-4).toUpperCase()}`;
+}
+
+/**
+ * @param {PaymentRecord} record
+ * @param {number} nowMillis
+ * @returns {Description}
+ */
+export function describePayment(record, nowMillis) {
+  const { acknowledgedStatus, verdict } = record;
+  const kind = classifyPayment(record, nowMillis);
+  const reasons = [
+    acknowledgedStatus && isDeclined(record) && STATUS_TEXTS[acknowledgedStatus],
+    verdict && kind === record.state && OUTCOME_TEXTS[verdict.outcome],
+  ];
+  return {
+    ...DESCRIPTIONS[kind],
+    text: [...reasons, DESCRIPTIONS[kind].text].filter(Boolean).join(" "),
+  };
+}
+
+/**
+ * @param {PaymentRecord} record
+ * @param {number} nowMillis
+ */
+function classifyPayment(record, nowMillis) {
+  const { direction, state, payment, refundedAmount } = record;
+  if (isOverdue(record, nowMillis)) return "overdue";
+  if (direction === "unloaded" && state === "unconfirmed") return "unloading";
+  if (state !== "settled") return state;
+  if (refundedAmount === payment.amount) return "refunded";
+  if (isDeclined(record)) return "refundDue";
+  if (refundedAmount > 0) return "partlyRefunded";
+  return isUnscanned(record) ? "unscanned" : "settled";
 }

@@ -11,7 +11,7 @@ const BACKSPACE = "⌫";
  * A large keypad. Its field also takes a hardware keyboard.
  * @param {App} app
  * @param {string} submitLabel
- * @param {(amount: number) => Promise<void>} onAmount
+ * @param {(amount: number) => Promise<import("../screens/routes.js").Route | void>} onAmount
  */
 export async function renderAmountForm(app, submitLabel, onAmount) {
   const { currency } = await app.store.requireSetting("bank");

@@ -1,5 +1,6 @@
 import { html, nothing, render } from "lit-html";
 import { SyncScheduler } from "../wallet/sync-scheduler.js";
+import { TapShield } from "./tap-shield.js";
 import { renderError } from "./widgets.js";
 
 /** @import { Route, Screen } from "../screens/routes.js" */
@@ -7,16 +8,29 @@ import { renderError } from "./widgets.js";
 /** @import { Installation } from "./installation.js" */
 
 /**
- * Navigation and rendering. A screen is a function of its route and the store. The route is the
- * history entry's state, so it survives a reload, and no link can open a payment.
+ * The state of one visit to a screen. Navigation replaces it, so an action that outlasts its screen
+ * neither blocks nor disturbs the next one.
+ * @typedef {{ route: Route | null, isBusy: boolean, error?: unknown }} Visit
+ */
+
+const CONNECTIVITY_LABELS = {
+  offline: "Offline",
+  outdated: "Not updated",
+  updating: "Updating",
+  current: "Online",
+};
+
+/**
+ * Navigation and rendering. A screen is a function of its route, the store and the time. The route
+ * is the history entry's state, so it survives a reload, and no link can open a payment.
  */
 export class App {
   #renderRoute;
-  #isBusy = false;
+  #tapShield = new TapShield();
   #isRendering = false;
   #isRenderRequested = false;
-  /** @type {unknown} */
-  #error;
+  /** @type {Visit} */
+  #visit = { route: history.state, isBusy: false };
 
   /**
    * @param {Store} store
@@ -26,41 +40,56 @@ export class App {
   constructor(store, installation, renderRoute) {
     this.store = store;
     this.installation = installation;
-    this.sync = new SyncScheduler(store, () => this.requestRender());
+    this.sync = new SyncScheduler(
+      store,
+      () => document.visibilityState === "visible",
+      () => this.requestRender(),
+    );
     this.#renderRoute = renderRoute;
-    addEventListener("popstate", () => this.#resetScreen());
+    addEventListener("popstate", (event) => {
+      // Only Forward arrives at an entry with a route: a screen that the user has left for good.
+      if (event.state) history.back();
+      this.#startVisit(null);
+    });
   }
 
   /**
    * Keeps one history entry after the home screen, so Back never shows an earlier "Accepted".
-   * @param {Route} route
+   * @param {Route | null} route null for the home screen
    */
   openRoute(route) {
+    this.#tapShield.coverLastTap();
+    if (!route) {
+      if (history.state) history.back();
+      return;
+    }
     if (history.state) history.replaceState(route, "");
     else history.pushState(route, "");
-    this.#resetScreen();
+    this.#startVisit(route);
   }
 
   openHome() {
-    if (history.state) history.back();
+    this.openRoute(null);
   }
 
   /**
-   * Runs a user's action, and shows its error. A second tap meanwhile is ignored.
-   * @param {() => unknown} action
+   * Runs a user's action, then opens the route that it returns or shows its error. A second action
+   * on the same screen meanwhile is ignored.
+   * @param {() => Promise<Route | null | void>} action
    */
   async runAction(action) {
-    if (this.#isBusy) return;
-    this.#isBusy = true;
-    this.#error = undefined;
+    const visit = this.#visit;
+    if (visit.isBusy) return;
+    this.#tapShield.coverLastTap();
+    Object.assign(visit, { isBusy: true, error: undefined });
     this.requestRender();
     try {
-      await action();
+      const route = await action();
+      if (route !== undefined && visit === this.#visit) this.openRoute(route);
     } catch (error) {
-      this.#error = error;
-      scrollTo(0, 0);
+      visit.error = error;
     }
-    this.#isBusy = false;
+    visit.isBusy = false;
     this.requestRender();
   }
 
@@ -69,9 +98,10 @@ export class App {
     if (!this.#isRendering) void this.#renderUntilCurrent();
   }
 
-  #resetScreen() {
-    this.#error = undefined;
-    scrollTo(0, 0);
+  /** @param {Route | null} route */
+  #startVisit(route) {
+    this.#visit = { route, isBusy: false };
+    document.querySelector("main")?.scrollTo(0, 0);
     this.requestRender();
   }
 
@@ -79,53 +109,49 @@ export class App {
     this.#isRendering = true;
     while (this.#isRenderRequested) {
       this.#isRenderRequested = false;
-      const route = history.state;
-      try {
-        this.#renderPage(route, await this.#renderRoute(this, route));
-      } catch (error) {
-        this.#renderPage(route, { title: "offpay", content: renderError(error) });
-      }
+      const visit = this.#visit;
+      const screen = await this.#renderRoute(this, visit.route).catch((error) => ({
+        title: "offpay",
+        content: renderError(error),
+      }));
+      if (visit === this.#visit) this.#renderPage(visit, screen);
     }
     this.#isRendering = false;
   }
 
   /**
-   * @param {Route | null} route
+   * @param {Visit} visit
    * @param {Screen} screen
    */
-  #renderPage(route, { title, content }) {
+  #renderPage({ route, isBusy, error }, { title, content, actions, isHome }) {
     const backButton = html`<button class="back" aria-label="Back" @click=${() => this.openHome()}>
       ‹
     </button>`;
     const page = html`
       <header>
-        ${route ? backButton : nothing}
+        ${route && !isHome ? backButton : nothing}
         <h1><bdi>${title}</bdi></h1>
         ${this.#renderConnectivity()}
       </header>
-      ${this.#error ? renderError(this.#error) : nothing}
-      <main aria-busy=${this.#isBusy}>${content}</main>
+      ${error ? renderError(error) : nothing}
+      <main aria-busy=${isBusy}>${content}</main>
+      ${actions ? html`<footer aria-busy=${isBusy}>${actions}</footer>` : nothing}
     `;
     render(page, document.body);
     // A browser applies the attribute only once for each page load.
     const field = document.querySelector("[autofocus]");
     if (field instanceof HTMLElement && document.activeElement === document.body) field.focus();
+    if (!route && !isBusy) this.installation.applyUpdate();
   }
 
   #renderConnectivity() {
-    const state = this.sync.isOffline() ? "offline" : this.sync.state;
-    const label = {
-      offline: "Offline",
-      failed: "Not updated",
-      running: "Updating",
-      idle: "Online",
-    }[state];
-    const retrySync = () => {
+    const status = this.sync.getStatus();
+    const retrySync = async () => {
       this.sync.requestSync();
-      if (state === "failed") throw this.sync.lastError;
+      if (status !== "current" && this.sync.lastError) throw this.sync.lastError;
     };
-    return html`<button class="connectivity ${state}" @click=${() => this.runAction(retrySync)}>
-      ${label}
+    return html`<button class="connectivity ${status}" @click=${() => this.runAction(retrySync)}>
+      ${CONNECTIVITY_LABELS[status]}
     </button>`;
   }
 }

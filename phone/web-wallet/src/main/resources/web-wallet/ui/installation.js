@@ -1,11 +1,20 @@
+const WORKER_PATH = "service-worker.js";
+const MIN_RETRY_MILLIS = 2_000;
+const MAX_RETRY_MILLIS = 30_000;
+const UPDATE_INTERVAL_MILLIS = 15 * 60_000;
+
 /** What keeps the app and its data on the phone: the service worker and persistent storage. */
 export class Installation {
-  isAvailableOffline = false;
+  isAvailableOffline = navigator.serviceWorker.controller !== null;
   isStoragePersistent = false;
   /** @type {BeforeInstallPromptEvent | undefined} */
   installPrompt;
 
   #onChange;
+  /** @type {ServiceWorkerRegistration | undefined} */
+  #registration;
+  /** Whether the service worker has a later release than this page runs. */
+  #isOutdated = false;
 
   /** @param {() => void} onChange */
   constructor(onChange) {
@@ -15,13 +24,14 @@ export class Installation {
       onChange();
     });
     addEventListener("appinstalled", () => void this.requestPersistence());
+    void this.#keepReleaseCurrent();
     void this.#watchServiceWorker();
     void this.requestPersistence();
   }
 
   /** Asks the browser never to evict the database. Most grant it only to an installed app. */
   async requestPersistence() {
-    this.isStoragePersistent = await navigator.storage.persist();
+    this.isStoragePersistent = (await navigator.storage?.persist()) ?? false;
     this.#onChange();
   }
 
@@ -31,16 +41,40 @@ export class Installation {
     await event?.prompt();
   }
 
-  async #watchServiceWorker() {
-    const path = "service-worker.js";
+  /** Switches to a downloaded release, if there is one. Call it when a reload interrupts nothing. */
+  applyUpdate() {
+    this.#registration?.waiting?.postMessage("activate");
+    if (this.#isOutdated) location.reload();
+    this.#isOutdated = false;
+  }
+
+  /** A browser repeats neither a failed download nor its update check while a page stays open. */
+  async #keepReleaseCurrent() {
     const policy = window.trustedTypes?.createPolicy("service-worker", {
-      createScriptURL: () => path,
+      createScriptURL: () => WORKER_PATH,
     });
-    // After a failure the home screen says that the app is not available offline.
-    const registerWorker = () =>
-      navigator.serviceWorker.register(policy?.createScriptURL(path) ?? path).catch(console.warn);
-    addEventListener("online", registerWorker);
-    void registerWorker();
+    const url = policy?.createScriptURL(WORKER_PATH) ?? WORKER_PATH;
+    let retryMillis = MIN_RETRY_MILLIS;
+    for (;;) {
+      try {
+        this.#registration = await navigator.serviceWorker.register(url);
+        if (this.#registration.active) await this.#registration.update();
+      } catch (error) {
+        console.warn(error);
+      }
+      const delayMillis = this.#registration?.active ? UPDATE_INTERVAL_MILLIS : retryMillis;
+      await new Promise((resolve) => setTimeout(resolve, delayMillis));
+      retryMillis = Math.min(2 * retryMillis, MAX_RETRY_MILLIS);
+    }
+  }
+
+  async #watchServiceWorker() {
+    let { controller } = navigator.serviceWorker;
+    navigator.serviceWorker.addEventListener("controllerchange", () => {
+      this.#isOutdated = controller !== null;
+      ({ controller } = navigator.serviceWorker);
+      this.#onChange();
+    });
     await navigator.serviceWorker.ready;
     this.isAvailableOffline = true;
     this.#onChange();

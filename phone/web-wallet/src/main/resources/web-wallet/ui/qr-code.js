@@ -8,10 +8,13 @@ const FRAME_INTERVAL_MILLIS = 1_000;
 
 /**
  * @param {string[]} texts one for each QR code
- * @param {() => string} getCopyText the same content as one message
+ * @param {object} options
+ * @param {() => string} [options.getCopyText] returns the same content as one message
+ * @param {unknown[]} [options.links] buttons beside "Copy as text"
  */
-export function renderQrCode(texts, getCopyText = () => texts.join()) {
-  return html`<qr-code .texts=${texts}></qr-code>${renderCopyButton("Copy as text", getCopyText)}`;
+export function renderQrCode(texts, { getCopyText = () => texts.join(), links = [] } = {}) {
+  return html`<qr-code .texts=${texts}></qr-code>
+    <nav>${links}${renderCopyButton("Copy as text", getCopyText)}</nav>`;
 }
 
 /**
@@ -58,6 +61,9 @@ class QrCodeElement extends HTMLElement {
     const modules = encodeText(text, round % MASK_PATTERN_COUNT);
     const size = Math.sqrt(modules.length);
     this.#canvas.width = this.#canvas.height = size + 2 * QUIET_ZONE_MODULES;
+    context.fillStyle = "white";
+    context.fillRect(0, 0, this.#canvas.width, this.#canvas.height);
+    context.fillStyle = "black";
     context.translate(QUIET_ZONE_MODULES, QUIET_ZONE_MODULES);
     modules.forEach((isDark, index) => {
       if (isDark) context.fillRect(index % size, Math.floor(index / size), 1, 1);

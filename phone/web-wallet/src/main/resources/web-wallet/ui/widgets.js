@@ -4,13 +4,14 @@ import { html } from "lit-html";
 import { FormatError } from "../protocol/bytes.js";
 import { WalletError } from "../wallet/wallet-error.js";
 
-/** @typedef {"success" | "pending" | "warning" | "failure"} Severity */
+/** @typedef {"success" | "pending" | "warning" | "failure" | "neutral"} Severity */
 
 const SYMBOL_PATHS = {
   success: "m5 13 5 5 9-11",
   pending: "M11 4v9l6 4",
   warning: "M12 5v9m0 5v0",
   failure: "m6 6 12 12M18 6 6 18",
+  neutral: "M19 12H5m6-6-6 6 6 6",
 };
 
 /**
@@ -36,6 +37,17 @@ export function renderOutcome(severity, heading, amount, explanation) {
     <p class="amount">${amount}</p>
     <p>${explanation}</p>
   </section>`;
+}
+
+/**
+ * @param {Severity} severity
+ * @param {string} text
+ * @param {() => unknown} [onClick] opens the details
+ */
+export function renderNotice(severity, text, onClick) {
+  return onClick
+    ? html`<button type="button" class="notice ${severity}" @click=${onClick}>${text}</button>`
+    : html`<p class="notice ${severity}">${text}</p>`;
 }
 
 /**
@@ -85,29 +97,11 @@ export function renderError(error) {
 }
 
 /** @param {unknown} error */
-function describeError(error) {
+export function describeError(error) {
   if (error instanceof WalletError) return error.message;
   if (error instanceof FormatError) return `This is not a valid offpay code: ${error.message}.`;
   if (error instanceof Error && error.name === "QuotaExceededError") {
     return "The phone's storage is full, so nothing was saved. Free some space and try again.";
   }
   return `Something went wrong. Try again. (${error})`;
-}
-
-/** @param {number} timeMillis */
-export function formatTime(timeMillis) {
-  return new Date(timeMillis).toLocaleString(undefined, {
-    month: "short",
-    day: "numeric",
-    hour: "numeric",
-    minute: "2-digit",
-  });
-}
-
-/**
- * @param {number} count
- * @param {string} noun
- */
-export function formatCount(count, noun) {
-  return `${count} ${noun}${count === 1 ? "" : "s"}`;
 }

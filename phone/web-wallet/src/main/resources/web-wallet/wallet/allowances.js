@@ -1,7 +1,8 @@
 /** Which allowance pays, and how much can be paid. */
 
 import { findSigningKey } from "../protocol/bank-keys.js";
-import { formatAmount } from "./money.js";
+import { formatAmount, sumAmounts } from "./money.js";
+import { matchesCounter } from "./serial-counter.js";
 import { WalletError } from "./wallet-error.js";
 
 /** @import { AllowanceRecord, Settings } from "../../../types/schema.js" */
@@ -13,7 +14,7 @@ export function getUnspentAmount(record) {
 
 /** @param {AllowanceRecord[]} records */
 export function sumUnspentAmounts(records) {
-  return records.reduce((total, record) => total + getUnspentAmount(record), 0);
+  return sumAmounts(records, getUnspentAmount);
 }
 
 /**
@@ -38,10 +39,16 @@ export function isUsable({ allowance, isSpendable, usedSerialCount }, bank, time
  * @param {number} amount
  */
 export function selectAllowance(usableRecords, currency, amount) {
-  const [selected] = usableRecords
-    .filter((record) => amount <= getMaxPayment(record))
+  const covering = usableRecords.filter((record) => amount <= getMaxPayment(record));
+  const [selected] = covering
+    .filter((record) => countFreeSerials(record) > 0 || amount === getUnspentAmount(record))
     .sort((a, b) => a.allowance.expiresAtMillis - b.allowance.expiresAtMillis);
   if (selected) return selected;
+  if (covering.length > 0) {
+    throw new WalletError(
+      "You have made all the payments that one load allows. Load any amount when you have signal.",
+    );
+  }
 
   const total = sumUnspentAmounts(usableRecords);
   const maxPayment = Math.max(0, ...usableRecords.map(getMaxPayment));
@@ -56,4 +63,14 @@ export function selectAllowance(usableRecords, currency, amount) {
 /** @param {AllowanceRecord} record */
 function getMaxPayment(record) {
   return Math.min(getUnspentAmount(record), record.allowance.maxPaymentAmount);
+}
+
+/**
+ * The last serial is reserved for a payment of the whole remainder, such as unloading.
+ * @param {AllowanceRecord} record
+ */
+export function countFreeSerials(record) {
+  const { serialCount } = record.allowance;
+  const reservedCount = serialCount > 1 && matchesCounter(record) ? 1 : 0;
+  return Math.max(0, serialCount - reservedCount - record.usedSerialCount);
 }

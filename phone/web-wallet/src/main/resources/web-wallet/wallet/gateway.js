@@ -4,6 +4,7 @@ import { concatBytes, decodeHex, encodeBase64Url, encodeUtf8 } from "../protocol
 import { decodeValue, TEXT } from "../protocol/codec.js";
 import { REQUEST_CLAIMS, UPLOAD_REQUEST, UPLOAD_RESPONSE } from "../protocol/messages.js";
 import { computeDigest, signMessage } from "../protocol/signatures.js";
+import { createClock } from "./clock.js";
 import { WalletError } from "./wallet-error.js";
 
 /** @import { Bytes } from "../protocol/bytes.js" */
@@ -13,8 +14,13 @@ import { WalletError } from "./wallet-error.js";
 
 const RESPONSE_TIMEOUT_MILLIS = 30_000;
 const SIGNATURE_LIFETIME_MILLIS = 5 * 60_000;
+const NETWORK_AUTHENTICATION_REQUIRED = 511;
+
+/** Stands for a response that is not the gateway's, such as a captive portal's page. */
+const INTERCEPTED = "intercepted";
 
 const MESSAGES_BY_CODE = new Map([
+  [INTERCEPTED, "This network does not reach the bank. If it is Wi-Fi, sign in to it first."],
   [
     "invalid_enrolment_code",
     "This enrolment link is mistyped, expired or used. Ask your bank for a new one.",
@@ -45,7 +51,8 @@ export class GatewayError extends WalletError {
     this.problem = problem;
     this.retryAfterMillis = retryAfterMillis;
     /** Whether a write is known to have failed. An error without a code may be a proxy's. */
-    this.isDefinite = code !== "" && code !== "request_expired" && status !== 429 && status < 500;
+    this.isDefinite =
+      code !== "" && code !== "request_expired" && status >= 400 && status !== 429 && status < 500;
   }
 }
 
@@ -55,14 +62,14 @@ export class GatewayError extends WalletError {
  * @param {Record<string, string>} headers
  * @returns {Promise<unknown>}
  */
-export async function callJson(target, body, headers = {}) {
-  const response = await sendRequest(
+export function callJson(target, body, headers = {}) {
+  return sendRequest(
     target,
     body === undefined
       ? { headers }
       : { method: "POST", body, headers: { ...headers, "Content-Type": "application/json" } },
+    (response) => JSON.parse(new TextDecoder().decode(response)),
   );
-  return JSON.parse(new TextDecoder().decode(response));
 }
 
 /**
@@ -111,7 +118,7 @@ export async function encodeRequestSuffix(method, target, body) {
  * @param {number} bankTimeMillis
  */
 export function correctClock(store, bankTimeMillis) {
-  return store.updateSetting("bank", { clockOffsetMillis: bankTimeMillis - Date.now() });
+  return store.updateSetting("bank", createClock(bankTimeMillis));
 }
 
 /**
@@ -119,29 +126,46 @@ export function correctClock(store, bankTimeMillis) {
  * @param {Bytes[]} packets
  */
 export async function uploadPackets(packets) {
-  const response = await sendRequest("/v1/packets", {
+  const options = {
     method: "POST",
     headers: { "Content-Type": "application/octet-stream" },
     body: UPLOAD_REQUEST.encode({ packets }),
-  });
-  const { results } = decodeValue(UPLOAD_RESPONSE, response);
+  };
+  const { results } = await sendRequest("/v1/packets", options, (response) =>
+    decodeValue(UPLOAD_RESPONSE, response),
+  );
   return results.filter((result) => typeof result !== "string");
 }
 
 /**
+ * @template T
  * @param {string} target
  * @param {RequestInit} options
+ * @param {(body: Bytes) => T} parseBody
  */
-async function sendRequest(target, options) {
+async function sendRequest(target, options, parseBody) {
   const throwNoAnswer = () => {
     throw new GatewayError(0, {});
   };
   const signal = AbortSignal.timeout(RESPONSE_TIMEOUT_MILLIS);
-  const response = await fetch(target, { ...options, cache: "no-store", signal }).catch(
-    throwNoAnswer,
-  );
-  if (response.ok) return new Uint8Array(await response.arrayBuffer().catch(throwNoAnswer));
-  const problem = await response.json().catch(() => null);
-  const retryAfterSeconds = Number(response.headers.get("Retry-After")) || 0;
-  throw new GatewayError(response.status, problem ?? {}, 1000 * retryAfterSeconds);
+  const response = await fetch(target, {
+    ...options,
+    cache: "no-store",
+    redirect: "manual",
+    signal,
+  }).catch(throwNoAnswer);
+  if (response.type === "opaqueredirect" || response.status === NETWORK_AUTHENTICATION_REQUIRED) {
+    throw new GatewayError(0, { code: INTERCEPTED });
+  }
+  if (!response.ok) {
+    const problem = await response.json().catch(() => null);
+    const retryAfterSeconds = Number(response.headers.get("Retry-After")) || 0;
+    throw new GatewayError(response.status, problem ?? {}, 1000 * retryAfterSeconds);
+  }
+  const body = new Uint8Array(await response.arrayBuffer().catch(throwNoAnswer));
+  try {
+    return parseBody(body);
+  } catch {
+    throw new GatewayError(0, { code: INTERCEPTED });
+  }
 }

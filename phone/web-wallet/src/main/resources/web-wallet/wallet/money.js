@@ -2,7 +2,7 @@
 
 import { WalletError } from "./wallet-error.js";
 
-/** @typedef {{ code: string, minorUnitDigits: number }} Currency */
+/** @typedef {import("../protocol/request-id.js").Currency} Currency */
 
 /**
  * @param {Currency} currency
@@ -35,7 +35,28 @@ export function parseAmount({ minorUnitDigits }, text) {
   return amount;
 }
 
+/** @type {<T>(items: T[], getAmount: (item: T) => number) => number} */
+export const sumAmounts = (items, getAmount) =>
+  items.reduce((total, item) => total + getAmount(item), 0);
+
 /** @param {{ payment: { amount: number } }[]} records */
 export function sumPayments(records) {
-  return records.reduce((total, record) => total + record.payment.amount, 0);
+  return sumAmounts(records, (record) => record.payment.amount);
 }
+
+/**
+ * Returns major units with a decimal point and no grouping, in every locale.
+ * @param {Currency} currency
+ * @param {number} amount
+ */
+export function formatDecimal({ minorUnitDigits }, amount) {
+  const format = new Intl.NumberFormat("en-US", {
+    useGrouping: false,
+    minimumFractionDigits: minorUnitDigits,
+  });
+  return format.format(/** @type {`${number}`} */ (`${amount}E-${minorUnitDigits}`));
+}
+
+/** @type {(first: Currency, second: Currency) => boolean} */
+export const isSameCurrency = (first, second) =>
+  first.code === second.code && first.minorUnitDigits === second.minorUnitDigits;

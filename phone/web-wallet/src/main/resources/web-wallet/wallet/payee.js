@@ -6,121 +6,156 @@ import {
   verifyBankSignature,
   verifyCertificate,
 } from "../protocol/bank-keys.js";
-import { encodeHex, generateBytes } from "../protocol/bytes.js";
-import { derivePublicKey } from "../protocol/hpke.js";
-import { ACKNOWLEDGEMENT, ALLOWANCE, PAYMENT, PAYMENT_REQUEST } from "../protocol/messages.js";
-import { computePaymentId, DAY_MILLIS, openReply } from "../protocol/sealing.js";
+import { ACKNOWLEDGEMENT, ALLOWANCE, PAYMENT } from "../protocol/messages.js";
+import { computePaymentId, openReply } from "../protocol/sealing.js";
 import { createWalletVerifier, signMessage, verifyMessage } from "../protocol/signatures.js";
+import { CLOCK_TOLERANCE_MILLIS } from "./clock.js";
 import { sumPayments } from "./money.js";
-import { applyVerdict, createPaymentRecord, listPendingPayments } from "./payments.js";
+import {
+  applyVerdict,
+  deriveRecord,
+  isAcceptance,
+  isDeclined,
+  isUnscanned,
+} from "./payment-record.js";
+import {
+  createPacketFacts,
+  createPaymentFacts,
+  listPaymentsOfRequest,
+  listPendingPayments,
+} from "./payments.js";
+import { listRefunds } from "./refunds.js";
 import { WalletError } from "./wallet-error.js";
 
+/** @import { PaymentRecord, RequestRecord } from "../../../types/schema.js" */
 /** @import { BankKeys } from "../protocol/bank-keys.js" */
 /** @import { Acknowledgement, PaymentProof, PaymentReply, PaymentRequest } from "../protocol/messages.js" */
 /** @import { Context, Store } from "./store.js" */
 
-const CLOCK_TOLERANCE_MILLIS = 15 * 60_000;
-const REQUEST_RETENTION_MILLIS = 60 * DAY_MILLIS;
+/** @typedef {Acknowledgement["status"]} Status */
+/** @typedef {Awaited<ReturnType<typeof acceptPayment>>} Acceptance */
 
 /**
- * @param {Store} store
- * @param {number} amount
- */
-export function requestPayment(store, amount) {
-  return store.runExclusive(async () => {
-    const { account, bank, signer, nowMillis } = await store.readContext();
-    const signingKey = findSigningKey(bank.keys, account.certificate.signingKeyId);
-    if (!signingKey)
-      throw new WalletError("The bank has replaced its keys. Connect once, then sell.");
-    const privateReplyKey = generateBytes(32);
-    const request = await signMessage(signer, PAYMENT_REQUEST, {
-      bankId: signer.bankId,
-      requestId: encodeHex(generateBytes(16)),
-      amount,
-      createdAtMillis: nowMillis,
-      replyKey: await derivePublicKey(privateReplyKey),
-      payee: account.certificate,
-      signingKey,
-    });
-    const storedAtMillis = Date.now();
-    const expiredRange = IDBKeyRange.upperBound(storedAtMillis - REQUEST_RETENTION_MILLIS);
-    const expiredIds = await store.database.getAllKeysFromIndex(
-      "requests",
-      "storedAt",
-      expiredRange,
-    );
-    await store.commitChanges({}, (transaction) => [
-      ...expiredIds.map((id) => transaction.objectStore("requests").delete(id)),
-      transaction.objectStore("requests").add({ request, privateReplyKey, storedAtMillis }),
-    ]);
-    return request;
-  });
-}
-
-/**
- * Returns the latest request if it is unpaid and was stored at or after `startMillis`.
- * @param {Store} store
- * @param {number} startMillis
- */
-export async function findOpenRequest(store, startMillis) {
-  const index = store.database.transaction("requests").store.index("storedAt");
-  const request = (await index.openCursor(IDBKeyRange.lowerBound(startMillis), "prev"))?.value
-    .request;
-  return request && !(await findReceivedPayment(store, request.requestId)) ? request : undefined;
-}
-
-/**
- * @param {Store} store
- * @param {string} requestId
- */
-export function findReceivedPayment(store, requestId) {
-  return store.database.getFromIndex("payments", "request", ["received", requestId]);
-}
-
-/**
- * Checks a reply and stores its payment if it is accepted. Only then is there an acknowledgement.
+ * Checks a reply and stores the decision, which is final. Only then is there an acknowledgement.
+ * The seller delivers only if `result` is `paid`.
  * @param {Store} store
  * @param {PaymentReply} reply
- * @returns {Promise<Acknowledgement>}
+ * @param {string} [saleId] the request that the seller is showing; the latest by default
  */
-export function acceptPayment(store, reply) {
+export function acceptPayment(store, reply, saleId) {
   return store.runExclusive(async () => {
-    const context = await store.readContext();
-    const stored = await store.database.get("requests", reply.requestId);
-    if (!stored)
+    const known = await store.readContext();
+    const addressed = await store.database.get("requests", reply.requestId);
+    if (!addressed) {
       throw new WalletError("This payment is for another seller. You have not been paid.");
-    const proof = await openReply(context.signer.bankId, stored.privateReplyKey, reply).catch(
+    }
+    const proof = await openReply(known.signer.bankId, addressed.privateReplyKey, reply).catch(
       (cause) => {
         throw new WalletError("This payment code is damaged. You have not been paid.", { cause });
       },
     );
     const certificates = [proof.signingKey, proof.sealingKey];
-    const bank = { ...context.bank, keys: await mergeKeys(context.bank.keys, { certificates }) };
-    const status = await decideStatus(store, { ...context, bank }, stored.request, proof);
-    if (status === "accepted") await storePayment(store, bank, proof);
+    const keys = await mergeKeys(known.bank.keys, { certificates });
+    const context = { ...known, bank: { ...known.bank, keys } };
+    const paymentId = await computePaymentId(proof.payment);
+    let record = await store.database.get("payments", paymentId);
+    const status = record
+      ? await decideStoredPayment(store, record)
+      : await decideNewPayment(store, context, addressed, proof);
+    if (
+      record
+        ? isUnscanned(record) && status !== "already_accepted"
+        : await isOwnSale(store, context, proof)
+    ) {
+      record = await storeDecision(store, context, proof, record, status);
+    }
     const body = { requestId: proof.payment.requestId, status };
-    return signMessage(context.signer, ACKNOWLEDGEMENT, body, PAYMENT.body.encode(proof.payment));
+    const suffix = PAYMENT.body.encode(proof.payment);
+    const sale = await store.database.get(
+      "requests",
+      saleId ?? known.account.currentRequestId ?? "",
+    );
+    return {
+      acknowledgement: await signMessage(context.signer, ACKNOWLEDGEMENT, body, suffix),
+      result: evaluateSale(status, record, sale?.request),
+      paymentId,
+      saleId: sale?.request.requestId,
+      scannedAtMillis: context.nowMillis,
+    };
   });
+}
+
+/**
+ * @param {Status} status
+ * @param {PaymentRecord | undefined} record
+ * @param {PaymentRequest | undefined} sale
+ * @returns {"declined" | "refused_by_bank" | "repeated_reply" | "paid" | "other_request" | "amount_mismatch"}
+ */
+function evaluateSale(status, record, sale) {
+  if (!record || !isAcceptance(status)) return "declined";
+  if (record.verdict && record.state !== "settled") return "refused_by_bank";
+  if (status === "already_accepted") return "repeated_reply";
+  if (record.payment.requestId === sale?.requestId) return "paid";
+  return record.payment.amount === sale?.amount ? "other_request" : "amount_mismatch";
+}
+
+/**
+ * The reply's request plays no part, so a payer cannot have an accepted payment declined, and then
+ * refunded, by sending it as the reply to another request.
+ * @param {Store} store
+ * @param {PaymentRecord} record
+ * @returns {Promise<Status>}
+ */
+async function decideStoredPayment(store, record) {
+  if (record.acknowledgedStatus && isDeclined(record)) return record.acknowledgedStatus;
+  const refunds = await listRefunds(store, record.paymentId);
+  if (!isUnscanned(record) || refunds.some(({ state }) => state !== "refused")) {
+    return "already_accepted";
+  }
+  return (await hasAcceptedPayment(store, record.payment.requestId))
+    ? "request_already_paid"
+    : "accepted";
 }
 
 /**
  * @param {Store} store
  * @param {Context} context
- * @param {PaymentRequest} request
+ * @param {RequestRecord} addressed
  * @param {PaymentProof} proof
- * @returns {Promise<Acknowledgement["status"]>}
+ * @returns {Promise<Status>}
  */
-async function decideStatus(store, { account, bank, nowMillis }, request, proof) {
-  if (!matchesRequest(proof, request)) return "request_mismatch";
-  const earlier = await findReceivedPayment(store, request.requestId);
-  if (earlier?.paymentId === (await computePaymentId(proof.payment))) return "already_accepted";
-  if (earlier) return "request_already_paid";
+async function decideNewPayment(store, { account, bank, nowMillis }, addressed, proof) {
+  if (!matchesRequest(proof, addressed.request)) return "request_mismatch";
+  if (addressed.isCancelled) return "request_cancelled";
+  if (await hasAcceptedPayment(store, proof.payment.requestId)) return "request_already_paid";
   if (!(await verifyProof(bank.keys, proof))) return "invalid_signature";
   if (!isWithinAllowance(proof)) return "outside_allowance";
   if (isExpired(proof, nowMillis)) return "expired";
   if (await isDoubleSpend(store, proof)) return "double_spend";
   if (await exceedsPayerLimit(store, proof, account.payerLimit)) return "payer_limit_exceeded";
   return "accepted";
+}
+
+/**
+ * @param {Store} store
+ * @param {string} requestId
+ */
+async function hasAcceptedPayment(store, requestId) {
+  const records = await listPaymentsOfRequest(store, "received", requestId);
+  return records.some((record) => isAcceptance(record.acknowledgedStatus));
+}
+
+/**
+ * A payment for the request of another device is that device's to accept or refund.
+ * @param {Store} store
+ * @param {Context} context
+ * @param {PaymentProof} proof
+ */
+async function isOwnSale({ database }, { account }, { payment }) {
+  return (
+    payment.payee.startsWith(account.walletId) &&
+    (await database.count("requests", payment.requestId)) > 0
+  );
 }
 
 /**
@@ -183,7 +218,9 @@ function isExpired({ payment, allowance }, nowMillis) {
  */
 async function isDoubleSpend(store, { payment, allowance }) {
   const range = IDBKeyRange.bound([allowance.allowanceId, 0], [allowance.allowanceId, Infinity]);
-  const accepted = await store.database.getAllFromIndex("payments", "serial", range);
+  const accepted = (await store.database.getAllFromIndex("payments", "serial", range)).filter(
+    (record) => record.state !== "declined",
+  );
   return (
     accepted.some(
       (record) => record.payment.serial === payment.serial || record.state === "rejected",
@@ -205,16 +242,24 @@ async function exceedsPayerLimit(store, { payment }, limit) {
 
 /**
  * @param {Store} store
- * @param {Context["bank"]} bank
+ * @param {Context} context
  * @param {PaymentProof} proof
+ * @param {PaymentRecord | undefined} unscanned the payment's record from the statement
+ * @param {Status} status
  */
-async function storePayment(store, bank, proof) {
-  const record = await createPaymentRecord(bank.keys.bankId, "received", proof);
+async function storeDecision(store, { bank, nowMillis }, proof, unscanned, status) {
+  const isUploadable =
+    status === "accepted" && (!unscanned || (await verifyProof(bank.keys, proof)));
+  const decided = deriveRecord({
+    ...(unscanned ?? (await createPaymentFacts("received", proof.payment, nowMillis))),
+    ...(isUploadable && (await createPacketFacts(bank.keys.bankId, proof))),
+    acknowledgedStatus: status,
+  });
   // The payer uploads too, so the verdict can arrive before the reply.
-  const carried = await store.database.get("verdicts", ["payment", record.paymentId]);
+  const carried = await store.database.get("verdicts", ["payment", decided.paymentId]);
+  const record = carried ? applyVerdict(decided, carried.verdict) : decided;
   await store.commitChanges({ bank }, (transaction) => [
-    transaction
-      .objectStore("payments")
-      .add(carried ? applyVerdict(record, carried.verdict) : record),
+    transaction.objectStore("payments").put(record),
   ]);
+  return record;
 }

@@ -1,12 +1,6 @@
 /** The payer's side of an offline exchange. */
 
-import {
-  findCurrentSealingKey,
-  findSigningKey,
-  mergeKeys,
-  verifyBankSignature,
-  verifyCertificate,
-} from "../protocol/bank-keys.js";
+import { mergeKeys, verifyBankSignature, verifyCertificate } from "../protocol/bank-keys.js";
 import { generateBytes } from "../protocol/bytes.js";
 import {
   ACKNOWLEDGEMENT,
@@ -14,13 +8,15 @@ import {
   PAYMENT,
   PAYMENT_REQUEST,
 } from "../protocol/messages.js";
+import { matchesCurrency } from "../protocol/request-id.js";
 import { sealReply } from "../protocol/sealing.js";
-import { createWalletVerifier, signMessage, verifyMessage } from "../protocol/signatures.js";
+import { createWalletVerifier, verifyMessage } from "../protocol/signatures.js";
 import { isUsable, selectAllowance } from "./allowances.js";
-import { createPaymentRecord, isAcceptance } from "./payments.js";
+import { deriveRecord, isAcceptance, isDeclined } from "./payment-record.js";
+import { listPaymentsOfRequest } from "./payments.js";
+import { commitSpendings, requireProofKeys, signPayment } from "./spending.js";
 import { WalletError } from "./wallet-error.js";
 
-/** @import { PaymentRecord } from "../../../types/schema.js" */
 /** @import { Acknowledgement, PaymentRequest } from "../protocol/messages.js" */
 /** @import { Context, Store } from "./store.js" */
 
@@ -32,7 +28,7 @@ import { WalletError } from "./wallet-error.js";
 export async function checkRequest(store, request) {
   const context = await verifyRequest(store, request);
   const stored = await findStoredPayment(store, request);
-  if (!stored) await selectFunds(store, context, request);
+  if (!stored) requireProofKeys(context, await selectFunds(store, context, request));
   return stored;
 }
 
@@ -44,10 +40,7 @@ export async function checkRequest(store, request) {
 export function payRequest(store, request) {
   return store.runExclusive(async () => {
     const context = await verifyRequest(store, request);
-    const stored = await findStoredPayment(store, request);
-    if (!stored) return createPayment(store, context, request);
-    if (stored.state !== "declined") return stored;
-    return savePayment(store, { ...stored, state: "unconfirmed", acknowledgedStatus: undefined });
+    return (await findStoredPayment(store, request)) ?? createPayment(store, context, request);
   });
 }
 
@@ -58,7 +51,7 @@ export function payRequest(store, request) {
 export function confirmPayment(store, acknowledgement) {
   return store.runExclusive(async () => {
     const { requestId, status } = acknowledgement;
-    const record = await store.database.getFromIndex("payments", "request", ["sent", requestId]);
+    const [record] = await listPaymentsOfRequest(store, "sent", requestId);
     if (!record?.payee) throw new WalletError("This confirmation is for another phone's payment.");
     const { keys } = await store.requireSetting("bank");
     const verifier = createWalletVerifier(keys.bankId, record.payee.payeeKey);
@@ -66,12 +59,13 @@ export function confirmPayment(store, acknowledgement) {
     if (!(await verifyMessage(verifier, ACKNOWLEDGEMENT, acknowledgement, body))) {
       throw new WalletError("The seller did not sign this confirmation for your payment.");
     }
-    const isAccepted = isAcceptance(status);
-    const changesState =
-      record.state === "unconfirmed" || (record.state === "declined" && isAccepted);
-    if (!changesState) return record;
-    const state = isAccepted ? "accepted" : "declined";
-    return savePayment(store, { ...record, state, acknowledgedStatus: status });
+    // A seller on release 0.4.0 can accept a payment after declining it, but never the reverse.
+    if (isAcceptance(record.acknowledgedStatus)) return record;
+    const confirmed = deriveRecord({ ...record, acknowledgedStatus: status });
+    await store.commitChanges({}, (transaction) => [
+      transaction.objectStore("payments").put(confirmed),
+    ]);
+    return confirmed;
   });
 }
 
@@ -93,6 +87,12 @@ async function verifyRequest(store, request) {
   if (payee.address.startsWith(context.account.walletId)) {
     throw new WalletError("This is your own code. The customer scans it.");
   }
+  if (context.account.device) throw new WalletError("This phone only sells. It cannot pay.");
+  if (!(await matchesCurrency(request, context.bank.currency))) {
+    throw new WalletError(
+      "The two phones have different currencies. Connect both once, then ask for a new code.",
+    );
+  }
   return { ...context, bank: { ...context.bank, keys } };
 }
 
@@ -101,11 +101,14 @@ async function verifyRequest(store, request) {
  * @param {PaymentRequest} request
  */
 async function findStoredPayment(store, { requestId, payee, amount }) {
-  const stored = await store.database.getFromIndex("payments", "request", ["sent", requestId]);
+  const [stored] = await listPaymentsOfRequest(store, "sent", requestId);
   if (stored && (stored.payment.payee !== payee.address || stored.payment.amount !== amount)) {
     throw new WalletError(
       "You have paid this code with another seller or price. Ask for a new one.",
     );
+  }
+  if (stored && isDeclined(stored)) {
+    throw new WalletError("The seller has declined your payment of this code. Ask for a new one.");
   }
   return stored;
 }
@@ -124,13 +127,7 @@ async function selectFunds(store, { bank, nowMillis }, request) {
       "By the seller's clock your money has expired. Check the date on both phones.",
     );
   }
-  const source = selectAllowance(usable, bank.currency, request.amount);
-  const signingKey = findSigningKey(bank.keys, source.allowance.signingKeyId);
-  const sealingKey = findCurrentSealingKey(bank.keys, nowMillis);
-  if (!signingKey || !sealingKey) {
-    throw new WalletError("The bank has replaced its keys. Connect once, then pay.");
-  }
-  return { source, signingKey, sealingKey };
+  return selectAllowance(usable, bank.currency, request.amount);
 }
 
 /**
@@ -139,42 +136,15 @@ async function selectFunds(store, { bank, nowMillis }, request) {
  * @param {PaymentRequest} request
  */
 async function createPayment(store, context, request) {
-  const { source, signingKey, sealingKey } = await selectFunds(store, context, request);
-  const { allowance, usedSerialCount, spentAmount } = source;
-  const payment = await signMessage(context.signer, PAYMENT, {
-    payer: allowance.walletId,
-    allowanceId: allowance.allowanceId,
-    serial: allowance.firstSerial + usedSerialCount,
-    payerKey: context.publicKey,
-    payee: request.payee.address,
-    amount: request.amount,
-    createdAtMillis: context.nowMillis,
-    requestId: request.requestId,
-    nonce: generateBytes(16),
+  const { payee, amount, requestId } = request;
+  const source = await selectFunds(store, context, request);
+  const signed = await signPayment(context, source, "sent", {
+    payee: payee.address,
+    amount,
+    requestId,
   });
-  const proof = { payment, allowance, sealSeed: generateBytes(32), signingKey, sealingKey };
-  /** @type {PaymentRecord} */
-  const record = {
-    ...(await createPaymentRecord(request.bankId, "sent", proof)),
-    payee: request.payee,
-    reply: await sealReply(request, proof, generateBytes(32)),
-  };
-  await store.commitChanges({ bank: context.bank }, (transaction) => [
-    transaction.objectStore("payments").add(record),
-    transaction.objectStore("allowances").put({
-      ...source,
-      usedSerialCount: usedSerialCount + 1,
-      spentAmount: spentAmount + request.amount,
-    }),
-  ]);
-  return record;
-}
-
-/**
- * @param {Store} store
- * @param {PaymentRecord} record
- */
-async function savePayment(store, record) {
-  await store.commitChanges({}, (transaction) => [transaction.objectStore("payments").put(record)]);
-  return record;
+  const reply = await sealReply(request, signed.proof, generateBytes(32));
+  const facts = { ...signed.facts, payee, reply };
+  await commitSpendings(store, [{ source, facts }], { bank: context.bank });
+  return deriveRecord(facts);
 }

@@ -1,63 +1,54 @@
-/** The wallet's own payments and their states. */
+/** The wallet's own payments in the store. */
 
 import { computePaymentId, sealPacket } from "../protocol/sealing.js";
 import { computeDigest } from "../protocol/signatures.js";
+import { estimateBankTime } from "./clock.js";
+import { deriveRecord } from "./payment-record.js";
 
-/** @import { PaymentRecord } from "../../../types/schema.js" */
-/** @import { Acknowledgement, PaymentProof, Verdict } from "../protocol/messages.js" */
+/** @import { PaymentFacts, PaymentRecord, Settings } from "../../../types/schema.js" */
+/** @import { Payment, PaymentProof } from "../protocol/messages.js" */
 /** @import { Store } from "./store.js" */
 
-/** @param {Acknowledgement["status"]} status */
-export function isAcceptance(status) {
-  return status === "accepted" || status === "already_accepted";
-}
-
 /**
- * Returns whether `verdict` tells for good if the payment moved money.
- * @param {Verdict} verdict
+ * @param {PaymentFacts["direction"]} direction
+ * @param {Payment} payment
+ * @param {number} soldAtMillis
+ * @returns {Promise<PaymentFacts>}
  */
-export function isFinal(verdict) {
-  return verdict.subjectType === "payment" && verdict.outcome !== "retired";
+export async function createPaymentFacts(direction, payment, soldAtMillis) {
+  const paymentId = await computePaymentId(payment);
+  return { paymentId, direction, payment, soldAtMillis, refundedAmount: 0 };
 }
 
 /**
+ * Returns what a phone needs to upload the payment.
  * @param {string} bankId
- * @param {PaymentRecord["direction"]} direction
  * @param {PaymentProof} proof
- * @returns {Promise<PaymentRecord>}
  */
-export async function createPaymentRecord(bankId, direction, proof) {
+export async function createPacketFacts(bankId, proof) {
   const packet = await sealPacket(bankId, proof);
-  return {
-    paymentId: await computePaymentId(proof.payment),
-    direction,
-    state: direction === "sent" ? "unconfirmed" : "accepted",
-    payment: proof.payment,
-    packet,
-    packetDigest: await computeDigest(packet),
-    uploadDeadlineMillis: proof.allowance.uploadDeadlineMillis,
-    storedAtMillis: Date.now(),
-  };
+  const { uploadDeadlineMillis } = proof.allowance;
+  return { packet, packetDigest: await computeDigest(packet), uploadDeadlineMillis };
 }
 
 /**
- * @param {PaymentRecord} record
- * @param {Verdict} verdict verified, and about the record's payment or packet
- * @returns {PaymentRecord}
+ * @param {Store} store
+ * @param {PaymentRecord["direction"]} direction
+ * @param {string} requestId
  */
-export function applyVerdict(record, verdict) {
-  if (record.verdict && isFinal(record.verdict)) return record;
-  if (!isFinal(verdict)) return { ...record, verdict, state: "unresolved" };
-  return { ...record, verdict, state: verdict.outcome === "settled" ? "settled" : "rejected" };
+export function listPaymentsOfRequest({ database }, direction, requestId) {
+  return database.getAllFromIndex("payments", "request", [direction, requestId]);
 }
 
 /**
- * Returns the payments that wait for a verdict.
+ * Returns the payments that are neither decided nor declined.
  * @param {Store} store
  */
-export async function listPendingPayments({ database }) {
-  const index = database.transaction("payments").store.index("state");
-  return (await Promise.all([index.getAll("accepted"), index.getAll("unconfirmed")])).flat();
+export function listPendingPayments(store) {
+  return store.readDatabase(async (database) => {
+    const index = database.transaction("payments").store.index("state");
+    return (await Promise.all([index.getAll("accepted"), index.getAll("unconfirmed")])).flat();
+  });
 }
 
 /**
@@ -65,22 +56,53 @@ export async function listPendingPayments({ database }) {
  * @param {Store} store
  * @param {number} limit
  */
-export async function listRecentPayments({ database }, limit) {
-  const records = [];
-  const index = database.transaction("payments").store.index("storedAt");
-  let cursor = await index.openCursor(null, "prev");
-  for (; cursor && records.length < limit; cursor = await cursor.continue()) {
-    records.push(cursor.value);
-  }
-  return records;
+export function listRecentPayments(store, limit) {
+  return store.readDatabase(async (database) => {
+    const records = [];
+    const index = database.transaction("payments").store.index("soldAt");
+    let cursor = await index.openCursor(null, "prev");
+    for (; cursor && records.length < limit; cursor = await cursor.continue()) {
+      records.push(cursor.value);
+    }
+    return records;
+  });
 }
 
 /**
+ * Returns the payments of the sales at or after `startMillis`, oldest first.
  * @param {Store} store
- * @param {number} startMillis the earliest time of the bank's decision
+ * @param {number} startMillis
  */
-export async function listSettledPayments({ database }, startMillis) {
-  const range = IDBKeyRange.lowerBound(startMillis);
-  const decided = await database.getAllFromIndex("payments", "decidedAt", range);
-  return decided.filter((record) => record.state === "settled");
+export function listPaymentsSince({ database }, startMillis) {
+  return database.getAllFromIndex("payments", "soldAt", IDBKeyRange.lowerBound(startMillis));
+}
+
+/**
+ * Whoever stole a signing key can forge its verdicts, so their payments are uploaded again. The
+ * caller holds the store's lock.
+ * @param {Store} store
+ * @param {Settings["bank"]} bank
+ */
+export async function discardRevokedVerdicts(store, bank) {
+  const { database } = store;
+  for (const { keyId } of bank.keys.revocations.filter(({ purpose }) => purpose === "signing")) {
+    const records = await database.getAllFromIndex("payments", "signingKey", keyId);
+    const carriedKeys = await database.getAllKeysFromIndex("verdicts", "signingKey", keyId);
+    if (records.length + carriedKeys.length === 0) continue;
+    await store.commitChanges({}, (transaction) => [
+      ...carriedKeys.map((key) => transaction.objectStore("verdicts").delete(key)),
+      ...records.map((record) =>
+        transaction.objectStore("payments").put(removeVerdict(record, estimateBankTime(bank))),
+      ),
+    ]);
+  }
+}
+
+/**
+ * @param {PaymentRecord} record
+ * @param {number} nowMillis
+ */
+function removeVerdict(record, nowMillis) {
+  const isClosed = record.isOnStatement && nowMillis > (record.uploadDeadlineMillis ?? 0);
+  return deriveRecord({ ...record, verdict: undefined, ...(isClosed && { packet: undefined }) });
 }

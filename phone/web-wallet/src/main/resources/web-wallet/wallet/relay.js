@@ -1,15 +1,15 @@
 /** Carries packets to the bank and verdicts back, for this phone and for others. */
 
-import { findSigningKey, mergeKeys, verifyBankSignature } from "../protocol/bank-keys.js";
+import { mergeKeys, verifyBankSignature } from "../protocol/bank-keys.js";
 import { VERSION } from "../protocol/codec.js";
 import { MAX_BUNDLE_ITEM_COUNT, VERDICT } from "../protocol/messages.js";
 import { DAY_MILLIS, decodePacketHeader } from "../protocol/sealing.js";
 import { computeDigest } from "../protocol/signatures.js";
-import { applyVerdict, isFinal, listPendingPayments } from "./payments.js";
-import { estimateBankTime } from "./store.js";
+import { estimateBankTime } from "./clock.js";
+import { applyVerdict, isFinal } from "./payment-record.js";
+import { discardRevokedVerdicts } from "./payments.js";
 
 /** @import { PacketRecord } from "../../../types/schema.js" */
-/** @import { BankKeys } from "../protocol/bank-keys.js" */
 /** @import { Bytes } from "../protocol/bytes.js" */
 /** @import { RelayBundle, Verdict } from "../protocol/messages.js" */
 /** @import { Store } from "./store.js" */
@@ -28,16 +28,22 @@ export const EMPTY_BUNDLE = { packets: [], verdicts: [], certificates: [], revoc
  */
 export function importBundle(store, bundle) {
   return store.runExclusive(async () => {
-    const bank = await store.requireSetting("bank");
-    const keys = await mergeKeys(bank.keys, bundle);
-    await store.commitChanges({ bank: { ...bank, keys } });
+    const known = await store.requireSetting("bank");
+    const keys = await mergeKeys(known.keys, bundle);
     const validity = await Promise.all(
       bundle.verdicts.map((verdict) => verifyBankSignature(keys, VERDICT, verdict)),
     );
     const verdicts = bundle.verdicts.filter((_, index) => validity[index]);
+    const latestBankTimeMillis = Math.max(
+      known.latestBankTimeMillis,
+      ...verdicts.map((verdict) => verdict.decidedAtMillis),
+    );
+    const bank = { ...known, keys, latestBankTimeMillis };
+    await store.commitChanges({ bank });
+    await discardRevokedVerdicts(store, bank);
     return {
       invalidVerdictCount: bundle.verdicts.length - verdicts.length,
-      ...(await storeVerdicts(store, keys, verdicts)),
+      ...(await storeVerdicts(store, verdicts)),
       ...(await storePackets(store, bundle.packets, estimateBankTime(bank))),
     };
   });
@@ -49,10 +55,11 @@ export function importBundle(store, bundle) {
  */
 export async function listPackets(store) {
   const records = [
-    ...(await listPendingPayments(store)),
+    ...(await store.database.getAllFromIndex("payments", "upload")),
     ...(await store.database.getAll("packets")),
   ];
-  return [...new Map(records.map((record) => [record.packetDigest, record.packet])).values()];
+  const packetsByDigest = new Map(records.map((record) => [record.packetDigest, record.packet]));
+  return [...packetsByDigest.values()].filter((packet) => packet !== undefined);
 }
 
 /**
@@ -60,22 +67,17 @@ export async function listPackets(store) {
  * @param {Store} store
  */
 export async function listVerdicts(store) {
-  const { keys } = await store.requireSetting("bank");
   const range = IDBKeyRange.lowerBound(Date.now() - VERDICT_SHARING_MILLIS);
   const records = await store.database.getAllFromIndex("verdicts", "storedAt", range);
-  return records
-    .map((record) => record.verdict)
-    .filter((verdict) => findSigningKey(keys, verdict.signingKeyId))
-    .reverse();
+  return records.map((record) => record.verdict).reverse();
 }
 
 /**
- * A final verdict replaces `retired`, and any verdict replaces one under a revoked key.
+ * A final verdict replaces `retired`.
  * @param {Store} store
- * @param {BankKeys} keys
  * @param {Verdict[]} verdicts
  */
-async function selectNewVerdicts({ database }, keys, verdicts) {
+async function selectNewVerdicts({ database }, verdicts) {
   /** @type {Map<string, Verdict>} */
   const selected = new Map();
   for (const verdict of verdicts) {
@@ -83,11 +85,7 @@ async function selectNewVerdicts({ database }, keys, verdicts) {
     const known =
       selected.get(subjectType + subject) ??
       (await database.get("verdicts", [subjectType, subject]))?.verdict;
-    if (
-      !known ||
-      (isFinal(verdict) && !isFinal(known)) ||
-      !findSigningKey(keys, known.signingKeyId)
-    ) {
+    if (!known || (isFinal(verdict) && !isFinal(known))) {
       selected.set(subjectType + subject, verdict);
     }
   }
@@ -96,10 +94,9 @@ async function selectNewVerdicts({ database }, keys, verdicts) {
 
 /**
  * @param {Store} store
- * @param {BankKeys} keys
  * @param {Verdict[]} verdicts verified
  */
-async function storeVerdicts(store, keys, verdicts) {
+async function storeVerdicts(store, verdicts) {
   if (verdicts.length === 0) return { verdictCount: 0, settledCount: 0, rejectedCount: 0 };
   const { database } = store;
   const payments = await decidePayments(store, verdicts);
@@ -109,7 +106,7 @@ async function storeVerdicts(store, keys, verdicts) {
         subject === (subjectType === "payment" ? record.paymentId : record.packetDigest),
     ),
   );
-  const newVerdicts = await selectNewVerdicts(store, keys, verdicts);
+  const newVerdicts = await selectNewVerdicts(store, verdicts);
   const storedKeys = await database.getAllKeysFromIndex("verdicts", "storedAt");
   const excessCount = Math.max(0, storedKeys.length + newVerdicts.length - MAX_CARRIED_COUNT);
   const storedAtMillis = Date.now();
@@ -152,24 +149,25 @@ async function decidePayments({ database }, verdicts) {
 }
 
 /**
- * A full store refuses new packets, so that no sender can evict another's.
+ * A full store refuses new packets, so that no sender can evict another's. The phone's clock may be
+ * wrong, so a packet past its drop day is deleted only to make space.
  * @param {Store} store
  * @param {Bytes[]} packets
  * @param {number} nowMillis
  */
 async function storePackets(store, packets, nowMillis) {
   if (packets.length === 0) return { packetCount: 0, refusedPacketCount: 0 };
-  const isCurrent = (/** @type {Bytes} */ packet) =>
-    packet[0] === VERSION && decodePacketHeader(packet).dropDay * DAY_MILLIS > nowMillis;
   /** @type {Map<string, PacketRecord>} */
   const unknown = new Map();
-  for (const packet of packets.filter(isCurrent)) {
+  for (const packet of packets.filter(([version]) => version === VERSION)) {
     const { paymentId } = decodePacketHeader(packet);
     const record = { packet, paymentId, packetDigest: await computeDigest(packet) };
     if (!(await isKnownPacket(store, record))) unknown.set(record.packetDigest, record);
   }
   const carried = await store.database.getAll("packets");
-  const expired = carried.filter((record) => !isCurrent(record.packet));
+  const expired = carried
+    .filter((record) => decodePacketHeader(record.packet).dropDay * DAY_MILLIS <= nowMillis)
+    .slice(0, Math.max(0, carried.length + unknown.size - MAX_CARRIED_COUNT));
   const added = [...unknown.values()].slice(0, MAX_CARRIED_COUNT - carried.length + expired.length);
   await store.commitChanges({}, (transaction) => [
     ...expired.map((record) => transaction.objectStore("packets").delete(record.packetDigest)),

@@ -1,15 +1,26 @@
 /** The wallet's IndexedDB database, which all tabs share. */
 
-import { openDB } from "idb";
+import { estimateBankTime } from "./clock.js";
+import { Connection } from "./connection.js";
 import { WalletError } from "./wallet-error.js";
 
-/** @import { IDBPDatabase, IDBPTransaction, StoreNames } from "idb" */
+/** @import { IDBPTransaction, StoreNames } from "idb" */
 /** @import { Schema, Settings } from "../../../types/schema.js" */
+/** @import { Database } from "./connection.js" */
 
 /** @typedef {IDBPTransaction<Schema, StoreNames<Schema>[], "readwrite">} Transaction */
 /** @typedef {Awaited<ReturnType<Store["readContext"]>>} Context */
 
-const SCHEMA_VERSION = 1;
+const QUERY_NAMES = /** @type {const} */ ([
+  "count",
+  "countFromIndex",
+  "get",
+  "getAll",
+  "getAllFromIndex",
+  "getAllKeys",
+  "getAllKeysFromIndex",
+  "getFromIndex",
+]);
 
 /**
  * An IndexedDB transaction ends as soon as it awaits WebCrypto, so it cannot cover "read the serial,
@@ -17,16 +28,24 @@ const SCHEMA_VERSION = 1;
  * makes it atomic and durable.
  */
 export class Store {
+  #connection;
   #onChange;
 
   /**
-   * @param {IDBPDatabase<Schema>} database
+   * @param {string} name
    * @param {() => void} onChange
    */
-  constructor(database, onChange) {
-    /** For reads only. */
-    this.database = database;
+  constructor(name, onChange) {
+    this.name = name;
+    this.#connection = new Connection(name);
     this.#onChange = onChange;
+    const queries = QUERY_NAMES.map((query) => [
+      query,
+      (/** @type {unknown[]} */ ...parameters) =>
+        this.readDatabase((database) => Reflect.apply(database[query], database, parameters)),
+    ]);
+    /** @type {Pick<Database, (typeof QUERY_NAMES)[number]>} */
+    this.database = Object.fromEntries(queries);
   }
 
   /**
@@ -34,15 +53,17 @@ export class Store {
    * @param {() => void} onChange called after each commit
    */
   static async open(name, onChange) {
-    try {
-      return new Store(await openDB(name, SCHEMA_VERSION, { upgrade: createSchema }), onChange);
-    } catch (cause) {
-      if (!(cause instanceof Error && cause.name === "VersionError")) throw cause;
-      throw new WalletError(
-        "A later version of this app saved the wallet. Connect, close every tab of it, and open it again.",
-        { cause },
-      );
-    }
+    const store = new Store(name, onChange);
+    await store.readDatabase(() => {});
+    return store;
+  }
+
+  /**
+   * @template T
+   * @param {(database: Database) => T | Promise<T>} query
+   */
+  readDatabase(query) {
+    return this.#connection.runWithRetry(query);
   }
 
   /**
@@ -74,7 +95,7 @@ export class Store {
    * @returns {Promise<T>}
    */
   async runExclusive(action) {
-    return navigator.locks.request(this.database.name, action);
+    return navigator.locks.request(this.name, action);
   }
 
   /**
@@ -83,10 +104,10 @@ export class Store {
    * @param {(transaction: Transaction) => Promise<unknown>[]} requestWrites
    */
   async commitChanges(settings, requestWrites = () => []) {
-    const storeNames = [...this.database.objectStoreNames];
-    const transaction = this.database.transaction(storeNames, "readwrite", {
-      durability: "strict",
-    });
+    // Only the start is repeated: a commit that fails later may have been applied.
+    const transaction = await this.#connection.runWithRetry((database) =>
+      database.transaction([...database.objectStoreNames], "readwrite", { durability: "strict" }),
+    );
     /** @type {Promise<unknown>[]} */
     const results = [transaction.done];
     try {
@@ -124,31 +145,4 @@ export class Store {
     const signer = { bankId: bank.keys.bankId, privateKey };
     return { account, bank, publicKey, signer, nowMillis: estimateBankTime(bank) };
   }
-}
-
-/** @param {Settings["bank"]} bank */
-export function estimateBankTime(bank) {
-  return Date.now() + bank.clockOffsetMillis;
-}
-
-/** @param {IDBPDatabase<Schema>} database */
-function createSchema(database) {
-  database.createObjectStore("settings");
-  database.createObjectStore("allowances", { keyPath: "allowance.allowanceId" });
-  database.createObjectStore("packets", { keyPath: "packetDigest" });
-  database
-    .createObjectStore("requests", { keyPath: "request.requestId" })
-    .createIndex("storedAt", "storedAtMillis");
-  database
-    .createObjectStore("verdicts", { keyPath: ["verdict.subjectType", "verdict.subject"] })
-    .createIndex("storedAt", "storedAtMillis");
-
-  const payments = database.createObjectStore("payments", { keyPath: "paymentId" });
-  // The database itself refuses a second use of a serial.
-  payments.createIndex("serial", ["payment.allowanceId", "payment.serial"], { unique: true });
-  payments.createIndex("request", ["direction", "payment.requestId"], { unique: true });
-  payments.createIndex("packetDigest", "packetDigest");
-  payments.createIndex("state", "state");
-  payments.createIndex("storedAt", "storedAtMillis");
-  payments.createIndex("decidedAt", "verdict.decidedAtMillis");
 }

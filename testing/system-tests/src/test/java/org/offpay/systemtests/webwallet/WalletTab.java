@@ -8,6 +8,7 @@ import com.microsoft.playwright.BrowserContext;
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Page.GetByRoleOptions;
+import com.microsoft.playwright.assertions.LocatorAssertions.IsInViewportOptions;
 import com.microsoft.playwright.options.AriaRole;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,14 +22,16 @@ import org.assertj.core.api.Assertions;
 import org.offpay.systemtests.support.TestBrowser;
 import org.offpay.systemtests.support.TestCluster;
 
-/** One tab of the web wallet at phone size, operated through what its user sees. */
+/**
+ * One tab of the web wallet in the viewport of an iPhone SE, operated through what its user sees.
+ */
 record WalletTab(Page page) {
   /** Opens {@code link} in a new browser profile. */
   static WalletTab openLink(TestBrowser browser, URI link) throws IOException {
     BrowserContext context =
         browser.createContext(
             new NewContextOptions()
-                .setViewportSize(360, 700)
+                .setViewportSize(375, 553)
                 .setDeviceScaleFactor(2)
                 .setTimezoneId(findNoonTimeZone())
                 .setIsMobile(true)
@@ -76,6 +79,12 @@ record WalletTab(Page page) {
   }
 
   void loadMoney(String amount) {
+    submitLoad(amount);
+    assertShows("Loaded");
+    tapButtons("Done");
+  }
+
+  void submitLoad(String amount) {
     tapButtons("Load");
     typeAmount(amount);
     tapButtons("Load onto this phone");
@@ -136,14 +145,17 @@ record WalletTab(Page page) {
     tapButtons("Back");
   }
 
-  /** Also asserts that the page fits the width of the phone. */
+  /** Also asserts that the code and the main buttons are within the screen. */
   void saveScreenshot(String name) {
     TestBrowser.saveScreenshot(page, "web-wallet-" + name);
-    Assertions.assertThat(page.evaluate("document.documentElement.scrollWidth"))
+    Assertions.assertThat(page.evaluate("document.querySelector('main').scrollWidth"))
         .isEqualTo(page.viewportSize().width);
+    for (Locator element : page.locator("qr-code, .primary, .keypad, footer").all()) {
+      assertThat(element).isInViewport(new IsInViewportOptions().setRatio(0.99));
+    }
   }
 
-  /** Keeps midnight, which resets "Settled today", out of the test. */
+  /** Keeps midnight, which resets the totals of "Today", out of the test. */
   private static String findNoonTimeZone() {
     return String.format(Locale.ROOT, "Etc/GMT%+d", LocalTime.now(ZoneOffset.UTC).getHour() - 12);
   }

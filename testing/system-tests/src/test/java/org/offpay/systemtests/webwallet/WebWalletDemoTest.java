@@ -39,7 +39,7 @@ class WebWalletDemoTest {
       customer.loadMoney("20");
       seller.submitCode(customer.payRequest(seller.createRequest("4"), "€4.00"), "Accepted €4.00");
 
-      seller.assertShows("Settled today €4.00");
+      seller.assertShows("Today €4.00 Pending €0.00");
       assertThat(customer.page().url()).doesNotContain("code");
     } finally {
       demo.destroy();

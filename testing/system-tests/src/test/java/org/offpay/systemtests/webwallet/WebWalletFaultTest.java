@@ -58,10 +58,9 @@ class WebWalletFaultTest {
     seller.scanUntilShown(firstTab, "2 codes read");
     seller.assertShows("3 new payments");
     seller.tapButtons("Done");
-    for (String reply : List.of(replies.get(0), replies.get(1), sharedReplies.get(0))) {
-      seller.submitCode(reply, "Accepted €2.00");
-    }
-    seller.assertShows("Settled today €6.00");
+    replies.forEach(reply -> seller.submitCode(reply, "Different sale €2.00"));
+    seller.submitCode(sharedReplies.get(0), "Accepted €2.00");
+    seller.assertShows("Today €6.00 Pending €0.00");
     phones.assertLedger("Customer", 50_00, 44_00);
   }
 
@@ -72,17 +71,17 @@ class WebWalletFaultTest {
         .page()
         .clock()
         .setSystemTime(System.currentTimeMillis() + Duration.ofDays(400).toMillis());
-    customer.loadMoney("101");
+    customer.submitLoad("101");
     customer.assertShows("Your bank balance does not cover that amount");
     customer.saveScreenshot("error");
-    customer.tapButtons("Back");
+    customer.tapButtons("Done");
 
     customer.page().context().route("**/allowances", WebWalletFaultTest::dropAnswer);
-    customer.loadMoney("30");
-    customer.assertShows("The bank cannot be reached");
+    customer.submitLoad("30");
+    customer.assertShows("Waiting for signal");
     phones.assertLedger("Customer", 70_00, 30_00);
     customer.tapButtons("Back");
-    customer.assertShows("Your last load finishes when you have signal", "Ready to spend €0.00");
+    customer.assertShows("Loading: €30.00", "Ready to spend €0.00");
     phones.disconnectAndReload(customer);
     customer.page().context().unrouteAll();
     phones.reconnectPhone(customer);
@@ -92,7 +91,7 @@ class WebWalletFaultTest {
   }
 
   @Test
-  void scan_duringASale_showsAcceptedOnlyForNewMoneyOfThePrice() throws IOException {
+  void scan_duringASale_showsAcceptedOnlyForAReplyToItsRequest() throws IOException {
     String sellerName = "<img src=x> & WWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWW";
     WalletTab customer = phones.enrolPayer("Customer");
     WalletTab seller = phones.enrolWallet(sellerName, 0);
@@ -117,6 +116,12 @@ class WebWalletFaultTest {
     seller.assertShows("Already counted €1.00");
     seller.tapButtons("Back to this sale", "Scan their payment");
     seller.pasteCode(fullPriceReply);
+    seller.assertShows("Different sale €20.00", "€20.00 is still due");
+    seller.tapButtons("Back to this sale");
+    seller.assertShows("Change price");
+    String reply = customer.payRequest(seller.copyCode(), "€20.00");
+    seller.tapButtons("Scan their payment");
+    seller.pasteCode(reply);
     seller.assertShows("Accepted €20.00");
   }
 
@@ -139,16 +144,16 @@ class WebWalletFaultTest {
 
     customer.submitCode(oldRequest, "invalid signature");
     seller.submitCode(customer.payRequest(seller.createRequest("5"), "€5.00"), "Accepted €5.00");
-    customer.assertShows("Settled today €5.00");
+    customer.assertShows("Today €5.00 Pending €0.00");
 
     customer.page().onceDialog(Dialog::accept);
     customer.tapButtons("Wallet");
-    customer.assertShows("€45.00 left", "199 more payments");
+    customer.assertShows("€45.00 left", "198 more payments");
     customer.saveScreenshot("account");
     customer.tapButtons("Remove wallet from this phone");
     customer.page().getByLabel("Paste your enrolment link").fill(phones.createCode("Customer", 0));
     customer.page().keyboard().press("Enter");
-    customer.assertShows("€45.00 returns to your bank balance", "Ready to spend €0.00");
+    customer.assertShows("€45.00 was loaded on another phone", "Ready to spend €0.00");
   }
 
   private static List<String> payAtOnce(List<WalletTab> tabs, String... requests) {

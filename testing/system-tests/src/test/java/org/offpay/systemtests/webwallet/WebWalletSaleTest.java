@@ -38,7 +38,7 @@ class WebWalletSaleTest {
     }
 
     exchangePayment(customer, seller);
-    seller.assertShows("Pending €12.50", "Settled today €0.00");
+    seller.assertShows("Today €12.50 Pending €12.50");
     seller.saveScreenshot("pending");
 
     seller.tapButtons("Carry", "Show payments");
@@ -58,11 +58,11 @@ class WebWalletSaleTest {
     seller.scanUntilShown(carrier, "1 of your payments settled");
     seller.saveScreenshot("receipt");
     seller.tapButtons("Done");
-    seller.assertShows("Pending €0.00", "Settled today €12.50");
+    seller.assertShows("Today €12.50 Pending €0.00");
     seller.saveScreenshot("settled");
 
     phones.reconnectPhone(customer);
-    customer.assertShows("Ready to spend €37.50", "Settled today €12.50");
+    customer.assertShows("Ready to spend €37.50", "Today €12.50 Pending €0.00");
     phones.assertLedger("Maya", 50_00, 37_50);
     phones.assertLedger("Rosa's Fruit", 12_50, 0);
   }

@@ -15,7 +15,9 @@ if (isSecureContext) {
     context.filter = "blur(0.8px) contrast(0.6)";
     context.translate(width / 2, height / 2);
     context.rotate(0.07);
-    context.drawImage(image, -size / 2, -size / 2, size, size);
+    const scale = size / Math.min(image.width, image.height);
+    context.scale(scale, scale);
+    context.drawImage(image, -image.width / 2, -image.height / 2);
   };
 
   navigator.mediaDevices.getUserMedia = async () => {

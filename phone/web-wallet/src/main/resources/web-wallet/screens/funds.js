@@ -1,0 +1,52 @@
+/** Texts about the bank balance and the loaded money. */
+
+import { formatTime } from "../ui/text.js";
+import { getUnspentAmount, isUsable } from "../wallet/allowances.js";
+import { formatAmount } from "../wallet/money.js";
+
+/** @import { AllowanceRecord } from "../../../types/schema.js" */
+/** @import { Context, Store } from "../wallet/store.js" */
+
+/** @param {Context} context */
+export function formatBalance({ account: { balance }, bank }) {
+  if (!balance) return "not known yet";
+  return (balance.isLowerBound ? "at least " : "") + formatAmount(bank.currency, balance.amount);
+}
+
+/**
+ * Returns the allowances with unspent money, in the order in which it returns.
+ * @param {Store} store
+ */
+export async function listUnspentAllowances({ database }) {
+  return (await database.getAll("allowances"))
+    .filter((record) => getUnspentAmount(record) > 0)
+    .sort((a, b) => a.allowance.uploadDeadlineMillis - b.allowance.uploadDeadlineMillis);
+}
+
+/**
+ * Says when an allowance's unspent money returns, and why it cannot be spent if that is so.
+ * @param {Context} context
+ * @param {AllowanceRecord} record
+ */
+export function describeUnspentMoney({ bank, nowMillis }, record) {
+  const { expiresAtMillis, uploadDeadlineMillis } = record.allowance;
+  const amount = formatAmount(bank.currency, getUnspentAmount(record));
+  const subject = isUsable(record, bank, nowMillis)
+    ? `Unless spent by ${formatTime(expiresAtMillis)}, ${amount}`
+    : `${amount} ${explainUnusable(record, nowMillis)}. It`;
+  return `${subject} returns to your bank balance on ${formatTime(uploadDeadlineMillis)}.`;
+}
+
+/**
+ * @param {AllowanceRecord} record
+ * @param {number} nowMillis
+ */
+function explainUnusable({ allowance, isSpendable, usedSerialCount }, nowMillis) {
+  if (nowMillis > allowance.expiresAtMillis) {
+    return `expired on ${formatTime(allowance.expiresAtMillis)}`;
+  }
+  if (!isSpendable) return "was loaded on another phone, or before this one was set up again";
+  return usedSerialCount >= allowance.serialCount
+    ? "is left of a load that allows no more payments"
+    : "can be spent again once you connect, because the bank has replaced its keys";
+}

@@ -1,0 +1,72 @@
+/** Loading money. The screen follows the stored load, which synchronization carries out. */
+
+import { html } from "lit-html";
+import { renderAmountForm } from "../ui/amount-form.js";
+import { describeError, renderButton, renderOutcome } from "../ui/widgets.js";
+import { discardLoad, findReportableLoad, queueLoad } from "../wallet/loads.js";
+import { formatAmount } from "../wallet/money.js";
+import { formatBalance } from "./funds.js";
+
+/** @import { Load } from "../../../types/schema.js" */
+/** @import { App } from "../ui/app.js" */
+
+/** @type {Record<Load["state"], { label: string, severity: import("../ui/widgets.js").Severity }>} */
+export const LOAD_STATES = {
+  queued: { label: "Loading", severity: "pending" },
+  sent: { label: "Loading", severity: "pending" },
+  loaded: { label: "Loaded", severity: "success" },
+  refused: { label: "Not loaded", severity: "failure" },
+};
+
+/** @param {App} app */
+export async function renderLoad(app) {
+  const context = await app.store.readContext();
+  const load = findReportableLoad(context);
+  const title = "Load money";
+  if (load) {
+    const { label, severity } = LOAD_STATES[load.state];
+    const amount = formatAmount(context.bank.currency, load.amount);
+    const content = renderOutcome(severity, label, amount, describeLoad(app, load));
+    return { title, content, actions: renderActions(app, load) };
+  }
+  const form = await renderAmountForm(app, "Load onto this phone", async (amount) => {
+    await queueLoad(app.store, amount);
+    app.sync.requestSync();
+  });
+  const content = html`<p class="hint">
+      Your bank balance is ${formatBalance(context)}. What you do not spend returns to it.
+    </p>
+    ${form}`;
+  return { title, content };
+}
+
+/**
+ * @param {App} app
+ * @param {Load} load
+ */
+function describeLoad({ sync }, load) {
+  if (load.state === "loaded") return "You can now spend it without signal.";
+  if (load.state === "refused") return load.reason;
+  if (sync.getStatus() === "offline") {
+    return "Waiting for signal. It finishes by itself, so do not load it again.";
+  }
+  return sync.lastError
+    ? describeError(sync.lastError)
+    : "Waiting for the bank. You can leave this screen.";
+}
+
+/**
+ * @param {App} app
+ * @param {Load} load
+ */
+function renderActions(app, { state }) {
+  const homeButton = renderButton("Home", () => app.openHome());
+  if (state === "sent") return homeButton;
+  const discardAndOpen = (/** @type {import("./routes.js").Route | null} */ route) =>
+    app.runAction(() => discardLoad(app.store, state).then(() => route));
+  const label = { queued: "Cancel load", loaded: "Load more", refused: "Change amount" }[state];
+  return html`<div class="columns">
+    ${renderButton(label, () => discardAndOpen({ screen: "load" }), "secondary")}
+    ${state === "queued" ? homeButton : renderButton("Done", () => discardAndOpen(null))}
+  </div>`;
+}

@@ -1,0 +1,96 @@
+/** A stored payment: its facts, and what follows from them. */
+
+/** @import { PaymentFacts, PaymentRecord } from "../../../types/schema.js" */
+/** @import { Acknowledgement, Verdict } from "../protocol/messages.js" */
+
+/** @param {Acknowledgement["status"] | undefined} status */
+export function isAcceptance(status) {
+  return status === "accepted" || status === "already_accepted";
+}
+
+/** @param {PaymentFacts} facts */
+export function isDeclined({ acknowledgedStatus }) {
+  return acknowledgedStatus !== undefined && !isAcceptance(acknowledgedStatus);
+}
+
+/**
+ * Returns whether this phone knows a payment of one of its requests from the statement alone.
+ * @param {PaymentFacts} facts
+ */
+export function isUnscanned({ direction, acknowledgedStatus, deviceName }) {
+  return direction === "received" && acknowledgedStatus === undefined && deviceName === undefined;
+}
+
+/** @param {PaymentRecord} record */
+export function isPending({ state }) {
+  return state === "accepted" || state === "unconfirmed";
+}
+
+/**
+ * @param {PaymentRecord} record
+ * @param {number} nowMillis
+ */
+export function isOverdue(record, nowMillis) {
+  return isPending(record) && nowMillis > (record.uploadDeadlineMillis ?? Infinity);
+}
+
+/**
+ * Returns whether `verdict` tells for good if the payment moved money.
+ * @param {Verdict} verdict
+ */
+export function isFinal(verdict) {
+  return verdict.subjectType === "payment" && verdict.outcome !== "retired";
+}
+
+/**
+ * Returns the amount that has moved or will move, less refunds. A declined payment counts as 0.
+ * @param {PaymentRecord} record
+ */
+export function getNetAmount(record) {
+  const isCounted = !isDeclined(record) && (record.state === "settled" || isPending(record));
+  return isCounted ? record.payment.amount - record.refundedAmount : 0;
+}
+
+/** @param {PaymentFacts} facts */
+export function getRefundDue(facts) {
+  const isDue = isDeclined(facts) && deriveState(facts) === "settled";
+  return isDue ? facts.payment.amount - facts.refundedAmount : 0;
+}
+
+/**
+ * Every record is written through this function, so its state and index keys match its facts.
+ * @param {PaymentFacts} facts
+ * @returns {PaymentRecord}
+ */
+export function deriveRecord(facts) {
+  const { direction, payment, packet, verdict } = facts;
+  const indexKeys = {
+    ...(packet && !verdict && !isDeclined(facts) && { upload: facts.soldAtMillis }),
+    ...(getRefundDue(facts) > 0 && { refundDue: facts.soldAtMillis }),
+    ...(direction !== "received" && { ownSerial: [payment.allowanceId, payment.serial] }),
+  };
+  return { ...facts, state: deriveState(facts), indexKeys };
+}
+
+/**
+ * Returns `record` itself if the verdict changes nothing.
+ * @param {PaymentRecord} record
+ * @param {Verdict} verdict verified, and about the record's payment or packet
+ */
+export function applyVerdict(record, verdict) {
+  if (record.verdict && isFinal(record.verdict)) return record;
+  if (isDeclined(record) && verdict.outcome !== "settled") return record;
+  return deriveRecord({ ...record, verdict });
+}
+
+/**
+ * @param {PaymentFacts} facts
+ * @returns {PaymentRecord["state"]}
+ */
+function deriveState(facts) {
+  const { isOnStatement, verdict, acknowledgedStatus } = facts;
+  if (isOnStatement || verdict?.outcome === "settled") return "settled";
+  if (verdict) return isFinal(verdict) ? "rejected" : "unresolved";
+  if (!acknowledgedStatus) return "unconfirmed";
+  return isDeclined(facts) ? "declined" : "accepted";
+}

@@ -1,0 +1,171 @@
+/** Refunds of received payments. Each has an id, which the bank applies once. */
+
+import { encodeHex, generateBytes } from "../protocol/bytes.js";
+import { callWallet, GatewayError } from "./gateway.js";
+import { formatAmount, sumAmounts } from "./money.js";
+import { deriveRecord } from "./payment-record.js";
+import { WalletError } from "./wallet-error.js";
+
+/** @import { PaymentRecord, RefundRecord } from "../../../types/schema.js" */
+/** @import { Context, Store } from "./store.js" */
+
+/** With status 422, the answers that the bank repeats for an id. Any other judges one attempt. */
+const FINAL_ERROR_CODES = ["wallet_frozen", "wallet_blocked", "reference_conflict"];
+
+/** @param {Context} context */
+export function mayRefund({ account }) {
+  return account.device?.mayRefund ?? true;
+}
+
+/**
+ * @param {Store} store
+ * @param {string} paymentId
+ */
+export function listRefunds({ database }, paymentId) {
+  return database.getAllFromIndex("refunds", "payment", paymentId);
+}
+
+/**
+ * @param {RefundRecord[]} refunds
+ * @param {RefundRecord["state"]} state
+ */
+function sumRefunds(refunds, state) {
+  return sumAmounts(refunds, (refund) => (refund.state === state ? refund.amount : 0));
+}
+
+/**
+ * @param {Store} store
+ * @param {PaymentRecord} record
+ */
+export async function getRefundableAmount(store, record) {
+  if (record.direction !== "received" || !["settled", "accepted"].includes(record.state)) return 0;
+  const queuedAmount = sumRefunds(await listRefunds(store, record.paymentId), "queued");
+  return Math.max(0, record.payment.amount - record.refundedAmount - queuedAmount);
+}
+
+/**
+ * Stores a refund, which a synchronization sends once the payment has settled.
+ * @param {Store} store
+ * @param {string} paymentId
+ * @param {number} amount
+ */
+export function queueRefund(store, paymentId, amount) {
+  return store.runExclusive(async () => {
+    const context = await store.readContext();
+    if (!mayRefund(context)) throw new WalletError("This phone may not refund. Ask the owner.");
+    const record = await store.database.get("payments", paymentId);
+    const maxAmount = record ? await getRefundableAmount(store, record) : 0;
+    if (amount > maxAmount) {
+      throw new WalletError(
+        `You can refund at most ${formatAmount(context.bank.currency, maxAmount)} of this sale.`,
+      );
+    }
+    await addRefund(store, paymentId, amount);
+  });
+}
+
+/**
+ * Stores a refund for each declined payment that has settled.
+ * @param {Store} store
+ */
+export function queueDueRefunds(store) {
+  return store.runExclusive(async () => {
+    if (!mayRefund(await store.readContext())) return;
+    for (const record of await store.database.getAllFromIndex("payments", "refundDue")) {
+      const amount = await getRefundableAmount(store, record);
+      if (amount > 0) await addRefund(store, record.paymentId, amount);
+    }
+  });
+}
+
+/** @param {Store} store */
+export async function sendQueuedRefunds(store) {
+  for (const refund of await store.database.getAllFromIndex("refunds", "state", "queued")) {
+    const record = await store.database.get("payments", refund.paymentId);
+    if (record?.state === "settled") {
+      await saveAnswer(store, await sendRefund(store, record, refund));
+    } else if (record?.state === "rejected") {
+      await saveAnswer(store, { ...refund, state: "refused", reason: "The sale did not settle." });
+    }
+  }
+}
+
+/**
+ * @param {Store} store
+ * @param {string} paymentId
+ */
+export async function dismissRefusedRefunds(store, paymentId) {
+  const refused = (await listRefunds(store, paymentId)).filter(({ state }) => state === "refused");
+  await store.commitChanges({}, (transaction) =>
+    refused.map(({ refundId }) => transaction.objectStore("refunds").delete([paymentId, refundId])),
+  );
+}
+
+/**
+ * @param {Store} store
+ * @param {string} paymentId
+ * @param {number} amount
+ */
+async function addRefund(store, paymentId, amount) {
+  const refundId = encodeHex(generateBytes(16));
+  await store.commitChanges({}, (transaction) => [
+    transaction.objectStore("refunds").add({ refundId, paymentId, amount, state: "queued" }),
+  ]);
+  await dismissRefusedRefunds(store, paymentId);
+}
+
+/**
+ * @param {Store} store
+ * @param {PaymentRecord} record
+ * @param {RefundRecord} refund
+ * @returns {Promise<RefundRecord>}
+ */
+async function sendRefund(store, { payment }, refund) {
+  const body = JSON.stringify({
+    payer: payment.payer,
+    serial: payment.serial,
+    payment_id: refund.paymentId,
+    amount: refund.amount,
+    refund_id: refund.refundId,
+  });
+  try {
+    await callWallet(store, "refunds", { body, requestSequence: 0 });
+    return { ...refund, state: "paid" };
+  } catch (error) {
+    if (!(error instanceof GatewayError)) throw error;
+    const isFinal = error.status === 422 || FINAL_ERROR_CODES.includes(error.problem.code ?? "");
+    if (!error.isDefinite || !isFinal) throw error;
+    return { ...refund, state: "refused", reason: error.message };
+  }
+}
+
+/**
+ * @param {Store} store
+ * @param {RefundRecord} refund
+ */
+function saveAnswer(store, refund) {
+  return store.runExclusive(async () => {
+    const record = await store.database.get("payments", refund.paymentId);
+    if (!record) return;
+    const changed = await applyRefunds(store, record, [refund]);
+    await store.commitChanges({}, (transaction) => [
+      transaction.objectStore("refunds").put(refund),
+      transaction.objectStore("payments").put(changed),
+    ]);
+  });
+}
+
+/**
+ * Returns `record` as it is once `changedRefunds` are stored. A refund counts once for its id.
+ * @param {Store} store
+ * @param {PaymentRecord} record
+ * @param {RefundRecord[]} changedRefunds of any payments
+ */
+export async function applyRefunds(store, record, changedRefunds) {
+  const refunds = [
+    ...(await listRefunds(store, record.paymentId)),
+    ...changedRefunds.filter(({ paymentId }) => paymentId === record.paymentId),
+  ];
+  const refundsById = new Map(refunds.map((refund) => [refund.refundId, refund]));
+  return deriveRecord({ ...record, refundedAmount: sumRefunds([...refundsById.values()], "paid") });
+}

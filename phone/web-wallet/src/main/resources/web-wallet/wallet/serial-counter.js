@@ -1,0 +1,26 @@
+/**
+ * A second copy of each allowance's serial count, in `localStorage`. If it is missing or ahead, the
+ * database may have forgotten payments, and unloading the remainder would strand their payees.
+ */
+
+/** @import { AllowanceRecord } from "../../../types/schema.js" */
+
+/** @param {AllowanceRecord} record */
+const getKey = (record) => `offpay-wallet/used-serials/${record.allowance.allowanceId}`;
+
+/** @param {AllowanceRecord} record */
+export function matchesCounter(record) {
+  const counter = localStorage.getItem(getKey(record));
+  // The counter is written after the database, so a crash can leave it behind.
+  return counter !== null && Number(counter) <= record.usedSerialCount;
+}
+
+/** @param {AllowanceRecord} record */
+export function writeCounter(record) {
+  localStorage.setItem(getKey(record), `${record.usedSerialCount}`);
+}
+
+/** @param {AllowanceRecord} record */
+export function deleteCounter(record) {
+  localStorage.removeItem(getKey(record));
+}

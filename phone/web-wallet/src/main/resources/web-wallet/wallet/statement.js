@@ -1,0 +1,99 @@
+/** Reconciles the stored payments with the bank's statement. */
+
+import { decodeHex } from "../protocol/bytes.js";
+import { decodeValue } from "../protocol/codec.js";
+import { PAYMENT } from "../protocol/messages.js";
+import { generateBatchSizes } from "./batch-sizes.js";
+import { callWallet } from "./gateway.js";
+import { deriveRecord } from "./payment-record.js";
+import { createPaymentFacts } from "./payments.js";
+import { applyRefunds } from "./refunds.js";
+import { deleteOldRequests } from "./requests.js";
+
+/** @import { StatementEntry, StatementPage } from "../../../types/api.js" */
+/** @import { PaymentFacts, PaymentRecord, RefundRecord } from "../../../types/schema.js" */
+/** @import { Store } from "./store.js" */
+
+/**
+ * Reads the statement from the stored cursor. Reading an entry again changes nothing.
+ * @param {Store} store
+ * @param {() => void} onProgress
+ */
+export async function reconcileStatement(store, onProgress) {
+  for (const limit of generateBatchSizes()) {
+    const { statementCursor: cursor } = await store.requireSetting("account");
+    const query = new URLSearchParams({
+      signed_payments: "true",
+      limit: `${limit}`,
+      ...(cursor && { cursor }),
+    });
+    const page = /** @type {StatementPage} */ (await callWallet(store, `statement?${query}`));
+    if (page.next_cursor !== cursor) await store.runExclusive(() => storePage(store, page));
+    if (!page.has_more) break;
+    onProgress();
+  }
+  await deleteOldRequests(store);
+}
+
+/**
+ * @param {Store} store
+ * @param {StatementPage} page
+ */
+async function storePage(store, { entries, next_cursor: statementCursor }) {
+  const refunds = entries.filter(({ type }) => type === "refund").map(convertRefund);
+  /** @type {Map<string, PaymentRecord>} */
+  const records = new Map();
+  for (const entry of entries.filter(({ type }) => type === "payment" || type === "refund")) {
+    const facts =
+      records.get(entry.reference) ??
+      (await store.database.get("payments", entry.reference)) ??
+      (await adoptPayment(store, entry));
+    if (!facts) continue;
+    // Only a settled payment has refunds, and they may precede it because each shard has its order.
+    const record = deriveRecord({ ...facts, isOnStatement: true });
+    records.set(record.paymentId, await applyRefunds(store, record, refunds));
+  }
+  const account = { ...(await store.requireSetting("account")), statementCursor };
+  await store.commitChanges({ account }, (transaction) => [
+    ...refunds.map((refund) => transaction.objectStore("refunds").put(refund)),
+    ...[...records.values()].map((record) => transaction.objectStore("payments").put(record)),
+  ]);
+}
+
+/**
+ * @param {StatementEntry} entry
+ * @returns {RefundRecord}
+ */
+function convertRefund({ refund_id, reference, amount, time_millis }) {
+  // Refunds without an id are sequential requests, so their times differ.
+  const refundId = refund_id ?? `${time_millis}/${amount}`;
+  return { refundId, paymentId: reference, amount, state: "paid" };
+}
+
+/**
+ * Returns the facts of an unknown payment if it is a sale of this phone or of an added device.
+ * @param {Store} store
+ * @param {StatementEntry} entry
+ * @returns {Promise<PaymentFacts | undefined>}
+ */
+async function adoptPayment(store, entry) {
+  if (entry.type !== "payment" || !entry.signed_payment) return undefined;
+  const payment = decodeValue(PAYMENT, decodeHex(entry.signed_payment));
+  const { walletId } = await store.requireSetting("account");
+  if (payment.payer === walletId) return undefined;
+  const stored = await store.database.get("requests", payment.requestId);
+  if (!stored) {
+    if (entry.device_name === undefined) return undefined;
+    // The payer chooses createdAtMillis, but no sale is later than its settlement.
+    const soldAtMillis = Math.min(Math.max(0, payment.createdAtMillis), entry.time_millis);
+    return {
+      ...(await createPaymentFacts("received", payment, soldAtMillis)),
+      deviceName: entry.device_name,
+    };
+  }
+  const facts = await createPaymentFacts("received", payment, stored.request.createdAtMillis);
+  if (payment.amount !== stored.request.amount) {
+    return { ...facts, acknowledgedStatus: "request_mismatch" };
+  }
+  return stored.isCancelled ? { ...facts, acknowledgedStatus: "request_cancelled" } : facts;
+}

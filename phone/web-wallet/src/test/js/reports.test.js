@@ -1,0 +1,72 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { sanitizeName } from "#web-wallet/protocol/display-name.js";
+import { formatCsv } from "#web-wallet/screens/csv-export.js";
+import { synchronizeWallet } from "#web-wallet/wallet/online.js";
+import { listPaymentsSince } from "#web-wallet/wallet/payments.js";
+import { queueRefund } from "#web-wallet/wallet/refunds.js";
+import { computeTakings } from "#web-wallet/wallet/takings.js";
+import { HOUR_MILLIS } from "./fake-ledger.js";
+import { loadMoney, runSale, Simulation } from "./simulation.js";
+
+// A simulation starts at 13:30 on 2027-01-15 in this zone.
+process.env.TZ = "Asia/Kolkata";
+
+test("computeTakings_salesThatSettleLater_countOnTheLocalDayOfTheSale", async () => {
+  const simulation = await Simulation.start();
+  const [payer, payee] = [await simulation.enrolPhone(), await simulation.enrolPhone()];
+  await loadMoney(payer, 5000);
+  const { paymentId } = await runSale(payer, payee, 300);
+  simulation.ledger.advanceTime(11 * HOUR_MILLIS);
+  await runSale(payer, payee, 500);
+  await queueRefund(payee, paymentId, 100);
+  await synchronizeWallet(payee);
+  await runSale(payer, payee, 70);
+  await payee.updateSetting("account", { payerLimit: 1 });
+  await runSale(payer, payee, 900);
+
+  const days = computeTakings(await listPaymentsSince(payee, 0));
+
+  assert.deepEqual(
+    days.map((day) => [
+      new Date(day.dayMillis).getDate(),
+      day.saleCount,
+      day.netAmount,
+      day.pendingAmount,
+      day.refundedAmount,
+    ]),
+    [
+      [16, 2, 570, 70, 0],
+      [15, 1, 200, 0, 100],
+    ],
+  );
+});
+
+const CELLS_BY_NAME = {
+  "शर्मा चाय": '"शर्मा चाय"',
+  'Tea, "hot"': '"Tea, ""hot"""',
+  "=1+1": `"'=1+1"`,
+  " @SUM(A1)": `"' @SUM(A1)"`,
+  "\u200b-2": `"'-2"`,
+  "Tea;+1": `"Tea;'+1"`,
+};
+
+for (const [displayName, cell] of Object.entries(CELLS_BY_NAME)) {
+  test(`formatCsv_sellerName_staysText: ${displayName}`, async () => {
+    const simulation = await Simulation.start();
+    const payer = await simulation.enrolPhone();
+    await loadMoney(payer, 5000);
+    const { paymentId } = await runSale(payer, await simulation.enrolPhone({ displayName }), 1205);
+
+    assert.deepEqual((await formatCsv(payer)).split("\r\n"), [
+      "\ufeffDate,Time,Type,Name,Device,Status,Currency,Amount,Refunded,Net,Reference",
+      `2027-01-15,13:30:00,Purchase,${cell},"",Unconfirmed,EUR,12.05,0.00,-12.05,${paymentId}`,
+      "",
+    ]);
+  });
+}
+
+test("sanitizeName_invisibleCharacters_keepsOnlyJoinersThatAScriptNeeds", () => {
+  const names = ["Te\u202ea\u200d\u3164", "क्\u200d\u200dष", "\u200cचाय"];
+  assert.deepEqual(names.map(sanitizeName), ["Tea", "क्\u200dष", "चाय"]);
+});

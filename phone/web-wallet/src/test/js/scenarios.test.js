@@ -1,0 +1,192 @@
+/** Runs the scenarios that the Java wallet runs too. The file's header defines the steps. */
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { synchronizeWallet, unloadAllowances } from "#web-wallet/wallet/online.js";
+import { acceptPayment } from "#web-wallet/wallet/payee.js";
+import { confirmPayment, payRequest } from "#web-wallet/wallet/payer.js";
+import { isDeclined, isUnscanned } from "#web-wallet/wallet/payment-record.js";
+import { queueRefund } from "#web-wallet/wallet/refunds.js";
+import { EMPTY_BUNDLE, importBundle } from "#web-wallet/wallet/relay.js";
+import { cancelRequest, findOpenRequest, requestPayment } from "#web-wallet/wallet/requests.js";
+import { HOUR_MILLIS, OPENING_BALANCE } from "./fake-ledger.js";
+import { requireValue } from "./fixtures.js";
+import {
+  computeTotals,
+  forgetSpending,
+  getSpendableAmount,
+  loadMoney,
+  LOST_WRITE_ANSWERS,
+  redirectReply,
+  RELIABLE_NETWORK,
+  Simulation,
+} from "./simulation.js";
+
+/** @import { PaymentRecord } from "../../main/types/schema.js" */
+/** @import { Acknowledgement, PaymentRequest } from "#web-wallet/protocol/messages.js" */
+/** @import { Store } from "#web-wallet/wallet/store.js" */
+
+/**
+ * @typedef {object} Scenario
+ * @property {Simulation} simulation
+ * @property {Record<string, Store>} phones
+ * @property {Map<Store, number>} clockErrorsMillis
+ * @property {Record<string, PaymentRequest>} requests
+ * @property {Record<string, PaymentRecord>} payments
+ * @property {Record<string, Acknowledgement>} acknowledgements
+ */
+
+/** @typedef {Scenario & { argument: string, options: Record<string, string> }} Step */
+/** @typedef {Promise<Record<string, unknown> | void>} Observations what the step's options are compared with */
+
+const SCENARIO_FILE = new URL("../../../../wallet-scenarios.txt", import.meta.url);
+
+/** Any other option is an expectation, so one that this runner does not know fails. */
+const INPUT_OPTIONS = ["amount", "answer", "as", "digits", "sealing", "via"];
+
+/** @type {Record<string, RegExp>} */
+const MESSAGES_BY_ERROR = {
+  already_paid: /has been paid/,
+  amount_over_limit: /allows at most/,
+  currency_mismatch: /different currencies/,
+  request_conflict: /Ask for a new one/,
+};
+
+/** @type {Record<string, (step: Step) => Observations>} */
+const BANK_STEPS = {
+  async deliver({ simulation, payments, argument }) {
+    await simulation.gateway.decidePacket(requireValue(payments[argument]?.packet));
+  },
+  advance: async ({ simulation, argument }) =>
+    simulation.ledger.advanceTime(Number(argument) * HOUR_MILLIS),
+  async currency({ simulation, argument, options }) {
+    simulation.gateway.currency = { code: argument, minor_unit_digits: Number(options.digits) };
+  },
+  async revoke({ simulation, options }) {
+    await simulation.gateway.revokeKey("signing");
+    if (options.sealing === "true") await simulation.gateway.revokeKey("sealing");
+  },
+};
+
+/** @type {Record<string, (store: Store, step: Step) => Observations>} */
+const PHONE_STEPS = {
+  load: (store, { argument }) => loadMoney(store, Number(argument)),
+  unload: (store) => unloadAllowances(store).then(() => synchronizeWallet(store)),
+  limit: (store, { argument }) => store.updateSetting("account", { payerLimit: Number(argument) }),
+  cancel: (store, { requests, argument }) =>
+    cancelRequest(store, requireValue(requests[argument]).requestId),
+  sync: (store) => synchronizeWallet(store),
+  clone: (store) => forgetSpending(store),
+  replace_key: (store, { simulation }) => simulation.replaceKey(store),
+  async sell(store, { requests, argument, options }) {
+    requests[options.as ?? ""] = await requestPayment(store, Number(argument));
+  },
+  async pay(store, { requests, payments, argument, options }) {
+    payments[options.as ?? ""] = await payRequest(store, requireValue(requests[argument]));
+  },
+  async accept(store, { requests, payments, acknowledgements, argument, options }) {
+    const reply = requireValue(payments[argument]?.reply);
+    const { acknowledgement, result } = await acceptPayment(
+      store,
+      options.via ? await redirectReply(store, reply, requireValue(requests[options.via])) : reply,
+    );
+    acknowledgements[argument] = acknowledgement;
+    return { status: acknowledgement.status, result };
+  },
+  async confirm(store, { acknowledgements, argument }) {
+    await confirmPayment(store, requireValue(acknowledgements[argument]));
+  },
+  async refund(store, { payments, argument, options }) {
+    await queueRefund(store, requireValue(payments[argument]).paymentId, Number(options.amount));
+    await synchronizeWallet(store);
+  },
+  async clock(store, { clockErrorsMillis, argument }) {
+    clockErrorsMillis.set(store, Number(argument) * HOUR_MILLIS);
+  },
+  async learn(store, { simulation: { gateway }, argument }) {
+    const certificates = argument === "keys" ? gateway.certificates : [];
+    await importBundle(store, { ...EMPTY_BUNDLE, certificates, revocations: gateway.revocations });
+  },
+  async totals(store, { argument, options }) {
+    const totals = await computeTotals(store, argument);
+    for (const [name, amount] of Object.entries(totals)) {
+      if (!(name in options)) assert.equal(amount, 0, `${name} is ${amount}`);
+    }
+    return totals;
+  },
+  async payment(store, { payments, argument }) {
+    const record = await store.database.get("payments", requireValue(payments[argument]).paymentId);
+    if (!record) return { state: "absent" };
+    return {
+      state: record.state,
+      declined: isDeclined(record),
+      unscanned: isUnscanned(record),
+      refunded: record.refundedAmount,
+      receipt: record.verdict?.outcome === "settled",
+    };
+  },
+  async expect(store, { simulation, requests }) {
+    const openId = (await findOpenRequest(store))?.request.requestId;
+    return {
+      spendable: await getSpendableAmount(store),
+      open: Object.keys(requests).find((name) => requests[name]?.requestId === openId) ?? "none",
+      balance: (await simulation.getBankAccount(store)).balance - OPENING_BALANCE,
+    };
+  },
+};
+
+/**
+ * @param {Scenario} scenario
+ * @param {string} line
+ */
+async function runStep(scenario, line) {
+  const { simulation, phones, clockErrorsMillis } = scenario;
+  const words = line.split(/\s+/);
+  const [actor = "", verb = "", argument = ""] = words.filter((word) => !word.includes("="));
+  const options = Object.fromEntries(
+    words.filter((word) => word.includes("=")).map((word) => word.split("=")),
+  );
+  const step = { ...scenario, argument, options };
+  simulation.network = options.answer === "lost" ? LOST_WRITE_ANSWERS : RELIABLE_NETWORK;
+  simulation.ledger.advanceTime(1);
+  const performStep = async () => {
+    if (actor === "bank") return requireValue(BANK_STEPS[verb])(step);
+    const store = (phones[actor] ??= await simulation.enrolPhone());
+    simulation.clockErrorMillis = clockErrorsMillis.get(store) ?? 0;
+    return requireValue(PHONE_STEPS[verb])(store, step);
+  };
+  if (options.answer === "lost") return assert.rejects(performStep, /cannot be reached/);
+  if (options.error)
+    return assert.rejects(performStep, requireValue(MESSAGES_BY_ERROR[options.error]));
+  const observations = await performStep();
+  const expected = Object.entries(options).filter(([name]) => !INPUT_OPTIONS.includes(name));
+  return assert.deepEqual(
+    expected.map(([name]) => [name, `${observations?.[name]}`]),
+    expected,
+  );
+}
+
+const scenarioTexts = readFileSync(SCENARIO_FILE, "utf8")
+  .split(/^scenario /m)
+  .slice(1);
+assert.ok(scenarioTexts.length > 0);
+
+for (const text of scenarioTexts) {
+  const [title, ...lines] = text.split("\n").filter((line) => line && !line.startsWith("#"));
+  test(`scenario: ${title}`, async () => {
+    const scenario = {
+      simulation: await Simulation.start(),
+      clockErrorsMillis: new Map(),
+      phones: {},
+      requests: {},
+      payments: {},
+      acknowledgements: {},
+    };
+    for (const line of lines) {
+      await runStep(scenario, line).catch((cause) => {
+        throw new Error(`"${line}" failed: ${cause.message}`, { cause });
+      });
+    }
+  });
+}
