@@ -3,6 +3,9 @@ package org.offpay.api;
 import java.util.List;
 import org.offpay.api.bank.DepositBatch;
 import org.offpay.api.bank.DepositResults;
+import org.offpay.api.bank.DevicePage;
+import org.offpay.api.bank.DeviceRegistration;
+import org.offpay.api.bank.DeviceRevocation;
 import org.offpay.api.bank.EnrolmentCode;
 import org.offpay.api.bank.EnrolmentCodeRequest;
 import org.offpay.api.bank.KeyReplacement;
@@ -29,6 +32,7 @@ import org.offpay.api.snapshot.ReplicaDigests;
 import org.offpay.api.snapshot.Snapshot;
 import org.offpay.api.snapshot.SnapshotPage;
 import org.offpay.api.wallet.AllowancePage;
+import org.offpay.api.wallet.WalletDevice;
 
 /**
  * The endpoints of the listener for the bank's own systems, which requires a client certificate.
@@ -77,7 +81,7 @@ public final class BankEndpoints {
           "POST /v1/bank/wallets/{wallet}/enrolment-codes",
           EnrolmentCodeRequest.class,
           EnrolmentCode.class,
-          "Create a one-time code with which a phone sets the wallet's key",
+          "Create a one-time code that sets the key of a wallet or device that has none",
           Parameter.WALLET);
   public static final Endpoint<StatusChange, Transaction> CHANGE_STATUS =
       TABLE.addWrite(
@@ -97,6 +101,33 @@ public final class BankEndpoints {
           WalletDetails.class,
           "Replace or remove a wallet's key",
           Parameter.WALLET);
+  public static final Endpoint<DeviceRegistration, WalletDevice> ADD_DEVICE =
+      TABLE.addWrite(
+          "addDevice",
+          Access.OPERATOR,
+          "POST /v1/bank/wallets/{wallet}/devices",
+          DeviceRegistration.class,
+          WalletDevice.class,
+          "Add a device that receives payments for the wallet",
+          Parameter.WALLET);
+  public static final Endpoint<DeviceRevocation, WalletDevice> REVOKE_DEVICE =
+      TABLE.addWrite(
+          "revokeDevice",
+          Access.OPERATOR,
+          "POST /v1/bank/wallets/{wallet}/device-revocations",
+          DeviceRevocation.class,
+          WalletDevice.class,
+          "Lock out one device",
+          Parameter.WALLET);
+  public static final Endpoint<Void, DevicePage> LIST_DEVICES =
+      TABLE.addRead(
+          "listDevices",
+          Access.AUDITOR,
+          "/v1/bank/wallets/{wallet}/devices",
+          DevicePage.class,
+          "List a wallet's devices",
+          Parameter.WALLET,
+          Parameter.FROM_NAME);
   public static final Endpoint<TransactionRequest, Transaction> DEPOSIT =
       TABLE.addWrite(
           "deposit",
@@ -155,10 +186,7 @@ public final class BankEndpoints {
           "/v1/bank/wallets/{wallet}/statement",
           StatementPage.class,
           "Read a page of a wallet's statement",
-          Parameter.WALLET,
-          Parameter.CURSOR,
-          Parameter.UNTIL,
-          Parameter.LIMIT);
+          Parameter.listStatementParameters());
   public static final Endpoint<Void, String> GET_STATEMENT_CSV =
       TABLE.addRead(
           "getStatementCsv",
@@ -166,13 +194,15 @@ public final class BankEndpoints {
           "/v1/bank/wallets/{wallet}/statement.csv",
           String.class,
           "Read a page of a wallet's statement as CSV",
-          Parameter.WALLET,
-          Parameter.CURSOR,
-          Parameter.UNTIL,
-          Parameter.LIMIT);
+          Parameter.listStatementParameters());
   public static final Endpoint<Void, VersionedPolicy> GET_POLICY =
       TABLE.addRead(
-          "getPolicy", Access.AUDITOR, "/v1/bank/policy", VersionedPolicy.class, "Read the policy");
+          "getPolicy",
+          Access.AUDITOR,
+          "/v1/bank/policy",
+          VersionedPolicy.class,
+          "Read the policy",
+          Parameter.CACHED);
   public static final Endpoint<VersionedPolicy, VersionedPolicy> UPDATE_POLICY =
       TABLE.addWrite(
           "updatePolicy",

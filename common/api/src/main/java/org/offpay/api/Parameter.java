@@ -59,6 +59,12 @@ public record Parameter<T>(
           Boolean.class,
           Parameter::parseBoolean,
           "Whether entries include signed_payment; false by default.");
+  public static final Parameter<Boolean> CACHED =
+      new Parameter<>(
+          "cached",
+          Boolean.class,
+          Parameter::parseBoolean,
+          "Whether to return this gateway's copy, which needs no shard and may be stale.");
   public static final Parameter<String> FROM_NAME =
       new Parameter<>(
           "from_name", String.class, Parameter::parseReference, "The previous page's next_name.");
@@ -89,6 +95,12 @@ public record Parameter<T>(
       throw new ApiException(
           ErrorCode.INVALID_REQUEST, "parameter " + name + ": " + e.getMessage());
     }
+  }
+
+  static Parameter<?>[] listStatementParameters() {
+    return new Parameter<?>[] {
+      WALLET, CURSOR, UNTIL, LIMIT, FROM_MILLIS, TO_MILLIS, ORDER, DEVICE_ID, SIGNED_PAYMENTS
+    };
   }
 
   private static Parameter<Long> ofInteger(String name, long min, long max, String description) {

@@ -92,10 +92,7 @@ public final class PublicEndpoints {
           "/v1/wallets/{wallet}/statement",
           StatementPage.class,
           "Read a page of the statement",
-          Parameter.WALLET,
-          Parameter.CURSOR,
-          Parameter.UNTIL,
-          Parameter.LIMIT);
+          Parameter.listStatementParameters());
   public static final Endpoint<Void, String> GET_STATEMENT_CSV =
       TABLE.addRead(
           "getOwnStatementCsv",
@@ -103,10 +100,7 @@ public final class PublicEndpoints {
           "/v1/wallets/{wallet}/statement.csv",
           String.class,
           "Read a page of the statement as CSV",
-          Parameter.WALLET,
-          Parameter.CURSOR,
-          Parameter.UNTIL,
-          Parameter.LIMIT);
+          Parameter.listStatementParameters());
   public static final Endpoint<RefundRequest, RefundResult> REFUND =
       TABLE.addWrite(
           "refund",

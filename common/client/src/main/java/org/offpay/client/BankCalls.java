@@ -8,6 +8,9 @@ import org.offpay.api.Parameter;
 import org.offpay.api.bank.BatchItem;
 import org.offpay.api.bank.DepositBatch;
 import org.offpay.api.bank.DepositResults;
+import org.offpay.api.bank.DevicePage;
+import org.offpay.api.bank.DeviceRegistration;
+import org.offpay.api.bank.DeviceRevocation;
 import org.offpay.api.bank.EnrolmentCode;
 import org.offpay.api.bank.EnrolmentCodeRequest;
 import org.offpay.api.bank.KeyReplacement;
@@ -38,6 +41,7 @@ import org.offpay.api.snapshot.Snapshot;
 import org.offpay.api.snapshot.SnapshotPage;
 import org.offpay.api.wallet.AllowancePage;
 import org.offpay.api.wallet.Consistency;
+import org.offpay.api.wallet.WalletDevice;
 import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.WalletId;
 
@@ -75,8 +79,28 @@ public final class BankCalls {
   /** Creates a code that is valid for {@code lifetimeMillis}, or for a day if that is null. */
   public static ApiCall<EnrolmentCode> createEnrolmentCode(
       WalletId wallet, @Nullable Long lifetimeMillis) {
+    return createEnrolmentCode(wallet, lifetimeMillis, null);
+  }
+
+  /** Creates a code for an added device, or for the primary key if {@code deviceName} is null. */
+  public static ApiCall<EnrolmentCode> createEnrolmentCode(
+      WalletId wallet, @Nullable Long lifetimeMillis, @Nullable String deviceName) {
     return startCall(BankEndpoints.CREATE_ENROLMENT_CODE, wallet)
-        .build(new EnrolmentCodeRequest(lifetimeMillis));
+        .build(new EnrolmentCodeRequest(lifetimeMillis, deviceName));
+  }
+
+  public static ApiCall<WalletDevice> addDevice(WalletId wallet, DeviceRegistration device) {
+    return startCall(BankEndpoints.ADD_DEVICE, wallet).build(device);
+  }
+
+  public static ApiCall<WalletDevice> revokeDevice(WalletId wallet, String name) {
+    return startCall(BankEndpoints.REVOKE_DEVICE, wallet).build(new DeviceRevocation(name));
+  }
+
+  public static ApiCall<DevicePage> listDevices(WalletId wallet, @Nullable String fromName) {
+    return startCall(BankEndpoints.LIST_DEVICES, wallet)
+        .with(Parameter.FROM_NAME, fromName)
+        .build();
   }
 
   public static ApiCall<Transaction> changeStatus(WalletId wallet, StatusChange change) {
@@ -129,6 +153,11 @@ public final class BankCalls {
 
   public static ApiCall<VersionedPolicy> getPolicy() {
     return CallBuilder.of(BankEndpoints.GET_POLICY).build();
+  }
+
+  /** Reads one gateway's copy of the policy, which needs no shard and may be stale. */
+  public static ApiCall<VersionedPolicy> getCachedPolicy() {
+    return CallBuilder.of(BankEndpoints.GET_POLICY).with(Parameter.CACHED, true).build();
   }
 
   public static ApiCall<VersionedPolicy> updatePolicy(long expectedVersion, Policy policy) {
@@ -188,7 +217,14 @@ public final class BankCalls {
   }
 
   public static ApiCall<Compensation> compensatePayee(SignedPayment rejectedPayment) {
-    return CallBuilder.of(BankEndpoints.COMPENSATE).build(new CompensationRequest(rejectedPayment));
+    return compensatePayee(rejectedPayment, null);
+  }
+
+  /** A refusal is final for one {@code claimReference}; a payment is compensated once under any. */
+  public static ApiCall<Compensation> compensatePayee(
+      SignedPayment rejectedPayment, @Nullable String claimReference) {
+    return CallBuilder.of(BankEndpoints.COMPENSATE)
+        .build(new CompensationRequest(rejectedPayment, claimReference));
   }
 
   private static <Q, R> CallBuilder<Q, R> startCall(Endpoint<Q, R> endpoint, WalletId wallet) {

@@ -206,7 +206,8 @@ public final class LedgerClient implements AutoCloseable {
     return (int) (checksum.getValue() % shardCount);
   }
 
-  private int getDirectoryShard(String externalReference) {
+  /** Returns the shard that holds the registration of {@code externalReference}. */
+  public int getDirectoryShard(String externalReference) {
     return selectShard(externalReference, getTopology().foundingShardCount());
   }
 

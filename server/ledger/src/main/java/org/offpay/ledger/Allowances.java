@@ -12,6 +12,7 @@ import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.WalletStatus;
 import org.offpay.ledger.api.command.IssueAllowance;
+import org.offpay.ledger.api.command.IssueCappedAllowance;
 import org.offpay.ledger.api.feed.FeedEvent;
 import org.offpay.ledger.api.query.AllowanceState;
 import org.offpay.ledger.api.query.ListAllowances;
@@ -86,6 +87,22 @@ final class Allowances {
     live.add(row);
     releaseQueue.add(createLiveKey(row), Cbor.encode(new IssuedAllowance(terms, position)));
     return terms;
+  }
+
+  AllowanceTerms issueWithinCap(IssueCappedAllowance command) {
+    IssueAllowance.Parameters request = command.issue().parameters();
+    long escrow = getEscrow(command.wallet());
+    if (request.ceiling() > command.maxEscrow() - escrow) {
+      throw new RefusalException(
+          RefusalCode.LIMIT_EXCEEDED,
+          "in minor units, the wallet's escrow "
+              + escrow
+              + " plus ceiling "
+              + request.ceiling()
+              + " exceeds max_escrow "
+              + command.maxEscrow());
+    }
+    return issue(command.wallet(), request);
   }
 
   /** Returns the unretired allowance whose range covers {@code serial}. */

@@ -13,6 +13,7 @@ import org.offpay.ledger.api.feed.FeedRecord;
 import org.offpay.ledger.api.query.ListPayments;
 import org.offpay.ledger.api.query.ReadFeed;
 import org.offpay.ledger.api.query.ReadStatement;
+import org.offpay.ledger.api.query.ScanStatement;
 import org.offpay.ledger.store.Archive;
 
 /**
@@ -43,25 +44,20 @@ record ArchiveQueries(Archive archive, long startPosition, long endPosition) {
     return new FeedPage(records, toPosition, startPosition, endPosition);
   }
 
+  /** Serves the gateways of releases before 0.5.0. */
+  @SuppressWarnings("NullAway") // javac 17 does not expose array annotations from class files.
   FeedPage readStatement(ReadStatement query) {
-    long wallet = query.wallet().value();
-    long fromPosition = Math.max(query.fromPosition(), startPosition);
-    int limit = query.limit();
-    long[] positions =
-        LongStream.concat(
-                Arrays.stream(archive.listSerials(wallet, 0, Long.MAX_VALUE)),
-                Arrays.stream(archive.listPostings(wallet, fromPosition, limit + 1)))
-            .filter(position -> position >= fromPosition && position < endPosition)
-            .sorted()
-            .distinct()
-            .limit(limit + 1L)
-            .toArray();
-    long nextPosition = positions.length > limit ? positions[limit] : endPosition;
-    return new FeedPage(
-        readRecords(Arrays.stream(positions).limit(limit)),
-        nextPosition,
-        startPosition,
-        endPosition);
+    ScanStatement unfiltered =
+        new ScanStatement(
+            query.wallet(),
+            query.fromPosition(),
+            Long.MAX_VALUE,
+            0,
+            Long.MAX_VALUE,
+            null,
+            false,
+            query.limit());
+    return new StatementScan(this, unfiltered).readPage().page();
   }
 
   ListPayments.Result listPayments(ListPayments query) {

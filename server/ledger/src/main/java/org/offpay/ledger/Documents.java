@@ -6,7 +6,9 @@ import org.offpay.ledger.api.Document;
 import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
+import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.command.PutDocument;
+import org.offpay.ledger.api.command.PutDocumentOnce;
 import org.offpay.ledger.api.query.GetDocument;
 import org.offpay.ledger.store.RowStore;
 
@@ -36,6 +38,17 @@ final class Documents {
               + command.expectedVersion());
     }
     return new Done();
+  }
+
+  Done putOnce(PutDocumentOnce command) {
+    AnswerRow answer = AnswerRow.ofDigest(rows, Table.DOCUMENT_ANSWER, command.requestDigest());
+    Done repeated = answer.replayAnswer(command);
+    if (repeated != null) {
+      return repeated;
+    }
+    Reply.Refusal refusal = command.refusal();
+    return answer.storeAnswer(
+        command, refusal != null ? refusal : Reply.capture(() -> put(command.update())));
   }
 
   Document get(GetDocument query) {

@@ -1,5 +1,6 @@
 package org.offpay.ledger;
 
+import java.util.List;
 import java.util.Locale;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.ExternalTransaction;
@@ -7,6 +8,7 @@ import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.command.Deposit;
+import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.SetWalletStatus;
 import org.offpay.ledger.api.command.Withdraw;
 import org.offpay.ledger.api.feed.FeedEvent;
@@ -67,18 +69,24 @@ final class ExternalTransactions {
   }
 
   ExternalTransaction setStatus(SetWalletStatus command) {
-    ExternalTransaction.Kind kind =
-        switch (command.status()) {
-          case ACTIVE -> ExternalTransaction.Kind.ACTIVATION;
-          case BLOCKED -> ExternalTransaction.Kind.BLOCK;
-          case FROZEN -> ExternalTransaction.Kind.FREEZE;
-        };
     return applyOnce(
         command.wallet(),
         command.externalReference(),
-        kind,
+        command.getKind(),
         0,
         () -> wallets.setStatus(command.wallet(), command.status()));
+  }
+
+  ExternalTransaction refuse(RecordRefusal.OfTransaction command) {
+    AnswerRow refusal =
+        getRefusalRow(
+            command.wallet(), command.externalReference(), command.kind(), command.amount());
+    return applyOnce(
+        command.wallet(),
+        command.externalReference(),
+        command.kind(),
+        command.amount(),
+        () -> refusal.storeAnswer(command, command.refusal()));
   }
 
   ExternalTransaction find(FindExternalTransaction query) {
@@ -86,12 +94,15 @@ final class ExternalTransactions {
         Rows.read(
             rows, createKey(query.wallet(), query.externalReference()), ExternalTransaction.class);
     if (stored == null) {
+      boolean isRefused =
+          rows.get(createRefusalKey(query.wallet(), query.externalReference())) != null;
       throw new RefusalException(
           RefusalCode.NOT_FOUND,
           "wallet "
               + query.wallet()
               + " has no transaction with external_reference "
-              + query.externalReference());
+              + query.externalReference()
+              + (isRefused ? "; it was refused and will never be applied" : ""));
     }
     return stored;
   }
@@ -105,6 +116,8 @@ final class ExternalTransactions {
     byte[] key = createKey(wallet, reference);
     ExternalTransaction stored = Rows.read(rows, key, ExternalTransaction.class);
     if (stored == null) {
+      getRefusalRow(wallet, reference, kind, amount)
+          .replayAnswer(new FindExternalTransaction(wallet, reference));
       operation.run();
       ExternalTransaction applied =
           new ExternalTransaction(kind, amount, clock.getTimeMillis(), false);
@@ -124,6 +137,16 @@ final class ExternalTransactions {
               + stored.amount());
     }
     return new ExternalTransaction(kind, amount, stored.timeMillis(), true);
+  }
+
+  private AnswerRow getRefusalRow(
+      WalletId wallet, String reference, ExternalTransaction.Kind kind, long amount) {
+    return new AnswerRow(
+        rows, createRefusalKey(wallet, reference), Cbor.encode(List.of(kind, amount)));
+  }
+
+  private static byte[] createRefusalKey(WalletId wallet, String reference) {
+    return Table.REFUSED_TRANSACTION.createKey(reference, wallet.value());
   }
 
   private static byte[] createKey(WalletId wallet, String reference) {

@@ -61,14 +61,13 @@ final class Feed {
   }
 
   long append(FeedEvent event) {
-    long position = advanceEnd(archive.append(FeedCodec.encode(event)));
-    archive.indexWallet(event.wallet().value(), position);
-    return position;
+    return appendRecord(FeedCodec.encode(event), event.wallet());
   }
 
-  void append(FeedEvent event, WalletId recipient) {
-    long position = append(event);
-    if (!recipient.equals(event.wallet())) {
+  /** Appends the {@code record} of money that moved from {@code sender} to {@code recipient}. */
+  void appendTransfer(byte[] record, WalletId sender, WalletId recipient) {
+    long position = appendRecord(record, sender);
+    if (!recipient.equals(sender)) {
       archive.indexWallet(recipient.value(), position);
     }
   }
@@ -131,6 +130,12 @@ final class Feed {
   Done removeConsumer(RemoveFeedConsumer command) {
     cursors.remove(command.consumer());
     return new Done();
+  }
+
+  private long appendRecord(byte[] record, WalletId wallet) {
+    long position = advanceEnd(archive.append(record));
+    archive.indexWallet(wallet.value(), position);
+    return position;
   }
 
   private long advanceEnd(long position) {

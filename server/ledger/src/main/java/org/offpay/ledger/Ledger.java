@@ -1,6 +1,7 @@
 package org.offpay.ledger;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -16,12 +17,14 @@ import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.ledger.api.query.ListPayments;
 import org.offpay.ledger.api.query.Query;
 import org.offpay.ledger.api.query.ReadFeed;
+import org.offpay.ledger.api.query.ReadNames;
 import org.offpay.ledger.api.query.ReadSnapshotCredits;
 import org.offpay.ledger.api.query.ReadSnapshotDigest;
 import org.offpay.ledger.api.query.ReadSnapshotRows;
 import org.offpay.ledger.api.query.ReadSnapshotSummary;
 import org.offpay.ledger.api.query.ReadStatement;
 import org.offpay.ledger.api.query.ScanQuery;
+import org.offpay.ledger.api.query.ScanStatement;
 import org.offpay.ledger.api.query.ShardState;
 import org.offpay.ledger.api.query.SnapshotQuery;
 import org.offpay.ledger.store.Archive;
@@ -48,6 +51,9 @@ public final class Ledger {
     this.archive = archive;
     scanHandlers.add(ReadFeed.class, query -> openArchive().readFeed(query));
     scanHandlers.add(ReadStatement.class, query -> openArchive().readStatement(query));
+    scanHandlers.add(
+        ScanStatement.class, query -> new StatementScan(openArchive(), query).readPage());
+    scanHandlers.add(ReadNames.class, this::readNames);
     scanHandlers.add(ListPayments.class, query -> openArchive().listPayments(query));
     scanHandlers.add(
         ReadSnapshotSummary.class, query -> readCut(query, SnapshotQueries::readSummary));
@@ -174,6 +180,17 @@ public final class Ledger {
   /** Returns whether allowances await release or retirement, which further entries perform. */
   public boolean isMaintenanceDue() {
     return callLocked(shard.allowances::isMaintenanceDue);
+  }
+
+  /** Takes the lock for one row at a time, so that a long page does not delay the log. */
+  private ReadNames.Result readNames(ReadNames query) {
+    return new ReadNames.Result(
+        Arrays.stream(query.wallets())
+            .mapToObj(wallet -> callLocked(() -> shard.wallets.getDisplayName(wallet)))
+            .toList(),
+        query.deviceIds().stream()
+            .map(id -> callLocked(() -> shard.devices.findName(query.deviceOwner(), id)).orElse(""))
+            .toList());
   }
 
   private ArchiveQueries openArchive() {

@@ -7,10 +7,12 @@ import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
+import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.WalletStatus;
 import org.offpay.ledger.api.command.CreateWallet;
 import org.offpay.ledger.api.command.RegisterWallet;
+import org.offpay.ledger.api.command.ResolveWalletReference;
 import org.offpay.ledger.api.query.FindRegistration;
 import org.offpay.ledger.store.RowStore;
 import org.offpay.protocol.WalletId;
@@ -74,6 +76,23 @@ final class Registrations {
       putNewProfile(command.wallet(), command.registration());
     }
     return new Done();
+  }
+
+  WalletId resolve(ResolveWalletReference command) {
+    AnswerRow refusal = AnswerRow.ofDigest(rows, Table.REFUSED_RESOLUTION, command);
+    refusal.replayAnswer(command);
+    if (rows.get(Table.REGISTRATION.createKey(command.walletReference())) != null) {
+      return find(new FindRegistration(command.walletReference()));
+    }
+    return refusal.storeAnswer(
+        command,
+        new Reply.Refusal(
+            RefusalCode.NOT_FOUND,
+            "no wallet had external_reference "
+                + command.walletReference()
+                + " when transaction "
+                + command.transactionReference()
+                + " was first sent"));
   }
 
   WalletId find(FindRegistration query) {

@@ -1,11 +1,17 @@
 package org.offpay.ledger;
 
+import java.util.function.Supplier;
 import org.offpay.ledger.api.Cbor;
+import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.command.Compensate;
+import org.offpay.ledger.api.command.CompensateClaim;
+import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.Refund;
+import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.ledger.api.feed.FeedEvent;
+import org.offpay.ledger.api.query.CheckClaim;
 import org.offpay.ledger.store.RowStore;
 import org.offpay.protocol.WalletId;
 
@@ -26,25 +32,60 @@ final class Reimbursements {
   }
 
   Refund.Result refund(Refund command) {
-    long amount = command.amount();
-    long timeMillis = clock.getTimeMillis();
-    CappedTotal refunds =
-        CappedTotal.read(
-            rows, Table.REFUND_TOTAL.createKey(command.paymentId()), command.paymentAmount());
-    refunds.requireRemaining(amount, "refunds of this payment");
-    moveMoney(
+    FeedEvent.Refunded event =
         new FeedEvent.Refunded(
-            timeMillis, command.wallet(), amount, command.payer(), command.paymentId()),
-        command.payer());
-    return new Refund.Result(refunds.add(amount), timeMillis);
+            clock.getTimeMillis(),
+            command.wallet(),
+            command.amount(),
+            command.payer(),
+            command.paymentId());
+    return refund(event, FeedCodec.encode(event), command.paymentAmount());
   }
 
-  Compensate.Result compensate(Compensate command) {
-    byte[] key = Table.COMPENSATION.createKey(command.paymentId());
+  /** Executes {@code event}, whose encoding is {@code record}. */
+  Refund.Result refund(FeedEvent.Refunded event, byte[] record, long paymentAmount) {
+    CappedTotal refunds =
+        CappedTotal.read(rows, Table.REFUND_TOTAL.createKey(event.paymentId()), paymentAmount);
+    refunds.requireRemaining(event.amount(), "refunds of this payment");
+    moveMoney(event, record, event.recipient());
+    return new Refund.Result(refunds.add(event.amount()), event.timeMillis());
+  }
+
+  /** A refusal binds one claim, so a payee can claim again once the guarantee wallet is funded. */
+  Done checkClaim(CheckClaim claim) {
+    AnswerRow.ofDigest(rows, Table.REFUSED_CLAIM, claim).replayAnswer(claim);
+    return new Done();
+  }
+
+  Compensate.Result refuseClaim(RecordRefusal.OfClaim command) {
+    CheckClaim claim = new CheckClaim(command.paymentId(), command.reference());
+    return decideClaimOnce(
+        claim,
+        () ->
+            AnswerRow.ofDigest(rows, Table.REFUSED_CLAIM, claim)
+                .storeAnswer(command, command.refusal()));
+  }
+
+  Compensate.Result compensate(CompensateClaim command) {
+    return decideClaimOnce(
+        new CheckClaim(command.payout().paymentId(), command.reference()),
+        () -> payCompensation(command.payout()));
+  }
+
+  private Compensate.Result decideClaimOnce(
+      CheckClaim claim, Supplier<Compensate.Result> decision) {
+    checkClaim(claim);
+    byte[] key = Table.COMPENSATION.createKey(claim.paymentId());
     Compensate.Result stored = Rows.read(rows, key, Compensate.Result.class);
     if (stored != null) {
       return new Compensate.Result(stored.amount(), stored.timeMillis(), true);
     }
+    Compensate.Result result = decision.get();
+    rows.put(key, Cbor.encode(result));
+    return result;
+  }
+
+  private Compensate.Result payCompensation(Compensate command) {
     CappedTotal byAllowance =
         CappedTotal.read(
             rows,
@@ -60,19 +101,17 @@ final class Reimbursements {
     long amount =
         Math.min(command.amount(), Math.min(byAllowance.getRemaining(), byPayee.getRemaining()));
     long timeMillis = clock.getTimeMillis();
-    moveMoney(
+    FeedEvent event =
         new FeedEvent.Compensated(
-            timeMillis, command.wallet(), amount, command.payee(), command.paymentId()),
-        command.payee());
+            timeMillis, command.wallet(), amount, command.payee(), command.paymentId());
+    moveMoney(event, FeedCodec.encode(event), command.payee());
     byAllowance.add(amount);
     byPayee.add(amount);
-    Compensate.Result result = new Compensate.Result(amount, timeMillis, false);
-    rows.put(key, Cbor.encode(result));
-    return result;
+    return new Compensate.Result(amount, timeMillis, false);
   }
 
   /** Refuses before its first write, so a caller writes its own rows afterwards. */
-  private void moveMoney(FeedEvent event, WalletId recipient) {
+  private void moveMoney(FeedEvent event, byte[] record, WalletId recipient) {
     wallets.getUnfrozenProfile(event.wallet());
     if (!transfers.canReach(recipient.value())) {
       throw new RefusalException(
@@ -80,6 +119,6 @@ final class Reimbursements {
     }
     wallets.updateAccount(event.wallet(), account -> account.debit(event.amount()));
     transfers.addCredit(recipient.value(), event.amount());
-    feed.append(event, recipient);
+    feed.appendTransfer(record, event.wallet(), recipient);
   }
 }

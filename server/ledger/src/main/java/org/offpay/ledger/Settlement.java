@@ -4,6 +4,7 @@ import static org.offpay.ledger.LiveAllowances.PREFETCH_COUNT;
 
 import java.util.BitSet;
 import org.offpay.ledger.api.Decision;
+import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.WalletId;
@@ -11,6 +12,7 @@ import org.offpay.protocol.WalletId;
 /** Decides payments. A new payment on a live allowance touches only memory. */
 final class Settlement {
 
+  private final ShardFormat format;
   private final ShardClock clock;
   private final Wallets wallets;
   private final LiveAllowances live;
@@ -24,6 +26,7 @@ final class Settlement {
   private long paymentCount;
 
   Settlement(
+      ShardFormat format,
       ShardClock clock,
       Wallets wallets,
       LiveAllowances live,
@@ -32,6 +35,7 @@ final class Settlement {
       Feed feed,
       FraudEvidence evidence,
       long paymentCount) {
+    this.format = format;
     this.clock = clock;
     this.wallets = wallets;
     this.live = live;
@@ -126,9 +130,16 @@ final class Settlement {
     if (clock.getExpiryTimeMillis() > allowance.uploadDeadlineMillis) {
       return Decision.pack(Outcome.EXPIRED);
     }
-    return allowance.canPay(payment.getAmount())
+    return allowance.canPay(payment.getAmount()) || isCoveredUnload(payment, allowance)
         ? settle(payment, allowance)
         : rejectOverspend(payment, allowance);
+  }
+
+  /** A payment to the payer's own address is exempt from the limit on one payment. */
+  private boolean isCoveredUnload(PaymentView payment, AllowanceRow allowance) {
+    return payment.getPayee() == payment.getPayer()
+        && payment.getAmount() <= allowance.getUnspent()
+        && format.isAtLeast(EntryFormat.V3);
   }
 
   private boolean isRetired(PaymentView payment) {

@@ -8,31 +8,45 @@ import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.TransferBatch;
 import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.command.AcknowledgeTransfer;
+import org.offpay.ledger.api.command.AddDevice;
 import org.offpay.ledger.api.command.ApplyTransfer;
 import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.Compensate;
+import org.offpay.ledger.api.command.CompensateClaim;
 import org.offpay.ledger.api.command.CreateWallet;
 import org.offpay.ledger.api.command.CutSnapshot;
 import org.offpay.ledger.api.command.Deposit;
+import org.offpay.ledger.api.command.EnrolKey;
 import org.offpay.ledger.api.command.EpochCommand;
 import org.offpay.ledger.api.command.IssueAllowance;
+import org.offpay.ledger.api.command.IssueCappedAllowance;
 import org.offpay.ledger.api.command.PutDocument;
+import org.offpay.ledger.api.command.PutDocumentOnce;
+import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.Refund;
+import org.offpay.ledger.api.command.RefundById;
 import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.command.RemoveFeedConsumer;
 import org.offpay.ledger.api.command.ReplaceKey;
+import org.offpay.ledger.api.command.ResolveWalletReference;
+import org.offpay.ledger.api.command.RevokeDevice;
 import org.offpay.ledger.api.command.SealOutbox;
 import org.offpay.ledger.api.command.SetFeedCursor;
 import org.offpay.ledger.api.command.SetShardCount;
 import org.offpay.ledger.api.command.SetWalletStatus;
 import org.offpay.ledger.api.command.Withdraw;
+import org.offpay.ledger.api.query.CheckClaim;
+import org.offpay.ledger.api.query.FindDevice;
 import org.offpay.ledger.api.query.FindExternalTransaction;
 import org.offpay.ledger.api.query.FindRegistration;
 import org.offpay.ledger.api.query.GetDocument;
 import org.offpay.ledger.api.query.ListAllowances;
+import org.offpay.ledger.api.query.ListDevices;
 import org.offpay.ledger.api.query.ListEvidence;
 import org.offpay.ledger.api.query.ListFeedConsumers;
 import org.offpay.ledger.api.query.PendingCredits;
+import org.offpay.ledger.api.query.ReadEntryFormat;
+import org.offpay.ledger.api.query.ReadFormerKey;
 import org.offpay.ledger.api.query.ReadPendingCredits;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ReadWallet;
@@ -45,6 +59,8 @@ import org.offpay.protocol.WalletId;
 /** Assembles the parts of a shard's state, and applies log entries to them. Not thread-safe. */
 final class Shard {
   final ShardFormat format;
+  final Wallets wallets;
+  final Devices devices;
   final Feed feed;
   final Transfers transfers;
   final Allowances allowances;
@@ -54,7 +70,7 @@ final class Shard {
   private final int number;
   private final RowStore rows;
   private final ShardClock clock;
-  private final Wallets wallets;
+
   private final WalletRequests requests;
   private final Registrations registrations;
   private final LiveAllowances live;
@@ -68,6 +84,7 @@ final class Shard {
     snapshotEpoch = stored.snapshotEpoch();
     clock = new ShardClock(stored.timeMillis(), stored.expiryTimeMillis());
     wallets = new Wallets(rows);
+    devices = new Devices(rows, wallets);
     requests = new WalletRequests(rows, clock, wallets);
     registrations = new Registrations(number, rows, wallets, stored.walletCount());
     feed = new Feed(rows, archive, stored.feed());
@@ -77,8 +94,18 @@ final class Shard {
     evidence = new FraudEvidence(rows, clock, wallets, allowances);
     settlement =
         new Settlement(
-            clock, wallets, live, allowances, transfers, feed, evidence, stored.paymentCount());
+            format,
+            clock,
+            wallets,
+            live,
+            allowances,
+            transfers,
+            feed,
+            evidence,
+            stored.paymentCount());
     addWalletHandlers();
+    addKeyHandlers();
+    addReimbursementHandlers();
     addBankHandlers();
     addClusterHandlers();
   }
@@ -173,19 +200,48 @@ final class Shard {
   }
 
   private void addWalletHandlers() {
-    Reimbursements reimbursements = new Reimbursements(rows, clock, wallets, transfers, feed);
     handlers.add(
         IssueAllowance.class,
         command ->
             requests.applyOnce(
                 command, () -> allowances.issue(command.wallet(), command.parameters())));
     handlers.add(
-        Refund.class, command -> requests.applyOnce(command, () -> reimbursements.refund(command)));
-    handlers.add(Compensate.class, reimbursements::compensate);
-    handlers.add(ReplaceKey.class, requests::replaceKey);
+        IssueCappedAllowance.class,
+        command -> requests.applyOnce(command.issue(), () -> allowances.issueWithinCap(command)));
+    handlers.add(
+        RecordRefusal.OfAllowance.class,
+        command -> requests.refuse(command, command.wallet(), command.authorization()));
     handlers.add(ReadWallet.class, this::readWallet);
     handlers.add(ReadPendingCredits.class, query -> transfers.readPendingCredits(query.wallet()));
     handlers.add(ListAllowances.class, allowances::list);
+  }
+
+  private void addKeyHandlers() {
+    WalletKeys keys = new WalletKeys(rows, format, clock, wallets, requests, devices);
+    handlers.add(ReplaceKey.class, keys::replaceKey);
+    handlers.add(ReadFormerKey.class, keys::readFormerKey);
+    handlers.add(EnrolKey.class, keys::enrolKey);
+    handlers.add(AddDevice.class, keys::addDevice);
+    handlers.add(RevokeDevice.class, devices::revoke);
+    handlers.add(FindDevice.class, devices::find);
+    handlers.add(ListDevices.class, devices::list);
+  }
+
+  private void addReimbursementHandlers() {
+    Reimbursements reimbursements = new Reimbursements(rows, clock, wallets, transfers, feed);
+    RefundAnswers refunds = new RefundAnswers(rows, clock, devices, reimbursements);
+    handlers.add(
+        Refund.class, command -> requests.applyOnce(command, () -> reimbursements.refund(command)));
+    handlers.add(
+        RecordRefusal.OfRefund.class,
+        command -> requests.refuse(command, command.wallet(), command.authorization()));
+    handlers.add(RefundById.class, refunds::refund);
+    handlers.add(RecordRefusal.OfRefundById.class, refunds::refuse);
+    handlers.add(
+        Compensate.class, command -> reimbursements.compensate(new CompensateClaim(command, "")));
+    handlers.add(CompensateClaim.class, reimbursements::compensate);
+    handlers.add(RecordRefusal.OfClaim.class, reimbursements::refuseClaim);
+    handlers.add(CheckClaim.class, reimbursements::checkClaim);
   }
 
   private void addBankHandlers() {
@@ -195,6 +251,8 @@ final class Shard {
         command -> registrations.register(command, transfers.getShardCount()));
     handlers.add(CreateWallet.class, registrations::create);
     handlers.add(FindRegistration.class, registrations::find);
+    handlers.add(ResolveWalletReference.class, registrations::resolve);
+    handlers.add(RecordRefusal.OfTransaction.class, transactions::refuse);
     handlers.add(Deposit.class, transactions::deposit);
     handlers.add(Withdraw.class, transactions::withdraw);
     handlers.add(SetWalletStatus.class, transactions::setStatus);
@@ -209,6 +267,8 @@ final class Shard {
   private void addClusterHandlers() {
     Documents documents = new Documents(rows);
     handlers.add(PutDocument.class, documents::put);
+    handlers.add(PutDocumentOnce.class, documents::putOnce);
+    handlers.add(ReadEntryFormat.class, query -> format.getVersion());
     handlers.add(GetDocument.class, documents::get);
     handlers.add(SetShardCount.class, command -> transfers.raiseShardCount(command.shardCount()));
     handlers.add(ReadShard.class, query -> getState());

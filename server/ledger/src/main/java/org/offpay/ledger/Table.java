@@ -44,7 +44,27 @@ enum Table {
   /** No fields: the sum of deposits, which only enforces their cap. */
   DEPOSIT_TOTAL(19),
   /** No fields: the {@link ShardFormat}, once it is 3 or higher. */
-  ENTRY_FORMAT(20);
+  ENTRY_FORMAT(20),
+  /** Wallet, external reference: the answer to a refused transaction. */
+  REFUSED_TRANSACTION(30),
+  /** Digest of a {@code ResolveWalletReference}: its refusal. */
+  REFUSED_RESOLUTION(31),
+  /** Digest of a payment id and a claim's reference: the claim's refusal. */
+  REFUSED_CLAIM(32),
+  /** Digest of a request: the answer to its {@code PutDocumentOnce}. */
+  DOCUMENT_ANSWER(33),
+  /** Wallet, refund id: the refund's answer. */
+  REFUND_ANSWER(34),
+  /** Wallet: the number of its refused refunds. Wallet, slot: one of the latest. */
+  REFUSED_REFUND(35),
+  /** Wallet, key version: a replaced primary key with its latest signed write. */
+  FORMER_KEY(36),
+  /** Wallet, name: the {@code DeviceRecord}. */
+  DEVICE(37),
+  /** Wallet, device id: the device's name. */
+  DEVICE_NAME(38),
+  /** Wallet, name: marks a name that was revoked before any device had it. */
+  RESERVED_DEVICE_NAME(39);
 
   static final byte[] NO_VALUE = new byte[0];
 

@@ -2,19 +2,21 @@ package org.offpay.ledger;
 
 import java.util.Arrays;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.WalletProfile;
-import org.offpay.ledger.api.command.ReplaceKey;
+import org.offpay.ledger.api.command.Command;
+import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.WalletAuthorization;
 import org.offpay.ledger.api.command.WalletDebit;
 import org.offpay.ledger.store.RowStore;
 import org.offpay.protocol.WalletId;
 
-/** Replay protection for a wallet's signed writes, and replacement of the key that signs them. */
+/** Replay protection for the sequenced writes of a wallet's primary key. */
 final class WalletRequests {
   private final RowStore rows;
   private final ShardClock clock;
@@ -30,9 +32,28 @@ final class WalletRequests {
 
   /** Runs {@code operation} unless the command is a retry, which gets the stored reply. */
   <R> R applyOnce(WalletDebit<R> command, Supplier<R> operation) {
-    WalletAuthorization authorization = command.authorization();
-    requireKeyVersion(wallets.getProfile(command.wallet()), authorization.keyVersion());
-    LatestRequest latest = getLatest(command.wallet());
+    return decideOnce(
+        command,
+        command.wallet(),
+        command.authorization(),
+        command.outboxesFlushed(),
+        () -> Reply.capture(operation));
+  }
+
+  /** Stores the command's refusal unless the write has a reply. */
+  <R> R refuse(RecordRefusal<R> command, WalletId wallet, WalletAuthorization authorization) {
+    return decideOnce(
+        command, wallet, authorization, /* outboxesFlushed= */ true, command::refusal);
+  }
+
+  private <R> R decideOnce(
+      Command<R> command,
+      WalletId wallet,
+      WalletAuthorization authorization,
+      boolean outboxesFlushed,
+      Supplier<Reply> decision) {
+    requireKeyVersion(wallets.getProfile(wallet), authorization.keyVersion());
+    LatestRequest latest = getLatest(wallet);
     long sequence = authorization.requestSequence();
     if (sequence == latest.sequence()
         && Arrays.equals(authorization.requestDigest(), latest.digest())) {
@@ -43,23 +64,16 @@ final class WalletRequests {
           RefusalCode.STALE_REQUEST_SEQUENCE,
           "request_sequence must be greater than " + latest.sequence() + ", but is " + sequence);
     }
-    if (authorization.expiresAtMillis() < clock.getTimeMillis()) {
-      throw new RefusalException(
-          RefusalCode.REQUEST_EXPIRED,
-          "the request expired at "
-              + authorization.expiresAtMillis()
-              + "; the time is "
-              + clock.getTimeMillis());
-    }
-    Reply reply = Reply.capture(operation);
+    requireUnexpired(authorization.expiresAtMillis(), clock);
+    Reply reply = decision.get();
     byte[] encodedReply = ShardCodec.encodeReply(reply);
     boolean awaitsFlush =
-        !command.outboxesFlushed()
+        !outboxesFlushed
             && reply instanceof Reply.Refusal refusal
             && refusal.code() == RefusalCode.INSUFFICIENT_FUNDS;
     if (!awaitsFlush) {
       rows.put(
-          createKey(command.wallet()),
+          createKey(wallet),
           Cbor.encode(new LatestRequest(sequence, authorization.requestDigest(), encodedReply)));
     }
     return ShardCodec.decodeReply(command, encodedReply);
@@ -70,29 +84,24 @@ final class WalletRequests {
     return latest == null ? new LatestRequest(0, Table.NO_VALUE, Table.NO_VALUE) : latest;
   }
 
-  WalletProfile replaceKey(ReplaceKey command) {
-    WalletProfile old = wallets.getProfile(command.wallet());
-    boolean isSameKey = Arrays.equals(old.publicKey(), command.publicKey());
-    if (isSameKey && old.keyVersion() - 1 == command.expectedKeyVersion()) {
-      return old;
+  /** Replaces the stored write with that of another key; null starts the sequence again. */
+  void resetLatest(WalletId wallet, @Nullable LatestRequest latest) {
+    if (latest == null) {
+      rows.delete(createKey(wallet));
+    } else {
+      rows.put(createKey(wallet), Cbor.encode(latest));
     }
-    requireKeyVersion(old, command.expectedKeyVersion());
-    if (!isSameKey) {
-      // The holder of the old key may have used the highest sequence.
-      rows.delete(createKey(command.wallet()));
-    }
-    WalletProfile replaced =
-        new WalletProfile(
-            old.externalReference(),
-            old.displayName(),
-            command.publicKey(),
-            old.keyVersion() + 1,
-            old.status());
-    wallets.putProfile(command.wallet(), replaced);
-    return replaced;
   }
 
-  private static void requireKeyVersion(WalletProfile profile, int expectedVersion) {
+  static void requireUnexpired(long expiresAtMillis, ShardClock clock) {
+    if (expiresAtMillis < clock.getTimeMillis()) {
+      throw new RefusalException(
+          RefusalCode.REQUEST_EXPIRED,
+          "the request expired at " + expiresAtMillis + "; the time is " + clock.getTimeMillis());
+    }
+  }
+
+  static void requireKeyVersion(WalletProfile profile, int expectedVersion) {
     if (profile.keyVersion() != expectedVersion) {
       throw new RefusalException(
           RefusalCode.STALE_KEY_VERSION,

@@ -41,6 +41,12 @@ final class Wallets {
     return profile;
   }
 
+  /** Returns an empty name for an unknown wallet. */
+  String getDisplayName(long wallet) {
+    WalletProfile profile = Rows.read(rows, Table.PROFILE.createKey(wallet), WalletProfile.class);
+    return profile == null ? "" : profile.displayName();
+  }
+
   /** Returns the profile of a wallet that money may leave. */
   WalletProfile getUnfrozenProfile(WalletId wallet) {
     WalletProfile profile = getProfile(wallet);

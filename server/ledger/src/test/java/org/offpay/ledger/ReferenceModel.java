@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.Decision;
@@ -26,6 +28,7 @@ final class ReferenceModel {
 
   private final List<ModelAllowance> allowances = new ArrayList<>();
   private final Map<WalletId, Long> retiredSerials = new HashMap<>();
+  private final Set<Integer> shardsWithUnloading = new HashSet<>();
 
   record Movement(int shard, WalletId wallet, long balanceChange, long escrowChange) {}
 
@@ -52,6 +55,10 @@ final class ReferenceModel {
           && ByteBuffer.wrap(terms.payerKey())
               .equals(payment.getSlice(PaymentLayout.PAYER_KEY_OFFSET, 65));
     }
+  }
+
+  void enableUnloading(int shard) {
+    shardsWithUnloading.add(shard);
   }
 
   int getMovementCount() {
@@ -129,7 +136,9 @@ final class ReferenceModel {
     }
     boolean fits =
         allowance.spent + amount <= allowance.terms.ceiling()
-            && amount <= allowance.terms.maxPaymentAmount();
+            && (amount <= allowance.terms.maxPaymentAmount()
+                || (payment.getField(PaymentLayout.PAYEE_OFFSET) == payer.value()
+                    && shardsWithUnloading.contains(payer.shard())));
     if (fits) {
       allowance.spent += amount;
       movements.add(new Movement(payer.shard(), payer, 0, -amount));

@@ -1,9 +1,19 @@
 package org.offpay.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.EntryFormat;
+import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.command.ReplaceKey;
+import org.offpay.ledger.api.command.RevokeDevice;
+import org.offpay.ledger.api.query.ReadFormerKey;
+import org.offpay.protocol.Outcome;
+import org.offpay.protocol.WalletId;
 
 class ShardFormatTest {
   private final TestShard shard = new TestShard(0, 1);
@@ -25,6 +35,36 @@ class ShardFormatTest {
 
     assertThat(shard.ledger.getAppliedFormatVersion()).isEqualTo(EntryFormat.V3);
     assertThat(shard.store.get(Table.SHARD.createKey())).startsWith(2);
+  }
+
+  @Test
+  void replaceKey_format2_storesNoFormerKey() {
+    shard.entryFormat = EntryFormat.V2;
+    WalletId wallet = shard.createWallet(0);
+    shard.call(new ReplaceKey(wallet, 0, TestShard.createBytes(65, 1)));
+    shard.call(new ReplaceKey(wallet, 1, TestShard.createBytes(65, 2)));
+
+    shard.assertRefused(new ReadFormerKey(wallet, 1), RefusalCode.NOT_FOUND);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 100, OVERSPEND", "3, 100, SETTLED", "3, 101, OVERSPEND"})
+  void settle_unloadAboveMaxPaymentAmount_needsFormat3AndEscrow(
+      int entryFormat, long amount, Outcome expected) {
+    shard.entryFormat = entryFormat;
+    WalletId wallet = shard.createWallet(100);
+    AllowanceTerms terms = shard.call(shard.createIssue(wallet, 100, 10, 5, 0));
+
+    assertThat(shard.settle(TestPayment.create(terms, 0, wallet, amount)).outcome())
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void apply_commandBeforeItsFormat_stopsTheReplica() {
+    shard.entryFormat = EntryFormat.V2;
+
+    assertThatThrownBy(() -> shard.call(new RevokeDevice(shard.createWallet(0), "till")))
+        .hasMessage("RevokeDevice is not valid in log entry format 2");
   }
 
   private void applyTick(int entryFormat) {

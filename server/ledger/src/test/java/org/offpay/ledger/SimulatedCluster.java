@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.Decision;
+import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.command.AcknowledgeTransfer;
@@ -148,6 +149,9 @@ final class SimulatedCluster {
     boolean holdsExpiry = random.nextInt(4) == 0;
     SimulatedGroup group = groups.get(shard);
     int formatVersion = 1 + random.nextInt(LogEntryEncoder.LATEST_FORMAT);
+    if (formatVersion >= EntryFormat.V3) {
+      model.enableUnloading(shard);
+    }
     LogEntryEncoder entry =
         TestPayment.startEntry(formatVersion, timeMillis, holdsExpiry, commands);
     payments.forEach(item -> entry.addPayment(item.payment().bytes(), 0, item.matchesAllowance()));

@@ -3,7 +3,7 @@ package org.offpay.api.history;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import java.util.List;
 
-/** A page of a wallet's statement, oldest first. */
+/** A page of a wallet's statement. */
 public record StatementPage(
     List<StatementEntry> entries,
     Cursor nextCursor,

@@ -56,4 +56,9 @@ public record StatementQuery(
   public StatementQuery withSignedPayments() {
     return new StatementQuery(cursor, until, limit, fromMillis, toMillis, order, device, true);
   }
+
+  public StatementQuery withLimit(int newLimit) {
+    return new StatementQuery(
+        cursor, until, newLimit, fromMillis, toMillis, order, device, hasSignedPayments);
+  }
 }

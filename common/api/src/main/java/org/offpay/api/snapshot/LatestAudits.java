@@ -12,6 +12,12 @@ public record LatestAudits(List<AuditResult> audits) {
    * audit.
    */
   public LatestAudits withResult(AuditResult result) {
+    if (audits.stream()
+        .anyMatch(
+            audit -> audit.scope() == result.scope() && audit.timeMillis() > result.timeMillis())) {
+      // A delayed attempt must not clear the alert of a later audit.
+      return this;
+    }
     List<AuditResult> updated = new ArrayList<>(audits);
     updated.removeIf(audit -> audit.scope() == result.scope());
     updated.add(0, result);

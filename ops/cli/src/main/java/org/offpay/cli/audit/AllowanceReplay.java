@@ -62,7 +62,10 @@ final class AllowanceReplay {
         "was created after its allowance expired");
     boolean isCovered = payment.amount() <= Math.min(usage.unspent, usage.terms.maxPaymentAmount());
     if (event.type() == EventType.PAYMENT) {
-      violations.checkEvent(isCovered, event, "exceeds its allowance");
+      violations.checkEvent(
+          isCovered || (payment.isUnload() && payment.amount() <= usage.unspent),
+          event,
+          "exceeds its allowance");
       usage.unspent -= payment.amount();
     } else {
       violations.checkEvent(!isCovered, event, "is within its allowance");

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import org.offpay.api.Validation;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.EventType;
 import org.offpay.api.history.LedgerEvent;
@@ -126,7 +127,7 @@ final class FeedReplay {
         "has an invalid signature");
     violations.checkEvent(
         payment.payer().equals(event.wallet())
-            && payment.amount() == event.amount()
+            && Validation.clampInteger(payment.amount()) == event.amount()
             && Objects.equals(expectedRecipient, event.recipient()),
         event,
         "differs from what its payer signed");

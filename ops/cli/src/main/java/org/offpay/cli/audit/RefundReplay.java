@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.LedgerEvent;
+import org.offpay.api.history.RefundDetails;
 import org.offpay.api.history.StatementEntry;
+import org.offpay.api.wallet.RefundId;
 import org.offpay.protocol.WalletId;
 
 /**
@@ -19,6 +22,7 @@ import org.offpay.protocol.WalletId;
 final class RefundReplay {
   private final Cursor oldestCursor;
   private final Violations violations;
+  private final Set<Map.Entry<WalletId, RefundId>> refundIds = new HashSet<>();
   private final Map<WalletId, List<LedgerEvent>> refundsByPayer = new HashMap<>();
 
   RefundReplay(Cursor oldestCursor, Violations violations) {
@@ -27,6 +31,13 @@ final class RefundReplay {
   }
 
   void applyRefund(LedgerEvent refund) {
+    RefundDetails details = refund.refund();
+    if (details != null) {
+      violations.checkEvent(
+          refundIds.add(Map.entry(refund.wallet(), details.refundId())),
+          refund,
+          "reuses a refund id");
+    }
     refundsByPayer
         .computeIfAbsent(requireNonNull(refund.recipient()), payer -> new ArrayList<>())
         .add(refund);

@@ -3,8 +3,10 @@ package org.offpay.cli.bank;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.offpay.admin.GatewayClients;
+import org.offpay.api.policy.VersionedPolicy;
 import org.offpay.cli.common.ClusterOption;
 import org.offpay.client.ApiClient;
 import org.offpay.client.BankCalls;
@@ -23,7 +25,7 @@ public abstract class BankApiCommand implements Callable<Integer> {
   public final Integer call() throws IOException, InterruptedException {
     GatewayClients gateways = GatewayClients.load(cluster.getConfigFile());
     try (ApiClient client = gateways.createBankClient().withRetryTimeout(RETRY_TIMEOUT)) {
-      runCommand(new BankSession(gateways, client, client.execute(BankCalls.getPolicy())));
+      runCommand(new BankSession(gateways, client, readPolicy(gateways, client)));
     }
     return 0;
   }
@@ -43,5 +45,19 @@ public abstract class BankApiCommand implements Callable<Integer> {
   /** Prints a line on standard error, apart from the command's result. */
   protected final void printNotice(String line) {
     command.commandLine().getErr().println(line);
+  }
+
+  private VersionedPolicy readPolicy(GatewayClients gateways, ApiClient client) throws IOException {
+    Optional<VersionedPolicy> policy = PolicyReader.readCommitted(gateways);
+    if (policy.isEmpty()) {
+      policy = PolicyReader.readNewestCached(gateways);
+      policy.ifPresent(
+          cached ->
+              printNotice(
+                  "Shard 0 is unavailable; using the gateways' copy of policy version "
+                      + cached.version()
+                      + "."));
+    }
+    return policy.isPresent() ? policy.get() : client.execute(BankCalls.getPolicy());
   }
 }

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import org.offpay.admin.GatewayClients;
 import org.offpay.api.ApiException;
 import org.offpay.api.Currency;
@@ -24,6 +23,7 @@ import org.offpay.api.history.EventType;
 import org.offpay.api.history.PaymentDetails;
 import org.offpay.api.history.StatementEntry;
 import org.offpay.api.history.StatementPage;
+import org.offpay.api.history.StatementQuery;
 import org.offpay.api.policy.VersionedPolicy;
 import org.offpay.api.snapshot.SnapshotPage;
 import org.offpay.api.snapshot.SnapshotRow;
@@ -86,8 +86,7 @@ public record BankSession(GatewayClients gateways, ApiClient client, VersionedPo
     Map<String, StatementEntry> payments = new HashMap<>();
     readStatement(
         payer,
-        null,
-        null,
+        StatementQuery.of(null, Validation.MAX_BATCH_SIZE),
         page ->
             page.entries().stream()
                 .filter(BankSession::isOwnPayment)
@@ -95,17 +94,13 @@ public record BankSession(GatewayClients gateways, ApiClient client, VersionedPo
     return payments;
   }
 
-  /** Reads a statement from {@code start} to {@code until}, and returns the cursor after it. */
-  Cursor readStatement(
-      WalletId wallet,
-      @Nullable Cursor start,
-      @Nullable Cursor until,
-      PageHandler<StatementPage> handler)
+  /** Reads every page of {@code query}, and returns the cursor after the last. */
+  Cursor readStatement(WalletId wallet, StatementQuery query, PageHandler<StatementPage> handler)
       throws IOException {
     StatementPage page;
-    Cursor cursor = start;
+    Cursor cursor = query.cursor();
     do {
-      page = execute(BankCalls.getStatement(wallet, cursor, until, Validation.MAX_BATCH_SIZE));
+      page = execute(BankCalls.getStatement(wallet, query.withCursor(cursor)));
       handler.handlePage(page);
       cursor = page.nextCursor();
     } while (page.hasMore());
@@ -122,7 +117,8 @@ public record BankSession(GatewayClients gateways, ApiClient client, VersionedPo
           .ifPresent(matches::add);
     }
     if (!isId || id.group(1) == null) {
-      findWallet(BankCalls.findWallet(text, Consistency.AVAILABLE)).ifPresent(matches::add);
+      (matches.isEmpty() ? findByReference(text) : findByReferenceIfAvailable(text))
+          .ifPresent(matches::add);
     }
     if (matches.isEmpty()) {
       throw new IllegalArgumentException(
@@ -159,6 +155,23 @@ public record BankSession(GatewayClients gateways, ApiClient client, VersionedPo
   private static boolean isOwnPayment(StatementEntry entry) {
     return entry.type() == EventType.OVERSPEND
         || (entry.type() == EventType.PAYMENT && entry.escrowChange() < 0);
+  }
+
+  private Optional<WalletDetails> findByReference(String reference) throws IOException {
+    return findWallet(BankCalls.findWallet(reference, Consistency.AVAILABLE));
+  }
+
+  /** An id hashes to an unrelated directory shard, whose outage must not block the id's wallet. */
+  private Optional<WalletDetails> findByReferenceIfAvailable(String reference) throws IOException {
+    try {
+      return new BankSession(gateways, client.withRetryTimeout(Duration.ZERO), policy)
+          .findByReference(reference);
+    } catch (ApiException e) {
+      if (e.hasCode(ErrorCode.UNAVAILABLE)) {
+        return Optional.empty();
+      }
+      throw e;
+    }
   }
 
   private Optional<WalletDetails> findWallet(ApiCall<WalletDetails> call) throws IOException {

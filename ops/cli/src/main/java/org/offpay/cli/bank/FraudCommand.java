@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -128,7 +129,9 @@ final class FraudCommand {
 
     @Override
     protected void runCommand(BankSession bank) throws IOException {
-      Compensation paid = bank.execute(BankCalls.compensatePayee(resolvePayment(bank)));
+      Compensation paid =
+          bank.execute(
+              BankCalls.compensatePayee(resolvePayment(bank), "claim-" + UUID.randomUUID()));
       output.printResult(
           paid,
           "%s %s to wallet %s"

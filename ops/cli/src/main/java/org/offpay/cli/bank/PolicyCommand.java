@@ -37,6 +37,12 @@ final class PolicyCommand extends BankApiCommand {
   @Option(names = "--max-payment", paramLabel = "AMOUNT", description = "The largest payment.")
   private @Nullable String maxPayment;
 
+  @Option(
+      names = "--max-escrow",
+      paramLabel = "AMOUNT",
+      description = "The most in all allowances of one wallet, or none.")
+  private @Nullable String maxEscrow;
+
   @Option(names = "--serials", paramLabel = "RANGE", description = "Payments per allowance.")
   private @Nullable String serials;
 
@@ -131,9 +137,8 @@ final class PolicyCommand extends BankApiCommand {
             lifetime == null
                 ? limits.lifetimeMillis()
                 : parseRange("--lifetime", lifetime, durations::convert),
-            grace == null
-                ? limits.graceMillis()
-                : parseRange("--grace", grace, durations::convert)),
+            grace == null ? limits.graceMillis() : parseRange("--grace", grace, durations::convert),
+            maxEscrow == null ? limits.maxEscrow() : parseCap(maxEscrow, currency)),
         requireNonNullElse(retentionMillis, policy.retentionMillis()),
         guarantee == null
             ? policy.guarantee()
@@ -142,6 +147,10 @@ final class PolicyCommand extends BankApiCommand {
                 currency.parseAmount(guarantee.allowanceCap),
                 currency.parseAmount(guarantee.payeeCap)),
         sealingTickets == null ? policy.sealingTickets() : sealingTickets);
+  }
+
+  private static @Nullable Long parseCap(String text, Currency currency) {
+    return text.equalsIgnoreCase("none") ? null : currency.parseAmount(text);
   }
 
   private static Range parseRange(String option, String text, ToLongFunction<String> parser) {
@@ -164,6 +173,9 @@ final class PolicyCommand extends BankApiCommand {
     return new TextTable("Version", String.valueOf(versioned.version()))
         .addRow("Max ceiling", currency.formatAmount(limits.maxCeiling()))
         .addRow("Max payment", currency.formatAmount(limits.maxPaymentAmount()))
+        .addRow(
+            "Max escrow",
+            limits.maxEscrow() == null ? "none" : currency.formatAmount(limits.maxEscrow()))
         .addRow("Serials", formatRange(limits.serialCount(), String::valueOf))
         .addRow("Lifetime", formatRange(limits.lifetimeMillis(), DurationText::formatMillis))
         .addRow("Grace", formatRange(limits.graceMillis(), DurationText::formatMillis))

@@ -3,10 +3,12 @@ package org.offpay.cli.bank;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.Currency;
+import org.offpay.api.Validation;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.StatementCsv;
 import org.offpay.api.history.StatementEntry;
 import org.offpay.api.history.StatementPage;
+import org.offpay.api.history.StatementQuery;
 import org.offpay.api.snapshot.Snapshot;
 import org.offpay.api.snapshot.SnapshotRow;
 import org.offpay.cli.common.OutputOption;
@@ -14,6 +16,7 @@ import org.offpay.client.BankCalls;
 import org.offpay.protocol.WalletId;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -24,6 +27,8 @@ final class StatementCommand extends BankApiCommand {
   private String walletText;
 
   @ArgGroup private Extent extent = new Extent();
+
+  @Mixin private StatementFilter filter;
 
   @Option(names = "--json", description = "Print JSON Lines instead of CSV.")
   private boolean isJson;
@@ -49,6 +54,12 @@ final class StatementCommand extends BankApiCommand {
   protected void runCommand(BankSession bank) throws IOException {
     WalletId wallet = bank.resolveWallet(walletText).wallet();
     Cursor start = extent.cursor == null ? null : Cursor.parse(extent.cursor);
+    StatementQuery unfiltered = StatementQuery.of(start, Validation.MAX_BATCH_SIZE);
+    StatementQuery query = filter.applyTo(unfiltered, bank, wallet);
+    if (extent.isReconciled && !query.equals(unfiltered.withOrder(query.order()))) {
+      throw new IllegalArgumentException(
+          "--reconcile needs the whole statement; omit --from, --to and --device");
+    }
     Snapshot snapshot = extent.isReconciled ? bank.executeScan(BankCalls.takeSnapshot()) : null;
     // The row is read first, because a long statement can outlast its snapshot.
     SnapshotRow row =
@@ -60,8 +71,7 @@ final class StatementCommand extends BankApiCommand {
     Cursor end =
         bank.readStatement(
             wallet,
-            start,
-            snapshot == null ? null : snapshot.feedCursor(),
+            query.withUntil(snapshot == null ? null : snapshot.feedCursor()),
             page -> printPage(page, bank.getCurrency()));
     printNotice(
         "Balance change %s, escrow change %s. Continue with --cursor %s"

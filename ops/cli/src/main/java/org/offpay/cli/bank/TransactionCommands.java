@@ -104,7 +104,8 @@ final class TransactionCommands {
         names = "--reference",
         required = true,
         paramLabel = "REFERENCE",
-        description = "Identifies the transaction, so that repeating the command is safe.")
+        description =
+            "Identifies the transaction, so a repeat gets the first answer, even a refusal.")
     private String reference;
 
     TransactionRequest createRequest(WalletId wallet, Currency currency) {

@@ -50,14 +50,16 @@ final class WalletCommands {
       // A code would hand an enrolled customer's wallet to whoever reused the reference.
       if (bank.execute(BankCalls.getWallet(wallet, Consistency.AVAILABLE)).keyVersion() > 0) {
         throw new IllegalArgumentException(
-            "'%s' is wallet %s, which is already enrolled; to move it to another phone, use replace-key"
+            "'%s' is wallet %s, which is already enrolled; to move it to another phone, use replace-key, or add a second phone with device add"
                 .formatted(externalReference, wallet));
       }
       printCode(bank, wallet, null, output);
     }
   }
 
-  @Command(name = "enrolment-code", description = "Print a one-time code to enrol a phone.")
+  @Command(
+      name = "enrolment-code",
+      description = "Print a one-time code to enrol a wallet that has no phone.")
   static final class CreateCode extends BankApiCommand {
     @Parameters(paramLabel = "WALLET", description = BankSession.WALLET_DESCRIPTION)
     private String wallet;

@@ -12,13 +12,18 @@ import java.util.concurrent.CompletableFuture;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.policy.Policy;
+import org.offpay.api.policy.VersionedPolicy;
 import org.offpay.api.wallet.AllowancePage;
 import org.offpay.api.wallet.AllowancePage.AllowanceUsage;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.IssuedAllowance;
 import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.ledger.api.AllowanceTerms;
+import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.command.IssueAllowance;
+import org.offpay.ledger.api.command.IssueCappedAllowance;
+import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.query.AllowanceState;
 import org.offpay.ledger.api.query.ListAllowances;
 import org.offpay.protocol.Allowance;
@@ -44,8 +49,9 @@ public final class Allowances {
 
   public CompletableFuture<IssuedAllowance> issueAllowance(
       AuthenticatedWallet caller, AllowanceRequest request) {
+    caller.requirePrimaryKey("load money");
     return selectPolicy(caller, request)
-        .thenCompose(policy -> bank.ledger().executeDebit(createCommand(caller, request, policy)))
+        .thenCompose(policy -> decideIssue(caller, request, policy))
         .thenApplyAsync(
             terms -> signWithTickets(toAllowance(terms), bank.getSigner(terms.signingKeyId())),
             bank.workers());
@@ -117,26 +123,29 @@ public final class Allowances {
         terms.uploadDeadlineMillis());
   }
 
-  /**
-   * Returns a policy that permits the request. A refusal needs the latest version, and a retry
-   * needs none: it must get its first answer even if the policy has since become stricter.
-   */
+  /** A refusal needs the latest policy. A retry needs none, because it gets the stored answer. */
   private CompletableFuture<Policy> selectPolicy(
       AuthenticatedWallet caller, AllowanceRequest request) {
     Policy cached = policies.getCachedPolicy();
-    if (caller.isSequenceUsed() || findViolation(caller, request, cached).isEmpty()) {
-      return completedFuture(cached);
+    return caller.isSequenceUsed() || findViolation(caller, request, cached).isEmpty()
+        ? completedFuture(cached)
+        : policies.readPolicy().thenApply(VersionedPolicy::policy);
+  }
+
+  private CompletableFuture<AllowanceTerms> decideIssue(
+      AuthenticatedWallet caller, AllowanceRequest request, Policy policy) {
+    WalletId wallet = caller.getWallet();
+    Optional<String> violation = findViolation(caller, request, policy);
+    if (violation.isPresent()) {
+      Reply.Refusal refusal = new Reply.Refusal(RefusalCode.POLICY_VIOLATION, violation.get());
+      return bank.ledger()
+          .callHomeShard(
+              wallet, new RecordRefusal.OfAllowance(wallet, caller.authorizeWrite(), refusal));
     }
-    return policies
-        .readPolicy()
-        .thenApply(
-            latest -> {
-              Optional<String> violation = findViolation(caller, request, latest.policy());
-              if (violation.isPresent()) {
-                throw new ApiException(ErrorCode.POLICY_VIOLATION, violation.get());
-              }
-              return latest.policy();
-            });
+    IssueAllowance issue = createCommand(caller, request, policy);
+    Long maxEscrow = policy.allowanceLimits().maxEscrow();
+    return bank.ledger()
+        .executeDebit(maxEscrow == null ? issue : new IssueCappedAllowance(issue, maxEscrow));
   }
 
   private Optional<String> findViolation(

@@ -1,5 +1,11 @@
 package org.offpay.gateway.banking;
 
+import org.jspecify.annotations.Nullable;
+import org.offpay.api.ApiException;
+import org.offpay.api.ErrorCode;
+import org.offpay.api.Validation;
+import org.offpay.ledger.api.DeviceRecord;
+import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.command.WalletAuthorization;
 import org.offpay.ledger.api.query.WalletState;
 import org.offpay.protocol.WalletId;
@@ -7,10 +13,21 @@ import org.offpay.protocol.crypto.Sha256;
 import org.offpay.protocol.encoding.ByteWriter;
 import org.offpay.protocol.request.HttpCall;
 
-/** The sender of an unexpired request that the wallet's current key signed. */
-public record AuthenticatedWallet(SignedRequest request, WalletState state) {
+/**
+ * The sender of an unexpired request that one of the wallet's current keys signed.
+ *
+ * @param device null for the primary key
+ */
+public record AuthenticatedWallet(
+    SignedRequest request, WalletState state, @Nullable DeviceRecord device) {
   public WalletId getWallet() {
     return request.claims().wallet();
+  }
+
+  void requirePrimaryKey(String action) {
+    if (device != null) {
+      throw new ApiException(ErrorCode.FORBIDDEN, "device " + device.name() + " may not " + action);
+    }
   }
 
   /** Returns whether the shard has answered this sequence, and so will not execute the request. */
@@ -20,6 +37,8 @@ public record AuthenticatedWallet(SignedRequest request, WalletState state) {
 
   /** Returns what the shard checks again, atomically with the write. */
   WalletAuthorization authorizeWrite() {
+    Limits.requireRange(
+        "request_sequence", request.claims().requestSequence(), 1, Validation.MAX_AMOUNT);
     HttpCall call = request.call();
     byte[] digest =
         Sha256.computeDigest(

@@ -6,10 +6,13 @@ public record BankOperations(
     BankContext context,
     Policies policies,
     Wallets wallets,
+    WalletDevices devices,
     Enrolments enrolments,
     Transactions transactions,
     Allowances allowances,
     Payments payments,
+    PaymentRefunds refunds,
+    Statements statements,
     History history,
     ConsumerRegistry consumers,
     LedgerSnapshots snapshots,
@@ -19,6 +22,7 @@ public record BankOperations(
   public static BankOperations create(BankContext context) {
     Policies policies = new Policies(context);
     Wallets wallets = new Wallets(context);
+    WalletDevices devices = new WalletDevices(context.ledger());
     Payments payments = new Payments(context);
     return new BankOperations(
         new BatchPacer(
@@ -26,10 +30,13 @@ public record BankOperations(
         context,
         policies,
         wallets,
-        new Enrolments(context, wallets),
+        devices,
+        new Enrolments(context, wallets, devices),
         new Transactions(context.ledger()),
         new Allowances(context, policies),
         payments,
+        new PaymentRefunds(context.ledger(), payments),
+        new Statements(context, wallets),
         new History(context),
         new ConsumerRegistry(context),
         new LedgerSnapshots(context),

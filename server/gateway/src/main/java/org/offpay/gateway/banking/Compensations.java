@@ -1,22 +1,29 @@
 package org.offpay.gateway.banking;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
-import org.offpay.api.ApiException;
-import org.offpay.api.ErrorCode;
 import org.offpay.api.fraud.Compensation;
+import org.offpay.api.fraud.CompensationRequest;
 import org.offpay.api.fraud.FraudProof;
 import org.offpay.api.policy.Guarantee;
+import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.RefusalException;
+import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.command.Compensate;
+import org.offpay.ledger.api.command.CompensateClaim;
+import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.query.AllowanceState;
+import org.offpay.ledger.api.query.CheckClaim;
 import org.offpay.ledger.api.query.ListAllowances;
 import org.offpay.ledger.api.query.ReadWallet;
+import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.protocol.Allowance;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Payment;
-import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.WalletId;
+import org.offpay.transport.Futures;
 
 /** Pays the payee of a payment that passed every offline check and was then rejected as fraud. */
 public final class Compensations {
@@ -30,16 +37,88 @@ public final class Compensations {
     this.payments = payments;
   }
 
+  public CompletableFuture<Compensation> compensatePayee(CompensationRequest request) {
+    Payment claim = request.signedPayment().payment();
+    // Not stored: these refusals are permanent, and a forged copy must not block the real claim.
+    requireEligible(
+        request.signedPayment().verifySignature(bank.crypto(), bank.getKeys().getBankId()),
+        claim,
+        "has an invalid signature");
+    requireEligible(!claim.isUnload(), claim, "is addressed to its own payer");
+    return decideClaim(claim, Objects.requireNonNullElse(request.externalReference(), ""))
+        .thenApply(
+            paid ->
+                new Compensation(
+                    claim.computeId(),
+                    claim.payee().wallet(),
+                    paid.amount(),
+                    paid.timeMillis(),
+                    paid.repeated()));
+  }
+
+  private CompletableFuture<Compensate.Result> decideClaim(Payment claim, String reference) {
+    return readGuarantee()
+        .thenCompose(
+            guarantee ->
+                guarantee
+                    .map(present -> decideWithGuarantee(claim, reference, present))
+                    .orElseGet(() -> refuseWithoutGuarantee(claim, reference)));
+  }
+
+  /**
+   * Stores the refusal on the policy's shard. It is final if the policy still names no guarantee
+   * afterwards, because any attempt that later finds one also finds the refusal.
+   */
+  private CompletableFuture<Compensate.Result> refuseWithoutGuarantee(
+      Payment claim, String reference) {
+    Reply.Refusal refusal =
+        new Reply.Refusal(RefusalCode.POLICY_VIOLATION, "the policy names no guarantee wallet");
+    CompletableFuture<Compensate.Result> stored =
+        bank.ledger()
+            .callShard(
+                Policies.SHARD,
+                new RecordRefusal.OfClaim(claim.computeId().toBytes(), reference, refusal));
+    return Futures.recoverRefusal(
+        stored,
+        RefusalCode.POLICY_VIOLATION,
+        () ->
+            readGuarantee()
+                .thenCompose(
+                    guarantee ->
+                        guarantee
+                            .map(added -> decideWithGuarantee(claim, reference, added))
+                            .orElse(stored)));
+  }
+
+  private CompletableFuture<Compensate.Result> decideWithGuarantee(
+      Payment claim, String reference, Guarantee guarantee) {
+    byte[] paymentId = claim.computeId().toBytes();
+    LedgerClient ledger = bank.ledger();
+    return FinalRefusals.decideWrite(
+        () ->
+            ledger
+                .callShard(Policies.SHARD, new CheckClaim(paymentId, reference))
+                .thenCompose(done -> checkRejection(claim))
+                .thenCompose(
+                    unused ->
+                        ledger.executeDebit(
+                            new CompensateClaim(createCommand(claim, guarantee), reference))),
+        refusal ->
+            ledger.callHomeShard(
+                guarantee.wallet(), new RecordRefusal.OfClaim(paymentId, reference, refusal)));
+  }
+
+  private CompletableFuture<Optional<Guarantee>> readGuarantee() {
+    return policies
+        .readPolicy()
+        .thenApply(latest -> Optional.ofNullable(latest.policy().guarantee()));
+  }
+
   /**
    * A shard keeps only some evidence per allowance, so the rejection is derived again from the
    * allowance and from the decision recorded for the serial. Both are immutable.
    */
-  public CompletableFuture<Compensation> compensatePayee(SignedPayment signed) {
-    Payment claim = signed.payment();
-    requireEligible(
-        signed.verifySignature(bank.crypto(), bank.getKeys().getBankId()),
-        claim,
-        "has an invalid signature");
+  private CompletableFuture<?> checkRejection(Payment claim) {
     WalletId payee = claim.payee().wallet();
     return bank.ledger()
         .callHomeShard(claim.payer(), new ListAllowances(claim.payer(), claim.serial(), 1))
@@ -53,14 +132,7 @@ public final class Compensations {
                     claim,
                     "has settled"))
         // A credit to a wallet that does not exist could never be delivered.
-        .thenCompose(unused -> bank.ledger().callHomeShard(payee, new ReadWallet(payee)))
-        .thenCompose(existingPayee -> policies.readPolicy())
-        .thenCompose(
-            latest -> bank.ledger().executeDebit(createCommand(claim, latest.policy().guarantee())))
-        .thenApply(
-            paid ->
-                new Compensation(
-                    claim.computeId(), payee, paid.amount(), paid.timeMillis(), paid.repeated()));
+        .thenCompose(unused -> bank.ledger().callHomeShard(payee, new ReadWallet(payee)));
   }
 
   private static void checkAllowance(Payment claim, List<AllowanceState> candidates) {
@@ -75,10 +147,7 @@ public final class Compensations {
         "exceeds its allowance's expiry or amount per payment, which a payee checks offline");
   }
 
-  private static Compensate createCommand(Payment claim, @Nullable Guarantee guarantee) {
-    if (guarantee == null) {
-      throw new ApiException(ErrorCode.POLICY_VIOLATION, "the policy names no guarantee wallet");
-    }
+  private static Compensate createCommand(Payment claim, Guarantee guarantee) {
     return new Compensate(
         guarantee.wallet(),
         claim.computeId().toBytes(),
@@ -91,8 +160,8 @@ public final class Compensations {
 
   private static void requireEligible(boolean condition, Payment claim, String reason) {
     if (!condition) {
-      throw new ApiException(
-          ErrorCode.PAYMENT_NOT_ELIGIBLE, "payment " + claim.computeId() + " " + reason);
+      throw new RefusalException(
+          RefusalCode.PAYMENT_NOT_ELIGIBLE, "payment " + claim.computeId() + " " + reason);
     }
   }
 }

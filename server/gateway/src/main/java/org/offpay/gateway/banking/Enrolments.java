@@ -3,11 +3,9 @@ package org.offpay.gateway.banking;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import java.time.Instant;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.bank.EnrolmentCode;
@@ -15,23 +13,25 @@ import org.offpay.api.bank.EnrolmentCodeRequest;
 import org.offpay.api.wallet.EnrolmentRequest;
 import org.offpay.api.wallet.PayeeIdentity;
 import org.offpay.crypto.keyring.OnlineKeys;
-import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.DeviceRecord;
 import org.offpay.ledger.api.WalletProfile;
-import org.offpay.ledger.api.command.ReplaceKey;
+import org.offpay.ledger.api.command.EnrolKey;
 import org.offpay.ledger.api.query.WalletState;
+import org.offpay.protocol.DisplayNames;
 import org.offpay.protocol.PayeeCertificate;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.WalletKey;
-import org.offpay.transport.Futures;
 
 /** Binds a phone's key to a wallet, and certifies that key to payers. */
 public final class Enrolments {
   private final BankContext bank;
   private final Wallets wallets;
+  private final WalletDevices devices;
 
-  Enrolments(BankContext bank, Wallets wallets) {
+  Enrolments(BankContext bank, Wallets wallets, WalletDevices devices) {
     this.bank = bank;
     this.wallets = wallets;
+    this.devices = devices;
   }
 
   public CompletableFuture<EnrolmentCode> createCode(
@@ -40,11 +40,15 @@ public final class Enrolments {
         requireNonNullElse(request.lifetimeMillis(), EnrolmentCodeRequest.DEFAULT_LIFETIME_MILLIS);
     return wallets
         .readState(wallet)
+        .thenCompose(state -> requireKeyless(wallet, state, request.deviceName()))
         .thenApply(
             state -> {
               EnrolmentGrant grant =
                   new EnrolmentGrant(
-                      wallet, state.profile().keyVersion(), state.timeMillis() + lifetimeMillis);
+                      wallet,
+                      state.profile().keyVersion(),
+                      state.timeMillis() + lifetimeMillis,
+                      request.deviceName());
               return new EnrolmentCode(
                   wallet,
                   grant.formatCode(bank.getKeys().getEnrolmentKey()),
@@ -55,46 +59,62 @@ public final class Enrolments {
   public CompletableFuture<PayeeIdentity> enrolWallet(EnrolmentRequest request) {
     EnrolmentGrant grant =
         EnrolmentGrant.parseCode(request.code(), bank.getKeys().getAcceptedEnrolmentKeys());
-    return wallets
-        .readState(grant.wallet())
-        .thenCompose(state -> redeemGrant(grant, request.publicKey().toBytes(), state))
-        .thenApplyAsync(profile -> certifyPayee(grant.wallet(), profile), bank.workers());
+    WalletId wallet = grant.wallet();
+    EnrolKey command =
+        new EnrolKey(
+            wallet,
+            grant.keyVersion(),
+            grant.deviceName(),
+            request.publicKey().toBytes(),
+            grant.expiresAtMillis());
+    return bank.ledger()
+        .callHomeShard(wallet, command)
+        .thenApplyAsync(
+            enrolled -> certifyPayee(wallet, enrolled.profile(), enrolled.device()),
+            bank.workers());
   }
 
-  /** Signs a certificate for a wallet that has a key. */
-  public PayeeIdentity certifyPayee(WalletId wallet, WalletProfile profile) {
+  /** Signs a certificate for the key of {@code device}, or for the primary key if that is null. */
+  public PayeeIdentity certifyPayee(
+      WalletId wallet, WalletProfile profile, @Nullable DeviceRecord device) {
+    String name = DisplayNames.sanitize(profile.displayName());
     OnlineKeys keys = bank.getKeys();
     PayeeCertificate certificate =
         keys.getSigner()
             .signPayeeCertificate(
                 keys.getAddressKey().issueAddress(wallet),
-                new WalletKey(requireNonNull(profile.publicKey())),
-                profile.displayName());
-    return new PayeeIdentity(wallet, profile.displayName(), certificate);
+                new WalletKey(
+                    requireNonNull(device == null ? profile.publicKey() : device.publicKey())),
+                name);
+    return new PayeeIdentity(
+        wallet, name, certificate, device == null ? null : WalletDevices.describeDevice(device));
   }
 
-  private CompletableFuture<WalletProfile> redeemGrant(
-      EnrolmentGrant grant, byte[] publicKey, WalletState state) {
-    WalletProfile profile = state.profile();
-    boolean isRetry =
-        profile.keyVersion() == grant.keyVersion() + 1
-            && Arrays.equals(profile.publicKey(), publicKey);
-    if (isRetry) {
-      return completedFuture(profile);
+  /** Redeeming a code for a wallet that has a key would lock out that key without notice. */
+  private CompletableFuture<WalletState> requireKeyless(
+      WalletId wallet, WalletState state, @Nullable String deviceName) {
+    if (deviceName != null) {
+      return devices
+          .readDevice(wallet, deviceName)
+          .thenApply(
+              device -> {
+                if (device.revoked() || device.publicKey() != null) {
+                  throw new ApiException(
+                      ErrorCode.ALREADY_ENROLLED,
+                      "device "
+                          + deviceName
+                          + " has a key or is revoked; add a device with another name");
+                }
+                return state;
+              });
     }
-    if (state.timeMillis() > grant.expiresAtMillis()) {
-      return refuseCode("expired at " + Instant.ofEpochMilli(grant.expiresAtMillis()));
+    if (state.profile().publicKey() != null) {
+      throw new ApiException(
+          ErrorCode.ALREADY_ENROLLED,
+          "wallet "
+              + wallet
+              + " has a phone; add a device for a second phone, or replace the key to lock out the first");
     }
-    return Futures.recoverRefusal(
-        bank.ledger()
-            .callHomeShard(
-                grant.wallet(), new ReplaceKey(grant.wallet(), grant.keyVersion(), publicKey)),
-        RefusalCode.STALE_KEY_VERSION,
-        () -> refuseCode("has been used, or the wallet's key has changed since it was issued"));
-  }
-
-  private static CompletableFuture<WalletProfile> refuseCode(String reason) {
-    return failedFuture(
-        new ApiException(ErrorCode.INVALID_ENROLMENT_CODE, "the enrolment code " + reason));
+    return completedFuture(state);
   }
 }

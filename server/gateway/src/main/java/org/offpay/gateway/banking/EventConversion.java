@@ -4,6 +4,9 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.api.Validation;
 import org.offpay.api.history.EventType;
 import org.offpay.api.history.LedgerEvent;
+import org.offpay.api.history.RefundDetails;
+import org.offpay.api.wallet.RefundId;
+import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.ledger.api.feed.FeedEvent;
 import org.offpay.ledger.api.feed.FeedEvent.AllowanceIssued;
 import org.offpay.ledger.api.feed.FeedEvent.Compensated;
@@ -13,17 +16,23 @@ import org.offpay.ledger.api.feed.FeedEvent.PaymentDecided;
 import org.offpay.ledger.api.feed.FeedEvent.Refunded;
 import org.offpay.ledger.api.feed.FeedEvent.Withdrawn;
 import org.offpay.ledger.api.feed.FeedRecord;
+import org.offpay.ledger.api.feed.RefundOrigin;
 import org.offpay.protocol.Allowance;
+import org.offpay.protocol.DeviceId;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PaymentId;
+import org.offpay.protocol.RequestId;
 import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.encoding.ByteText;
 
 /** Converts one archive record to its form in the API. */
-record EventConversion(int shard, long position, FeedEvent event) {
+record EventConversion(
+    int shard, long position, FeedEvent event, @Nullable RefundOrigin refundOrigin) {
   static LedgerEvent convertRecord(int shard, FeedRecord record) {
-    return new EventConversion(shard, record.position(), record.decode()).convertEvent();
+    return new EventConversion(
+            shard, record.position(), record.decode(), FeedCodec.findRefundOrigin(record.bytes()))
+        .convertEvent();
   }
 
   private LedgerEvent convertEvent() {
@@ -81,6 +90,15 @@ record EventConversion(int shard, long position, FeedEvent event) {
         reference,
         payment,
         allowance,
-        null);
+        refundOrigin == null ? null : describeRefund(refundOrigin));
+  }
+
+  private static RefundDetails describeRefund(RefundOrigin origin) {
+    return new RefundDetails(
+        new RefundId(origin.refundId()),
+        new DeviceId(origin.deviceId()),
+        origin.serial(),
+        new RequestId(origin.requestId()),
+        Validation.clampInteger(origin.createdAtMillis()));
   }
 }

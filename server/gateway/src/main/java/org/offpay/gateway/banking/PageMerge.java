@@ -10,17 +10,27 @@ import java.util.stream.IntStream;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.EventPage;
 import org.offpay.api.history.LedgerEvent;
+import org.offpay.api.history.StatementOrder;
 import org.offpay.ledger.api.feed.FeedPage;
 import org.offpay.ledger.api.feed.FeedRecord;
 
 /** Merges one page of each shard by time, and computes the cursor after the merged events. */
 final class PageMerge {
   private final PageRange range;
+  private final boolean isNewestFirst;
   private final List<FeedPage> pages;
   private final List<Queue<LedgerEvent>> unmergedEvents = new ArrayList<>();
 
   /** {@code pages} are in order of shard, and start at the range's cursor. */
   PageMerge(PageRange range, List<FeedPage> pages) {
+    this(range, pages, StatementOrder.OLDEST_FIRST);
+  }
+
+  /**
+   * With {@code NEWEST_FIRST}, the pages and the cursor descend from the range's end to its start.
+   */
+  PageMerge(PageRange range, List<FeedPage> pages, StatementOrder order) {
+    isNewestFirst = order == StatementOrder.NEWEST_FIRST;
     PageRange.checkCursor(range.cursor(), pages.stream().map(FeedPage::endPosition).toList());
     this.range = range;
     this.pages = pages;
@@ -41,9 +51,10 @@ final class PageMerge {
    * @param orderAcrossPages whether to stop where a shard's next page could hold an earlier event
    */
   EventPage mergeEvents(boolean orderAcrossPages) {
+    Comparator<LedgerEvent> oldestFirst =
+        Comparator.comparingLong(LedgerEvent::timeMillis).thenComparingInt(LedgerEvent::shard);
     Queue<LedgerEvent> heads =
-        new PriorityQueue<>(
-            Comparator.comparingLong(LedgerEvent::timeMillis).thenComparingInt(LedgerEvent::shard));
+        new PriorityQueue<>(isNewestFirst ? oldestFirst.reversed() : oldestFirst);
     boolean isOrderKnown = true;
     for (int shard = 0; shard < pages.size(); shard++) {
       isOrderKnown &= offerHead(shard, heads);
@@ -71,6 +82,9 @@ final class PageMerge {
 
   private long getNextPosition(int shard) {
     LedgerEvent head = unmergedEvents.get(shard).peek();
+    if (isNewestFirst) {
+      return head != null ? head.position() + 1 : pages.get(shard).nextPosition();
+    }
     return head != null
         ? head.position()
         : Math.max(
@@ -79,6 +93,9 @@ final class PageMerge {
   }
 
   private boolean hasMore(int shard) {
+    if (isNewestFirst) {
+      return getNextPosition(shard) > range.getStartPosition(shard);
+    }
     return getNextPosition(shard)
         < Math.min(pages.get(shard).endPosition(), range.getEndPosition(shard));
   }

@@ -14,9 +14,6 @@ import org.offpay.api.history.Cursor;
  * @param until where it ends at the latest; null for the newest record
  */
 public record PageRange(@Nullable Cursor cursor, @Nullable Cursor until, int limit) {
-  public PageRange capLimit(int maxLimit) {
-    return new PageRange(cursor, until, Math.min(limit, maxLimit));
-  }
 
   long getStartPosition(int shard) {
     return cursor == null ? 0 : cursor.getPosition(shard);

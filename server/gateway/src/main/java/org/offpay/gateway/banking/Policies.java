@@ -4,9 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.offpay.api.ApiException;
+import org.offpay.api.ApiJson;
 import org.offpay.api.Currency;
-import org.offpay.api.ErrorCode;
 import org.offpay.api.policy.Guarantee;
 import org.offpay.api.policy.Policy;
 import org.offpay.api.policy.VersionedPolicy;
@@ -14,8 +13,12 @@ import org.offpay.api.wallet.BankInfo;
 import org.offpay.cluster.config.DocumentType;
 import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.RefusalException;
+import org.offpay.ledger.api.command.PutDocument;
+import org.offpay.ledger.api.command.PutDocumentOnce;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledgerclient.document.DocumentWatcher;
+import org.offpay.protocol.crypto.Sha256;
 import org.offpay.transport.Futures;
 
 /**
@@ -25,6 +28,9 @@ import org.offpay.transport.Futures;
 public final class Policies {
   public static final DocumentType<Policy> DOCUMENT_TYPE =
       DocumentType.ofJson("policy", Policy.class);
+
+  /** The shard that stores the document. */
+  static final int SHARD = 0;
 
   private final BankContext bank;
   private final DocumentWatcher<Policy> document;
@@ -43,15 +49,21 @@ public final class Policies {
     return document.getValue();
   }
 
+  public VersionedPolicy getCachedVersion() {
+    DocumentWatcher.Versioned<Policy> cached = document.getCurrent();
+    return new VersionedPolicy(cached.version(), cached.value());
+  }
+
   public BankInfo getBankInfo() {
     OnlineKeys keys = bank.getKeys();
     Policy policy = getCachedPolicy();
     return new BankInfo(
-            keys.getBankId(),
-            keys.getPublicKeys().encode(),
-            policy.currency(),
-            policy.allowanceLimits())
-        .withSealingTickets(policy.sealingTickets());
+        keys.getBankId(),
+        keys.getPublicKeys().encode(),
+        policy.currency(),
+        policy.allowanceLimits(),
+        /* refundIds= */ true,
+        policy.sealingTickets());
   }
 
   /** Reads the latest committed version. */
@@ -61,36 +73,47 @@ public final class Policies {
         .thenApply(latest -> new VersionedPolicy(latest.version(), latest.value()));
   }
 
-  public CompletableFuture<VersionedPolicy> updatePolicy(VersionedPolicy update) {
-    VersionedPolicy updated = new VersionedPolicy(update.version() + 1, update.policy());
-    // After a lost race, the second attempt tells a retry of this update from another update.
-    return Futures.recoverRefusal(
-        storePolicy(updated), RefusalCode.VERSION_CONFLICT, () -> storePolicy(updated));
-  }
-
-  private CompletableFuture<VersionedPolicy> storePolicy(VersionedPolicy requested) {
+  public CompletableFuture<VersionedPolicy> updatePolicy(VersionedPolicy requested) {
+    byte[] requestDigest = Sha256.computeDigest(ApiJson.write(requested));
     return readPolicy()
         .thenCompose(
-            current -> {
-              VersionedPolicy updated = resolveTicketSetting(current.policy(), requested);
-              if (current.equals(updated)) {
-                return completedFuture(updated);
-              }
-              if (current.version() != updated.version() - 1) {
-                throw new ApiException(
-                    ErrorCode.VERSION_CONFLICT,
-                    "the policy is at version "
-                        + current.version()
-                        + ", not "
-                        + (updated.version() - 1));
-              }
-              checkGuaranteeChange(current.policy().guarantee(), updated.policy().guarantee());
-              return checkCurrencyChange(current.policy().currency(), updated.policy().currency())
-                  .thenCompose(unused -> checkTicketChange(current.policy(), updated.policy()))
-                  .thenCompose(
-                      unused -> document.compareAndSet(current.version(), updated.policy()))
-                  .thenApply(latest -> updated);
-            });
+            current ->
+                storePolicy(
+                    current, resolveTicketSetting(current.policy(), requested), requestDigest));
+  }
+
+  private CompletableFuture<VersionedPolicy> storePolicy(
+      VersionedPolicy current, VersionedPolicy update, byte[] requestDigest) {
+    VersionedPolicy updated = new VersionedPolicy(update.version() + 1, update.policy());
+    PutDocument put =
+        new PutDocument(
+            DOCUMENT_TYPE.name(), update.version(), DOCUMENT_TYPE.encoder().apply(update.policy()));
+    return checkUpdate(current, update)
+        .handle(
+            (unused, error) ->
+                error == null || current.equals(updated)
+                    ? null
+                    : FinalRefusals.requireRefusal(error))
+        .thenCompose(
+            refusal ->
+                bank.ledger().callShard(SHARD, new PutDocumentOnce(requestDigest, put, refusal)))
+        .thenCompose(done -> document.refresh())
+        .thenApply(latest -> updated);
+  }
+
+  /** A {@link RefusalException} from here becomes the final answer to {@code update}. */
+  private CompletableFuture<?> checkUpdate(VersionedPolicy current, VersionedPolicy update) {
+    return Futures.captureError(
+        () -> {
+          if (current.version() != update.version()) {
+            throw new RefusalException(
+                RefusalCode.VERSION_CONFLICT,
+                "the policy is at version " + current.version() + ", not " + update.version());
+          }
+          checkGuaranteeChange(current.policy().guarantee(), update.policy().guarantee());
+          return checkCurrencyChange(current.policy().currency(), update.policy().currency())
+              .thenCompose(unused -> checkTicketChange(current.policy(), update.policy()));
+        });
   }
 
   /**
@@ -98,8 +121,8 @@ public final class Policies {
    */
   private static void checkGuaranteeChange(@Nullable Guarantee current, @Nullable Guarantee next) {
     if (current != null && (next == null || !next.wallet().equals(current.wallet()))) {
-      throw new ApiException(
-          ErrorCode.POLICY_VIOLATION,
+      throw new RefusalException(
+          RefusalCode.POLICY_VIOLATION,
           "guarantee.wallet must remain "
               + current.wallet()
               + "; set its caps to 0 to stop compensation");
@@ -133,8 +156,8 @@ public final class Policies {
         .thenAccept(
             shards -> {
               if (shards.stream().anyMatch(shard -> shard.feedEndPosition() > 0)) {
-                throw new ApiException(
-                    ErrorCode.POLICY_VIOLATION,
+                throw new RefusalException(
+                    RefusalCode.POLICY_VIOLATION,
                     "the currency cannot change: the ledger has held " + current.code());
               }
             });

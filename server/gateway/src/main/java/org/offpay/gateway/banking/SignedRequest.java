@@ -4,10 +4,12 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.Problem;
 import org.offpay.api.PublicEndpoints;
+import org.offpay.ledger.api.DeviceRecord;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.query.WalletState;
 import org.offpay.protocol.request.HttpCall;
@@ -16,9 +18,17 @@ import org.offpay.transport.Futures;
 
 /** A request whose signature matches the key in {@code claims}. Whose key that is remains open. */
 public record SignedRequest(WalletAuthorization claims, HttpCall call) {
-  /** Compares the claims with the wallet's key and with its shard's time. */
-  AuthenticatedWallet authenticate(WalletState state) {
-    if (!Arrays.equals(state.profile().publicKey(), claims.key().toBytes())) {
+  boolean hasPrimaryKey(WalletState state) {
+    return Arrays.equals(state.profile().publicKey(), claims.key().toBytes());
+  }
+
+  /** Checks the key and the expiry. {@code device} is the wallet's device with that key, if any. */
+  AuthenticatedWallet authenticate(WalletState state, @Nullable DeviceRecord device) {
+    if (device != null && device.revoked()) {
+      throw new ApiException(
+          ErrorCode.UNAUTHENTICATED, "device " + device.name() + " has been revoked");
+    }
+    if (device == null && !hasPrimaryKey(state)) {
       throw createKeyMismatch();
     }
     long bankTimeMillis = state.timeMillis();
@@ -32,7 +42,7 @@ public record SignedRequest(WalletAuthorization claims, HttpCall call) {
       throw new ApiException(
           Problem.of(ErrorCode.REQUEST_EXPIRED, detail).withBankTime(bankTimeMillis));
     }
-    return new AuthenticatedWallet(this, state);
+    return new AuthenticatedWallet(this, state, device);
   }
 
   /** Makes an unknown wallet fail as a wrong key does, so that nobody can probe for wallet ids. */

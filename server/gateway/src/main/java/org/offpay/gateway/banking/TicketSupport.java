@@ -52,7 +52,10 @@ public final class TicketSupport {
             CompletableFuture.delayedExecutor(RETRY_INTERVAL_SECONDS, TimeUnit.SECONDS));
   }
 
-  /** Fails with {@code policy_violation} unless every gateway in the topology supports tickets. */
+  /**
+   * Fails with {@code unavailable} unless every gateway in the topology supports tickets. A refusal
+   * would be final, and so bar the same update after the upgrade.
+   */
   static CompletableFuture<?> requireSupport(LedgerClient ledger, KeyRing ring) {
     if (ring.requiresTicketSupport()) {
       return completedFuture(ring);
@@ -68,7 +71,7 @@ public final class TicketSupport {
                       .toList();
               if (!missingIds.isEmpty()) {
                 throw new ApiException(
-                    ErrorCode.POLICY_VIOLATION,
+                    ErrorCode.UNAVAILABLE,
                     "sealing_tickets needs release 0.5.0 or later on every gateway; upgrade and start, or remove, gateways "
                         + missingIds);
               }

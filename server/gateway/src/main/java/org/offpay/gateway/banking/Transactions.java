@@ -3,21 +3,24 @@ package org.offpay.gateway.banking;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.Transaction;
 import org.offpay.api.bank.Transaction.TransactionType;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.ledger.api.ExternalTransaction;
-import org.offpay.ledger.api.ShardRequest;
+import org.offpay.ledger.api.ExternalTransaction.Kind;
 import org.offpay.ledger.api.WalletStatus;
 import org.offpay.ledger.api.command.Deposit;
+import org.offpay.ledger.api.command.RecordRefusal;
+import org.offpay.ledger.api.command.ResolveWalletReference;
 import org.offpay.ledger.api.command.SetWalletStatus;
 import org.offpay.ledger.api.command.Withdraw;
 import org.offpay.ledger.api.query.FindExternalTransaction;
 import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.protocol.WalletId;
 
-/** The bank's operations on a wallet, each applied once per external reference. */
+/** The bank's operations on a wallet, each decided once per external reference. */
 public final class Transactions {
   private final LedgerClient ledger;
 
@@ -27,45 +30,67 @@ public final class Transactions {
 
   public CompletableFuture<Transaction> depositFunds(TransactionRequest request) {
     String reference = request.externalReference();
+    long amount = request.amount();
     return resolveWallet(request)
         .thenCompose(
             wallet ->
-                callHomeShard(wallet, reference, new Deposit(wallet, request.amount(), reference)));
+                decideTransaction(
+                    wallet,
+                    reference,
+                    Kind.DEPOSIT,
+                    amount,
+                    () -> ledger.callHomeShard(wallet, new Deposit(wallet, amount, reference))));
   }
 
   public CompletableFuture<Transaction> withdrawFunds(TransactionRequest request) {
     String reference = request.externalReference();
+    long amount = request.amount();
     return resolveWallet(request)
         .thenCompose(
             wallet ->
-                ledger
-                    .executeDebit(new Withdraw(wallet, request.amount(), reference))
-                    .thenApply(applied -> describeTransaction(wallet, reference, applied)));
+                decideTransaction(
+                    wallet,
+                    reference,
+                    Kind.WITHDRAWAL,
+                    amount,
+                    () -> ledger.executeDebit(new Withdraw(wallet, amount, reference))));
   }
 
   public CompletableFuture<Transaction> changeStatus(WalletId wallet, StatusChange change) {
     String reference = change.externalReference();
-    return callHomeShard(
-        wallet,
-        reference,
-        new SetWalletStatus(wallet, WalletStatus.valueOf(change.status().name()), reference));
+    SetWalletStatus command =
+        new SetWalletStatus(wallet, WalletStatus.valueOf(change.status().name()), reference);
+    return decideTransaction(
+        wallet, reference, command.getKind(), 0, () -> ledger.callHomeShard(wallet, command));
   }
 
   public CompletableFuture<Transaction> findTransaction(WalletId wallet, String reference) {
-    return callHomeShard(wallet, reference, new FindExternalTransaction(wallet, reference));
+    return ledger
+        .callHomeShard(wallet, new FindExternalTransaction(wallet, reference))
+        .thenApply(applied -> describeTransaction(wallet, reference, applied));
   }
 
   private CompletableFuture<WalletId> resolveWallet(TransactionRequest request) {
     String walletReference = request.walletReference();
     return walletReference == null
         ? completedFuture(request.wallet())
-        : ledger.findRegistration(walletReference);
+        : ledger.callShard(
+            ledger.getDirectoryShard(walletReference),
+            new ResolveWalletReference(walletReference, request.externalReference()));
   }
 
-  private CompletableFuture<Transaction> callHomeShard(
-      WalletId wallet, String reference, ShardRequest<ExternalTransaction> request) {
-    return ledger
-        .callHomeShard(wallet, request)
+  private CompletableFuture<Transaction> decideTransaction(
+      WalletId wallet,
+      String reference,
+      Kind kind,
+      long amount,
+      Supplier<CompletableFuture<ExternalTransaction>> attempt) {
+    return FinalRefusals.decideWrite(
+            attempt,
+            refusal ->
+                ledger.callHomeShard(
+                    wallet,
+                    new RecordRefusal.OfTransaction(wallet, reference, kind, amount, refusal)))
         .thenApply(applied -> describeTransaction(wallet, reference, applied));
   }
 

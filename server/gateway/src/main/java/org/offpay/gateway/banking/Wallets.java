@@ -4,7 +4,11 @@ import static java.util.Objects.requireNonNullElse;
 import static org.offpay.ledgerclient.Consistency.AVAILABLE;
 import static org.offpay.ledgerclient.Consistency.CONSISTENT;
 
+import java.util.Arrays;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.bank.AccountStatus;
 import org.offpay.api.bank.KeyReplacement;
@@ -13,18 +17,27 @@ import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.WalletDetails;
 import org.offpay.api.wallet.Balance;
 import org.offpay.api.wallet.Consistency;
+import org.offpay.ledger.api.Done;
+import org.offpay.ledger.api.EntryFormat;
+import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.command.ReplaceKey;
+import org.offpay.ledger.api.query.FindDevice;
+import org.offpay.ledger.api.query.ReadEntryFormat;
+import org.offpay.ledger.api.query.ReadFormerKey;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledger.api.query.WalletState;
 import org.offpay.ledgerclient.WalletBalance;
+import org.offpay.protocol.DisplayNames;
 import org.offpay.protocol.PayeeAddress;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.WalletKey;
+import org.offpay.transport.Futures;
 
 /** Registers, reads and authenticates wallets. */
 public final class Wallets {
   private final BankContext bank;
+  private final Set<Integer> shardsWithUnloading = ConcurrentHashMap.newKeySet();
 
   Wallets(BankContext bank) {
     this.bank = bank;
@@ -56,12 +69,32 @@ public final class Wallets {
   /** Works while other shards are down, because it locks out a stolen phone. */
   @SuppressWarnings("NullAway") // javac 17 drops @Nullable from an array in a compact constructor.
   public CompletableFuture<WalletDetails> replaceKey(WalletId wallet, KeyReplacement replacement) {
-    return bank.ledger()
-        .callHomeShard(
-            wallet,
-            new ReplaceKey(
-                wallet, replacement.expectedKeyVersion(), encodeKey(replacement.publicKey())))
-        .thenCompose(profile -> readWallet(wallet, Consistency.AVAILABLE));
+    ReplaceKey command =
+        new ReplaceKey(
+            wallet, replacement.expectedKeyVersion(), encodeKey(replacement.publicKey()));
+    CompletableFuture<Done> attempt =
+        bank.ledger().callHomeShard(wallet, command).thenApply(profile -> new Done());
+    return Futures.recoverRefusal(
+            attempt,
+            RefusalCode.STALE_KEY_VERSION,
+            () ->
+                checkWasApplied(command)
+                    .thenCompose(
+                        wasApplied ->
+                            wasApplied ? CompletableFuture.completedFuture(new Done()) : attempt))
+        .thenCompose(done -> readWallet(wallet, Consistency.AVAILABLE));
+  }
+
+  /** Recognizes the retry of a replacement after which the key has changed again. */
+  private CompletableFuture<Boolean> checkWasApplied(ReplaceKey command) {
+    return Futures.recoverRefusal(
+        bank.ledger()
+            .callHomeShard(
+                command.wallet(),
+                new ReadFormerKey(command.wallet(), command.expectedKeyVersion() + 1))
+            .thenApply(former -> Arrays.equals(former.publicKey(), command.publicKey())),
+        RefusalCode.NOT_FOUND,
+        () -> CompletableFuture.completedFuture(false));
   }
 
   /** Reads a wallet from its home shard alone. */
@@ -72,13 +105,52 @@ public final class Wallets {
   public CompletableFuture<AuthenticatedWallet> authenticate(SignedRequest request) {
     return request
         .hideUnknownWallet(readState(request.claims().wallet()))
-        .thenApply(request::authenticate);
+        .thenCompose(state -> authenticate(request, state));
+  }
+
+  private CompletableFuture<AuthenticatedWallet> authenticate(
+      SignedRequest request, WalletState state) {
+    Supplier<CompletableFuture<AuthenticatedWallet>> withoutDevice =
+        () -> CompletableFuture.completedFuture(request.authenticate(state, null));
+    if (request.hasPrimaryKey(state)) {
+      return withoutDevice.get();
+    }
+    WalletId wallet = request.claims().wallet();
+    return Futures.recoverRefusal(
+        bank.ledger()
+            .callHomeShard(wallet, new FindDevice(wallet, request.claims().key().toBytes()))
+            .thenApply(device -> request.authenticate(state, device)),
+        RefusalCode.NOT_FOUND,
+        withoutDevice);
   }
 
   public CompletableFuture<Balance> readOwnBalance(SignedRequest request, Consistency consistency) {
     return request
         .hideUnknownWallet(readBalance(request.claims().wallet(), consistency))
-        .thenApply(read -> describeBalance(request.authenticate(read.state()).getWallet(), read));
+        .thenCompose(
+            read ->
+                authenticate(request, read.state())
+                    .thenCompose(caller -> checkUnloading(caller.getWallet().shard()))
+                    .thenApply(
+                        mayUnload -> describeBalance(request.claims().wallet(), read, mayUnload)));
+  }
+
+  /**
+   * Before format 3 a shard takes a large unload for an overspend, and its node may lack the query.
+   */
+  private CompletableFuture<Boolean> checkUnloading(int shard) {
+    if (shardsWithUnloading.contains(shard)) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return bank.ledger()
+        .callShard(shard, new ReadEntryFormat())
+        .handle(
+            (format, error) -> {
+              if (error == null && format >= EntryFormat.V3) {
+                shardsWithUnloading.add(shard);
+              }
+              return shardsWithUnloading.contains(shard);
+            });
   }
 
   private CompletableFuture<WalletBalance> readBalance(WalletId wallet, Consistency consistency) {
@@ -92,15 +164,16 @@ public final class Wallets {
     return new WalletDetails(
         wallet,
         profile.externalReference(),
-        profile.displayName(),
+        DisplayNames.sanitize(profile.displayName()),
         issueAddress(wallet),
         AccountStatus.valueOf(profile.status().name()),
         publicKey == null ? null : new WalletKey(publicKey),
         profile.keyVersion(),
-        describeBalance(wallet, read));
+        describeBalance(wallet, read, null));
   }
 
-  private static Balance describeBalance(WalletId wallet, WalletBalance read) {
+  private static Balance describeBalance(
+      WalletId wallet, WalletBalance read, @Nullable Boolean mayUnload) {
     WalletState state = read.state();
     return new Balance(
         wallet,
@@ -108,14 +181,15 @@ public final class Wallets {
         state.escrow(),
         read.isLowerBound(),
         state.requestSequence(),
-        state.timeMillis());
+        state.timeMillis(),
+        mayUnload);
   }
 
   private PayeeAddress issueAddress(WalletId wallet) {
     return bank.getKeys().getAddressKey().issueAddress(wallet);
   }
 
-  private static byte @Nullable [] encodeKey(@Nullable WalletKey key) {
+  static byte @Nullable [] encodeKey(@Nullable WalletKey key) {
     return key == null ? null : key.toBytes();
   }
 }

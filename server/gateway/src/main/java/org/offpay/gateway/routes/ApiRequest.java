@@ -12,6 +12,8 @@ import org.offpay.api.Endpoint;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.Parameter;
 import org.offpay.api.Validation;
+import org.offpay.api.history.StatementOrder;
+import org.offpay.api.history.StatementQuery;
 import org.offpay.api.wallet.Consistency;
 import org.offpay.gateway.banking.BankContext;
 import org.offpay.gateway.banking.PageRange;
@@ -91,6 +93,26 @@ record ApiRequest<Q>(
         findParameter(Parameter.CURSOR).orElse(null),
         findParameter(Parameter.UNTIL).orElse(null),
         getLimit());
+  }
+
+  StatementQuery getStatementQuery() {
+    Long fromMillis = findParameter(Parameter.FROM_MILLIS).orElse(null);
+    Long toMillis = findParameter(Parameter.TO_MILLIS).orElse(null);
+    if (fromMillis != null && toMillis != null && fromMillis > toMillis) {
+      throw new ApiException(
+          ErrorCode.INVALID_REQUEST,
+          "from_millis " + fromMillis + " is after to_millis " + toMillis);
+    }
+    PageRange range = getPageRange();
+    return new StatementQuery(
+        range.cursor(),
+        range.until(),
+        range.limit(),
+        fromMillis,
+        toMillis,
+        findParameter(Parameter.ORDER).orElse(StatementOrder.OLDEST_FIRST),
+        findParameter(Parameter.DEVICE_ID).orElse(null),
+        findParameter(Parameter.SIGNED_PAYMENTS).orElse(false));
   }
 
   /** Verifies that the key in the header signed this request for the wallet in the path. */

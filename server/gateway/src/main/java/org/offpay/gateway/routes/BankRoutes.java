@@ -13,6 +13,7 @@ import org.offpay.gateway.banking.ConsumerRegistry;
 import org.offpay.gateway.banking.Enrolments;
 import org.offpay.gateway.banking.LedgerSnapshots;
 import org.offpay.gateway.banking.Transactions;
+import org.offpay.gateway.banking.WalletDevices;
 import org.offpay.gateway.banking.Wallets;
 
 /** Binds {@link BankEndpoints} to their operations. */
@@ -22,12 +23,18 @@ final class BankRoutes {
   static void addRoutes(RouteTable routes, BankOperations bank) {
     addWalletRoutes(routes, bank.wallets(), bank.enrolments(), bank.batches());
     addTransactionRoutes(routes, bank.transactions(), bank.batches());
+    addDeviceRoutes(routes, bank.devices());
     addHistoryRoutes(routes, bank);
     addSnapshotRoutes(routes, bank.snapshots());
     addConsumerRoutes(routes, bank.consumers());
     routes.addRoute(
         BankEndpoints.RECORD_AUDIT, request -> bank.audits().recordAudit(request.parseBody()));
-    routes.addRoute(BankEndpoints.GET_POLICY, request -> bank.policies().readPolicy());
+    routes.addRoute(
+        BankEndpoints.GET_POLICY,
+        request ->
+            request.findParameter(Parameter.CACHED).orElse(false)
+                ? CompletableFuture.completedFuture(bank.policies().getCachedVersion())
+                : bank.policies().readPolicy());
     routes.addRoute(
         BankEndpoints.UPDATE_POLICY, request -> bank.policies().updatePolicy(request.parseBody()));
     routes.addRoute(
@@ -35,7 +42,7 @@ final class BankRoutes {
         request -> bank.fraudProofs().listProofs(request.getFromWallet(), request.getFromSerial()));
     routes.addRoute(
         BankEndpoints.COMPENSATE,
-        request -> bank.compensations().compensatePayee(request.parseBody().signedPayment()));
+        request -> bank.compensations().compensatePayee(request.parseBody()));
   }
 
   private static void addWalletRoutes(
@@ -64,6 +71,20 @@ final class BankRoutes {
         request -> enrolments.createCode(request.getWallet(), request.parseBody()));
   }
 
+  private static void addDeviceRoutes(RouteTable routes, WalletDevices devices) {
+    routes.addRoute(
+        BankEndpoints.ADD_DEVICE,
+        request -> devices.addDevice(request.getWallet(), request.parseBody()));
+    routes.addRoute(
+        BankEndpoints.REVOKE_DEVICE,
+        request -> devices.revokeDevice(request.getWallet(), request.parseBody().name()));
+    routes.addRoute(
+        BankEndpoints.LIST_DEVICES,
+        request ->
+            devices.listDevices(
+                request.getWallet(), request.findParameter(Parameter.FROM_NAME).orElse("")));
+  }
+
   private static void addTransactionRoutes(
       RouteTable routes, Transactions transactions, BatchPacer pacer) {
     routes.addRoute(
@@ -89,11 +110,7 @@ final class BankRoutes {
   private static void addHistoryRoutes(RouteTable routes, BankOperations bank) {
     Function<ApiRequest<Void>, CompletableFuture<StatementPage>> readStatement =
         request ->
-            bank.wallets()
-                .readState(request.getWallet())
-                .thenCompose(
-                    existing ->
-                        bank.history().readStatement(request.getWallet(), request.getPageRange()));
+            bank.statements().readStatement(request.getWallet(), request.getStatementQuery());
     routes.addRoute(BankEndpoints.GET_STATEMENT, readStatement);
     routes.addRoute(
         BankEndpoints.GET_STATEMENT_CSV,

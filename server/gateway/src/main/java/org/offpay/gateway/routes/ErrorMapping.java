@@ -82,6 +82,10 @@ final class ErrorMapping {
       case REQUEST_EXPIRED -> ErrorCode.REQUEST_EXPIRED;
       case VERSION_CONFLICT -> ErrorCode.VERSION_CONFLICT;
       case SNAPSHOT_MISSING -> ErrorCode.SNAPSHOT_MISSING;
+      case POLICY_VIOLATION -> ErrorCode.POLICY_VIOLATION;
+      case PAYMENT_NOT_ELIGIBLE -> ErrorCode.PAYMENT_NOT_ELIGIBLE;
+      case INVALID_ENROLMENT_CODE -> ErrorCode.INVALID_ENROLMENT_CODE;
+      case REFUSAL_QUOTA_EXCEEDED -> ErrorCode.OVERLOADED;
       case FEED_TRUNCATED -> ErrorCode.FEED_TRUNCATED;
     };
   }

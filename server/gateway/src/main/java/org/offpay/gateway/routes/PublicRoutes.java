@@ -2,18 +2,19 @@ package org.offpay.gateway.routes;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.offpay.api.Parameter;
 import org.offpay.api.PublicEndpoints;
 import org.offpay.api.history.StatementPage;
+import org.offpay.api.wallet.AllowancePage;
 import org.offpay.gateway.banking.AuthenticatedWallet;
 import org.offpay.gateway.banking.BankOperations;
 
 /** Binds {@link PublicEndpoints} to their operations. */
 final class PublicRoutes {
-  private static final int MAX_STATEMENT_PAGE_SIZE = 1_000;
 
   private PublicRoutes() {}
 
@@ -38,7 +39,10 @@ final class PublicRoutes {
         authenticate(
             bank,
             (request, caller) ->
-                bank.allowances().listAllowances(caller.getWallet(), request.getFromSerial())));
+                caller.device() != null
+                    ? completedFuture(new AllowancePage(List.of(), null))
+                    : bank.allowances()
+                        .listAllowances(caller.getWallet(), request.getFromSerial())));
     routes.addRoute(
         PublicEndpoints.GET_ALLOWANCE,
         authenticate(
@@ -52,20 +56,19 @@ final class PublicRoutes {
             bank,
             (request, caller) ->
                 completedFuture(
-                    bank.enrolments().certifyPayee(caller.getWallet(), caller.state().profile()))));
+                    bank.enrolments()
+                        .certifyPayee(
+                            caller.getWallet(), caller.state().profile(), caller.device()))));
     routes.addRoute(
         PublicEndpoints.REFUND,
         authenticate(
-            bank, (request, caller) -> bank.payments().refundPayment(caller, request.parseBody())));
+            bank, (request, caller) -> bank.refunds().refundPayment(caller, request.parseBody())));
 
     Function<ApiRequest<Void>, CompletableFuture<StatementPage>> readStatement =
         authenticate(
             bank,
             (request, caller) ->
-                bank.history()
-                    .readStatement(
-                        caller.getWallet(),
-                        request.getPageRange().capLimit(MAX_STATEMENT_PAGE_SIZE)));
+                bank.statements().readOwnStatement(caller, request.getStatementQuery()));
     routes.addRoute(PublicEndpoints.GET_STATEMENT, readStatement);
     routes.addRoute(
         PublicEndpoints.GET_STATEMENT_CSV,

@@ -14,7 +14,7 @@ class EnrolmentGrantTest {
   private static final SecretBytes KEY = SecretBytes.generate(new Random(1));
   private static final SecretBytes OTHER_KEY = SecretBytes.generate(new Random(2));
   private static final EnrolmentGrant GRANT =
-      new EnrolmentGrant(WalletId.of(2, 7), 3, 1_800_000_000_000L);
+      new EnrolmentGrant(WalletId.of(2, 7), 3, 1_800_000_000_000L, "Gate 7");
 
   @Test
   void parseCode_dependingOnAcceptedKeys_acceptsOrRefuses() {

@@ -53,7 +53,8 @@ class RouteTableTest {
   void listRoutes_bothListeners_matchOpenApiDocument() throws IOException {
     BankOperations uncalled =
         new BankOperations(
-            null, null, null, null, null, null, null, null, null, null, null, null, null, null);
+            null, null, null, null, null, null, null, null, null, null, null, null, null, null,
+            null, null, null);
     PublicRoutes.addRoutes(routes, uncalled);
     BankRoutes.addRoutes(routes, uncalled);
     routes.addDocumentRoute(Runnable::run);

@@ -26,6 +26,7 @@ public final class Limits {
   public static final long MAX_DURATION_MILLIS = Duration.ofDays(50 * 365).toMillis();
 
   public static final int ALLOWANCE_ID_LENGTH = 16;
+  public static final int REFUND_ID_LENGTH = 16;
   public static final int DIGEST_LENGTH = 32;
   public static final int PUBLIC_KEY_LENGTH = 65;
 

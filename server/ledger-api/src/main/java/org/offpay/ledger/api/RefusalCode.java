@@ -21,5 +21,13 @@ public enum RefusalCode {
   /** This replica holds no cut for the epoch; take the snapshot again under a new epoch. */
   SNAPSHOT_MISSING,
   /** The feed position is before the oldest retained record. */
-  FEED_TRUNCATED
+  FEED_TRUNCATED,
+  /** A gateway's refusal, stored by {@code RecordRefusal}. */
+  POLICY_VIOLATION,
+  /** A gateway's refusal, stored by {@code RecordRefusal}. */
+  PAYMENT_NOT_ELIGIBLE,
+  /** The enrolment code has expired or has been used. */
+  INVALID_ENROLMENT_CODE,
+  /** The write is undecided, because the wallet's quota of stored refusals is exhausted. */
+  REFUSAL_QUOTA_EXCEEDED
 }

@@ -8,7 +8,12 @@ public sealed interface Reply {
   record Success(Object result) implements Reply {}
 
   /** Holds the cause of a refusal. */
-  record Refusal(RefusalCode code, String message) implements Reply {}
+  record Refusal(RefusalCode code, String message) implements Reply {
+    public Refusal {
+      Limits.requirePresent("code", code);
+      Limits.requirePresent("message", message);
+    }
+  }
 
   /** Runs {@code operation} and returns its result or the refusal that it throws. */
   static Reply capture(Supplier<?> operation) {

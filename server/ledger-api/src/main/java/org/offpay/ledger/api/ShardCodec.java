@@ -4,30 +4,45 @@ import com.fasterxml.jackson.databind.type.TypeFactory;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.offpay.ledger.api.command.AcknowledgeTransfer;
+import org.offpay.ledger.api.command.AddDevice;
 import org.offpay.ledger.api.command.ApplyTransfer;
 import org.offpay.ledger.api.command.Compensate;
+import org.offpay.ledger.api.command.CompensateClaim;
 import org.offpay.ledger.api.command.CreateWallet;
 import org.offpay.ledger.api.command.CutSnapshot;
 import org.offpay.ledger.api.command.Deposit;
+import org.offpay.ledger.api.command.EnrolKey;
 import org.offpay.ledger.api.command.IssueAllowance;
+import org.offpay.ledger.api.command.IssueCappedAllowance;
 import org.offpay.ledger.api.command.PutDocument;
+import org.offpay.ledger.api.command.PutDocumentOnce;
+import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.Refund;
+import org.offpay.ledger.api.command.RefundById;
 import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.command.RemoveFeedConsumer;
 import org.offpay.ledger.api.command.ReplaceKey;
+import org.offpay.ledger.api.command.ResolveWalletReference;
+import org.offpay.ledger.api.command.RevokeDevice;
 import org.offpay.ledger.api.command.SealOutbox;
 import org.offpay.ledger.api.command.SetFeedCursor;
 import org.offpay.ledger.api.command.SetShardCount;
 import org.offpay.ledger.api.command.SetWalletStatus;
 import org.offpay.ledger.api.command.Withdraw;
+import org.offpay.ledger.api.query.CheckClaim;
+import org.offpay.ledger.api.query.FindDevice;
 import org.offpay.ledger.api.query.FindExternalTransaction;
 import org.offpay.ledger.api.query.FindRegistration;
 import org.offpay.ledger.api.query.GetDocument;
 import org.offpay.ledger.api.query.ListAllowances;
+import org.offpay.ledger.api.query.ListDevices;
 import org.offpay.ledger.api.query.ListEvidence;
 import org.offpay.ledger.api.query.ListFeedConsumers;
 import org.offpay.ledger.api.query.ListPayments;
+import org.offpay.ledger.api.query.ReadEntryFormat;
 import org.offpay.ledger.api.query.ReadFeed;
+import org.offpay.ledger.api.query.ReadFormerKey;
+import org.offpay.ledger.api.query.ReadNames;
 import org.offpay.ledger.api.query.ReadPendingCredits;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ReadSnapshotCredits;
@@ -36,6 +51,7 @@ import org.offpay.ledger.api.query.ReadSnapshotRows;
 import org.offpay.ledger.api.query.ReadSnapshotSummary;
 import org.offpay.ledger.api.query.ReadStatement;
 import org.offpay.ledger.api.query.ReadWallet;
+import org.offpay.ledger.api.query.ScanStatement;
 
 /**
  * Encodes requests and replies as one tag byte followed by {@link Cbor}. Decoding malformed bytes
@@ -78,7 +94,27 @@ public final class ShardCodec {
           ReadSnapshotSummary.class,
           ReadSnapshotRows.class,
           ReadSnapshotCredits.class,
-          ReadSnapshotDigest.class);
+          ReadSnapshotDigest.class,
+          AddDevice.class,
+          RevokeDevice.class,
+          EnrolKey.class,
+          IssueCappedAllowance.class,
+          RefundById.class,
+          CompensateClaim.class,
+          ResolveWalletReference.class,
+          PutDocumentOnce.class,
+          RecordRefusal.OfTransaction.class,
+          RecordRefusal.OfAllowance.class,
+          RecordRefusal.OfRefund.class,
+          RecordRefusal.OfRefundById.class,
+          RecordRefusal.OfClaim.class,
+          FindDevice.class,
+          ListDevices.class,
+          ReadFormerKey.class,
+          CheckClaim.class,
+          ReadEntryFormat.class,
+          ScanStatement.class,
+          ReadNames.class);
 
   private static final ClassValue<Class<?>> RESULT_TYPES =
       new ClassValue<>() {

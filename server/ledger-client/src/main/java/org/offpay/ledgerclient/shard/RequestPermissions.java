@@ -8,6 +8,7 @@ import org.offpay.ledger.api.command.AcknowledgeTransfer;
 import org.offpay.ledger.api.command.ApplyTransfer;
 import org.offpay.ledger.api.command.CutSnapshot;
 import org.offpay.ledger.api.command.PutDocument;
+import org.offpay.ledger.api.command.PutDocumentOnce;
 import org.offpay.ledger.api.command.SealOutbox;
 import org.offpay.ledger.api.command.SetShardCount;
 import org.offpay.ledger.api.query.GetDocument;
@@ -40,6 +41,7 @@ final class RequestPermissions {
 
   private static boolean changesCluster(ShardRequest<?> request) {
     return request instanceof SetShardCount
+        || (request instanceof PutDocumentOnce once && changesCluster(once.update()))
         || (request instanceof PutDocument put && OPERATOR_DOCUMENTS.contains(put.name()));
   }
 }

@@ -256,7 +256,7 @@ class CoreBankingTest {
     assertThat(cluster.callBank(BankCalls.compensatePayee(secondConflict)).amount())
         .as("up to the allowance's cap")
         .isEqualTo(200);
-    assertThat(cluster.callBank(BankCalls.compensatePayee(overspend)).amount())
+    assertThat(cluster.callBank(BankCalls.compensatePayee(overspend, "second-claim")).amount())
         .as("up to the payee's cap")
         .isEqualTo(100);
     assertRefused(

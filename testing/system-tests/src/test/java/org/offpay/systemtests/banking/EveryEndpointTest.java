@@ -36,6 +36,7 @@ import org.offpay.api.ErrorCode;
 import org.offpay.api.PublicEndpoints;
 import org.offpay.api.Validation;
 import org.offpay.api.bank.AccountStatus;
+import org.offpay.api.bank.DeviceRegistration;
 import org.offpay.api.bank.KeyReplacement;
 import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.StatusChange;
@@ -226,13 +227,17 @@ class EveryEndpointTest {
     WalletCalls calls = cluster.createCalls(wallet, payee.key());
     WalletKey newKey = WalletKey.of(SharedCluster.generateKey());
     Registration registration = new Registration("new-" + wallet, "Stall", newKey);
+    DeviceRegistration device = new DeviceRegistration("Till", true, newKey);
     TransactionRequest transaction = TransactionRequest.of(wallet, 5, "example");
     VersionedPolicy policy = cluster.callBank(BankCalls.getPolicy());
     return switch (endpoint.operationId()) {
       case "getKeys" -> PublicCalls.getKeys();
       case "enrol" ->
           PublicCalls.enrolWallet(
-              cluster.callBank(BankCalls.createEnrolmentCode(wallet, null)).code(), newKey);
+              cluster
+                  .callBank(BankCalls.createEnrolmentCode(cluster.removeKey(payee), null))
+                  .code(),
+              newKey);
       case "getBalance" -> calls.getBalance(Consistency.STRONG);
       case "issueAllowance" -> calls.issueAllowance(AllowanceRequest.of(10), 1);
       case "listOwnAllowances" -> calls.listAllowances(0);
@@ -251,7 +256,15 @@ class EveryEndpointTest {
       case "registerWallets" -> BankCalls.registerWallets(List.of(registration));
       case "findWallet" -> BankCalls.findWallet(payee.name(), Consistency.STRONG);
       case "getWallet" -> BankCalls.getWallet(wallet, Consistency.AVAILABLE);
-      case "createEnrolmentCode" -> BankCalls.createEnrolmentCode(wallet, 60_000L);
+      case "createEnrolmentCode" ->
+          BankCalls.createEnrolmentCode(cluster.removeKey(payee), 60_000L);
+      case "addDevice" -> BankCalls.addDevice(wallet, device);
+      case "revokeDevice" ->
+          BankCalls.revokeDevice(
+              wallet, cluster.callBank(BankCalls.addDevice(wallet, device)).name());
+      case "listDevices" ->
+          BankCalls.listDevices(
+              wallet, cluster.callBank(BankCalls.addDevice(wallet, device)).name());
       case "changeStatus" ->
           BankCalls.changeStatus(wallet, new StatusChange(AccountStatus.FROZEN, "example"));
       case "replaceKey" -> BankCalls.replaceKey(wallet, new KeyReplacement(0, newKey));
@@ -299,6 +312,7 @@ class EveryEndpointTest {
         wallet.keyVersion(),
         wallet.funds().balance(),
         findRegisteredExample(),
+        cluster.callBank(BankCalls.listDevices(payee.id(), null)),
         cluster.callBank(BankCalls.readFeed(null, null, Validation.MAX_BATCH_SIZE)).nextCursor(),
         cluster.callBank(BankCalls.getPolicy()),
         cluster.callBank(BankCalls.listConsumers()));

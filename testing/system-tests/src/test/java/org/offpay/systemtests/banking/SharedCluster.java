@@ -18,21 +18,30 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 import org.offpay.admin.GatewayClients;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
+import org.offpay.api.bank.KeyReplacement;
+import org.offpay.api.bank.RegisteredWallet;
+import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.api.policy.Policy;
 import org.offpay.api.policy.VersionedPolicy;
+import org.offpay.api.wallet.RefundId;
+import org.offpay.api.wallet.RefundRequest;
+import org.offpay.api.wallet.RefundResult;
 import org.offpay.client.ApiCall;
 import org.offpay.client.ApiClient;
 import org.offpay.client.BankCalls;
 import org.offpay.client.WalletCalls;
+import org.offpay.cluster.config.Topology;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.localcluster.sample.SamplePayer;
 import org.offpay.localcluster.sample.SamplePayment;
 import org.offpay.localcluster.sample.SampleWallet;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Payment;
+import org.offpay.protocol.RequestId;
 import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.WalletId;
+import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.crypto.PortableCryptoProvider;
 import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.crypto.SigningKey;
@@ -85,6 +94,11 @@ final class SharedCluster implements BeforeAllCallback, AfterAllCallback {
     return wallet;
   }
 
+  /** Removes the wallet's first key, so that it can get an enrolment code. */
+  WalletId removeKey(SampleWallet wallet) throws IOException {
+    return callBank(BankCalls.replaceKey(wallet.id(), new KeyReplacement(0, null))).wallet();
+  }
+
   long readBalance(SampleWallet wallet) throws IOException {
     return test.getBank().readBalance(wallet).balance();
   }
@@ -102,9 +116,65 @@ final class SharedCluster implements BeforeAllCallback, AfterAllCallback {
     return payment.body().sign(payer.bankId(), payer.wallet().key());
   }
 
+  /** Uploads a payment with fields that {@link SamplePayer} would choose itself. */
+  Payment uploadPayment(
+      SamplePayer payer, Payment draft, long createdAtMillis, RequestId requestId, Outcome expected)
+      throws IOException {
+    Payment body =
+        new Payment(
+            draft.payer(),
+            draft.allowanceId(),
+            draft.serial(),
+            draft.payerKey(),
+            draft.payee(),
+            draft.amount(),
+            createdAtMillis,
+            requestId,
+            draft.nonce());
+    assertThat(
+            test.uploadPayment(
+                    new SamplePayment(body, payer.sealPayment(body, payer.wallet().key())))
+                .outcome())
+        .isEqualTo(expected);
+    return body;
+  }
+
+  static RefundRequest createRefund(Payment payment, long amount) {
+    return RefundRequest.of(payment, amount).withId(RefundId.generate(new SecureRandom()));
+  }
+
+  RefundResult refundPayment(SampleWallet payee, RefundRequest request) throws IOException {
+    return callWallet(payee, calls -> calls.refundPayment(request, 0));
+  }
+
+  static SampleWallet withNewKey(SampleWallet wallet) {
+    return new SampleWallet(wallet.name(), wallet.id(), wallet.address(), generateKey());
+  }
+
+  SampleWallet createNamedWallet(String displayName) throws IOException {
+    SigningKey key = generateKey();
+    RegisteredWallet wallet =
+        callBank(
+            BankCalls.registerWallet(
+                new Registration(displayName, displayName, WalletKey.of(key))));
+    return new SampleWallet(displayName, wallet.wallet(), wallet.payeeAddress(), key);
+  }
+
   void changePolicy(UnaryOperator<Policy> change) throws IOException {
     VersionedPolicy current = callBank(BankCalls.getPolicy());
     callBank(BankCalls.updatePolicy(current.version(), change.apply(current.policy())));
+    waitForPolicy();
+  }
+
+  /** Waits until every gateway has adopted the latest policy. */
+  void waitForPolicy() throws IOException {
+    VersionedPolicy latest = callBank(BankCalls.getPolicy());
+    for (Topology.Gateway gateway : gateways.gateways()) {
+      try (ApiClient client = gateways.selectGateway(gateway.id()).createBankClient()) {
+        TestCluster.waitUntilAsserted(
+            () -> assertThat(client.execute(BankCalls.getCachedPolicy())).isEqualTo(latest));
+      }
+    }
   }
 
   /** Runs {@code offpay} with the words of {@code command}, then {@code arguments}. */

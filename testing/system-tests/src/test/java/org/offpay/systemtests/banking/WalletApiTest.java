@@ -8,6 +8,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,10 +85,15 @@ class WalletApiTest {
   @Test
   void enrol_expiredCode_isRefused() throws IOException {
     SampleWallet wallet = cluster.test.createWallet(0);
+    cluster.removeKey(wallet);
     EnrolmentCode code = cluster.callBank(BankCalls.createEnrolmentCode(wallet.id(), 1L));
     TestCluster.waitUntilAsserted(
         () ->
-            assertThat(cluster.test.getBank().readBalance(wallet).bankTimeMillis())
+            assertThat(
+                    cluster
+                        .callBank(BankCalls.getWallet(wallet.id(), Consistency.STRONG))
+                        .funds()
+                        .bankTimeMillis())
                 .isGreaterThan(code.expiresAtMillis()));
     assertRefused(
         ErrorCode.INVALID_ENROLMENT_CODE,
@@ -124,6 +130,7 @@ class WalletApiTest {
   @Test
   void issueAllowance_invalidRequests_moveNoMoney() throws IOException {
     SampleWallet wallet = cluster.createFundedWallet(2, 100);
+    AtomicLong sequence = new AtomicLong();
     for (AllowanceRequest request :
         List.of(
             AllowanceRequest.of(Validation.MAX_AMOUNT),
@@ -133,14 +140,16 @@ class WalletApiTest {
             new AllowanceRequest(1, null, null, 0L, null))) {
       assertRefused(
           ErrorCode.POLICY_VIOLATION,
-          () -> cluster.callWallet(wallet, calls -> calls.issueAllowance(request, 1)));
+          () ->
+              cluster.callWallet(
+                  wallet, calls -> calls.issueAllowance(request, sequence.incrementAndGet())));
     }
     assertRefused(ErrorCode.INVALID_REQUEST, () -> issueAllowance(wallet, 1, 0));
-    assertRefused(ErrorCode.INSUFFICIENT_FUNDS, () -> issueAllowance(wallet, 101, 1));
-    issueAllowance(wallet, 10, 2);
-    assertRefused(ErrorCode.STALE_REQUEST_SEQUENCE, () -> issueAllowance(wallet, 11, 2));
-    issueAllowance(wallet, 10, 3);
-    assertRefused(ErrorCode.STALE_REQUEST_SEQUENCE, () -> issueAllowance(wallet, 10, 2));
+    assertRefused(ErrorCode.INSUFFICIENT_FUNDS, () -> issueAllowance(wallet, 101, 6));
+    issueAllowance(wallet, 10, 7);
+    assertRefused(ErrorCode.STALE_REQUEST_SEQUENCE, () -> issueAllowance(wallet, 11, 7));
+    issueAllowance(wallet, 10, 8);
+    assertRefused(ErrorCode.STALE_REQUEST_SEQUENCE, () -> issueAllowance(wallet, 10, 7));
     assertThat(cluster.readBalance(wallet)).isEqualTo(80);
   }
 
@@ -184,7 +193,7 @@ class WalletApiTest {
       SampleWallet payee = cluster.test.createWallet(1);
       cluster.settlePayment(payer, 199, payee, 9_000);
       assertRefused(ErrorCode.POLICY_VIOLATION, () -> issueAllowance(payee, 501, 1));
-      assertThat(issueAllowance(payee, 500, 1))
+      assertThat(issueAllowance(payee, 500, 2))
           .extracting(IssuedAllowance::maxPaymentAmount, IssuedAllowance::serialCount)
           .containsExactly(50L, 20);
       assertThat(
@@ -213,12 +222,15 @@ class WalletApiTest {
         cluster
             .uploadPayment(payer, 2, payee, TestCluster.ESCROW_AMOUNT, Outcome.OVERSPEND)
             .payment();
+    AtomicLong sequence = new AtomicLong(3);
     for (Payment unsettled :
         List.of(
             overspend,
             payer.createPayment(0, payee, 5).body(),
             payer.createPayment(3, payee, 5).body())) {
-      assertRefused(ErrorCode.PAYMENT_NOT_ELIGIBLE, () -> refundPayment(payee, unsettled, 1, 4));
+      assertRefused(
+          ErrorCode.PAYMENT_NOT_ELIGIBLE,
+          () -> refundPayment(payee, unsettled, 1, sequence.incrementAndGet()));
     }
     assertThat(cluster.readBalance(payee)).isEqualTo(10);
     assertThat(cluster.readBalance(payer.wallet())).isEqualTo(100);

@@ -17,6 +17,7 @@ import org.offpay.admin.ServerId;
 import org.offpay.admin.provision.ClusterLayout;
 import org.offpay.admin.provision.ClusterProvisioner;
 import org.offpay.api.ApiJson;
+import org.offpay.api.bank.KeyReplacement;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.client.BankCalls;
@@ -137,6 +138,7 @@ class FixtureGenerator {
   private WalletId enrolWallet(LocalCluster cluster, SampleBank bank, String name)
       throws IOException {
     WalletId wallet = bank.createWallet(name).id();
+    bank.getBankApi().execute(BankCalls.replaceKey(wallet, new KeyReplacement(0, null)));
     String code = bank.getBankApi().execute(BankCalls.createEnrolmentCode(wallet, null)).code();
     fixture.runWalletCommand(name, "enrol", code, "--cluster=" + cluster.getDirectory().getPath());
     return wallet;

@@ -9,6 +9,12 @@ import org.offpay.ledger.api.ShardRequest;
  */
 public sealed interface Command<R> extends ShardRequest<R>
     permits RegisterWallet,
+        AddDevice,
+        RevokeDevice,
+        EnrolKey,
+        ResolveWalletReference,
+        PutDocumentOnce,
+        RecordRefusal,
         CreateWallet,
         Deposit,
         Debit,

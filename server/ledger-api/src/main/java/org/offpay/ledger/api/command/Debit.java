@@ -9,7 +9,8 @@ import org.offpay.protocol.WalletId;
  *
  * @param <R> the type of its result
  */
-public sealed interface Debit<R> extends Command<R> permits Withdraw, Compensate, WalletDebit {
+public sealed interface Debit<R> extends Command<R>
+    permits Withdraw, Compensate, CompensateClaim, WalletDebit, IssueCappedAllowance, RefundById {
   WalletId wallet();
 
   /** Returns the final attempt of this command. */

@@ -13,4 +13,12 @@ public record SetWalletStatus(WalletId wallet, WalletStatus status, String exter
     Limits.requirePresent("status", status);
     Limits.requireText("external_reference", externalReference);
   }
+
+  public ExternalTransaction.Kind getKind() {
+    return switch (status) {
+      case ACTIVE -> ExternalTransaction.Kind.ACTIVATION;
+      case BLOCKED -> ExternalTransaction.Kind.BLOCK;
+      case FROZEN -> ExternalTransaction.Kind.FREEZE;
+    };
+  }
 }

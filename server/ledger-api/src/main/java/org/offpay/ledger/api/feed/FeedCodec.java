@@ -3,6 +3,7 @@ package org.offpay.ledger.api.feed;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Decision;
 import org.offpay.protocol.PaymentLayout;
@@ -21,6 +22,9 @@ public final class FeedCodec {
   public static final int PAYMENT_OFFSET = DECISION_OFFSET + Long.BYTES;
 
   public static final int RECORD_LENGTH = PAYMENT_OFFSET + PaymentLayout.SIGNED_LENGTH;
+
+  /** Lies in the padding after the longest {@code Refunded}, which earlier releases ignore. */
+  private static final int REFUND_ORIGIN_OFFSET = 128;
 
   /** An event's tag is its index here. Archives store the tags, so only append. */
   private static final List<Class<? extends FeedEvent>> EVENT_TYPES =
@@ -66,6 +70,25 @@ public final class FeedCodec {
           .put(Cbor.encode(event));
     }
     return record;
+  }
+
+  /** Encodes a refund that has an id. */
+  public static byte[] encodeRefund(FeedEvent.Refunded refund, RefundOrigin origin) {
+    return ByteBuffer.allocate(RECORD_LENGTH)
+        .put(encode(refund))
+        .put(REFUND_ORIGIN_OFFSET, Cbor.encode(origin))
+        .array();
+  }
+
+  /** Returns null unless {@link #encodeRefund} wrote {@code record}. */
+  public static @Nullable RefundOrigin findRefundOrigin(byte[] record) {
+    boolean hasOrigin =
+        record[0] == EVENT_TYPES.indexOf(FeedEvent.Refunded.class)
+            && record[REFUND_ORIGIN_OFFSET] != 0;
+    return hasOrigin
+        ? Cbor.decode(
+            Arrays.copyOfRange(record, REFUND_ORIGIN_OFFSET, RECORD_LENGTH), RefundOrigin.class)
+        : null;
   }
 
   /** Decodes a record. */

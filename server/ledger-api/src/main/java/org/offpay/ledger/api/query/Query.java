@@ -9,6 +9,11 @@ import org.offpay.ledger.api.ShardRequest;
  */
 public sealed interface Query<R> extends ShardRequest<R>
     permits ReadWallet,
+        FindDevice,
+        ListDevices,
+        ReadFormerKey,
+        CheckClaim,
+        ReadEntryFormat,
         ReadPendingCredits,
         ListAllowances,
         FindRegistration,

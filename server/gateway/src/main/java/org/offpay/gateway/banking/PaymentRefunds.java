@@ -1,0 +1,132 @@
+package org.offpay.gateway.banking;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.offpay.api.ApiException;
+import org.offpay.api.ErrorCode;
+import org.offpay.api.wallet.RefundId;
+import org.offpay.api.wallet.RefundRequest;
+import org.offpay.api.wallet.RefundResult;
+import org.offpay.ledger.api.DeviceRecord;
+import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.RefusalException;
+import org.offpay.ledger.api.Reply;
+import org.offpay.ledger.api.command.Debit;
+import org.offpay.ledger.api.command.RecordRefusal;
+import org.offpay.ledger.api.command.Refund;
+import org.offpay.ledger.api.command.RefundById;
+import org.offpay.ledger.api.command.RefundInstruction;
+import org.offpay.ledger.api.command.WalletAuthorization;
+import org.offpay.ledgerclient.LedgerClient;
+import org.offpay.protocol.Outcome;
+import org.offpay.protocol.Payment;
+import org.offpay.protocol.WalletId;
+
+/**
+ * Refunds payments. The payer's shard proves the payment, which is immutable; the payee's shard
+ * caps the total.
+ */
+public final class PaymentRefunds {
+  private final LedgerClient ledger;
+  private final Payments payments;
+
+  PaymentRefunds(LedgerClient ledger, Payments payments) {
+    this.ledger = ledger;
+    this.payments = payments;
+  }
+
+  public CompletableFuture<RefundResult> refundPayment(
+      AuthenticatedWallet payee, RefundRequest request) {
+    DeviceRecord device = payee.device();
+    if (device != null && !device.mayRefund()) {
+      throw new ApiException(ErrorCode.FORBIDDEN, "device " + device.name() + " may not refund");
+    }
+    RefundId id = request.refundId();
+    CompletableFuture<Refund.Result> result =
+        id == null ? refundBySequence(payee, request) : refundById(payee, request, id);
+    return result.thenApply(
+        paid ->
+            new RefundResult(
+                request.paymentId(), request.amount(), paid.refundedTotal(), paid.timeMillis()));
+  }
+
+  private CompletableFuture<Refund.Result> refundById(
+      AuthenticatedWallet payee, RefundRequest request, RefundId id) {
+    RefundInstruction instruction =
+        new RefundInstruction(
+            payee.getWallet(),
+            payee.request().claims().key().toBytes(),
+            payee.request().claims().expiresAtMillis(),
+            id.toBytes(),
+            request.payer(),
+            request.serial(),
+            request.paymentId().toBytes(),
+            request.amount());
+    return decideRefund(
+        payee.getWallet(),
+        request,
+        payment ->
+            new RefundById(
+                instruction,
+                payment.amount(),
+                payment.requestId().toBytes(),
+                payment.createdAtMillis()),
+        refusal -> new RecordRefusal.OfRefundById(instruction, refusal));
+  }
+
+  private CompletableFuture<Refund.Result> refundBySequence(
+      AuthenticatedWallet payee, RefundRequest request) {
+    payee.requirePrimaryKey("refund without a refund_id");
+    WalletId wallet = payee.getWallet();
+    WalletAuthorization authorization = payee.authorizeWrite();
+    return decideRefund(
+        wallet,
+        request,
+        payment ->
+            new Refund(
+                wallet,
+                authorization,
+                request.paymentId().toBytes(),
+                payment.payer(),
+                payment.amount(),
+                request.amount(),
+                false),
+        refusal -> new RecordRefusal.OfRefund(wallet, authorization, refusal));
+  }
+
+  private CompletableFuture<Refund.Result> decideRefund(
+      WalletId payee,
+      RefundRequest request,
+      Function<Payment, Debit<Refund.Result>> createDebit,
+      Function<Reply.Refusal, RecordRefusal<Refund.Result>> createRecord) {
+    return FinalRefusals.decideWrite(
+        () ->
+            readSettledPayment(payee, request)
+                .thenCompose(payment -> ledger.executeDebit(createDebit.apply(payment))),
+        refusal -> ledger.callHomeShard(payee, createRecord.apply(refusal)));
+  }
+
+  /**
+   * Has one refusal for every cause, so that a wallet cannot learn which serials another has used.
+   */
+  private CompletableFuture<Payment> readSettledPayment(WalletId payee, RefundRequest request) {
+    return payments
+        .readPayment(request.payer(), request.serial())
+        .handle(
+            (recorded, error) -> {
+              if (error != null) {
+                FinalRefusals.requireRefusal(error);
+              }
+              if (error != null
+                  || recorded.outcome() != Outcome.SETTLED
+                  || !recorded.paymentId().equals(request.paymentId())
+                  || !recorded.payee().equals(payee)) {
+                throw new RefusalException(
+                    RefusalCode.PAYMENT_NOT_ELIGIBLE,
+                    "the bank has no record that payment %s settled to wallet %s"
+                        .formatted(request.paymentId(), payee));
+              }
+              return recorded.signedPayment().payment();
+            });
+  }
+}

@@ -1,0 +1,123 @@
+package org.offpay.gateway.banking;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.offpay.api.history.Cursor;
+import org.offpay.api.history.EventPage;
+import org.offpay.api.history.StatementOrder;
+import org.offpay.api.history.StatementPage;
+import org.offpay.api.history.StatementQuery;
+import org.offpay.ledger.api.feed.FeedPage;
+import org.offpay.ledger.api.query.ScanStatement;
+import org.offpay.protocol.DeviceId;
+import org.offpay.protocol.WalletId;
+
+/** Reads statements, which merge one wallet's records from the archives of all shards. */
+public final class Statements {
+  private static final int MAX_WALLET_PAGE_SIZE = 1_000;
+
+  private final BankContext bank;
+  private final Wallets wallets;
+
+  Statements(BankContext bank, Wallets wallets) {
+    this.bank = bank;
+    this.wallets = wallets;
+  }
+
+  /** Reads a page for the bank, which sees every name. */
+  public CompletableFuture<StatementPage> readStatement(WalletId wallet, StatementQuery query) {
+    return wallets
+        .readState(wallet)
+        .thenCompose(
+            state ->
+                readPage(
+                    wallet,
+                    query,
+                    new StatementView(
+                        wallet, state.profile(), query, /* showsPayerNames= */ true)));
+  }
+
+  /** Reads a page for a phone. An added device gets only its own entries. */
+  public CompletableFuture<StatementPage> readOwnStatement(
+      AuthenticatedWallet caller, StatementQuery requested) {
+    DeviceId device =
+        caller.device() == null ? requested.device() : DeviceId.of(caller.request().claims().key());
+    if (requested.device() != null && !requested.device().equals(device)) {
+      caller.requirePrimaryKey("read another device's statement");
+    }
+    StatementQuery query =
+        requested.withDevice(device).withLimit(Math.min(requested.limit(), MAX_WALLET_PAGE_SIZE));
+    WalletId wallet = caller.getWallet();
+    return readPage(
+        wallet,
+        query,
+        new StatementView(wallet, caller.state().profile(), query, /* showsPayerNames= */ false));
+  }
+
+  private CompletableFuture<StatementPage> readPage(
+      WalletId wallet, StatementQuery query, StatementView view) {
+    return bank.mapShards(shard -> bank.ledger().callShard(shard, createScan(wallet, query, shard)))
+        .thenComposeAsync(
+            scans -> {
+              EventPage merged = mergeScans(query, scans);
+              boolean isTruncated =
+                  reachesDeletedRecords(query, scans)
+                      && !(isNewestFirst(query) && merged.hasMore());
+              return view.describeEvents(bank, merged.events())
+                  .thenApply(
+                      entries ->
+                          new StatementPage(
+                              entries, merged.nextCursor(), merged.hasMore(), isTruncated));
+            },
+            bank.workers());
+  }
+
+  @SuppressWarnings("NullAway") // javac 17 drops @Nullable from an array in a compact constructor.
+  private static ScanStatement createScan(WalletId wallet, StatementQuery query, int shard) {
+    long toPosition = query.until() == null ? Long.MAX_VALUE : query.until().getPosition(shard);
+    if (isNewestFirst(query) && query.cursor() != null) {
+      toPosition = Math.min(toPosition, query.cursor().getPosition(shard));
+    }
+    return new ScanStatement(
+        wallet,
+        getFromPosition(query, shard),
+        toPosition,
+        Objects.requireNonNullElse(query.fromMillis(), 0L),
+        Objects.requireNonNullElse(query.toMillis(), Long.MAX_VALUE),
+        query.device() == null ? null : query.device().toBytes(),
+        isNewestFirst(query),
+        query.limit());
+  }
+
+  private static EventPage mergeScans(StatementQuery query, List<ScanStatement.Result> scans) {
+    List<FeedPage> pages = scans.stream().map(ScanStatement.Result::page).toList();
+    PageRange.checkCursor(query.cursor(), pages.stream().map(FeedPage::endPosition).toList());
+    PageRange range =
+        new PageRange(
+            new Cursor(scans.stream().map(ScanStatement.Result::fromPosition).toList()),
+            new Cursor(scans.stream().map(ScanStatement.Result::toPosition).toList()),
+            query.limit());
+    return new PageMerge(range, pages, query.order()).mergeEvents(/* orderAcrossPages= */ true);
+  }
+
+  private static boolean reachesDeletedRecords(
+      StatementQuery query, List<ScanStatement.Result> scans) {
+    return IntStream.range(0, scans.size())
+        .anyMatch(
+            shard -> {
+              long oldestPosition = scans.get(shard).page().startPosition();
+              return getFromPosition(query, shard) < oldestPosition
+                  && scans.get(shard).fromPosition() == oldestPosition;
+            });
+  }
+
+  private static long getFromPosition(StatementQuery query, int shard) {
+    return isNewestFirst(query) || query.cursor() == null ? 0 : query.cursor().getPosition(shard);
+  }
+
+  private static boolean isNewestFirst(StatementQuery query) {
+    return query.order() == StatementOrder.NEWEST_FIRST;
+  }
+}

@@ -1,0 +1,149 @@
+package org.offpay.ledger;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.offpay.ledger.api.feed.FeedCodec;
+import org.offpay.ledger.api.feed.FeedPage;
+import org.offpay.ledger.api.feed.FeedRecord;
+import org.offpay.ledger.api.feed.RefundOrigin;
+import org.offpay.ledger.api.query.ScanStatement;
+import org.offpay.ledger.store.Archive;
+import org.offpay.protocol.PaymentLayout;
+
+/** Reads one page of a wallet's records from the archive, without the ledger's lock. */
+final class StatementScan {
+  /** Bounds the records that one page of a device's statement examines. */
+  static final int MAX_FILTERED_COUNT = 16_384;
+
+  private final ArchiveQueries retained;
+  private final Archive archive;
+  private final ScanStatement query;
+  private final long wallet;
+  private final long fromPosition;
+  private final long toPosition;
+
+  StatementScan(ArchiveQueries retained, ScanStatement query) {
+    this.retained = retained;
+    this.query = query;
+    archive = retained.archive();
+    wallet = query.wallet().value();
+    long start = Math.max(query.fromPosition(), retained.startPosition());
+    long end = Math.max(start, Math.min(query.toPosition(), retained.endPosition()));
+    fromPosition = query.fromMillis() == 0 ? start : findPosition(query.fromMillis(), start, end);
+    toPosition =
+        query.toMillis() == Long.MAX_VALUE
+            ? end
+            : findPosition(query.toMillis(), fromPosition, end);
+  }
+
+  ScanStatement.Result readPage() {
+    int maxCount = query.deviceId() == null ? query.limit() : MAX_FILTERED_COUNT;
+    long[] positions = listPositions(maxCount + 1);
+    List<FeedRecord> records = new ArrayList<>();
+    int index = 0;
+    for (;
+        index < Math.min(positions.length, maxCount) && records.size() < query.limit();
+        index++) {
+      byte[] record = archive.read(positions[index]);
+      if (record != null && isSelected(record)) {
+        records.add(new FeedRecord(positions[index], record));
+      }
+    }
+    boolean hasMore = index < positions.length;
+    long nextPosition;
+    if (query.newestFirst()) {
+      nextPosition = hasMore ? positions[index] + 1 : fromPosition;
+    } else {
+      nextPosition = hasMore ? positions[index] : toPosition;
+    }
+    return new ScanStatement.Result(
+        new FeedPage(records, nextPosition, retained.startPosition(), retained.endPosition()),
+        fromPosition,
+        toPosition);
+  }
+
+  /** Returns the first position at or after {@code timeMillis}. A shard's times never decrease. */
+  private long findPosition(long timeMillis, long start, long end) {
+    long low = start;
+    long high = end;
+    while (low < high) {
+      long middle = (low + high) >>> 1;
+      byte[] record = archive.read(middle);
+      if (record == null || FeedCodec.decode(record).timeMillis() < timeMillis) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Returns the wallet's first {@code count} positions in the query's direction. */
+  private long[] listPositions(int count) {
+    LongStream postings =
+        query.newestFirst()
+            ? listLastPostings(count)
+            : Arrays.stream(archive.listPostings(wallet, fromPosition, count));
+    long sign = query.newestFirst() ? -1 : 1;
+    return LongStream.concat(
+            Arrays.stream(archive.listSerials(wallet, 0, Long.MAX_VALUE)), postings)
+        .filter(position -> position >= fromPosition && position < toPosition)
+        .map(position -> sign * position)
+        .sorted()
+        .distinct()
+        .limit(count)
+        .map(position -> sign * position)
+        .toArray();
+  }
+
+  /**
+   * Returns at least the last {@code count} postings, unordered. The index reads only forwards, so
+   * this moves a window backwards, doubling it after a complete read and halving it after an
+   * overflow.
+   */
+  private LongStream listLastPostings(int count) {
+    LongArrayList found = new LongArrayList();
+    long end = toPosition;
+    long width = count;
+    while (end > fromPosition && found.size() < count) {
+      width = Math.min(width, end - fromPosition);
+      long windowEnd = end;
+      long[] window =
+          Arrays.stream(archive.listPostings(wallet, end - width, count + 1))
+              .filter(position -> position < windowEnd)
+              .toArray();
+      if (window.length > count) {
+        width /= 2;
+      } else {
+        found.addElements(found.size(), window);
+        end -= width;
+        width *= 2;
+      }
+    }
+    return found.longStream();
+  }
+
+  private boolean isSelected(byte[] record) {
+    byte[] deviceId = query.deviceId();
+    if (deviceId == null) {
+      return true;
+    }
+    if (record[0] == FeedCodec.PAYMENT_TAG) {
+      return hasId(record, FeedCodec.PAYMENT_OFFSET + PaymentLayout.REQUEST_ID_OFFSET, deviceId)
+          && ByteBuffer.wrap(record).getLong(FeedCodec.PAYMENT_OFFSET + PaymentLayout.PAYEE_OFFSET)
+              == wallet;
+    }
+    RefundOrigin origin = FeedCodec.findRefundOrigin(record);
+    return origin != null
+        && (hasId(origin.deviceId(), 0, deviceId) || hasId(origin.requestId(), 0, deviceId))
+        && FeedCodec.decode(record).wallet().equals(query.wallet());
+  }
+
+  private static boolean hasId(byte[] bytes, int offset, byte[] deviceId) {
+    return Arrays.equals(bytes, offset, offset + deviceId.length, deviceId, 0, deviceId.length);
+  }
+}

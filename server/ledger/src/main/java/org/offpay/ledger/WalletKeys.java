@@ -1,0 +1,165 @@
+package org.offpay.ledger;
+
+import java.time.Instant;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.offpay.ledger.api.Cbor;
+import org.offpay.ledger.api.DeviceRecord;
+import org.offpay.ledger.api.EntryFormat;
+import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.RefusalException;
+import org.offpay.ledger.api.WalletProfile;
+import org.offpay.ledger.api.command.AddDevice;
+import org.offpay.ledger.api.command.EnrolKey;
+import org.offpay.ledger.api.command.ReplaceKey;
+import org.offpay.ledger.api.query.ReadFormerKey;
+import org.offpay.ledger.store.RowStore;
+import org.offpay.protocol.WalletId;
+
+/**
+ * Assigns keys to a wallet and its devices. A key has one role for ever, so no lockout leaves it
+ * another.
+ */
+final class WalletKeys {
+  private final RowStore rows;
+  private final ShardFormat format;
+  private final ShardClock clock;
+  private final Wallets wallets;
+  private final WalletRequests requests;
+  private final Devices devices;
+
+  record FormerKey(byte @Nullable [] publicKey, WalletRequests.LatestRequest latestRequest) {}
+
+  WalletKeys(
+      RowStore rows,
+      ShardFormat format,
+      ShardClock clock,
+      Wallets wallets,
+      WalletRequests requests,
+      Devices devices) {
+    this.rows = rows;
+    this.format = format;
+    this.clock = clock;
+    this.wallets = wallets;
+    this.requests = requests;
+    this.devices = devices;
+  }
+
+  WalletProfile replaceKey(ReplaceKey command) {
+    WalletId wallet = command.wallet();
+    byte[] publicKey = command.publicKey();
+    WalletProfile old = wallets.getProfile(wallet);
+    if (isApplied(command, old)) {
+      return old;
+    }
+    WalletRequests.requireKeyVersion(old, command.expectedKeyVersion());
+    devices.requireUnusedKey(wallet, publicKey);
+    if (format.isAtLeast(EntryFormat.V3) && (old.keyVersion() > 0 || old.publicKey() != null)) {
+      rows.put(
+          Table.FORMER_KEY.createKey(wallet.value(), old.keyVersion()),
+          Cbor.encode(new FormerKey(old.publicKey(), requests.getLatest(wallet))));
+    }
+    if (!Arrays.equals(old.publicKey(), publicKey)) {
+      // The old key's holder may have used the highest sequence. A key that returns continues its
+      // own, so that its earlier writes are not applied again.
+      FormerKey returning = findFormerKey(wallet, publicKey);
+      requests.resetLatest(wallet, returning == null ? null : returning.latestRequest());
+    }
+    WalletProfile replaced =
+        new WalletProfile(
+            old.externalReference(),
+            old.displayName(),
+            publicKey,
+            old.keyVersion() + 1,
+            old.status());
+    wallets.putProfile(wallet, replaced);
+    return replaced;
+  }
+
+  ReadFormerKey.Result readFormerKey(ReadFormerKey query) {
+    FormerKey former =
+        Rows.read(
+            rows,
+            Table.FORMER_KEY.createKey(query.wallet().value(), query.keyVersion()),
+            FormerKey.class);
+    if (former == null) {
+      throw new RefusalException(
+          RefusalCode.NOT_FOUND,
+          "wallet " + query.wallet() + " has no former key version " + query.keyVersion());
+    }
+    return new ReadFormerKey.Result(former.publicKey());
+  }
+
+  DeviceRecord addDevice(AddDevice command) {
+    requireNeverPrimary(command.wallet(), command.publicKey());
+    return devices.add(command);
+  }
+
+  EnrolKey.Result enrolKey(EnrolKey command) {
+    WalletProfile profile = wallets.getProfile(command.wallet());
+    String deviceName = command.deviceName();
+    if (deviceName == null) {
+      ReplaceKey replacement =
+          new ReplaceKey(command.wallet(), command.keyVersion(), command.publicKey());
+      if (!isApplied(replacement, profile)) {
+        requireRedeemable(
+            command,
+            profile.keyVersion() == command.keyVersion(),
+            "the wallet's key has changed since it was issued");
+      }
+      return new EnrolKey.Result(replaceKey(replacement), null);
+    }
+    DeviceRecord device = devices.getByName(command.wallet(), deviceName);
+    if (device.revoked() || !Arrays.equals(device.publicKey(), command.publicKey())) {
+      requireRedeemable(
+          command, !device.revoked() && device.publicKey() == null, "its device has been revoked");
+      requireNeverPrimary(command.wallet(), command.publicKey());
+      device = devices.setKey(command.wallet(), device, command.publicKey());
+    }
+    return new EnrolKey.Result(profile, device);
+  }
+
+  private static boolean isApplied(ReplaceKey command, WalletProfile profile) {
+    return Arrays.equals(profile.publicKey(), command.publicKey())
+        && profile.keyVersion() - 1 == command.expectedKeyVersion();
+  }
+
+  private void requireRedeemable(EnrolKey command, boolean isUnused, String otherCause) {
+    if (clock.getTimeMillis() > command.expiresAtMillis()) {
+      throw new RefusalException(
+          RefusalCode.INVALID_ENROLMENT_CODE,
+          "the enrolment code expired at " + Instant.ofEpochMilli(command.expiresAtMillis()));
+    }
+    if (!isUnused) {
+      throw new RefusalException(
+          RefusalCode.INVALID_ENROLMENT_CODE, "the enrolment code has been used, or " + otherCause);
+    }
+  }
+
+  private void requireNeverPrimary(WalletId wallet, byte @Nullable [] publicKey) {
+    byte[] currentKey = wallets.getProfile(wallet).publicKey();
+    if (publicKey != null
+        && (Arrays.equals(currentKey, publicKey) || findFormerKey(wallet, publicKey) != null)) {
+      throw new RefusalException(
+          RefusalCode.INVALID_ARGUMENT,
+          "public_key is or was the primary key of wallet " + wallet + "; generate a new key");
+    }
+  }
+
+  /** Returns the latest version that had {@code publicKey}. */
+  private @Nullable FormerKey findFormerKey(WalletId wallet, byte @Nullable [] publicKey) {
+    if (publicKey == null) {
+      return null;
+    }
+    return Rows.list(
+            rows,
+            Table.FORMER_KEY.createKey(wallet.value(), 0),
+            Table.FORMER_KEY.createKey(wallet.value(), Long.MAX_VALUE),
+            Integer.MAX_VALUE,
+            (key, value) -> Cbor.decode(value, FormerKey.class))
+        .stream()
+        .filter(former -> Arrays.equals(former.publicKey(), publicKey))
+        .reduce((earlier, later) -> later)
+        .orElse(null);
+  }
+}

@@ -1,0 +1,248 @@
+package org.offpay.systemtests.banking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.offpay.systemtests.banking.SharedCluster.assertRefused;
+import static org.offpay.systemtests.banking.SharedCluster.createRefund;
+import static org.offpay.systemtests.banking.SharedCluster.withNewKey;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.function.Function;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.offpay.admin.ServerId;
+import org.offpay.api.ErrorCode;
+import org.offpay.api.bank.KeyReplacement;
+import org.offpay.api.bank.Transaction;
+import org.offpay.api.bank.TransactionRequest;
+import org.offpay.api.bank.WalletDetails;
+import org.offpay.api.policy.AllowanceLimits;
+import org.offpay.api.policy.Guarantee;
+import org.offpay.api.policy.VersionedPolicy;
+import org.offpay.api.snapshot.AuditResult;
+import org.offpay.api.wallet.AllowanceRequest;
+import org.offpay.api.wallet.RefundRequest;
+import org.offpay.api.wallet.RefundResult;
+import org.offpay.client.ApiCall;
+import org.offpay.client.ApiClient;
+import org.offpay.client.BankCalls;
+import org.offpay.client.WalletCalls;
+import org.offpay.localcluster.LocalCluster;
+import org.offpay.localcluster.sample.SamplePayer;
+import org.offpay.localcluster.sample.SamplePayment;
+import org.offpay.localcluster.sample.SampleWallet;
+import org.offpay.protocol.Outcome;
+import org.offpay.protocol.Payment;
+import org.offpay.protocol.SignedPayment;
+import org.offpay.protocol.WalletId;
+import org.offpay.protocol.WalletKey;
+import org.offpay.systemtests.support.TestCluster;
+
+/** Repeats each write after the state that decided it has changed. */
+class FinalAnswersTest {
+  @RegisterExtension static final SharedCluster cluster = new SharedCluster();
+
+  @Test
+  void withdraw_attemptOnPausedGatewayAfterRefusalAndCredit_isRefused() throws IOException {
+    SampleWallet wallet = cluster.test.createWallet(1);
+    SamplePayer payer = cluster.test.createPayer(2);
+    ApiCall<Transaction> withdrawal =
+        BankCalls.withdrawFunds(TransactionRequest.of(wallet.id(), 50, "payout"));
+    LocalCluster servers = cluster.test.getCluster();
+    FutureTask<Transaction> delayed = new FutureTask<>(() -> callGateway(1, withdrawal));
+
+    servers.pauseServer(ServerId.ofGateway(1));
+    try {
+      new Thread(delayed).start();
+      assertRefused(ErrorCode.INSUFFICIENT_FUNDS, () -> callGateway(0, withdrawal));
+      cluster.settlePayment(payer, 0, wallet, 50);
+    } finally {
+      servers.resumeServer(ServerId.ofGateway(1));
+    }
+
+    assertThatThrownBy(delayed::get).hasMessageContaining("insufficient_funds");
+    assertThat(cluster.readBalance(wallet)).isEqualTo(50);
+    assertThatThrownBy(() -> cluster.callBank(BankCalls.findTransaction(wallet.id(), "payout")))
+        .hasMessageContaining("will never be applied");
+    assertRefused(
+        ErrorCode.REFERENCE_CONFLICT,
+        () ->
+            cluster.callBank(
+                BankCalls.withdrawFunds(TransactionRequest.of(wallet.id(), 49, "payout"))));
+    cluster.callBank(BankCalls.withdrawFunds(TransactionRequest.of(wallet.id(), 50, "payout-2")));
+  }
+
+  @Test
+  void deposit_repeatedAfterTheWalletIsRegistered_isRefused() throws IOException {
+    TransactionRequest deposit = new TransactionRequest(null, "late", 5, "opening");
+    assertRefused(
+        ErrorCode.NOT_FOUND,
+        () -> cluster.callBank(BankCalls.depositBatch(List.of(deposit))).get(0).requireResult());
+    SampleWallet wallet = cluster.test.getBank().createWallet("late");
+
+    assertRefused(ErrorCode.NOT_FOUND, () -> cluster.callBank(BankCalls.depositFunds(deposit)));
+    cluster.callBank(BankCalls.depositFunds(new TransactionRequest(null, "late", 7, "second")));
+    assertThat(cluster.readBalance(wallet)).isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refund_repeatedAcrossSettlementAndRetirement_keepsItsAnswer(boolean hasId)
+      throws IOException {
+    cluster.changePolicy(
+        policy -> policy.withAllowanceLimits(AllowanceLimits.UNRESTRICTED).withRetentionMillis(0));
+    SampleWallet payee = cluster.test.createWallet(1);
+    // Only this test uses shard 0, so no other allowance retains its archive.
+    SamplePayer payer =
+        cluster
+            .test
+            .getBank()
+            .createPayer(
+                cluster.test.createWallet(0),
+                100,
+                new AllowanceRequest(100, null, 10_000L, 0L, null));
+    SamplePayment payment = payer.createPayment(0, payee, 100);
+    RefundRequest early =
+        hasId ? createRefund(payment.body(), 10) : RefundRequest.of(payment.body(), 10);
+    RefundRequest paid =
+        hasId ? createRefund(payment.body(), 20) : RefundRequest.of(payment.body(), 20);
+    ThrowingCallable sendEarly =
+        () -> cluster.callWallet(payee, calls -> calls.refundPayment(early, 1));
+
+    assertRefused(ErrorCode.PAYMENT_NOT_ELIGIBLE, sendEarly);
+    cluster.test.settlePayment(payment);
+    assertRefused(ErrorCode.PAYMENT_NOT_ELIGIBLE, sendEarly);
+
+    RefundResult first = cluster.callWallet(payee, calls -> calls.refundPayment(paid, 2));
+    TestCluster.waitUntilAsserted(
+        () ->
+            assertRefused(
+                ErrorCode.NOT_FOUND,
+                () -> cluster.callBank(BankCalls.getPayment(paid.payer(), paid.serial()))));
+    RefundResult repeated = cluster.callWallet(payee, calls -> calls.refundPayment(paid, 2));
+    assertThat(repeated).isEqualTo(first);
+    assertThat(cluster.readBalance(payee)).isEqualTo(80);
+  }
+
+  @Test
+  void refund_repeatedAcrossKeyReplacements_isPaidOnce() throws IOException {
+    SampleWallet oldPhone = cluster.test.createWallet(1);
+    SampleWallet newPhone = withNewKey(oldPhone);
+    Payment payment = cluster.settlePayment(cluster.test.createPayer(2), 0, oldPhone, 100);
+    RefundRequest withId = createRefund(payment, 20);
+    Function<WalletCalls, ApiCall<RefundResult>> sequenced =
+        calls -> calls.refundPayment(RefundRequest.of(payment, 5), 1);
+    RefundResult first = cluster.refundPayment(oldPhone, withId);
+    RefundResult second = cluster.callWallet(oldPhone, sequenced);
+
+    replaceKey(newPhone, 0);
+    assertThat(cluster.refundPayment(newPhone, withId)).isEqualTo(first);
+    assertRefused(
+        ErrorCode.REFERENCE_CONFLICT,
+        () ->
+            cluster.refundPayment(
+                newPhone, RefundRequest.of(payment, 21).withId(withId.refundId())));
+    replaceKey(oldPhone, 1);
+    assertThat(cluster.callWallet(oldPhone, sequenced)).isEqualTo(second);
+    assertThat(cluster.readBalance(oldPhone)).isEqualTo(75);
+  }
+
+  @Test
+  void replaceKey_repeatedAfterALaterReplacement_succeedsAndChangesNothing() throws IOException {
+    SampleWallet second = withNewKey(cluster.test.createWallet(2));
+    SampleWallet third = withNewKey(second);
+    replaceKey(second, 0);
+    replaceKey(third, 1);
+
+    assertThat(replaceKey(second, 0).publicKey()).isEqualTo(WalletKey.of(third.key()));
+    assertRefused(ErrorCode.STALE_KEY_VERSION, () -> replaceKey(withNewKey(second), 0));
+  }
+
+  @Test
+  void issueAllowance_repeatedAfterThePolicyPermitsIt_isRefused() throws IOException {
+    long ceiling = AllowanceLimits.DEFAULT.maxCeiling() + 1;
+    SampleWallet wallet = cluster.createFundedWallet(1, ceiling);
+    ThrowingCallable load =
+        () ->
+            cluster.callWallet(
+                wallet, calls -> calls.issueAllowance(AllowanceRequest.of(ceiling), 1));
+    cluster.changePolicy(policy -> policy.withAllowanceLimits(AllowanceLimits.DEFAULT));
+    assertRefused(ErrorCode.POLICY_VIOLATION, load);
+
+    cluster.changePolicy(policy -> policy.withAllowanceLimits(AllowanceLimits.UNRESTRICTED));
+    assertRefused(ErrorCode.POLICY_VIOLATION, load);
+  }
+
+  @Test
+  void updatePolicy_repeatedAfterOtherUpdates_keepsItsAnswer() throws IOException {
+    VersionedPolicy current = cluster.callBank(BankCalls.getPolicy());
+    ApiCall<VersionedPolicy> premature =
+        BankCalls.updatePolicy(current.version() + 1, current.policy().withRetentionMillis(1));
+    ApiCall<VersionedPolicy> update =
+        BankCalls.updatePolicy(current.version(), current.policy().withRetentionMillis(2));
+    assertRefused(ErrorCode.VERSION_CONFLICT, () -> cluster.callBank(premature));
+    VersionedPolicy first = cluster.callBank(update);
+
+    assertRefused(ErrorCode.VERSION_CONFLICT, () -> cluster.callBank(premature));
+    cluster.changePolicy(policy -> current.policy());
+    assertThat(cluster.callBank(update)).isEqualTo(first);
+    assertThat(cluster.callBank(BankCalls.getPolicy()).policy()).isEqualTo(current.policy());
+  }
+
+  @Test
+  void compensate_refusedClaims_stayRefusedWhileANewClaimIsPaidOnce() throws IOException {
+    SamplePayer payer = cluster.test.createPayer(1);
+    SampleWallet payee = cluster.test.createWallet(1);
+    WalletId fund = cluster.test.createWallet(2).id();
+    cluster.settlePayment(payer, 0, payee, 1);
+    SignedPayment rejected = cluster.uploadPayment(payer, 0, payee, 30, Outcome.SERIAL_CONFLICT);
+    ThrowingCallable beforeGuarantee = () -> cluster.callBank(BankCalls.compensatePayee(rejected));
+    ThrowingCallable beforeFunding =
+        () -> cluster.callBank(BankCalls.compensatePayee(rejected, "second"));
+    assertRefused(ErrorCode.POLICY_VIOLATION, beforeGuarantee);
+    cluster.changePolicy(policy -> policy.withGuarantee(new Guarantee(fund, 100, 100)));
+    assertRefused(ErrorCode.INSUFFICIENT_FUNDS, beforeFunding);
+    cluster.callBank(BankCalls.depositFunds(TransactionRequest.of(fund, 100, "funding")));
+
+    assertRefused(ErrorCode.POLICY_VIOLATION, beforeGuarantee);
+    assertRefused(ErrorCode.INSUFFICIENT_FUNDS, beforeFunding);
+    assertThat(cluster.callBank(BankCalls.compensatePayee(rejected, "third")).repeated()).isFalse();
+    assertThat(cluster.callBank(BankCalls.compensatePayee(rejected, "fourth")).repeated()).isTrue();
+    assertRefused(ErrorCode.INSUFFICIENT_FUNDS, beforeFunding);
+    assertThat(cluster.readBalance(payee)).isEqualTo(31);
+  }
+
+  @Test
+  void recordAudit_repeatedAfterALaterAudit_keepsTheLaterResult() throws IOException {
+    AuditResult passed =
+        AuditResult.of(AuditResult.Scope.TOTALS, cluster.test.getBank().takeSnapshot(), 0);
+    TestCluster.waitUntilAsserted(
+        () -> assertThat(createFailedAudit().timeMillis()).isGreaterThan(passed.timeMillis()));
+    AuditResult failed = createFailedAudit();
+    cluster.callBank(BankCalls.recordAudit(failed));
+
+    assertThat(cluster.callBank(BankCalls.recordAudit(passed)).audits()).containsExactly(failed);
+  }
+
+  private static AuditResult createFailedAudit() throws IOException {
+    return AuditResult.of(AuditResult.Scope.TOTALS, cluster.test.getBank().takeSnapshot(), 1);
+  }
+
+  private static WalletDetails replaceKey(SampleWallet wallet, int expectedVersion)
+      throws IOException {
+    return cluster.callBank(
+        BankCalls.replaceKey(
+            wallet.id(), new KeyReplacement(expectedVersion, WalletKey.of(wallet.key()))));
+  }
+
+  private static <R> R callGateway(int gatewayId, ApiCall<R> call) throws IOException {
+    try (ApiClient client = cluster.gateways.selectGateway(gatewayId).createBankClient()) {
+      return client.withRetryTimeout(TestCluster.TIMEOUT).execute(call);
+    }
+  }
+}
