@@ -2,11 +2,14 @@ package org.offpay.wallet;
 
 import static java.util.stream.Collectors.toList;
 
+import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import org.offpay.api.Currency;
+import org.offpay.api.policy.AllowanceLimits;
 import org.offpay.api.wallet.AllowancePage.AllowanceUsage;
+import org.offpay.api.wallet.BankInfo;
+import org.offpay.api.wallet.PayeeIdentity;
 import org.offpay.protocol.AllowanceId;
 import org.offpay.protocol.BankId;
 import org.offpay.protocol.BankSigned;
@@ -21,12 +24,8 @@ import org.offpay.wallet.store.StoreTransaction;
 /** The wallet's identity and allowances as the bank issued them, within one store transaction. */
 record Account(Device device, StoreTransaction rows) {
   boolean isEnrolled() {
-    Optional<Long> version = Schema.FORMAT_VERSION.find(rows);
-    if (version.isPresent() && version.get() != Schema.VERSION) {
-      throw new IllegalStateException(
-          "wallet store has unsupported version " + version.get() + ", expected " + Schema.VERSION);
-    }
-    return version.isPresent();
+    StoreMigration.upgradeStore(device, rows);
+    return Schema.FORMAT_VERSION.find(rows).isPresent();
   }
 
   /** Returns the stored certificate, after checking that it is for the device's key. */
@@ -49,6 +48,9 @@ record Account(Device device, StoreTransaction rows) {
   void storeEnrolment(BankKeys keys, Currency currency, PayeeCertificate certificate) {
     if (isEnrolled()) {
       requireSameWallet(keys.getBankId(), certificate.address().wallet());
+      if (!isDeviceKey(Schema.CERTIFICATE.get(rows).key())) {
+        WriteSender.discardSequencedWrite(rows);
+      }
       new Settlement(device, rows).addKeys(keys.getCertificates(), keys.getRevocations());
       Schema.ALLOWANCES
           .scanAll(rows)
@@ -57,12 +59,27 @@ record Account(Device device, StoreTransaction rows) {
     } else {
       Schema.FORMAT_VERSION.put(rows, Schema.VERSION);
       Schema.BANK_KEYS.put(rows, keys);
-      Schema.CURRENCY.put(rows, currency);
     }
+    storeCurrency(currency);
     storeCertificate(certificate);
   }
 
-  void storeCertificate(PayeeCertificate certificate) {
+  void storeBankTerms(BankInfo bank) {
+    storeCurrency(bank.currency());
+    AllowanceLimits limits = bank.allowanceLimits();
+    Schema.MAX_PAYMENT_AMOUNT.put(rows, Math.min(limits.maxPaymentAmount(), limits.maxCeiling()));
+  }
+
+  void storeIdentity(PayeeIdentity identity) {
+    storeCertificate(identity.certificate());
+    if (identity.device() == null) {
+      Schema.ADDED_DEVICE.delete(rows);
+    } else {
+      Schema.ADDED_DEVICE.put(rows, identity.device());
+    }
+  }
+
+  private void storeCertificate(PayeeCertificate certificate) {
     requireBankSignature(certificate);
     Schema.CERTIFICATE.put(rows, certificate);
     requireEnrolment();
@@ -71,8 +88,10 @@ record Account(Device device, StoreTransaction rows) {
   /** Stores the answer to this store's own request: the only source of a spendable allowance. */
   void storeIssuedAllowance(SignedAllowance allowance) {
     requireBankSignature(allowance);
+    boolean isSpendable = isDeviceKey(allowance.allowance().payerKey());
     putAllowance(
-        new AllowanceRecord(allowance, 0, 0, isDeviceKey(allowance.allowance().payerKey())));
+        new AllowanceRecord(
+            allowance, 0, 0, isSpendable, isSpendable && device.hasSigningCounter()));
   }
 
   void storeListedAllowance(AllowanceUsage usage) {
@@ -86,7 +105,7 @@ record Account(Device device, StoreTransaction rows) {
     putAllowance(
         Schema.ALLOWANCES
             .find(rows, id)
-            .orElse(new AllowanceRecord(allowance, 0, 0, false))
+            .orElse(new AllowanceRecord(allowance, 0, 0, false, false))
             .withBankUsage(allowance, usage.spent(), usage.decidedCount()));
   }
 
@@ -105,6 +124,25 @@ record Account(Device device, StoreTransaction rows) {
         history.getTotals(Direction.SENT),
         history.getTotals(Direction.RECEIVED),
         Payee.getPayerLimit(rows));
+  }
+
+  /** A bank may change its currency until its first deposit, so no stored payment is affected. */
+  private void storeCurrency(Currency currency) {
+    Currency previous = Schema.CURRENCY.find(rows).orElse(currency);
+    Schema.CURRENCY.put(rows, currency);
+    if (previous.equals(currency)) {
+      return;
+    }
+    Requests requests = new Requests(device, rows);
+    requests.findOpenRequestId().ifPresent(requests::cancelRequest);
+    long payerLimit = Payee.getPayerLimit(rows);
+    if (payerLimit != Wallet.NO_PAYER_LIMIT) {
+      BigDecimal scaled =
+          BigDecimal.valueOf(payerLimit, previous.minorUnitDigits())
+              .movePointRight(currency.minorUnitDigits());
+      Schema.PAYER_LIMIT.put(
+          rows, scaled.min(BigDecimal.valueOf(Wallet.NO_PAYER_LIMIT)).longValue());
+    }
   }
 
   private void requireSameWallet(BankId bankId, WalletId wallet) {

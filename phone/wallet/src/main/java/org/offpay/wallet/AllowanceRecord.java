@@ -10,9 +10,14 @@ import org.offpay.protocol.encoding.ByteWriter;
  *
  * @param spendable false if this store cannot know which serials are used: the allowance was issued
  *     to another phone, or the bank has seen more payments under it than this store made
+ * @param unloadable whether the signing counter shows that this store knows all that it signed
  */
 public record AllowanceRecord(
-    SignedAllowance signedAllowance, long spentAmount, int usedSerialCount, boolean spendable) {
+    SignedAllowance signedAllowance,
+    long spentAmount,
+    int usedSerialCount,
+    boolean spendable,
+    boolean unloadable) {
   public Allowance getTerms() {
     return signedAllowance.allowance();
   }
@@ -26,11 +31,26 @@ public record AllowanceRecord(
     return getTerms().serialCount() - usedSerialCount;
   }
 
+  /** Returns how many sales it can still pay, which excludes the serial kept for unloading. */
+  public int getRemainingPaymentCount() {
+    int reservedCount = unloadable && getTerms().serialCount() > 1 ? 1 : 0;
+    return Math.max(0, getRemainingSerialCount() - reservedCount);
+  }
+
+  /** Returns whether this phone can return the remaining amount at {@code timeMillis}. */
+  public boolean canUnloadAt(long timeMillis) {
+    return spendable
+        && unloadable
+        && getRemainingAmount() > 0
+        && getRemainingSerialCount() > 0
+        && timeMillis <= getTerms().uploadDeadlineMillis();
+  }
+
   /** Returns whether this phone can create a payment under the allowance at {@code timeMillis}. */
   public boolean isUsableAt(long timeMillis) {
     return spendable
         && getRemainingAmount() > 0
-        && getRemainingSerialCount() > 0
+        && getRemainingPaymentCount() > 0
         && timeMillis <= getTerms().expiresAtMillis();
   }
 
@@ -44,11 +64,15 @@ public record AllowanceRecord(
 
   AllowanceRecord withPayment(long amount) {
     return new AllowanceRecord(
-        signedAllowance, spentAmount + amount, usedSerialCount + 1, spendable);
+        signedAllowance, spentAmount + amount, usedSerialCount + 1, spendable, unloadable);
   }
 
   AllowanceRecord withoutSpending() {
-    return new AllowanceRecord(signedAllowance, spentAmount, usedSerialCount, false);
+    return new AllowanceRecord(signedAllowance, spentAmount, usedSerialCount, false, false);
+  }
+
+  AllowanceRecord withoutUnloading() {
+    return new AllowanceRecord(signedAllowance, spentAmount, usedSerialCount, spendable, false);
   }
 
   /** Returns this record with the bank's newer signature and its count of decided payments. */
@@ -58,7 +82,8 @@ public record AllowanceRecord(
         resigned,
         Math.max(spentAmount, settledAmount),
         Math.max(usedSerialCount, decidedCount),
-        spendable && isCurrent);
+        spendable && isCurrent,
+        unloadable && isCurrent);
   }
 
   static AllowanceRecord readFrom(ByteReader reader) {
@@ -66,6 +91,7 @@ public record AllowanceRecord(
         SignedAllowance.readFrom(reader),
         reader.readInt64(),
         reader.readUint16(),
+        reader.readBoolean(),
         reader.readBoolean());
   }
 
@@ -75,6 +101,7 @@ public record AllowanceRecord(
         .writeInt64(spentAmount)
         .writeUint16(usedSerialCount)
         .writeBoolean(spendable)
+        .writeBoolean(unloadable)
         .toBytes();
   }
 }

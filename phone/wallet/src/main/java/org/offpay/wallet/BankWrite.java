@@ -1,5 +1,6 @@
 package org.offpay.wallet;
 
+import java.util.List;
 import org.offpay.api.ApiJson;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.IssuedAllowance;
@@ -7,62 +8,140 @@ import org.offpay.api.wallet.RefundRequest;
 import org.offpay.api.wallet.RefundResult;
 import org.offpay.client.ApiCall;
 import org.offpay.client.WalletCalls;
+import org.offpay.protocol.AllowanceId;
+import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.encoding.ByteReader;
 import org.offpay.protocol.encoding.ByteWriter;
 import org.offpay.protocol.encoding.MalformedMessageException;
+import org.offpay.wallet.store.StoreTransaction;
 
 /** A signed write to the bank. It is stored from before it is sent until it is answered. */
 record BankWrite(long sequence, Operation<?> operation) {
-  private static final int ISSUE_ALLOWANCE = 1;
+  private static final int PLAIN_LOAD = 1;
   private static final int REFUND = 2;
+  private static final int LOAD = 3;
 
   /** The arguments of a write whose answer has type {@code R}. */
   sealed interface Operation<R> {
-    Object request();
+    /** Returns whether a caller who passes {@code request} means this operation. */
+    boolean matchesRequest(Object request);
 
     ApiCall<R> createCall(WalletCalls calls, long sequence);
 
-    default void storeAnswer(Account account, R answer) {}
+    void storeAnswer(Device device, StoreTransaction rows, R answer);
+
+    /** Returns whether the bank recognizes a repeat by an id, and so under any key. */
+    boolean hasId();
+
+    void writeTo(ByteWriter writer);
   }
 
-  record IssueAllowance(AllowanceRequest request) implements Operation<IssuedAllowance> {
-    @Override
-    public ApiCall<IssuedAllowance> createCall(WalletCalls calls, long sequence) {
-      return calls.issueAllowance(request, sequence);
+  /**
+   * A load.
+   *
+   * @param request what the caller asked for
+   * @param terms what the bank is asked for
+   * @param replacedIds the allowances whose remainders {@code terms} includes
+   */
+  record IssueAllowance(
+      AllowanceRequest request, AllowanceRequest terms, List<AllowanceId> replacedIds)
+      implements Operation<IssuedAllowance> {
+    IssueAllowance(AllowanceRequest request) {
+      this(request, request, List.of());
     }
 
     @Override
-    public void storeAnswer(Account account, IssuedAllowance answer) {
-      account.storeIssuedAllowance(answer.signedAllowance());
+    public boolean matchesRequest(Object other) {
+      return request.equals(other);
+    }
+
+    @Override
+    public ApiCall<IssuedAllowance> createCall(WalletCalls calls, long sequence) {
+      return calls.issueAllowance(terms, sequence);
+    }
+
+    @Override
+    public void storeAnswer(Device device, StoreTransaction rows, IssuedAllowance answer) {
+      new Account(device, rows).storeIssuedAllowance(answer.signedAllowance());
+      new Unloader(device, rows).unloadAllowances(replacedIds::contains);
+    }
+
+    @Override
+    public boolean hasId() {
+      return false;
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer
+          .writeUint8(LOAD)
+          .writeSizedBytes(ApiJson.write(request))
+          .writeSizedBytes(ApiJson.write(terms))
+          .writeList(replacedIds, AllowanceId::toBytes);
     }
   }
 
   record Refund(RefundRequest request) implements Operation<RefundResult> {
     @Override
-    public ApiCall<RefundResult> createCall(WalletCalls calls, long sequence) {
-      return calls.refundPayment(request, sequence);
+    public boolean matchesRequest(Object other) {
+      return other instanceof RefundRequest refund
+          && refund.paymentId().equals(request.paymentId())
+          && refund.amount() == request.amount()
+          && (refund.refundId() == null || refund.refundId().equals(request.refundId()));
     }
+
+    @Override
+    public ApiCall<RefundResult> createCall(WalletCalls calls, long sequence) {
+      return calls.refundPayment(request, hasId() ? 0 : sequence);
+    }
+
+    @Override
+    public void storeAnswer(Device device, StoreTransaction rows, RefundResult answer) {
+      PaymentHistory history = new PaymentHistory(rows);
+      history
+          .findBySubject(request.paymentId())
+          .ifPresent(
+              record -> history.putPayment(record.withRefundedTotal(answer.refundedTotal())));
+      if (request.refundId() != null) {
+        Schema.PAID_REFUNDS.put(rows, request.refundId(), request);
+      }
+    }
+
+    @Override
+    public boolean hasId() {
+      return request.refundId() != null;
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+      writer.writeUint8(REFUND).writeSizedBytes(ApiJson.write(request));
+    }
+  }
+
+  boolean isRefundOf(PaymentId paymentId) {
+    return operation instanceof Refund refund && refund.request().paymentId().equals(paymentId);
   }
 
   static BankWrite readFrom(ByteReader reader) {
     long sequence = reader.readInt64();
     int type = reader.readUint8();
-    byte[] json = reader.readSizedBytes();
     return new BankWrite(
         sequence,
         switch (type) {
-          case ISSUE_ALLOWANCE ->
-              new IssueAllowance(ApiJson.readRequest(json, AllowanceRequest.class));
-          case REFUND -> new Refund(ApiJson.readRequest(json, RefundRequest.class));
+          case PLAIN_LOAD -> new IssueAllowance(Schema.readJson(reader, AllowanceRequest.class));
+          case REFUND -> new Refund(Schema.readJson(reader, RefundRequest.class));
+          case LOAD ->
+              new IssueAllowance(
+                  Schema.readJson(reader, AllowanceRequest.class),
+                  Schema.readJson(reader, AllowanceRequest.class),
+                  reader.readList(Short.MAX_VALUE, AllowanceId::readFrom));
           default -> throw new MalformedMessageException("stored write has unknown type " + type);
         });
   }
 
   byte[] encode() {
-    return new ByteWriter()
-        .writeInt64(sequence)
-        .writeUint8(operation instanceof Refund ? REFUND : ISSUE_ALLOWANCE)
-        .writeSizedBytes(ApiJson.write(operation.request()))
-        .toBytes();
+    ByteWriter writer = new ByteWriter().writeInt64(sequence);
+    operation.writeTo(writer);
+    return writer.toBytes();
   }
 }

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.offpay.protocol.crypto.CryptoProvider;
 import org.offpay.protocol.crypto.PortableCryptoProvider;
 import org.offpay.protocol.crypto.SigningKey;
+import org.offpay.wallet.store.SigningCounter;
 import org.offpay.wallet.store.StoreTransaction;
 import org.offpay.wallet.store.WalletStore;
 
@@ -15,13 +16,34 @@ import org.offpay.wallet.store.WalletStore;
  *
  * @param key the wallet's P-256 key, preferably in secure hardware
  * @param random a {@link SecureRandom} outside simulations
+ * @param signingCounter enables unloading and merging allowances
  */
 public record Device(
-    WalletStore store, SigningKey key, CryptoProvider crypto, Clock clock, Random random) {
+    WalletStore store,
+    SigningKey key,
+    CryptoProvider crypto,
+    Clock clock,
+    Random random,
+    SigningCounter signingCounter) {
+
+  /** Creates a device without a signing counter. */
+  public Device(
+      WalletStore store, SigningKey key, CryptoProvider crypto, Clock clock, Random random) {
+    this(store, key, crypto, clock, random, SigningCounter.NONE);
+  }
+
   /** Returns a device with the portable cryptography, the system clock and secure randomness. */
   public static Device of(WalletStore store, SigningKey key) {
     return new Device(
         store, key, PortableCryptoProvider.INSTANCE, Clock.systemUTC(), new SecureRandom());
+  }
+
+  public Device withSigningCounter(SigningCounter counter) {
+    return new Device(store, key, crypto, clock, random, counter);
+  }
+
+  boolean hasSigningCounter() {
+    return !signingCounter.equals(SigningCounter.NONE);
   }
 
   /** Runs a transaction that has no result. */

@@ -1,7 +1,19 @@
 package org.offpay.wallet;
 
-/** Whether this wallet is a payment's payer or its payee. */
+/** Which way a payment moves money for this wallet. */
 public enum Direction {
-  SENT,
-  RECEIVED
+  SENT(0),
+  RECEIVED(1),
+  /** From the wallet's escrow back to its own balance. */
+  UNLOADED(2);
+
+  private final int code;
+
+  Direction(int code) {
+    this.code = code;
+  }
+
+  int getCode() {
+    return code;
+  }
 }

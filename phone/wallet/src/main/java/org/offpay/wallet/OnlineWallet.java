@@ -5,43 +5,50 @@ import static java.util.stream.Collectors.toList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.offpay.api.ApiException;
+import org.offpay.api.Currency;
+import org.offpay.api.Problem;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.StatementPage;
+import org.offpay.api.history.StatementQuery;
 import org.offpay.api.wallet.AllowancePage;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.Balance;
 import org.offpay.api.wallet.BankInfo;
 import org.offpay.api.wallet.Consistency;
+import org.offpay.api.wallet.IssuedAllowance;
 import org.offpay.api.wallet.PayeeIdentity;
+import org.offpay.api.wallet.RefundId;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.api.wallet.RefundResult;
+import org.offpay.api.wallet.WalletDevice;
 import org.offpay.client.ApiClient;
+import org.offpay.client.BatchSizer;
 import org.offpay.client.PublicCalls;
 import org.offpay.client.WalletCalls;
 import org.offpay.client.WalletClient;
 import org.offpay.protocol.Allowance;
 import org.offpay.protocol.BankId;
-import org.offpay.protocol.PayeeCertificate;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.keys.BankKeys;
-import org.offpay.protocol.upload.UploadResult;
 
 /**
  * A wallet's calls to the bank. They block. An {@link IOException} or a retryable {@code
  * ApiException} leaves the result unknown: repeat the call, or {@link #synchronize}, to finish it.
  */
 public final class OnlineWallet {
-  /** About 80 kB a request, so that a short spell of coverage still makes progress. */
-  private static final int UPLOAD_BATCH_SIZE = 256;
-
   private final Wallet wallet;
   private final Device device;
   private final ApiClient gateways;
   private final BankId bankId;
   private final WalletClient client;
+  private final PaymentUploader uploader;
   private final WriteSender writes;
+  private final BatchSizer statementPages = new BatchSizer();
 
   public OnlineWallet(Wallet wallet, ApiClient gateways) {
     this.wallet = wallet;
@@ -49,7 +56,8 @@ public final class OnlineWallet {
     this.gateways = gateways;
     this.bankId = wallet.getBankKeys().getBankId();
     this.client = new WalletClient(gateways, bankId, wallet.getId(), device.key(), device.clock());
-    this.writes = new WriteSender(device, client);
+    this.uploader = new PaymentUploader(wallet, gateways);
+    this.writes = new WriteSender(device, client, uploader);
   }
 
   /**
@@ -62,15 +70,60 @@ public final class OnlineWallet {
     BankKeys keys = bank.verifyKeys(device.crypto(), bankId);
     PayeeIdentity identity =
         gateways.execute(PublicCalls.enrolWallet(code, WalletKey.of(device.key())));
-    return Wallet.create(device, keys, bank.currency(), identity.certificate());
+    device.updateStore(
+        rows -> {
+          Account account = new Account(device, rows);
+          account.storeEnrolment(keys, bank.currency(), identity.certificate());
+          account.storeBankTerms(bank);
+          account.storeIdentity(identity);
+          WriteSender.discardSequencedWrite(rows);
+        });
+    return Wallet.open(device);
   }
 
-  /** Moves money from the balance to escrow, for this phone to spend offline. */
+  /**
+   * Moves money from the balance to escrow, for this phone to spend offline. On a device with a
+   * signing counter, the new allowance also holds what remained of the earlier ones.
+   */
   public Allowance loadAllowance(AllowanceRequest request) throws IOException {
-    return sendWrite(new BankWrite.IssueAllowance(request)).signedAllowance().allowance();
+    requirePermission(!wallet.findAddedDevice().isPresent(), "load money");
+    Currency currency = wallet.getCurrency();
+    BankInfo bank = refreshBankInfo();
+    if (!bank.currency().equals(currency)) {
+      throw new WalletException(
+          WalletException.Code.CURRENCY_MISMATCH,
+          "the bank's currency is now " + bank.currency().code() + "; enter the amount again");
+    }
+    Optional<IssuedAllowance> repeated = writes.tryRepeat(request, IssuedAllowance.class);
+    IssuedAllowance issued = repeated.isPresent() ? repeated.get() : sendLoad(request, bank);
+    try {
+      uploader.completeUnloads();
+    } catch (IOException | ApiException ignored) {
+      // The load is complete, and the next synchronization uploads what it replaced.
+    }
+    return issued.signedAllowance().allowance();
   }
 
-  /** Returns {@code amount} of a settled payment that this wallet accepted to its payer. */
+  /**
+   * Returns to the balance all that this phone has loaded and not signed, and returns the payments
+   * that did so. {@link Wallet#getSummary} shows what could not be unloaded.
+   */
+  public List<PaymentRecord> unloadAllowances() throws IOException {
+    refreshBankInfo();
+    if (!Boolean.TRUE.equals(getBalance(Consistency.AVAILABLE).mayUnload())) {
+      throw new WalletException(
+          WalletException.Code.CANNOT_UNLOAD, "the bank does not support unloading yet");
+    }
+    writes.resumeUnansweredWrite();
+    refreshAllowances();
+    new RestoreGuard(device)
+        .runSigningTransaction(rows -> new Unloader(device, rows).unloadAllowances(id -> true));
+    List<PaymentRecord> unloads = uploader.listPendingUnloads();
+    uploader.completeUnloads();
+    return unloads.stream().map(this::readAgain).collect(toList());
+  }
+
+  /** Returns {@code amount} of a settled payment that this phone received to its payer. */
   public RefundResult refundPayment(PaymentId paymentId, long amount) throws IOException {
     PaymentRecord record =
         wallet
@@ -80,44 +133,64 @@ public final class OnlineWallet {
                 () ->
                     new WalletException(
                         WalletException.Code.UNKNOWN_PAYMENT,
-                        "this phone did not accept payment " + paymentId));
+                        "this phone did not receive payment " + paymentId));
     return refundPayment(RefundRequest.of(record.getPayment(), amount));
   }
 
-  /** Refunds a payment that is known from the statement, such as a second payment of a request. */
+  /** Refunds a payment that is known from the statement, such as a sale of another device. */
   public RefundResult refundPayment(RefundRequest request) throws IOException {
-    return sendWrite(new BankWrite.Refund(request));
+    BankInfo bank = refreshBankInfo();
+    requirePermission(mayRefund(), "refund");
+    Optional<RefundResult> repeated = writes.tryRepeat(request, RefundResult.class);
+    if (repeated.isPresent()) {
+      return repeated.get();
+    }
+    writes.resumeUnansweredWrite();
+    if (!wallet.findPayment(request.paymentId()).isPresent()) {
+      // Without its record, a reply that arrives later would pay for a sale with refunded money.
+      reconcileStatement(bank);
+    }
+    return sendRefund(planRefund(request, bank));
   }
 
   /**
-   * Uploads the pending payments, finishes an interrupted load or refund, and refreshes the bank's
-   * keys and time, the payee certificate and the allowances.
+   * Uploads the pending payments, finishes an interrupted load or refund, reconciles the payments
+   * with the statement, and refunds the declined ones that settled. It also refreshes the bank's
+   * keys, terms and time, the payee certificate and the allowances.
    */
   public SyncResult synchronize() throws IOException {
     // First, because it needs no credential: it works even if the wallet's key has been replaced.
-    List<PaymentRecord> decidedPayments = uploadPayments();
+    BankInfo bank = refreshBankInfo();
+    List<PaymentRecord> changed = uploader.uploadPayments(wallet.listPendingPayments());
     getBalance(Consistency.AVAILABLE);
     SyncResult.ResumedWrite resumedWrite = writes.resumeUnansweredWrite();
-    PayeeCertificate certificate = client.execute(WalletCalls::getPayeeCertificate).certificate();
-    device.updateStore(rows -> new Account(device, rows).storeCertificate(certificate));
+    if (resumedWrite == SyncResult.ResumedWrite.COMPLETED) {
+      changed.addAll(uploader.uploadPayments(uploader.listPendingUnloads()));
+    }
+    PayeeIdentity identity = client.execute(WalletCalls::getPayeeCertificate);
+    device.updateStore(rows -> new Account(device, rows).storeIdentity(identity));
     refreshAllowances();
-    return new SyncResult(decidedPayments, resumedWrite);
+    changed.addAll(reconcileStatement(bank));
+    List<Problem> refundRefusals = mayRefund() ? sendDueRefunds(bank, changed::add) : List.of();
+    return new SyncResult(changed, resumedWrite, refundRefusals);
   }
 
   /** Uploads every pending payment once, and returns those that got a verdict. */
   public List<PaymentRecord> uploadPayments() throws IOException {
-    refreshKeys();
-    List<byte[]> packets =
-        wallet.listPendingPayments().stream().map(PaymentRecord::packet).collect(toList());
-    List<PaymentRecord> decidedPayments = new ArrayList<>();
-    for (int start = 0; start < packets.size(); start += UPLOAD_BATCH_SIZE) {
-      List<byte[]> batch =
-          packets.subList(start, Math.min(start + UPLOAD_BATCH_SIZE, packets.size()));
-      decidedPayments.addAll(
-          wallet.applyVerdicts(
-              UploadResult.decodeVerdicts(gateways.execute(PublicCalls.uploadPackets(batch)))));
-    }
-    return decidedPayments;
+    refreshBankInfo();
+    return uploader.uploadPayments(wallet.listPendingPayments());
+  }
+
+  /** Reads and stores the bank's keys, currency and limits. */
+  public BankInfo refreshBankInfo() throws IOException {
+    BankInfo bank = gateways.execute(PublicCalls.getKeys());
+    BankKeys keys = bank.verifyKeys(device.crypto(), bankId);
+    device.updateStore(
+        rows -> {
+          new Settlement(device, rows).addKeys(keys.getCertificates(), keys.getRevocations());
+          new Account(device, rows).storeBankTerms(bank);
+        });
+    return bank;
   }
 
   /** Reads the balance, and measures the error of the device's clock against the bank's time. */
@@ -133,14 +206,89 @@ public final class OnlineWallet {
     return client.execute(calls -> calls.getStatement(cursor, limit));
   }
 
-  private <R> R sendWrite(BankWrite.Operation<R> operation) throws IOException {
-    refreshKeys();
-    return writes.sendOperation(operation, getBalance(Consistency.AVAILABLE).requestSequence());
+  private IssuedAllowance sendLoad(AllowanceRequest request, BankInfo bank) throws IOException {
+    writes.resumeUnansweredWrite();
+    if (device.hasSigningCounter()) {
+      // An allowance that a copy of this wallet has used must not be merged.
+      refreshAllowances();
+    }
+    Balance funds = getBalance(Consistency.AVAILABLE);
+    return writes.sendNew(
+        rows -> new Unloader(device, rows).planLoad(request, bank.allowanceLimits(), funds),
+        funds.requestSequence(),
+        IssuedAllowance.class);
   }
 
-  private void refreshKeys() throws IOException {
-    BankKeys keys = gateways.execute(PublicCalls.getKeys()).verifyKeys(device.crypto(), bankId);
-    wallet.addKeys(keys.getCertificates(), keys.getRevocations());
+  private List<PaymentRecord> reconcileStatement(BankInfo bank) throws IOException {
+    List<PaymentRecord> changed = new ArrayList<>();
+    // Signed payments in statements came in the same release as refund ids.
+    if (!hasRefundIds(bank)) {
+      return changed;
+    }
+    statementPages.runBatches(
+        limit -> {
+          Cursor cursor = device.store().runTransaction(Schema.STATEMENT_CURSOR::find).orElse(null);
+          StatementQuery query = StatementQuery.of(cursor, limit).withSignedPayments();
+          StatementPage page = client.execute(calls -> calls.getStatement(query));
+          changed.addAll(
+              device
+                  .store()
+                  .runTransaction(rows -> new StatementReconciler(device, rows).applyPage(page)));
+          return page.hasMore();
+        });
+    return changed;
+  }
+
+  /** Passes each refunded payment to {@code onRefunded}, and returns the bank's refusals. */
+  private List<Problem> sendDueRefunds(BankInfo bank, Consumer<PaymentRecord> onRefunded)
+      throws IOException {
+    List<Problem> refusals = new ArrayList<>();
+    for (PaymentRecord record :
+        device.store().runTransaction(rows -> new PaymentHistory(rows).listDueRefunds())) {
+      BankWrite.Refund refund =
+          planRefund(RefundRequest.of(record.getPayment(), record.getRefundDue()), bank);
+      try {
+        sendRefund(refund);
+        onRefunded.accept(readAgain(record));
+      } catch (ApiException e) {
+        if (!WriteSender.isDefiniteRefusal(refund, e)) {
+          throw e;
+        }
+        refusals.add(e.getProblem());
+      }
+    }
+    return refusals;
+  }
+
+  private BankWrite.Refund planRefund(RefundRequest request, BankInfo bank) {
+    boolean needsId = request.refundId() == null && hasRefundIds(bank);
+    return new BankWrite.Refund(
+        needsId ? request.withId(RefundId.generate(device.random())) : request);
+  }
+
+  private RefundResult sendRefund(BankWrite.Refund refund) throws IOException {
+    long bankSequence = refund.hasId() ? 0 : getBalance(Consistency.AVAILABLE).requestSequence();
+    return writes.sendNew(rows -> refund, bankSequence, RefundResult.class);
+  }
+
+  private boolean mayRefund() {
+    return wallet.findAddedDevice().map(WalletDevice::mayRefund).orElse(true);
+  }
+
+  private static void requirePermission(boolean isPermitted, String action) {
+    if (!isPermitted) {
+      throw new WalletException(
+          WalletException.Code.NOT_PERMITTED,
+          "this device may not " + action + "; use the account's primary device");
+    }
+  }
+
+  private static boolean hasRefundIds(BankInfo bank) {
+    return Boolean.TRUE.equals(bank.refundIds());
+  }
+
+  private PaymentRecord readAgain(PaymentRecord record) {
+    return device.store().runTransaction(rows -> Schema.PAYMENTS.get(rows, record.computeId()));
   }
 
   private void refreshAllowances() throws IOException {

@@ -1,5 +1,7 @@
 package org.offpay.wallet;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -9,22 +11,14 @@ import org.offpay.protocol.Allowance;
 import org.offpay.protocol.PayeeCertificate;
 import org.offpay.protocol.Payment;
 import org.offpay.protocol.PaymentId;
-import org.offpay.protocol.Protocol;
-import org.offpay.protocol.RequestId;
+import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.Verdict;
-import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.keys.BankKeys;
-import org.offpay.protocol.keys.Curve25519Key;
-import org.offpay.protocol.keys.KeyCertificate;
-import org.offpay.protocol.keys.KeyPurpose;
 import org.offpay.protocol.peer.AcceptanceStatus;
 import org.offpay.protocol.peer.Acknowledgement;
 import org.offpay.protocol.peer.PaymentProof;
 import org.offpay.protocol.peer.PaymentReply;
-import org.offpay.protocol.peer.PaymentRequest;
-import org.offpay.protocol.peer.RequestTerms;
 import org.offpay.wallet.Schema.IssuedRequest;
-import org.offpay.wallet.WalletException.Code;
 import org.offpay.wallet.store.StoreTransaction;
 
 /** The payee's side of an exchange, within one store transaction. */
@@ -32,11 +26,10 @@ final class Payee {
   /** How far the payee's clock may be ahead of the payer's when an allowance expires. */
   static final long CLOCK_TOLERANCE_MILLIS = TimeUnit.MINUTES.toMillis(15);
 
-  private static final int MAX_ORDER_REFERENCE_LENGTH = 256;
-
   private final PayeeCertificate certificate;
   private final BankKeys keys;
   private final PaymentHistory history;
+  private final Requests requests;
   private final Device device;
   private final StoreTransaction rows;
 
@@ -44,80 +37,51 @@ final class Payee {
     this.certificate = Schema.CERTIFICATE.get(rows);
     this.keys = Schema.BANK_KEYS.get(rows);
     this.history = new PaymentHistory(rows);
+    this.requests = new Requests(device, rows);
     this.device = device;
     this.rows = rows;
   }
 
-  PaymentRequest requestPayment(long amount) {
-    KeyCertificate signingKey =
-        keys.findKey(KeyPurpose.SIGNING, certificate.signingKeyId())
-            .orElseThrow(
-                () ->
-                    new WalletException(
-                        Code.SYNCHRONIZATION_REQUIRED,
-                        "the payee certificate's bank key is revoked; synchronize while online"));
-    SecretBytes replyKey = SecretBytes.generate(device.random());
-    RequestTerms terms =
-        new RequestTerms(
-            keys.getBankId(),
-            RequestId.generate(device.random()),
-            amount,
-            estimateTimeMillis(),
-            new Curve25519Key(device.crypto().importX25519Key(replyKey).getPublicKey()),
-            certificate,
-            signingKey);
-    Schema.ISSUED_REQUESTS.put(
-        rows, terms.requestId(), new IssuedRequest(certificate.address(), amount, replyKey));
-    Schema.LATEST_REQUEST_AMOUNT.put(rows, amount);
-    return terms.sign(device.key());
-  }
-
-  PaymentRequest requestOrderPayment(long amount, String orderReference) {
-    Protocol.requireRange(
-        "order reference length", orderReference.length(), 1, MAX_ORDER_REFERENCE_LENGTH);
-    PaymentRequest request =
-        Schema.REQUESTS_BY_ORDER
-            .find(rows, orderReference)
-            .orElseGet(() -> requestPayment(amount))
-            .requireType(PaymentRequest.class);
-    if (request.terms().amount() != amount) {
-      throw new WalletException(
-          Code.REQUEST_CONFLICT,
-          "order '"
-              + orderReference
-              + "' was requested with amount "
-              + Schema.CURRENCY.get(rows).formatAmount(request.terms().amount()));
-    }
-    Schema.REQUESTS_BY_ORDER.put(rows, orderReference, request);
-    Schema.LATEST_REQUEST_AMOUNT.put(rows, amount);
-    return request;
-  }
-
   Acceptance acceptPayment(PaymentReply reply, Collection<Verdict> carriedVerdicts) {
-    RequestId requestId = reply.getRequestId();
-    IssuedRequest request =
-        Schema.ISSUED_REQUESTS
-            .find(rows, requestId)
-            .orElseThrow(
-                () ->
-                    new WalletException(
-                        Code.UNKNOWN_REQUEST, "this wallet did not issue request " + requestId));
+    IssuedRequest request = requests.getIssued(reply.getRequestId());
     PaymentProof proof =
         reply.decryptProof(keys.getBankId(), device.crypto().importX25519Key(request.replyKey()));
     Payment payment = proof.payment().payment();
     boolean matchesRequest =
-        payment.requestId().equals(requestId)
+        payment.requestId().equals(reply.getRequestId())
             && payment.payee().equals(request.address())
             && payment.amount() == request.amount();
+    // A stored decision comes first, or a payer could get an accepted payment declined and
+    // refunded.
     AcceptanceStatus status =
-        matchesRequest ? decideAcceptance(proof) : AcceptanceStatus.REQUEST_MISMATCH;
-    if (status == AcceptanceStatus.ACCEPTED) {
-      storePayment(proof);
-    }
+        history
+            .findBySubject(payment.computeId())
+            .filter(record -> record.direction() == Direction.RECEIVED)
+            .map(record -> decideStoredPayment(record, proof))
+            .orElseGet(() -> decideNewPayment(proof, matchesRequest));
     return new Acceptance(
         payment,
         Acknowledgement.sign(keys.getBankId(), device.key(), payment, status),
-        status.isAccepted() ? applyCarriedVerdicts(payment.computeId(), carriedVerdicts) : null);
+        status.isAccepted() ? applyCarriedVerdicts(payment.computeId(), carriedVerdicts) : null,
+        requests.isSuperseded(payment));
+  }
+
+  /** Stores an unknown payment that the statement lists, if it is for a request of this device. */
+  Optional<PaymentRecord> storeStatementPayment(SignedPayment signedPayment) {
+    Payment payment = signedPayment.payment();
+    Optional<IssuedRequest> request = requests.findNamedRequest(payment);
+    if (!request.isPresent()) {
+      return Optional.empty();
+    }
+    PaymentRecord record = createRecord(signedPayment).withStatementEntry();
+    if (payment.amount() != request.get().amount()) {
+      return Optional.of(storeDecline(record, AcceptanceStatus.REQUEST_MISMATCH));
+    }
+    if (requests.isCancelled(payment.requestId())) {
+      return Optional.of(storeDecline(record, AcceptanceStatus.REQUEST_CANCELLED));
+    }
+    requests.recordUnscannedPayment(payment.requestId());
+    return Optional.of(history.putPayment(record));
   }
 
   /**
@@ -131,15 +95,52 @@ final class Payee {
     return Schema.PAYMENTS.get(rows, paymentId).verdict();
   }
 
+  private AcceptanceStatus decideStoredPayment(PaymentRecord record, PaymentProof proof) {
+    if (record.isDeclined()) {
+      return requireNonNull(record.acceptanceStatus());
+    }
+    if (!record.isUnscanned() || hasRefund(record)) {
+      return AcceptanceStatus.ALREADY_ACCEPTED;
+    }
+    if (history.findByRequest(record.getPayment().requestId()).isPresent()) {
+      storeDecline(record, AcceptanceStatus.REQUEST_ALREADY_PAID);
+      return AcceptanceStatus.REQUEST_ALREADY_PAID;
+    }
+    // The bank has paid, so no offline check can decline it. A valid proof gets her the receipt.
+    if (proof.verifyChain(device.crypto(), keys)
+        && proof.allowance().allowance().coversPayment(record.getPayment())) {
+      storeAcceptance(record, proof);
+    } else {
+      history.putPayment(record.withAcceptanceStatus(AcceptanceStatus.ACCEPTED));
+    }
+    return AcceptanceStatus.ACCEPTED;
+  }
+
+  private AcceptanceStatus decideNewPayment(PaymentProof proof, boolean matchesRequest) {
+    Payment payment = proof.payment().payment();
+    AcceptanceStatus status =
+        matchesRequest ? checkPayment(proof) : AcceptanceStatus.REQUEST_MISMATCH;
+    if (status == AcceptanceStatus.ACCEPTED) {
+      storeAcceptance(createRecord(proof.payment()), proof);
+    } else if (requests
+        .findNamedRequest(payment)
+        .filter(request -> request.amount() == payment.amount())
+        .isPresent()) {
+      // Any other amount is always declined, and enters the totals only if the statement lists it.
+      storeDecline(createRecord(proof.payment()), status);
+    }
+    return status;
+  }
+
   /** The table "The payee accepts" of docs/integration/protocol.md, after its first row. */
-  private AcceptanceStatus decideAcceptance(PaymentProof proof) {
+  private AcceptanceStatus checkPayment(PaymentProof proof) {
     Payment payment = proof.payment().payment();
     Allowance allowance = proof.allowance().allowance();
-    Optional<PaymentRecord> earlier = history.findByRequest(payment.requestId());
-    if (earlier.isPresent()) {
-      return earlier.get().getPayment().equals(payment)
-          ? AcceptanceStatus.ALREADY_ACCEPTED
-          : AcceptanceStatus.REQUEST_ALREADY_PAID;
+    if (requests.isCancelled(payment.requestId())) {
+      return AcceptanceStatus.REQUEST_CANCELLED;
+    }
+    if (history.findByRequest(payment.requestId()).isPresent()) {
+      return AcceptanceStatus.REQUEST_ALREADY_PAID;
     }
     if (!proof.verifyChain(device.crypto(), keys)) {
       return AcceptanceStatus.INVALID_SIGNATURE;
@@ -170,17 +171,35 @@ final class Payee {
         || nowMillis > allowance.uploadDeadlineMillis();
   }
 
-  private void storePayment(PaymentProof proof) {
+  private boolean hasRefund(PaymentRecord record) {
+    return record.refundedAmount() > 0
+        || Schema.UNANSWERED_WRITE
+            .find(rows)
+            .filter(write -> write.isRefundOf(record.computeId()))
+            .isPresent();
+  }
+
+  private PaymentRecord createRecord(SignedPayment payment) {
+    return history.createRecord(Direction.RECEIVED, payment, certificate.displayName());
+  }
+
+  private PaymentRecord storeDecline(PaymentRecord record, AcceptanceStatus status) {
+    requests.recordDecline(record.getPayment().requestId());
+    return history.putPayment(record.withAcceptanceStatus(status));
+  }
+
+  private void storeAcceptance(PaymentRecord record, PaymentProof proof) {
     Allowance allowance = proof.allowance().allowance();
     Schema.RECEIVED_USAGE.put(
         rows,
         allowance.id(),
         getUsage(allowance).withPayment(allowance, proof.payment().payment()));
-    history.addPayment(
-        Direction.RECEIVED,
-        proof,
-        certificate.displayName(),
-        proof.sealPacket(device.crypto(), keys.getBankId()));
+    history.putPayment(
+        record
+            .withAcceptanceStatus(AcceptanceStatus.ACCEPTED)
+            .withPacket(
+                proof.sealPacket(device.crypto(), keys.getBankId()),
+                allowance.uploadDeadlineMillis()));
     // The receipt will probably be signed by the payer's newer key.
     new Settlement(device, rows).addKeys(proof.listCertificates(), List.of());
   }

@@ -10,6 +10,8 @@ import java.util.OptionalLong;
 import org.offpay.api.Currency;
 import org.offpay.protocol.Allowance;
 import org.offpay.protocol.Nonce;
+import org.offpay.protocol.PayeeAddress;
+import org.offpay.protocol.PayeeCertificate;
 import org.offpay.protocol.Payment;
 import org.offpay.protocol.RequestId;
 import org.offpay.protocol.SignedAllowance;
@@ -18,6 +20,7 @@ import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.keys.BankKeys;
 import org.offpay.protocol.keys.KeyCertificate;
 import org.offpay.protocol.keys.KeyPurpose;
+import org.offpay.protocol.keys.PacketSealer;
 import org.offpay.protocol.peer.Acknowledgement;
 import org.offpay.protocol.peer.PaymentProof;
 import org.offpay.protocol.peer.PaymentReply;
@@ -54,6 +57,14 @@ final class Payer {
     }
     if (terms.payee().address().wallet().equals(Schema.CERTIFICATE.get(rows).address().wallet())) {
       throw new WalletException(Code.INVALID_REQUEST, "a wallet cannot pay its own request");
+    }
+    Currency currency = Schema.CURRENCY.get(rows);
+    if (RequestIds.hasOtherCurrency(terms, currency)) {
+      throw new WalletException(
+          Code.CURRENCY_MISMATCH,
+          "the request is not in "
+              + currency.code()
+              + ": the bank has changed its currency, so the payee must synchronize");
     }
     // Sent and received payments share one index, so paying would block this wallet's own sale.
     if (Schema.ISSUED_REQUESTS.find(rows, terms.requestId()).isPresent()) {
@@ -92,15 +103,34 @@ final class Payer {
           Code.INVALID_ACKNOWLEDGEMENT,
           "the payee did not sign this acknowledgement for payment " + record.computeId());
     }
-    boolean isAccepted = acknowledgement.status().isAccepted();
-    if (isAccepted) {
+    if (acknowledgement.status().isAccepted()) {
       Schema.UNACKNOWLEDGED_REPLIES.delete(rows, requestId);
     }
-    if (record.verdict() != null) {
-      return record;
-    }
-    return history.updatePayment(
-        record, record.withState(isAccepted ? PaymentState.ACCEPTED : PaymentState.DECLINED));
+    return history.putPayment(record.withAcceptanceStatus(acknowledgement.status()));
+  }
+
+  /** Signs and stores the payment of all that remains of {@code allowance} to this wallet. */
+  PaymentRecord payOwnAddress(AllowanceRecord allowance) {
+    PayeeCertificate own = Schema.CERTIFICATE.get(rows);
+    Allowance terms = allowance.getTerms();
+    long nowMillis = new BankClock(device.clock(), rows).estimateTimeMillis();
+    SignedPayment payment =
+        signPayment(
+            allowance,
+            own.address(),
+            allowance.getRemainingAmount(),
+            Math.min(nowMillis, terms.expiresAtMillis()),
+            RequestIds.generateId(device, Schema.CURRENCY.get(rows)));
+    KeyCertificate sealingKey =
+        requireKey(keys.findCurrentKey(KeyPurpose.SEALING, nowMillis), allowance);
+    byte[] packet =
+        new PacketSealer(device.crypto(), keys.getBankId(), sealingKey)
+            .sealPayment(
+                payment, terms.uploadDeadlineMillis(), SecretBytes.generate(device.random()));
+    return history.putPayment(
+        history
+            .createRecord(Direction.UNLOADED, payment, own.displayName())
+            .withPacket(packet, terms.uploadDeadlineMillis()));
   }
 
   private PaymentReply repeatReply(RequestTerms terms, PaymentRecord record) {
@@ -115,17 +145,18 @@ final class Payer {
           Code.REQUEST_CONFLICT,
           "the bank rejected the payment of " + request + "; a new request is required");
     }
-    SentReply sent =
-        Schema.UNACKNOWLEDGED_REPLIES
-            .find(rows, terms.requestId())
-            .orElseThrow(
-                () ->
-                    new WalletException(
-                        Code.ALREADY_PAID, request + " is already paid and acknowledged"));
-    if (record.state() == PaymentState.DECLINED) {
-      history.updatePayment(record, record.withState(PaymentState.UNCONFIRMED));
+    if (record.isDeclined()) {
+      throw new WalletException(
+          Code.REQUEST_CONFLICT,
+          "the payee declined the payment of " + request + "; a new request is required");
     }
-    return sent.reply();
+    return Schema.UNACKNOWLEDGED_REPLIES
+        .find(rows, terms.requestId())
+        .orElseThrow(
+            () ->
+                new WalletException(
+                    Code.ALREADY_PAID, request + " is already paid and acknowledged"))
+        .reply();
   }
 
   private PaymentReply createReply(RequestTerms terms) {
@@ -138,7 +169,8 @@ final class Payer {
         requireKey(keys.findCurrentKey(KeyPurpose.SEALING, nowMillis), allowance);
     PaymentProof proof =
         new PaymentProof(
-            signPayment(terms, allowance, nowMillis),
+            signPayment(
+                allowance, terms.payee().address(), terms.amount(), nowMillis, terms.requestId()),
             signedAllowance,
             SecretBytes.generate(device.random()),
             signingKey,
@@ -147,31 +179,38 @@ final class Payer {
         PaymentReply.encryptProof(
             device.crypto(), terms, proof, SecretBytes.generate(device.random()));
 
-    Schema.ALLOWANCES.put(rows, allowance.getTerms().id(), allowance.withPayment(terms.amount()));
     Schema.UNACKNOWLEDGED_REPLIES.put(
         rows, terms.requestId(), new SentReply(terms.payee().key(), reply));
-    history.addPayment(
-        Direction.SENT,
-        proof,
-        terms.payee().displayName(),
-        proof.sealPacket(device.crypto(), keys.getBankId()));
+    history.putPayment(
+        history
+            .createRecord(Direction.SENT, proof.payment(), terms.payee().displayName())
+            .withPacket(
+                proof.sealPacket(device.crypto(), keys.getBankId()),
+                allowance.getTerms().uploadDeadlineMillis()));
     // The receipt will probably be signed by the payee's newer key.
     new Settlement(device, rows).addKeys(List.of(terms.signingKey()), List.of());
     return reply;
   }
 
+  /** Uses up the allowance's next serial. */
   private SignedPayment signPayment(
-      RequestTerms request, AllowanceRecord allowance, long nowMillis) {
+      AllowanceRecord allowance,
+      PayeeAddress payee,
+      long amount,
+      long timeMillis,
+      RequestId requestId) {
     Allowance terms = allowance.getTerms();
+    Schema.ALLOWANCES.put(rows, terms.id(), allowance.withPayment(amount));
+    RestoreGuard.countSignature(rows);
     return new Payment(
             terms.wallet(),
             terms.id(),
             allowance.getNextSerial(),
             terms.payerKey(),
-            request.payee().address(),
-            request.amount(),
-            nowMillis,
-            request.requestId(),
+            payee,
+            amount,
+            timeMillis,
+            requestId,
             Nonce.generate(device.random()))
         .sign(keys.getBankId(), device.key());
   }

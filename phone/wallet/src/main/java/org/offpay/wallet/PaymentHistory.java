@@ -5,47 +5,42 @@ import static java.util.stream.Collectors.toList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import org.offpay.protocol.DisplayNames;
 import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.RequestId;
+import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.VerdictSubject;
 import org.offpay.protocol.WalletId;
-import org.offpay.protocol.peer.PaymentProof;
+import org.offpay.protocol.peer.AcceptanceStatus;
 import org.offpay.wallet.store.StoreTransaction;
 
 /** The payment records, and the indexes and totals that change with them. */
 record PaymentHistory(StoreTransaction rows) {
-  /** Stores a new payment, as unconfirmed if sent and as accepted if received. */
-  void addPayment(Direction direction, PaymentProof proof, String payeeName, byte[] packet) {
+  /** Returns a record with the next number and no facts, for {@link #putPayment}. */
+  PaymentRecord createRecord(Direction direction, SignedPayment payment, String payeeName) {
     long number = Schema.PAYMENT_COUNT.find(rows).orElse(0L) + 1;
-    PaymentState state =
-        direction == Direction.SENT ? PaymentState.UNCONFIRMED : PaymentState.ACCEPTED;
-    PaymentRecord record =
-        new PaymentRecord(
-            number,
-            direction,
-            proof.payment(),
-            payeeName,
-            proof.allowance().allowance().uploadDeadlineMillis(),
-            state,
-            packet,
-            null);
+    String name = DisplayNames.sanitize(payeeName);
+    return new PaymentRecord(
+        number, direction, payment, name, 0, null, new byte[0], null, false, 0);
+  }
+
+  /** Stores a new or changed record, and returns it. */
+  PaymentRecord putPayment(PaymentRecord record) {
     PaymentId id = record.computeId();
-    Schema.PAYMENT_COUNT.put(rows, number);
-    Schema.PAYMENTS_NEWEST_FIRST.put(rows, number, id);
-    Schema.PAYMENTS_BY_REQUEST.put(rows, record.getPayment().requestId(), id);
-    writeRecord(record);
-  }
-
-  PaymentRecord updatePayment(PaymentRecord previous, PaymentRecord updated) {
-    addToTotals(previous, -previous.getPayment().amount());
-    if (previous.state().isPending()) {
-      Schema.PENDING_PAYMENTS.delete(rows, PacketDigest.compute(previous.packet()));
+    Optional<PaymentRecord> previous = Schema.PAYMENTS.find(rows, id);
+    if (previous.isPresent()) {
+      removeFromIndexes(id, previous.get());
+    } else {
+      Schema.PAYMENT_COUNT.put(rows, record.number());
+      Schema.PAYMENTS_NEWEST_FIRST.put(rows, record.number(), id);
     }
-    writeRecord(updated);
-    return updated;
+    Schema.PAYMENTS.put(rows, id, record);
+    addToIndexes(id, record);
+    return record;
   }
 
+  /** Returns the payment that this wallet sent or accepted for a request. */
   Optional<PaymentRecord> findByRequest(RequestId requestId) {
     return Schema.PAYMENTS_BY_REQUEST.find(rows, requestId).map(this::getPayment);
   }
@@ -73,12 +68,20 @@ record PaymentHistory(StoreTransaction rows) {
         .collect(toList());
   }
 
+  /** Returns the received payments that have a refund due. */
+  List<PaymentRecord> listDueRefunds() {
+    return Schema.DUE_REFUNDS.scanAll(rows).map(this::getPayment).collect(toList());
+  }
+
   WalletSummary.Totals getTotals(Direction direction) {
     Table<PaymentState, Long> totals = selectTotals(direction);
     return new WalletSummary.Totals(
         getSum(totals, PaymentState.UNCONFIRMED) + getSum(totals, PaymentState.ACCEPTED),
         getSum(totals, PaymentState.SETTLED),
-        getSum(totals, PaymentState.REJECTED));
+        getSum(totals, PaymentState.REJECTED),
+        getSum(totals, PaymentState.DECLINED),
+        getSum(Schema.REFUNDED_TOTALS, direction),
+        getSum(Schema.REFUND_DUE_TOTALS, direction));
   }
 
   /** Returns the sum of the pending and the rejected payments from {@code payer}. */
@@ -90,17 +93,38 @@ record PaymentHistory(StoreTransaction rows) {
     return Schema.PAYMENTS.get(rows, id);
   }
 
-  private void writeRecord(PaymentRecord record) {
-    PaymentId id = record.computeId();
-    Schema.PAYMENTS.put(rows, id, record);
-    if (record.state().isPending()) {
+  private void addToIndexes(PaymentId id, PaymentRecord record) {
+    boolean isReceived = record.direction() == Direction.RECEIVED;
+    if (!isReceived || record.acceptanceStatus() == AcceptanceStatus.ACCEPTED) {
+      Schema.PAYMENTS_BY_REQUEST.put(rows, record.getPayment().requestId(), id);
+    }
+    if (record.awaitsVerdict()) {
       Schema.PENDING_PAYMENTS.put(rows, PacketDigest.compute(record.packet()), id);
     }
-    addToTotals(record, record.getPayment().amount());
+    if (isReceived && record.getRefundDue() > 0) {
+      Schema.DUE_REFUNDS.put(rows, id, id);
+    }
+    addToTotals(record, 1);
   }
 
-  private void addToTotals(PaymentRecord record, long change) {
+  private void removeFromIndexes(PaymentId id, PaymentRecord record) {
+    if (record.awaitsVerdict()) {
+      Schema.PENDING_PAYMENTS.delete(rows, PacketDigest.compute(record.packet()));
+    }
+    if (record.getRefundDue() > 0) {
+      Schema.DUE_REFUNDS.delete(rows, id);
+    }
+    addToTotals(record, -1);
+  }
+
+  private void addToTotals(PaymentRecord record, int sign) {
+    if (record.direction() == Direction.UNLOADED) {
+      return;
+    }
+    long change = sign * record.getPayment().amount();
     addToSum(selectTotals(record.direction()), record.state(), change);
+    addToSum(Schema.REFUNDED_TOTALS, record.direction(), sign * record.refundedAmount());
+    addToSum(Schema.REFUND_DUE_TOTALS, record.direction(), sign * record.getRefundDue());
     boolean isUnsettled = record.state().isPending() || record.state() == PaymentState.REJECTED;
     if (record.direction() == Direction.RECEIVED && isUnsettled) {
       addToSum(Schema.UNSETTLED_BY_PAYER, record.getPayment().payer(), change);
@@ -108,6 +132,9 @@ record PaymentHistory(StoreTransaction rows) {
   }
 
   private <K> void addToSum(Table<K, Long> sums, K key, long change) {
+    if (change == 0) {
+      return;
+    }
     long sum = Math.addExact(getSum(sums, key), change);
     if (sum == 0) {
       sums.delete(rows, key);

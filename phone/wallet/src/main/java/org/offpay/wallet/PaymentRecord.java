@@ -7,13 +7,16 @@ import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.encoding.ByteReader;
 import org.offpay.protocol.encoding.ByteWriter;
+import org.offpay.protocol.peer.AcceptanceStatus;
 
 /**
- * A payment that this wallet has sent or accepted. Records are never deleted.
+ * The facts that this wallet holds about a payment. Records are never deleted.
  *
  * @param number counts this wallet's payments from 1
- * @param uploadDeadlineMillis the packet must reach the bank by this time
- * @param packet empty once the payment is settled or rejected
+ * @param uploadDeadlineMillis the packet must reach the bank by this time; 0 if there never was one
+ * @param acceptanceStatus the payee's decision; null until this phone has made or verified it
+ * @param packet empty once the payment has a receipt or a rejection
+ * @param onStatement whether the bank's statement lists the payment as settled
  */
 public record PaymentRecord(
     long number,
@@ -21,9 +24,12 @@ public record PaymentRecord(
     SignedPayment signedPayment,
     String payeeName,
     long uploadDeadlineMillis,
-    PaymentState state,
+    @Nullable AcceptanceStatus acceptanceStatus,
     byte[] packet,
-    @Nullable Verdict verdict) {
+    @Nullable Verdict verdict,
+    boolean onStatement,
+    long refundedAmount) {
+
   public Payment getPayment() {
     return signedPayment.payment();
   }
@@ -32,46 +38,129 @@ public record PaymentRecord(
     return getPayment().computeId();
   }
 
-  PaymentRecord withState(PaymentState newState) {
-    return withProgress(newState, packet, verdict);
+  public PaymentState state() {
+    if (onStatement) {
+      return PaymentState.SETTLED;
+    }
+    if (verdict != null) {
+      return PaymentState.fromVerdict(verdict);
+    }
+    if (acceptanceStatus == null) {
+      return PaymentState.UNCONFIRMED;
+    }
+    return isDeclined() ? PaymentState.DECLINED : PaymentState.ACCEPTED;
   }
 
-  PaymentRecord withProgress(
-      PaymentState newState, byte[] newPacket, @Nullable Verdict newVerdict) {
+  /** Returns whether the payee refused the payment, even if it has settled. */
+  public boolean isDeclined() {
+    return acceptanceStatus != null && !acceptanceStatus.isAccepted();
+  }
+
+  /** Returns whether this payee knows the payment from the statement alone. */
+  public boolean isUnscanned() {
+    return direction == Direction.RECEIVED && acceptanceStatus == null;
+  }
+
+  /** Returns what the payee still has to return of a declined payment that settled. */
+  public long getRefundDue() {
+    return isDeclined() && state() == PaymentState.SETTLED
+        ? getPayment().amount() - refundedAmount
+        : 0;
+  }
+
+  /** Returns whether the wallet uploads the packet and offers it to relays. */
+  public boolean awaitsVerdict() {
+    return verdict == null && !isDeclined() && packet.length > 0;
+  }
+
+  PaymentRecord withAcceptanceStatus(AcceptanceStatus status) {
     return new PaymentRecord(
         number,
         direction,
         signedPayment,
         payeeName,
         uploadDeadlineMillis,
-        newState,
+        status,
+        packet,
+        verdict,
+        onStatement,
+        refundedAmount);
+  }
+
+  PaymentRecord withPacket(byte[] newPacket, long deadlineMillis) {
+    return new PaymentRecord(
+        number,
+        direction,
+        signedPayment,
+        payeeName,
+        deadlineMillis,
+        acceptanceStatus,
         newPacket,
-        newVerdict);
+        verdict,
+        onStatement,
+        refundedAmount);
+  }
+
+  PaymentRecord withVerdict(@Nullable Verdict newVerdict) {
+    return withBankFacts(newVerdict, onStatement, refundedAmount);
+  }
+
+  PaymentRecord withStatementEntry() {
+    return withBankFacts(verdict, true, refundedAmount);
+  }
+
+  /** Refund answers and statement pages arrive in any order, so the total never decreases. */
+  PaymentRecord withRefundedTotal(long total) {
+    return withBankFacts(verdict, onStatement, Math.max(refundedAmount, total));
+  }
+
+  PaymentRecord withBankFacts(
+      @Nullable Verdict newVerdict, boolean isOnStatement, long refundedTotal) {
+    return new PaymentRecord(
+        number,
+        direction,
+        signedPayment,
+        payeeName,
+        uploadDeadlineMillis,
+        acceptanceStatus,
+        packet,
+        newVerdict,
+        isOnStatement,
+        refundedTotal);
   }
 
   static PaymentRecord readFrom(ByteReader reader) {
     return new PaymentRecord(
         reader.readInt64(),
-        reader.readBoolean() ? Direction.RECEIVED : Direction.SENT,
+        reader.readCode("direction", Direction.values(), Direction::getCode),
         SignedPayment.readFrom(reader),
         reader.readText(),
         reader.readInt64(),
-        reader.readCode("payment state", PaymentState.values(), PaymentState::getCode),
+        reader.readBoolean()
+            ? reader.readCode("status", AcceptanceStatus.values(), AcceptanceStatus::getCode)
+            : null,
         reader.readSizedBytes(),
-        reader.readBoolean() ? Verdict.readFrom(reader) : null);
+        reader.readBoolean() ? Verdict.readFrom(reader) : null,
+        reader.readBoolean(),
+        reader.readInt64());
   }
 
   byte[] encode() {
     ByteWriter writer =
         new ByteWriter()
             .writeInt64(number)
-            .writeBoolean(direction == Direction.RECEIVED)
+            .writeUint8(direction.getCode())
             .writeBytes(signedPayment.encode())
             .writeText(payeeName)
             .writeInt64(uploadDeadlineMillis)
-            .writeUint8(state.getCode())
-            .writeSizedBytes(packet)
-            .writeBoolean(verdict != null);
-    return (verdict == null ? writer : writer.writeBytes(verdict.encode())).toBytes();
+            .writeBoolean(acceptanceStatus != null);
+    if (acceptanceStatus != null) {
+      writer.writeUint8(acceptanceStatus.getCode());
+    }
+    writer.writeSizedBytes(packet).writeBoolean(verdict != null);
+    if (verdict != null) {
+      writer.writeBytes(verdict.encode());
+    }
+    return writer.writeBoolean(onStatement).writeInt64(refundedAmount).toBytes();
   }
 }

@@ -10,13 +10,13 @@ public enum PaymentState {
   UNCONFIRMED(1),
   /** The payee has verified and stored it. */
   ACCEPTED(2),
-  /** The payee refused it. The payer no longer uploads it, but a copy elsewhere may settle. */
+  /** The payee refused it, and neither side uploads it. If a copy settles, the payee refunds it. */
   DECLINED(3),
-  /** The wallet holds the bank's receipt. */
+  /** The wallet holds the bank's receipt, or has found the payment on its statement. */
   SETTLED(4),
   /** The wallet holds the bank's rejection. */
   REJECTED(5),
-  /** The bank no longer has its record or cannot open its packet. Consult the statement. */
+  /** The bank no longer has its record or cannot open its packet. */
   UNRESOLVED(6);
 
   private final int code;
@@ -25,7 +25,7 @@ public enum PaymentState {
     this.code = code;
   }
 
-  /** Returns whether the wallet uploads the payment's packet and offers it to relays. */
+  /** Returns whether the payment waits for the bank's decision. */
   public boolean isPending() {
     return this == UNCONFIRMED || this == ACCEPTED;
   }

@@ -2,7 +2,7 @@ package org.offpay.wallet;
 
 /** What a reply means for the payee's current sale. An app shows success only for {@link #PAID}. */
 public enum SaleResult {
-  /** The wallet has stored a new payment of the sale's amount. */
+  /** The wallet has stored a new payment for the sale's request. */
   PAID,
   /** The payment failed an offline check, which the acknowledgement's status names. */
   DECLINED,
@@ -11,5 +11,7 @@ public enum SaleResult {
   /** The wallet had already accepted the payment, so it is no new money. */
   REPEATED_REPLY,
   /** The wallet has stored a new payment, but for a request of another amount. */
-  AMOUNT_MISMATCH
+  AMOUNT_MISMATCH,
+  /** The wallet has stored a new payment, but for another request of the same amount. */
+  OTHER_REQUEST
 }

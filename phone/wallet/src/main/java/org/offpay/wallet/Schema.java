@@ -3,7 +3,12 @@ package org.offpay.wallet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.function.Function;
+import org.offpay.api.ApiJson;
 import org.offpay.api.Currency;
+import org.offpay.api.history.Cursor;
+import org.offpay.api.wallet.RefundId;
+import org.offpay.api.wallet.RefundRequest;
+import org.offpay.api.wallet.WalletDevice;
 import org.offpay.protocol.AllowanceId;
 import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.PayeeAddress;
@@ -21,7 +26,7 @@ import org.offpay.protocol.peer.PeerMessage;
 
 /** Everything that a wallet stores. A change to a prefix or an encoding needs a new version. */
 final class Schema {
-  static final long VERSION = 1;
+  static final long VERSION = 2;
 
   static final Cell<Long> FORMAT_VERSION = createLongCell(0);
   static final Cell<PayeeCertificate> CERTIFICATE =
@@ -44,6 +49,15 @@ final class Schema {
       new Cell<>(8, BankWrite::encode, BankWrite::readFrom);
   static final Cell<Long> PAYMENT_COUNT = createLongCell(9);
   static final Cell<Long> LATEST_REQUEST_AMOUNT = createLongCell(10);
+  static final Cell<Long> MAX_PAYMENT_AMOUNT = createLongCell(11);
+  static final Cell<Long> SIGNED_COUNT = createLongCell(12);
+  static final Cell<Cursor> STATEMENT_CURSOR =
+      new Cell<>(13, Schema::encodeJson, reader -> readJson(reader, Cursor.class));
+  static final Cell<UnreportedAnswer> UNREPORTED_ANSWER =
+      new Cell<>(14, UnreportedAnswer::encode, UnreportedAnswer::readFrom);
+  static final Cell<WalletDevice> ADDED_DEVICE =
+      new Cell<>(15, Schema::encodeJson, reader -> readJson(reader, WalletDevice.class));
+  static final Cell<Long> ONLINE_BANK_TIME_MILLIS = createLongCell(31);
 
   static final Table<AllowanceId, AllowanceRecord> ALLOWANCES =
       new Table<>(16, AllowanceId::toBytes, AllowanceRecord::encode, AllowanceRecord::readFrom);
@@ -56,6 +70,18 @@ final class Schema {
           19, reference -> reference.getBytes(UTF_8), PeerMessage::encode, PeerMessage::readFrom);
   static final Table<AllowanceId, ReceivedUsage> RECEIVED_USAGE =
       new Table<>(20, AllowanceId::toBytes, ReceivedUsage::encode, ReceivedUsage::readFrom);
+  static final Table<RequestId, RequestState> REQUEST_STATES =
+      new Table<>(21, RequestId::toBytes, RequestState::encode, RequestState::readFrom);
+  static final Table<Long, RequestId> LATEST_REQUESTS_BY_AMOUNT =
+      new Table<>(22, Schema::encodeLong, RequestId::toBytes, RequestId::readFrom);
+  static final Table<RefundId, RefundRequest> PAID_REFUNDS =
+      new Table<>(
+          23,
+          RefundId::toBytes,
+          Schema::encodeJson,
+          reader -> readJson(reader, RefundRequest.class));
+  static final Table<String, Long> STATEMENT_REFUNDS = createSums(24, key -> key.getBytes(UTF_8));
+  static final Table<PaymentId, Long> STATEMENT_REFUND_TOTALS = createSums(25, PaymentId::toBytes);
 
   // Only PaymentHistory writes the tables below.
   static final Table<PaymentId, PaymentRecord> PAYMENTS =
@@ -70,6 +96,9 @@ final class Schema {
   static final Table<PaymentState, Long> RECEIVED_TOTALS = createSums(37, Schema::encodeState);
   static final Table<WalletId, Long> UNSETTLED_BY_PAYER =
       createSums(38, payer -> encodeLong(payer.value()));
+  static final Table<PaymentId, PaymentId> DUE_REFUNDS = createIndex(39, PaymentId::toBytes);
+  static final Table<Direction, Long> REFUNDED_TOTALS = createSums(40, Schema::encodeDirection);
+  static final Table<Direction, Long> REFUND_DUE_TOTALS = createSums(41, Schema::encodeDirection);
 
   private Schema() {}
 
@@ -103,6 +132,14 @@ final class Schema {
     }
   }
 
+  static <T> T readJson(ByteReader reader, Class<T> type) {
+    return ApiJson.readRequest(reader.readSizedBytes(), type);
+  }
+
+  private static byte[] encodeJson(Object value) {
+    return new ByteWriter().writeSizedBytes(ApiJson.write(value)).toBytes();
+  }
+
   private static Cell<Long> createLongCell(int prefix) {
     return new Cell<>(prefix, Schema::encodeLong, ByteReader::readInt64);
   }
@@ -121,6 +158,10 @@ final class Schema {
 
   private static byte[] encodeLong(long value) {
     return new ByteWriter(Long.BYTES).writeInt64(value).toBytes();
+  }
+
+  private static byte[] encodeDirection(Direction direction) {
+    return new byte[] {(byte) direction.getCode()};
   }
 
   private static byte[] encodeState(PaymentState state) {

@@ -13,6 +13,11 @@ record Table<K, V>(
     Function<K, byte[]> keyEncoder,
     Function<V, byte[]> valueEncoder,
     Function<ByteReader, V> valueParser) {
+  /** Returns a view that reads the rows of an earlier format. */
+  Table<K, V> withParser(Function<ByteReader, V> parser) {
+    return new Table<>(prefix, keyEncoder, valueEncoder, parser);
+  }
+
   Optional<V> find(StoreTransaction rows, K key) {
     return Optional.ofNullable(rows.get(encodeKey(key))).map(this::decodeValue);
   }

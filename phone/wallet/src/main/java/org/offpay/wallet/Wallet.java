@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.offpay.api.Currency;
+import org.offpay.api.wallet.WalletDevice;
 import org.offpay.protocol.PayeeCertificate;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.Protocol;
@@ -72,13 +73,32 @@ public final class Wallet {
 
   /** Creates a new request. To retry a sale, show the same request again. */
   public PaymentRequest requestPayment(long amount) {
-    return runTransaction(rows -> new Payee(device, rows).requestPayment(amount));
+    return runTransaction(rows -> new Requests(device, rows).requestPayment(amount));
   }
 
-  /** Returns the same request for the same {@code orderReference}, also after a restart. */
+  /**
+   * Returns the same request for the same {@code orderReference}, also after a restart, and fails
+   * with {@code ALREADY_PAID} once it is paid. After a cancellation, a decline or a rejection, it
+   * returns a new request.
+   */
   public PaymentRequest requestPayment(long amount, String orderReference) {
     return runTransaction(
-        rows -> new Payee(device, rows).requestOrderPayment(amount, orderReference));
+        rows -> new Requests(device, rows).requestOrderPayment(amount, orderReference));
+  }
+
+  /** Returns the latest request of an order, whether or not it is paid. */
+  public Optional<PaymentRequest> findOrderRequest(String orderReference) {
+    return runTransaction(rows -> new Requests(device, rows).findOrderRequest(orderReference));
+  }
+
+  /** Returns the request of the latest {@link #requestPayment} call, unless paid or cancelled. */
+  public Optional<RequestId> findOpenRequestId() {
+    return runTransaction(rows -> new Requests(device, rows).findOpenRequestId());
+  }
+
+  /** Cancels an unpaid request. Any payment for it is declined, and refunded if it settles. */
+  public void cancelRequest(RequestId requestId) {
+    device.updateStore(rows -> new Requests(device, rows).cancelRequest(requestId));
   }
 
   /** Returns the authentic payee name and amount to show before {@link #payRequest}. */
@@ -88,10 +108,12 @@ public final class Wallet {
 
   /**
    * Verifies and pays a request, at most once. A repeat returns the same reply until the payee has
-   * acknowledged it as accepted, and fails with {@code ALREADY_PAID} after that.
+   * acknowledged it, then fails with {@code ALREADY_PAID} or, if declined, {@code
+   * REQUEST_CONFLICT}.
    */
   public PaymentReply payRequest(PaymentRequest request) {
-    return runTransaction(rows -> new Payer(device, rows).payRequest(request));
+    return new RestoreGuard(device)
+        .runSigningTransaction(rows -> new Payer(device, rows).payRequest(request));
   }
 
   /** Returns the amount of the latest {@link #requestPayment} call, also after a restart. */
@@ -100,8 +122,8 @@ public final class Wallet {
   }
 
   /**
-   * Checks a reply offline and, if the status is {@code ACCEPTED}, stores the payment. The reply
-   * may answer any stored request: {@link Acceptance#evaluateSale} tells whether to show success.
+   * Checks a reply offline, and stores the payment with the decision, which is final. The reply may
+   * answer any stored request: {@link Acceptance#evaluateSale} tells whether to show success.
    */
   public Acceptance acceptPayment(PaymentReply reply) {
     return acceptPayment(reply, List.of());
@@ -174,6 +196,11 @@ public final class Wallet {
 
   public PayeeCertificate getCertificate() {
     return runTransaction(Schema.CERTIFICATE::get);
+  }
+
+  /** Returns this device's name and rights. It is empty for the wallet's primary key. */
+  public Optional<WalletDevice> findAddedDevice() {
+    return runTransaction(Schema.ADDED_DEVICE::find);
   }
 
   public Currency getCurrency() {

@@ -14,6 +14,14 @@ public final class WalletException extends RuntimeException {
     /** A bank key has been revoked or has expired; the wallet must go online. */
     SYNCHRONIZATION_REQUIRED,
     INVALID_REQUEST,
+    /** The amount was entered in a currency that the bank has since replaced. */
+    CURRENCY_MISMATCH,
+    /** No allowance of the bank could pay the amount. */
+    AMOUNT_OVER_LIMIT,
+    /** The bank does not support unloading yet. */
+    CANNOT_UNLOAD,
+    /** An added device cannot load, and refunds only if the bank gave it that right. */
+    NOT_PERMITTED,
     UNKNOWN_REQUEST,
     /** A request id or an order reference was used before, with other terms or a final result. */
     REQUEST_CONFLICT,

@@ -15,8 +15,29 @@ public record WalletSummary(
     Totals sent,
     Totals received,
     long payerLimit) {
-  /** Sums of payment amounts by state. Pending is unconfirmed plus accepted. */
-  public record Totals(long pending, long settled, long rejected) {}
+  /**
+   * Sums of payment amounts by state. Pending is unconfirmed plus accepted.
+   *
+   * @param declined stays in the payer's escrow, and returns with it
+   * @param refunded the part of {@code settled} that has been returned
+   * @param refundDue the part of {@code settled} that the payee declined and has yet to return
+   */
+  public record Totals(
+      long pending, long settled, long rejected, long declined, long refunded, long refundDue) {
+    /** Creates totals without declines or refunds. */
+    public Totals(long pending, long settled, long rejected) {
+      this(pending, settled, rejected, 0, 0, 0);
+    }
+  }
+
+  /** Returns the most that one payment can be now. */
+  public long computeMaxPaymentAmount() {
+    return allowances.stream()
+        .filter(allowance -> allowance.isUsableAt(timeMillis))
+        .mapToLong(AllowanceRecord::getMaxNextAmount)
+        .max()
+        .orElse(0);
+  }
 
   /** Returns the sum that this phone can still pay offline. */
   public long computeSpendableAmount() {

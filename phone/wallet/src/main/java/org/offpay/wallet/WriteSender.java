@@ -3,7 +3,9 @@ package org.offpay.wallet;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.offpay.api.ApiException;
+import org.offpay.api.ApiJson;
 import org.offpay.api.ErrorCode;
 import org.offpay.client.WalletClient;
 import org.offpay.wallet.BankWrite.Operation;
@@ -11,22 +13,41 @@ import org.offpay.wallet.WalletException.Code;
 import org.offpay.wallet.store.StoreTransaction;
 
 /** Sends writes to the bank one at a time, each exactly once across lost answers and crashes. */
-record WriteSender(Device device, WalletClient client) {
+record WriteSender(Device device, WalletClient client, PaymentUploader uploader) {
+
+  /** Returns the answer if {@code request} repeats a write whose caller has not had its answer. */
+  <R> Optional<R> tryRepeat(Object request, Class<R> answerType) throws IOException {
+    // In this order, because a concurrent synchronization turns the first into the second.
+    Optional<BankWrite> unanswered = findUnansweredWrite();
+    if (unanswered.isPresent() && unanswered.get().operation().matchesRequest(request)) {
+      return Optional.of(answerType.cast(sendForCaller(unanswered.get())));
+    }
+    Optional<UnreportedAnswer> unreported =
+        device
+            .store()
+            .runTransaction(this::takeUnreportedAnswer)
+            .filter(answer -> answer.write().operation().matchesRequest(request));
+    return unreported.isPresent()
+        ? Optional.of(ApiJson.readResponse(unreported.get().answerJson(), answerType))
+        : Optional.empty();
+  }
+
   /**
-   * Sends {@code operation}, as a retry if it equals the unanswered write.
+   * Stores and sends the operation that {@code planOperation} returns.
    *
    * @param bankSequence the wallet's latest sequence at the bank. After a reset or a restore the
    *     local one is behind, and its reuse would return an old allowance as if it were new.
    */
-  <R> R sendOperation(Operation<R> operation, long bankSequence) throws IOException {
-    Optional<BankWrite> unanswered = findUnansweredWrite();
-    if (unanswered.isPresent() && unanswered.get().operation().equals(operation)) {
-      return sendStored(operation, unanswered.get().sequence());
-    }
-    resumeUnansweredWrite();
-    return sendStored(
-        operation,
-        device.store().runTransaction(rows -> storeWrite(rows, operation, bankSequence)));
+  <R> R sendNew(
+      Function<StoreTransaction, Operation<R>> planOperation,
+      long bankSequence,
+      Class<R> answerType)
+      throws IOException {
+    BankWrite write =
+        new RestoreGuard(device)
+            .runSigningTransaction(
+                rows -> storeWrite(rows, planOperation.apply(rows), bankSequence));
+    return answerType.cast(sendForCaller(write));
   }
 
   SyncResult.ResumedWrite resumeUnansweredWrite() throws IOException {
@@ -35,60 +56,124 @@ record WriteSender(Device device, WalletClient client) {
       return SyncResult.ResumedWrite.NONE;
     }
     try {
-      sendStored(unanswered.get().operation(), unanswered.get().sequence());
+      sendStored(unanswered.get(), unanswered.get().operation());
       return SyncResult.ResumedWrite.COMPLETED;
     } catch (ApiException e) {
-      if (!isDefiniteRefusal(e)) {
+      if (!isDefiniteRefusal(unanswered.get().operation(), e)) {
         throw e;
       }
       return SyncResult.ResumedWrite.REFUSED;
     }
   }
 
-  private static long storeWrite(StoreTransaction rows, Operation<?> operation, long bankSequence) {
+  /** Returns whether {@code refusal} judges the write, rather than one attempt to send it. */
+  static boolean isDefiniteRefusal(Operation<?> operation, ApiException refusal) {
+    // During an upgrade, a gateway of release 0.4.0 finds a refund id invalid.
+    boolean isUnsupported = operation.hasId() && refusal.hasCode(ErrorCode.INVALID_REQUEST);
+    return !refusal.isRetryable()
+        && !isUnsupported
+        && !refusal.hasCode(ErrorCode.REQUEST_EXPIRED)
+        && !refusal.hasCode(ErrorCode.UNAUTHENTICATED)
+        && !refusal.hasCode(ErrorCode.STALE_KEY_VERSION);
+  }
+
+  /** A key's sequences start again at its enrolment, so the bank would take a repeat for new. */
+  static void discardSequencedWrite(StoreTransaction rows) {
+    if (Schema.UNANSWERED_WRITE
+        .find(rows)
+        .filter(write -> !write.operation().hasId())
+        .isPresent()) {
+      Schema.UNANSWERED_WRITE.delete(rows);
+    }
+  }
+
+  private static BankWrite storeWrite(
+      StoreTransaction rows, Operation<?> operation, long bankSequence) {
     if (Schema.UNANSWERED_WRITE.find(rows).isPresent()) {
       throw new WalletException(
           Code.WRITE_IN_PROGRESS, "another load or refund of this wallet is in progress");
     }
     long sequence = Math.max(bankSequence, Schema.REQUEST_SEQUENCE.find(rows).orElse(0L)) + 1;
+    BankWrite write = new BankWrite(sequence, operation);
     Schema.REQUEST_SEQUENCE.put(rows, sequence);
-    Schema.UNANSWERED_WRITE.put(rows, new BankWrite(sequence, operation));
-    return sequence;
+    Schema.UNANSWERED_WRITE.put(rows, write);
+    return write;
   }
 
-  private <R> R sendStored(Operation<R> operation, long sequence) throws IOException {
+  private Object sendForCaller(BankWrite write) throws IOException {
+    Object answer = sendStored(write, write.operation());
+    device.updateStore(
+        rows ->
+            Schema.UNREPORTED_ANSWER
+                .find(rows)
+                .filter(unreported -> unreported.write().sequence() == write.sequence())
+                .ifPresent(unreported -> Schema.UNREPORTED_ANSWER.delete(rows)));
+    return answer;
+  }
+
+  private <R> R sendStored(BankWrite write, Operation<R> operation) throws IOException {
+    if (operation instanceof BankWrite.IssueAllowance) {
+      uploader.completeUnloads();
+    }
     try {
-      R answer = client.execute(calls -> operation.createCall(calls, sequence));
-      finishWrite(sequence, rows -> operation.storeAnswer(new Account(device, rows), answer));
+      R answer = client.execute(calls -> operation.createCall(calls, write.sequence()));
+      finishWrite(
+          write,
+          rows -> {
+            operation.storeAnswer(device, rows, answer);
+            keepUnreportedAnswer(rows, write, answer);
+          });
       return answer;
     } catch (ApiException e) {
-      if (isDefiniteRefusal(e)) {
-        finishWrite(sequence, rows -> {});
+      if (isDefiniteRefusal(operation, e)) {
+        finishWrite(write, rows -> {});
       }
       throw e;
     }
   }
 
-  private void finishWrite(long sequence, Consumer<StoreTransaction> storeAnswer) {
-    device.updateStore(
-        rows -> {
-          // If another process finished it first, storing the allowance again would reset its
-          // serials.
-          if (Schema.UNANSWERED_WRITE
-              .find(rows)
-              .filter(write -> write.sequence() == sequence)
-              .isPresent()) {
-            Schema.UNANSWERED_WRITE.delete(rows);
-            storeAnswer.accept(rows);
-          }
-        });
+  private void finishWrite(BankWrite write, Consumer<StoreTransaction> storeAnswer) {
+    new RestoreGuard(device)
+        .runSigningTransaction(
+            rows -> {
+              // If another process finished it, storing the allowance again would reset its
+              // serials.
+              boolean isUnanswered = Schema.UNANSWERED_WRITE.find(rows).equals(Optional.of(write));
+              if (isUnanswered) {
+                Schema.UNANSWERED_WRITE.delete(rows);
+                storeAnswer.accept(rows);
+              }
+              return isUnanswered;
+            });
+  }
+
+  /**
+   * A caller's write starts with none kept, so this only stops an automatic refund displacing one.
+   */
+  private void keepUnreportedAnswer(StoreTransaction rows, BankWrite write, Object answer) {
+    if (!findRecentAnswer(rows).isPresent()) {
+      Schema.UNREPORTED_ANSWER.put(
+          rows, new UnreportedAnswer(write, estimateTimeMillis(rows), ApiJson.write(answer)));
+    }
+  }
+
+  private Optional<UnreportedAnswer> takeUnreportedAnswer(StoreTransaction rows) {
+    Optional<UnreportedAnswer> answer = findRecentAnswer(rows);
+    Schema.UNREPORTED_ANSWER.delete(rows);
+    return answer;
+  }
+
+  private Optional<UnreportedAnswer> findRecentAnswer(StoreTransaction rows) {
+    return Schema.UNREPORTED_ANSWER
+        .find(rows)
+        .filter(answer -> answer.isRecentAt(estimateTimeMillis(rows)));
   }
 
   private Optional<BankWrite> findUnansweredWrite() {
     return device.store().runTransaction(Schema.UNANSWERED_WRITE::find);
   }
 
-  private static boolean isDefiniteRefusal(ApiException refusal) {
-    return !refusal.isRetryable() && !refusal.hasCode(ErrorCode.REQUEST_EXPIRED);
+  private long estimateTimeMillis(StoreTransaction rows) {
+    return new BankClock(device.clock(), rows).estimateTimeMillis();
   }
 }

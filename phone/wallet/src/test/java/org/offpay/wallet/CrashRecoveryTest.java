@@ -55,7 +55,11 @@ class CrashRecoveryTest {
         retryAfterCrash(
             () ->
                 payee.wallet.acceptPayment(
-                    payer.wallet.payRequest(payee.wallet.requestPayment(PRICE, order))));
+                    payer.wallet.payRequest(
+                        payee
+                            .wallet
+                            .findOrderRequest(order)
+                            .orElseGet(() -> payee.wallet.requestPayment(PRICE, order)))));
     assertThat(
             retryAfterCrash(() -> payer.wallet.confirmPayment(acceptance.acknowledgement()))
                 .state())

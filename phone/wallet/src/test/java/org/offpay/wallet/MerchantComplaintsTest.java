@@ -23,8 +23,14 @@ class MerchantComplaintsTest extends TwoPhoneFixture {
   void payRequest_eightOrdersInNineteenAttempts_chargesEightTimes() throws IOException {
     List<AcceptanceStatus> statuses = new ArrayList<>();
     for (int attempt = 0; attempt < 19; attempt++) {
+      String order = "order-" + attempt % 8;
+      Wallet restarted = Wallet.open(payee.device);
+      if (attempt >= 8) {
+        TestPhone.assertRefused(
+            WalletException.Code.ALREADY_PAID, () -> restarted.requestPayment(100, order));
+      }
       PaymentRequest request =
-          Wallet.open(payee.device).requestPayment(100, "order-" + attempt % 8);
+          restarted.findOrderRequest(order).orElseGet(() -> restarted.requestPayment(100, order));
       statuses.add(
           payee.wallet.acceptPayment(Wallet.open(payer.device).payRequest(request)).getStatus());
       payer.online.uploadPayments();

@@ -119,7 +119,7 @@ class PayerTest extends TwoPhoneFixture {
   }
 
   @Test
-  void confirmPayment_declinedThenAcceptedOnRetry_uploadsOnlyWhenNotDeclined() {
+  void confirmPayment_declined_isNeitherUploadedNorRepeated() {
     payee.wallet.setPayerLimit(0);
     Acknowledgement decline =
         payee.wallet.acceptPayment(payer.wallet.payRequest(request)).acknowledgement();
@@ -128,10 +128,8 @@ class PayerTest extends TwoPhoneFixture {
     assertThat(payer.wallet.getSummary().computeSpendableAmount()).isEqualTo(CEILING - 1_250);
 
     payee.wallet.setPayerLimit(Wallet.NO_PAYER_LIMIT);
-    PaymentReply repeated = payer.wallet.payRequest(request);
-    assertThat(payer.wallet.listPendingPayments()).hasSize(1);
-    payer.wallet.confirmPayment(payee.wallet.acceptPayment(repeated).acknowledgement());
-    assertThat(payer.wallet.confirmPayment(decline).state()).isEqualTo(PaymentState.ACCEPTED);
+    assertRefused(Code.REQUEST_CONFLICT, () -> payer.wallet.payRequest(request));
+    assertThat(payer.wallet.listPendingPayments()).isEmpty();
   }
 
   @Test

@@ -21,8 +21,8 @@ class SaleResultTest extends TwoPhoneFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"2000, AMOUNT_MISMATCH", "99, AMOUNT_MISMATCH", "100, PAID"})
-  void evaluateSale_replyToEarlierRequest_comparesAmounts(long saleAmount, SaleResult expected) {
+  @CsvSource({"2000, AMOUNT_MISMATCH", "99, AMOUNT_MISMATCH", "100, OTHER_REQUEST"})
+  void evaluateSale_replyToEarlierRequest_isNeverPaid(long saleAmount, SaleResult expected) {
     PaymentReply earlierReply = createReply(100);
     payee.wallet.requestPayment(saleAmount);
 

@@ -10,12 +10,12 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.function.Supplier;
+import okhttp3.HttpUrl;
 import org.offpay.api.ApiException;
 import org.offpay.api.ApiJson;
 import org.offpay.api.Currency;
@@ -29,6 +29,7 @@ import org.offpay.api.wallet.BankInfo;
 import org.offpay.api.wallet.EnrolmentRequest;
 import org.offpay.api.wallet.IssuedAllowance;
 import org.offpay.api.wallet.PayeeIdentity;
+import org.offpay.api.wallet.RefundId;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.api.wallet.RefundResult;
 import org.offpay.client.ApiClient;
@@ -38,7 +39,6 @@ import org.offpay.protocol.AllowanceId;
 import org.offpay.protocol.BankId;
 import org.offpay.protocol.BankSigner;
 import org.offpay.protocol.Outcome;
-import org.offpay.protocol.Payment;
 import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.WalletId;
@@ -74,6 +74,8 @@ final class TestBank implements AutoCloseable {
   volatile long timeMillis = START_MILLIS;
   volatile BankKeys keys = BankKeys.fromRootKey(root.key().getPublicKey());
   volatile BankSigner signer;
+  volatile Currency currency = CURRENCY;
+  final TestLedger ledger = new TestLedger(() -> timeMillis);
 
   /** Whether POST requests take effect and then get no answer. */
   volatile boolean dropsAnswers;
@@ -81,10 +83,9 @@ final class TestBank implements AutoCloseable {
   private final HttpServer server;
   private final Map<Integer, SecretBytes> sealingKeys = new HashMap<>();
   private final Map<WalletId, String> names = new HashMap<>();
-  private final Map<WalletId, Long> balances = new HashMap<>();
   private final Map<WalletId, LatestWrite> latestWrites = new HashMap<>();
-  private final Map<AllowanceId, Allowance> allowances = new LinkedHashMap<>();
-  private final Map<Long, Payment> settledBySerial = new HashMap<>();
+  private final Map<RefundId, RefundResult> refundsById = new HashMap<>();
+  private AllowanceLimits limits = AllowanceLimits.UNRESTRICTED;
 
   private record LatestWrite(long sequence, byte[] body, Object answer) {}
 
@@ -127,37 +128,55 @@ final class TestBank implements AutoCloseable {
             List.of());
   }
 
+  synchronized void revokeKey(KeyPurpose purpose) {
+    keys = keys.addKeys(CRYPTO, List.of(), List.of(root.revokeKey(purpose, signer.keyId())));
+  }
+
   synchronized void revokeSigningKey() {
-    keys =
-        keys.addKeys(
-            CRYPTO, List.of(), List.of(root.revokeKey(KeyPurpose.SIGNING, signer.keyId())));
+    revokeKey(KeyPurpose.SIGNING);
     rotateKeys();
   }
 
-  synchronized long getBalanceChange(WalletId wallet) {
-    return balances.get(wallet) - INITIAL_BALANCE;
+  synchronized void advanceTime(long durationMillis) {
+    timeMillis += durationMillis;
+  }
+
+  /** Publishes the limit that every allowance has. */
+  synchronized void limitPayments() {
+    limits =
+        new AllowanceLimits(
+            limits.maxCeiling(),
+            MAX_PAYMENT_AMOUNT,
+            limits.serialCount(),
+            limits.lifetimeMillis(),
+            limits.graceMillis());
+  }
+
+  synchronized BankInfo getInfo() {
+    return new BankInfo(bankId, keys.encode(), currency, limits, true, null);
+  }
+
+  synchronized void resetSequence(WalletId wallet) {
+    latestWrites.remove(wallet);
+  }
+
+  long getBalanceChange(WalletId wallet) {
+    return ledger.getBalanceChange(wallet);
   }
 
   synchronized Verdict decidePacket(byte[] packet) {
     PacketCheck check =
         new PacketVerifier(CRYPTO, bankId, sealingKeys, Map.of(1, addressKey)).verifyPacket(packet);
-    Payment payment =
-        SignedPayment.decode(((PacketCheck.Verified) check).signedPayment()).payment();
-    if (settledBySerial.putIfAbsent(payment.serial(), payment) == null) {
-      balances.merge(payment.payee().wallet(), payment.amount(), Long::sum);
-    }
-    boolean isSettled = settledBySerial.get(payment.serial()).equals(payment);
+    SignedPayment signed = SignedPayment.decode(((PacketCheck.Verified) check).signedPayment());
+    Outcome outcome = ledger.decidePayment(signed);
     return signer.signVerdict(
-        payment.computeId(),
-        isSettled ? Outcome.SETTLED : Outcome.SERIAL_CONFLICT,
-        isSettled ? timeMillis : 0);
+        signed.payment().computeId(), outcome, outcome == Outcome.SERIAL_CONFLICT ? 0 : timeMillis);
   }
 
   /** The enrolment code is the display name, and equal names are one wallet. */
   synchronized PayeeIdentity enrolWallet(String name, WalletKey key) {
     WalletId wallet = WalletId.of(0, Integer.toUnsignedLong(name.hashCode()));
     names.put(wallet, name);
-    balances.putIfAbsent(wallet, INITIAL_BALANCE);
     return new PayeeIdentity(
         wallet, name, signer.signPayeeCertificate(addressKey.issueAddress(wallet), key, name));
   }
@@ -178,6 +197,7 @@ final class TestBank implements AutoCloseable {
                 exchange.getRequestMethod()
                     + " "
                     + Path.of(exchange.getRequestURI().getPath()).getFileName(),
+                HttpUrl.get("http://localhost" + exchange.getRequestURI()),
                 exchange.getRequestHeaders().getFirst("Authorization"),
                 exchange.getRequestBody().readAllBytes());
       } catch (ApiException e) {
@@ -193,10 +213,10 @@ final class TestBank implements AutoCloseable {
     }
   }
 
-  private synchronized Object answerCall(String call, String authorization, byte[] body) {
+  private synchronized Object answerCall(
+      String call, HttpUrl url, String authorization, byte[] body) {
     return switch (call) {
-      case "GET keys" ->
-          new BankInfo(bankId, keys.encode(), CURRENCY, AllowanceLimits.UNRESTRICTED);
+      case "GET keys" -> getInfo();
       case "POST packets" ->
           UploadCodec.encodeResponse(
               UploadCodec.decodeRequest(body).stream()
@@ -206,25 +226,32 @@ final class TestBank implements AutoCloseable {
         EnrolmentRequest request = ApiJson.readRequest(body, EnrolmentRequest.class);
         yield enrolWallet(request.code(), request.publicKey());
       }
-      default -> answerSignedCall(call, WalletAuthorization.parseHeader(authorization), body);
+      default -> answerSignedCall(call, url, WalletAuthorization.parseHeader(authorization), body);
     };
   }
 
-  private Object answerSignedCall(String call, WalletAuthorization caller, byte[] body) {
+  private Object answerSignedCall(
+      String call, HttpUrl url, WalletAuthorization caller, byte[] body) {
     WalletId wallet = caller.wallet();
     return switch (call) {
       case "GET balance" ->
           new Balance(
               wallet,
-              balances.get(wallet),
-              0,
+              INITIAL_BALANCE + getBalanceChange(wallet),
+              ledger.getEscrow(wallet),
               false,
               getLatestWrite(wallet).sequence(),
-              timeMillis);
+              timeMillis,
+              true);
+      case "GET statement" ->
+          ledger.readStatement(
+              wallet,
+              Long.parseLong(Objects.requireNonNullElse(url.queryParameter("cursor"), "0")),
+              Integer.parseInt(url.queryParameter("limit")));
       case "GET payee-certificate" -> enrolWallet(names.get(wallet), caller.key());
       case "GET allowances" ->
           new AllowancePage(
-              allowances.values().stream()
+              ledger.listAllowances().stream()
                   .filter(allowance -> allowance.wallet().equals(wallet))
                   .map(this::computeUsage)
                   .toList(),
@@ -234,11 +261,12 @@ final class TestBank implements AutoCloseable {
               caller,
               body,
               () -> issueAllowance(caller, ApiJson.readRequest(body, AllowanceRequest.class)));
-      case "POST refunds" ->
-          applyOnce(
-              caller,
-              body,
-              () -> refundPayment(wallet, ApiJson.readRequest(body, RefundRequest.class)));
+      case "POST refunds" -> {
+        RefundRequest request = ApiJson.readRequest(body, RefundRequest.class);
+        yield refundsById.computeIfAbsent(
+            Objects.requireNonNull(request.refundId()),
+            id -> ledger.refundPayment(wallet, request));
+      }
       default -> throw new ApiException(ErrorCode.NOT_FOUND, call);
     };
   }
@@ -260,10 +288,6 @@ final class TestBank implements AutoCloseable {
   }
 
   private IssuedAllowance issueAllowance(WalletAuthorization caller, AllowanceRequest request) {
-    if (request.ceiling() > balances.get(caller.wallet())) {
-      throw new ApiException(ErrorCode.INSUFFICIENT_FUNDS, "ceiling " + request.ceiling());
-    }
-    balances.merge(caller.wallet(), -request.ceiling(), Long::sum);
     long expiresAtMillis =
         timeMillis + Objects.requireNonNullElse(request.lifetimeMillis(), DAY_MILLIS);
     Allowance allowance =
@@ -273,26 +297,16 @@ final class TestBank implements AutoCloseable {
             caller.key(),
             request.ceiling(),
             MAX_PAYMENT_AMOUNT,
-            (allowances.size() + 1L) * Allowance.MAX_SERIAL_COUNT,
+            (ledger.listAllowances().size() + 1L) * Allowance.MAX_SERIAL_COUNT,
             Objects.requireNonNullElse(request.serialCount(), 200),
             expiresAtMillis,
             expiresAtMillis + Objects.requireNonNullElse(request.graceMillis(), 7 * DAY_MILLIS));
-    allowances.put(allowance.id(), allowance);
+    ledger.addAllowance(allowance);
     return IssuedAllowance.of(signer.signAllowance(allowance));
   }
 
-  private RefundResult refundPayment(WalletId payee, RefundRequest request) {
-    balances.merge(payee, -request.amount(), Long::sum);
-    balances.merge(request.payer(), request.amount(), Long::sum);
-    return new RefundResult(request.paymentId(), request.amount(), request.amount(), timeMillis);
-  }
-
   private AllowanceUsage computeUsage(Allowance allowance) {
-    long[] amounts =
-        settledBySerial.values().stream()
-            .filter(payment -> payment.allowanceId().equals(allowance.id()))
-            .mapToLong(Payment::amount)
-            .toArray();
+    long[] amounts = ledger.listSettledAmounts(allowance.id());
     return new AllowanceUsage(
         IssuedAllowance.of(signer.signAllowance(allowance)),
         Arrays.stream(amounts).sum(),

@@ -10,6 +10,7 @@ import java.time.Clock;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
+import java.util.OptionalLong;
 import java.util.Random;
 import org.assertj.core.api.AbstractThrowableAssert;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -19,7 +20,10 @@ import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.crypto.Sha256;
 import org.offpay.protocol.crypto.SigningKey;
+import org.offpay.protocol.peer.PaymentReply;
+import org.offpay.protocol.peer.PaymentRequest;
 import org.offpay.wallet.store.MemoryWalletStore;
+import org.offpay.wallet.store.SigningCounter;
 import org.offpay.wallet.store.WalletStore;
 
 /** An enrolled phone whose clock follows the bank's, plus an adjustable error. */
@@ -39,6 +43,10 @@ final class TestPhone {
   }
 
   TestPhone(TestBank bank, String name, WalletStore store, SigningKey key) {
+    this(bank, name, store, key, SigningCounter.NONE);
+  }
+
+  TestPhone(TestBank bank, String name, WalletStore store, SigningKey key, SigningCounter counter) {
     InstantSource time = () -> Instant.ofEpochMilli(bank.timeMillis + clockErrorMillis);
     device =
         new Device(
@@ -46,14 +54,23 @@ final class TestPhone {
             key,
             TestBank.CRYPTO,
             time.withZone(ZoneOffset.UTC),
-            new Random(bank.random.nextLong()));
+            new Random(bank.random.nextLong()),
+            counter);
     wallet =
         Wallet.create(
             device,
             bank.keys,
-            TestBank.CURRENCY,
+            bank.currency,
             bank.enrolWallet(name, WalletKey.of(key)).certificate());
     online = new OnlineWallet(wallet, bank.client);
+  }
+
+  /** Returns a phone that can unload, and that knows the bank's limits. */
+  static TestPhone createWithCounter(TestBank bank, String name, WalletStore store) {
+    TestPhone phone = new TestPhone(bank, name, store, deriveKey(name), new MemoryCounter());
+    phone.device.updateStore(
+        rows -> new Account(phone.device, rows).storeBankTerms(bank.getInfo()));
+    return phone;
   }
 
   static SigningKey deriveKey(String name) {
@@ -99,7 +116,43 @@ final class TestPhone {
                         new Account(device, rows).storeIssuedAllowance(record.signedAllowance())));
   }
 
+  /** Enrols this phone's store again with a new key. */
+  TestPhone replaceKey(TestBank bank) {
+    String name = wallet.getCertificate().displayName();
+    bank.resetSequence(wallet.getId());
+    return new TestPhone(
+        bank, name, device.store(), deriveKey("new " + name), device.signingCounter());
+  }
+
+  /** Encrypts the proof in a reply to this phone to {@code target}, as the payer could. */
+  PaymentReply redirectReply(PaymentReply reply, PaymentRequest target) {
+    SecretBytes replyKey =
+        device
+            .store()
+            .runTransaction(rows -> Schema.ISSUED_REQUESTS.get(rows, reply.getRequestId()))
+            .replyKey();
+    return PaymentReply.encryptProof(
+        TestBank.CRYPTO,
+        target.terms(),
+        reply.decryptProof(target.terms().bankId(), TestBank.CRYPTO.importX25519Key(replyKey)),
+        SecretBytes.generate(device.random()));
+  }
+
   PaymentRecord getLatestPayment() {
     return wallet.listPayments(Long.MAX_VALUE, 1).get(0);
+  }
+
+  private static final class MemoryCounter implements SigningCounter {
+    private OptionalLong count = OptionalLong.empty();
+
+    @Override
+    public OptionalLong readCount() {
+      return count;
+    }
+
+    @Override
+    public void writeCount(long newCount) {
+      count = OptionalLong.of(newCount);
+    }
   }
 }

@@ -81,7 +81,7 @@ record WalletAudit(
           isReceived ? Counter.SELLER_RECEIPT_CHECKSUM : Counter.PAYER_RECEIPT_CHECKSUM,
           Metrics.hashVerdict(requireNonNull(record.verdict())));
     }
-    if (isReceived) {
+    if (isReceived && !record.isDeclined()) {
       metrics.incrementCounter(Counter.SELLER_RECORDS);
       metrics.addToCounter(
           Counter.REJECTED_PAYMENTS, record.state() == PaymentState.REJECTED ? 1 : 0);

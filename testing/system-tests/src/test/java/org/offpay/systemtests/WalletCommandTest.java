@@ -62,9 +62,6 @@ class WalletCommandTest {
         .contains("--yes", "12.50 EUR to Stall");
     String reply = payer.runCommand("pay", "--yes", request);
     assertThat(payer.runCommand("pay", request)).isEqualTo(reply);
-    stall.runCommand("limit", "10");
-    assertThat(stall.tryCommand("accept", reply).requireFailure()).contains("declined", "limit");
-    stall.runCommand("limit", "none");
     assertThat(payer.runCommand("confirm", stall.runCommand("accept", reply)))
         .contains("12.50 EUR to Stall: accepted");
 

@@ -30,7 +30,8 @@ public enum AcceptanceStatus {
     return description;
   }
 
-  int getCode() {
+  /** Returns the byte that represents this status in wire and stored formats. */
+  public int getCode() {
     return code;
   }
 }

@@ -90,7 +90,7 @@ final class AcceptCommand extends WalletSubcommand {
               .formatted(
                   payment, ApiJson.formatEnum(requireNonNull(acceptance.verdict()).outcome()));
       case REPEATED_REPLY -> "no new payment: " + payment + " was already counted; see 'list'";
-      case AMOUNT_MISMATCH ->
+      case AMOUNT_MISMATCH, OTHER_REQUEST ->
           "the sale of %s is not paid by this reply: it pays another request, %s, which is stored"
               .formatted(currency.formatAmount(saleAmount), payment);
     };

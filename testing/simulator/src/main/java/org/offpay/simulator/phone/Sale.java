@@ -47,8 +47,13 @@ final class Sale {
   }
 
   Turn requestPayment() {
+    String order = Long.toString(encounter.id());
+    // The payer needs the same request to repeat his reply, even if it is already decided.
     return runStep(
-            wallet -> wallet.requestPayment(encounter.amount(), Long.toString(encounter.id())))
+            wallet ->
+                wallet
+                    .findOrderRequest(order)
+                    .orElseGet(() -> wallet.requestPayment(encounter.amount(), order)))
         .map(request -> Turn.ofMessage(Kind.REQUEST, request))
         .orElseGet(this::requestPayment);
   }

@@ -1,0 +1,53 @@
+package org.offpay.wallet;
+
+import static java.util.stream.Collectors.toList;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.offpay.client.ApiClient;
+import org.offpay.client.BatchSizer;
+import org.offpay.client.PublicCalls;
+import org.offpay.protocol.upload.UploadResult;
+
+/** Uploads a wallet's own packets and stores their verdicts. */
+final class PaymentUploader {
+  private final Wallet wallet;
+  private final ApiClient gateways;
+  private final BatchSizer batches = new BatchSizer();
+
+  PaymentUploader(Wallet wallet, ApiClient gateways) {
+    this.wallet = wallet;
+    this.gateways = gateways;
+  }
+
+  /** Uploads each of {@code records} once, and returns those that got a verdict. */
+  List<PaymentRecord> uploadPayments(List<PaymentRecord> records) throws IOException {
+    List<PaymentRecord> decided = new ArrayList<>();
+    batches.sendAll(
+        records.stream().map(PaymentRecord::packet).collect(toList()),
+        packets -> {
+          List<UploadResult> results = gateways.execute(PublicCalls.uploadPackets(packets));
+          decided.addAll(wallet.applyVerdicts(UploadResult.decodeVerdicts(results)));
+        });
+    return decided;
+  }
+
+  /**
+   * Uploads the unloads that await a verdict.
+   *
+   * @throws IOException if one is still undecided
+   */
+  void completeUnloads() throws IOException {
+    uploadPayments(listPendingUnloads());
+    if (!listPendingUnloads().isEmpty()) {
+      throw new IOException("the bank has not yet returned the unloaded money; synchronize later");
+    }
+  }
+
+  List<PaymentRecord> listPendingUnloads() {
+    return wallet.listPendingPayments().stream()
+        .filter(record -> record.direction() == Direction.UNLOADED)
+        .collect(toList());
+  }
+}

@@ -1,0 +1,60 @@
+package org.offpay.wallet;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.offpay.api.history.EventType;
+import org.offpay.api.history.StatementEntry;
+import org.offpay.api.history.StatementPage;
+import org.offpay.protocol.PaymentId;
+import org.offpay.protocol.SignedPayment;
+import org.offpay.wallet.store.StoreTransaction;
+
+/** Brings the payment records into line with the bank's statement. A page may be applied twice. */
+record StatementReconciler(Device device, StoreTransaction rows) {
+
+  /** Stores the page with its cursor, and returns the payments that are new or changed state. */
+  List<PaymentRecord> applyPage(StatementPage page) {
+    List<PaymentRecord> changed = new ArrayList<>();
+    for (StatementEntry entry : page.entries()) {
+      if (entry.type() == EventType.PAYMENT) {
+        applyPayment(requireNonNull(entry.signedPayment(), "signed_payment"))
+            .ifPresent(changed::add);
+      } else if (entry.type() == EventType.REFUND) {
+        applyRefund(entry).ifPresent(changed::add);
+      }
+    }
+    Schema.STATEMENT_CURSOR.put(rows, page.nextCursor());
+    return changed;
+  }
+
+  private Optional<PaymentRecord> applyPayment(SignedPayment payment) {
+    PaymentHistory history = new PaymentHistory(rows);
+    Optional<PaymentRecord> stored = history.findBySubject(payment.payment().computeId());
+    if (!stored.isPresent()) {
+      return new Payee(device, rows).storeStatementPayment(payment);
+    }
+    PaymentRecord updated = history.putPayment(stored.get().withStatementEntry());
+    return updated.state() == stored.get().state() ? Optional.empty() : Optional.of(updated);
+  }
+
+  private Optional<PaymentRecord> applyRefund(StatementEntry entry) {
+    PaymentHistory history = new PaymentHistory(rows);
+    PaymentId paymentId = PaymentId.parse(entry.reference());
+    Optional<PaymentRecord> stored = history.findBySubject(paymentId);
+    // Refunds without an id were sent one after another, so their times differ.
+    String refundKey =
+        paymentId + " " + (entry.refundId() == null ? entry.timeMillis() : entry.refundId());
+    if (!stored.isPresent() || Schema.STATEMENT_REFUNDS.find(rows, refundKey).isPresent()) {
+      return Optional.empty();
+    }
+    long total = Schema.STATEMENT_REFUND_TOTALS.find(rows, paymentId).orElse(0L) + entry.amount();
+    Schema.STATEMENT_REFUNDS.put(rows, refundKey, entry.amount());
+    Schema.STATEMENT_REFUND_TOTALS.put(rows, paymentId, total);
+    return stored
+        .filter(record -> total > record.refundedAmount())
+        .map(record -> history.putPayment(record.withRefundedTotal(total)));
+  }
+}

@@ -1,0 +1,158 @@
+package org.offpay.wallet;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.offpay.api.ApiException;
+import org.offpay.api.ErrorCode;
+import org.offpay.api.history.Cursor;
+import org.offpay.api.history.EventType;
+import org.offpay.api.history.LedgerEvent;
+import org.offpay.api.history.StatementEntry;
+import org.offpay.api.history.StatementPage;
+import org.offpay.api.wallet.RefundRequest;
+import org.offpay.api.wallet.RefundResult;
+import org.offpay.protocol.Allowance;
+import org.offpay.protocol.AllowanceId;
+import org.offpay.protocol.Outcome;
+import org.offpay.protocol.Payment;
+import org.offpay.protocol.PaymentId;
+import org.offpay.protocol.SignedPayment;
+import org.offpay.protocol.WalletId;
+
+/** The money of {@link TestBank}: a list of events, from which every figure is computed. */
+final class TestLedger {
+  private final LongSupplier clock;
+  private final List<LedgerEvent> events = new ArrayList<>();
+  private final Map<AllowanceId, Allowance> allowances = new LinkedHashMap<>();
+  private final Map<Long, Payment> decidedBySerial = new HashMap<>();
+  private final Map<PaymentId, Payment> settledPayments = new HashMap<>();
+
+  TestLedger(LongSupplier clock) {
+    this.clock = clock;
+  }
+
+  synchronized long getBalanceChange(WalletId wallet) {
+    return events.stream().mapToLong(event -> event.computeBalanceChange(wallet)).sum();
+  }
+
+  synchronized long getEscrow(WalletId wallet) {
+    return events.stream().mapToLong(event -> event.computeEscrowChange(wallet)).sum();
+  }
+
+  synchronized long sumEvents(EventType type, Predicate<LedgerEvent> filter) {
+    return events.stream()
+        .filter(event -> event.type() == type)
+        .filter(filter)
+        .mapToLong(LedgerEvent::amount)
+        .sum();
+  }
+
+  long sumEvents(EventType type, PaymentId paymentId) {
+    return sumEvents(type, event -> event.reference().equals(paymentId.toString()));
+  }
+
+  synchronized List<Allowance> listAllowances() {
+    return List.copyOf(allowances.values());
+  }
+
+  synchronized long[] listSettledAmounts(AllowanceId allowanceId) {
+    return settledPayments.values().stream()
+        .filter(payment -> payment.allowanceId().equals(allowanceId))
+        .mapToLong(Payment::amount)
+        .toArray();
+  }
+
+  synchronized void addAllowance(Allowance allowance) {
+    requireFunds(allowance.wallet(), allowance.ceiling());
+    allowances.put(allowance.id(), allowance);
+    addEvent(
+        EventType.ALLOWANCE, allowance.wallet(), allowance.ceiling(), null, allowance.id(), null);
+  }
+
+  synchronized Outcome decidePayment(SignedPayment signed) {
+    Payment payment = signed.payment();
+    PaymentId id = payment.computeId();
+    Allowance allowance = allowances.get(payment.allowanceId());
+    if (decidedBySerial.putIfAbsent(payment.serial(), payment) == null
+        && Arrays.stream(listSettledAmounts(allowance.id())).sum() + payment.amount()
+            <= allowance.ceiling()) {
+      settledPayments.put(id, payment);
+      addEvent(
+          EventType.PAYMENT,
+          payment.payer(),
+          payment.amount(),
+          payment.payee().wallet(),
+          id,
+          signed);
+    }
+    if (!decidedBySerial.get(payment.serial()).equals(payment)) {
+      return Outcome.SERIAL_CONFLICT;
+    }
+    return settledPayments.containsKey(id) ? Outcome.SETTLED : Outcome.OVERSPEND;
+  }
+
+  synchronized RefundResult refundPayment(WalletId payee, RefundRequest request) {
+    PaymentId id = request.paymentId();
+    Payment payment = settledPayments.get(id);
+    if (payment == null || !payment.payee().wallet().equals(payee)) {
+      throw new ApiException(ErrorCode.PAYMENT_NOT_ELIGIBLE, id.toString());
+    }
+    long total = sumEvents(EventType.REFUND, id) + request.amount();
+    if (total > payment.amount()) {
+      throw new ApiException(ErrorCode.LIMIT_EXCEEDED, "total " + total);
+    }
+    requireFunds(payee, request.amount());
+    addEvent(EventType.REFUND, payee, request.amount(), payment.payer(), id, null);
+    return new RefundResult(id, request.amount(), total, clock.getAsLong());
+  }
+
+  synchronized StatementPage readStatement(WalletId wallet, long firstPosition, int limit) {
+    List<LedgerEvent> page =
+        events.stream()
+            .skip(firstPosition)
+            .filter(event -> wallet.equals(event.wallet()) || wallet.equals(event.recipient()))
+            .limit(limit)
+            .toList();
+    boolean hasMore = page.size() == limit;
+    return new StatementPage(
+        page.stream().map(event -> StatementEntry.of(wallet, event)).toList(),
+        new Cursor(List.of(hasMore ? page.get(limit - 1).position() + 1 : events.size())),
+        hasMore,
+        false);
+  }
+
+  private void requireFunds(WalletId wallet, long amount) {
+    if (amount > TestBank.INITIAL_BALANCE + getBalanceChange(wallet)) {
+      throw new ApiException(ErrorCode.INSUFFICIENT_FUNDS, "amount " + amount);
+    }
+  }
+
+  private void addEvent(
+      EventType type,
+      WalletId wallet,
+      long amount,
+      WalletId recipient,
+      Object reference,
+      SignedPayment payment) {
+    int position = events.size();
+    events.add(
+        new LedgerEvent(
+            0,
+            position,
+            clock.getAsLong() + position,
+            type,
+            wallet,
+            amount,
+            recipient,
+            reference.toString(),
+            payment,
+            null,
+            null));
+  }
+}

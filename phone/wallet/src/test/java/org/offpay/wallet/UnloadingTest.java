@@ -1,0 +1,90 @@
+package org.offpay.wallet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.offpay.api.wallet.AllowanceRequest;
+import org.offpay.protocol.crypto.SigningKey;
+import org.offpay.protocol.peer.AcceptanceStatus;
+import org.offpay.wallet.store.FileSigningCounter;
+import org.offpay.wallet.store.MemoryWalletStore;
+import org.offpay.wallet.store.SigningCounter;
+import org.offpay.wallet.store.SqliteWalletStore;
+
+class UnloadingTest {
+  @AutoClose private final TestBank bank = new TestBank();
+  private final TestPhone payer =
+      TestPhone.createWithCounter(bank, "Payer", new MemoryWalletStore());
+  private final TestPhone payee = new TestPhone(bank, "Payee");
+
+  @Test
+  void unloadAllowances_storeRestoredFromBackup_leavesTheEscrowToItsPayees(@TempDir Path directory)
+      throws IOException {
+    Path file = directory.resolve("wallet.db");
+    SigningCounter counter = new FileSigningCounter(directory.resolve("counter"));
+    SigningKey key = TestPhone.deriveKey("Visitor");
+    try (SqliteWalletStore store = new SqliteWalletStore(file)) {
+      new TestPhone(bank, "Visitor", store, key, counter).loadAmount(1_000);
+    }
+    Path backup = Files.copy(file, directory.resolve("backup.db"));
+    try (SqliteWalletStore store = new SqliteWalletStore(file)) {
+      new TestPhone(bank, "Visitor", store, key, counter).payAmount(payee, 300);
+    }
+
+    for (SigningCounter available :
+        List.of(counter, new FileSigningCounter(directory.resolve("new-phone")))) {
+      try (SqliteWalletStore store =
+          new SqliteWalletStore(Files.copy(backup, file, StandardCopyOption.REPLACE_EXISTING))) {
+        OnlineWallet restored = new TestPhone(bank, "Visitor", store, key, available).online;
+        assertThat(restored.unloadAllowances()).isEmpty();
+        assertThat(restored.unloadAllowances()).as("once the counter matches again").isEmpty();
+      }
+    }
+    payee.online.synchronize();
+    assertThat(bank.getBalanceChange(payee.wallet.getId())).isEqualTo(300);
+  }
+
+  @Test
+  void unloadAllowances_allPaymentsMadeAndExpired_usesTheReservedSerial() throws IOException {
+    payer.online.loadAllowance(new AllowanceRequest(1_000, 2, null, null, null));
+    payer.payAmount(payee, 100);
+    payer.payAmount(payee, 100);
+    TestPhone.assertRefused(
+        WalletException.Code.NO_USABLE_ALLOWANCE, () -> payer.payAmount(payee, 100));
+    bank.advanceTime(2 * TestBank.DAY_MILLIS);
+
+    assertThat(payer.online.unloadAllowances())
+        .singleElement()
+        .returns(PaymentState.SETTLED, PaymentRecord::state);
+    assertThat(bank.getBalanceChange(payer.wallet.getId())).isEqualTo(-200);
+  }
+
+  @Test
+  void loadAllowance_mergeGetsNoAnswer_leavesTheOldAllowanceSpendable() throws IOException {
+    payer.loadAmount(200);
+    bank.dropsAnswers = true;
+    assertThatThrownBy(() -> payer.loadAmount(300)).isInstanceOf(IOException.class);
+
+    assertThat(payer.payAmount(payee, 150).getStatus()).isEqualTo(AcceptanceStatus.ACCEPTED);
+    bank.dropsAnswers = false;
+    payer.online.synchronize();
+    assertThat(payer.wallet.getSummary().computeSpendableAmount()).isEqualTo(500);
+    assertThat(bank.getBalanceChange(payer.wallet.getId())).isEqualTo(-650);
+  }
+
+  @Test
+  void loadAllowance_restOfTheBalance_unloadsFirstAndMerges() throws IOException {
+    payer.loadAmount(200);
+
+    assertThat(payer.loadAmount(TestBank.INITIAL_BALANCE - 200).ceiling())
+        .isEqualTo(TestBank.INITIAL_BALANCE);
+  }
+}
