@@ -74,6 +74,12 @@ public record Parameter<T>(
       ofInteger("first_serial", 0, Validation.MAX_AMOUNT, "The allowance's first serial.");
   public static final Parameter<Long> FROM_SERIAL =
       ofInteger("from_serial", 0, Validation.MAX_AMOUNT, "The previous page's next_serial.");
+  public static final Parameter<Long> KNOWN_CHECKSUM =
+      ofInteger(
+          "known_checksum",
+          0,
+          Validation.MAX_AMOUNT,
+          "The checksum of the list that the phone has.");
   public static final Parameter<Long> EPOCH =
       ofInteger("epoch", 1, Long.MAX_VALUE, "The snapshot's epoch.");
   public static final Parameter<Long> LIMIT =

@@ -6,6 +6,7 @@ import org.offpay.api.wallet.AllowancePage;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.Balance;
 import org.offpay.api.wallet.BankInfo;
+import org.offpay.api.wallet.DenyListUpdate;
 import org.offpay.api.wallet.EnrolmentRequest;
 import org.offpay.api.wallet.IssuedAllowance;
 import org.offpay.api.wallet.PayeeIdentity;
@@ -32,6 +33,15 @@ public final class PublicEndpoints {
           "/v1/keys",
           BankInfo.class,
           "Read the certified keys, the currency and the allowance limits");
+  public static final Endpoint<Void, DenyListUpdate> GET_DENY_LIST =
+      TABLE.addRead(
+          "getDenyList",
+          Access.PUBLIC,
+          "/v1/deny-list",
+          DenyListUpdate.class,
+          "Read the signed list of allowances that payees should decline",
+          Parameter.KNOWN_CHECKSUM);
+
   public static final Endpoint<EnrolmentRequest, PayeeIdentity> ENROL =
       TABLE.addWrite(
           "enrol",

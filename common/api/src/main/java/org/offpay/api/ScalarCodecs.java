@@ -21,6 +21,7 @@ import org.offpay.api.history.Cursor;
 import org.offpay.api.wallet.RefundId;
 import org.offpay.protocol.AllowanceId;
 import org.offpay.protocol.BankId;
+import org.offpay.protocol.DenyList;
 import org.offpay.protocol.DeviceId;
 import org.offpay.protocol.PayeeAddress;
 import org.offpay.protocol.PayeeCertificate;
@@ -64,11 +65,8 @@ final class ScalarCodecs {
     addHex(PayeeCertificate.class, PayeeCertificate::decode, PayeeCertificate::encode);
     addHex(SignedAllowance.class, SignedAllowance::decode, SignedAllowance::encode);
     addHex(SignedPayment.class, SignedPayment::decode, SignedPayment::encode);
-    // The one large value: base64url is a third shorter than hexadecimal.
-    addString(
-        TicketBook.class,
-        text -> TicketBook.decode(ByteText.decodeBase64Url("the value", text)),
-        book -> ByteText.encodeBase64Url(book.encode()));
+    addBase64Url(TicketBook.class, TicketBook::decode, TicketBook::encode);
+    addBase64Url(DenyList.class, DenyList::decode, DenyList::encode);
   }
 
   SimpleModule getModule() {
@@ -84,6 +82,15 @@ final class ScalarCodecs {
         type,
         text -> decode.apply(ByteText.decodeHex("the value", text)),
         value -> ByteText.encodeHex(encode.apply(value)));
+  }
+
+  /** For values of kilobytes: it is a third shorter than hexadecimal. */
+  private <T> void addBase64Url(
+      Class<T> type, Function<byte[], T> decode, Function<T, byte[]> encode) {
+    addString(
+        type,
+        text -> decode.apply(ByteText.decodeBase64Url("the value", text)),
+        encode.andThen(ByteText::encodeBase64Url));
   }
 
   private <T> void addString(Class<T> type, Function<String, T> parse, Function<T, String> format) {

@@ -2,8 +2,10 @@ package org.offpay.client;
 
 import java.util.List;
 import java.util.Map;
+import org.offpay.api.Parameter;
 import org.offpay.api.PublicEndpoints;
 import org.offpay.api.wallet.BankInfo;
+import org.offpay.api.wallet.DenyListUpdate;
 import org.offpay.api.wallet.EnrolmentRequest;
 import org.offpay.api.wallet.PayeeIdentity;
 import org.offpay.protocol.Protocol;
@@ -20,6 +22,13 @@ public final class PublicCalls {
 
   public static ApiCall<BankInfo> getKeys() {
     return CallBuilder.of(PublicEndpoints.GET_KEYS).build();
+  }
+
+  /** Gets the deny list, unless its checksum is {@code knownChecksum}. The caller verifies it. */
+  public static ApiCall<DenyListUpdate> getDenyList(long knownChecksum) {
+    return CallBuilder.of(PublicEndpoints.GET_DENY_LIST)
+        .with(Parameter.KNOWN_CHECKSUM, knownChecksum)
+        .build();
   }
 
   public static ApiCall<PayeeIdentity> enrolWallet(String code, WalletKey publicKey) {

@@ -1,5 +1,6 @@
 package org.offpay.protocol;
 
+import java.util.Collection;
 import org.offpay.protocol.crypto.SigningKey;
 
 /** Signs the bank's messages with one online Ed25519 key. Equal arguments give equal bytes. */
@@ -30,6 +31,19 @@ public record BankSigner(BankId bankId, int keyId, SigningKey key) {
         root,
         keyId,
         Signature.create(key, Domain.TICKET_CERTIFICATE, bankId, body));
+  }
+
+  /** Signs the list of at most {@link DenyList#MAX_ENTRY_COUNT} {@code allowanceIds}. */
+  public DenyList signDenyList(long issuedAtMillis, Collection<AllowanceId> allowanceIds) {
+    long[] fingerprints =
+        allowanceIds.stream()
+            .mapToLong(id -> DenyList.computeFingerprint(bankId, id))
+            .sorted()
+            .distinct()
+            .toArray();
+    byte[] body = DenyList.encodeBody(issuedAtMillis, fingerprints, keyId);
+    return new DenyList(
+        issuedAtMillis, fingerprints, keyId, Signature.create(key, Domain.DENY_LIST, bankId, body));
   }
 
   public PayeeCertificate signPayeeCertificate(

@@ -18,6 +18,8 @@ public enum Domain {
   TICKET_DERIVATION_KEY("ticket-derivation-key"),
   TICKET_CERTIFICATE("ticket-certificate"),
   VERDICT("verdict"),
+  DENY_LIST("deny-list"),
+  DENIED_ALLOWANCE("denied-allowance"),
   WALLET_REQUEST("wallet-request"),
   PAYMENT_REQUEST("payment-request"),
   PAYMENT_REPLY("payment-reply"),

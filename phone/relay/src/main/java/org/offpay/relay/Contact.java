@@ -50,6 +50,7 @@ public final class Contact implements FrameEndpoint, AutoCloseable {
   private final String peerId;
   private final boolean isInitiator;
   private final Fragmenter fragmenter;
+  private final DenyListExchange denyLists;
   private final Reassembler reassembler = new Reassembler();
   private final Queue<ContactMessage> controlMessages = new ArrayDeque<>();
   private @Nullable Inventory inventory;
@@ -71,6 +72,7 @@ public final class Contact implements FrameEndpoint, AutoCloseable {
     this.peerId = peerId;
     this.isInitiator = isInitiator;
     fragmenter = new Fragmenter(mtu);
+    denyLists = new DenyListExchange(state);
     isLocalTurn = isInitiator;
     if (isInitiator) {
       synchronized (state) {
@@ -131,8 +133,16 @@ public final class Contact implements FrameEndpoint, AutoCloseable {
       sentVerdictCount += item instanceof VerdictCopy ? 1 : 0;
       return item;
     }
+    // The list may fill a short contact, so it follows the packets and verdicts of both sides.
+    ContactMessage denyList = peerHasMore || items.hasQueuedItems() ? null : denyLists.pollList();
+    if (denyList != null) {
+      return denyList;
+    }
     isLocalTurn = false;
-    hasMore = !items.getReconciliation().isComplete() || items.hasQueuedItems();
+    hasMore =
+        !items.getReconciliation().isComplete()
+            || items.hasQueuedItems()
+            || denyLists.hasQueuedList();
     return new EndOfTurn(hasMore);
   }
 
@@ -157,6 +167,10 @@ public final class Contact implements FrameEndpoint, AutoCloseable {
     } else if (message instanceof VerdictCopy copy) {
       long ageMillis = TimeUnit.MINUTES.toMillis(copy.ageMinutes());
       receivedVerdictCount += state.addVerdict(copy.verdict(), ageMillis) ? 1 : 0;
+    } else if (message instanceof ContactMessage.DenyListRequest) {
+      denyLists.queueList();
+    } else if (message instanceof ContactMessage.DenyListCopy copy) {
+      state.addDenyList(copy.list());
     } else {
       peerHasMore = ((EndOfTurn) message).hasMore();
       if (hasMore || peerHasMore) {
@@ -172,7 +186,9 @@ public final class Contact implements FrameEndpoint, AutoCloseable {
           "the peer relays for a bank other than " + keys.getBankId());
     }
     peerHello = hello;
-    if (!isInitiator) {
+    if (isInitiator) {
+      denyLists.acceptStatus(hello.sampleIds(), controlMessages::add);
+    } else {
       queueHello(hello.salt());
     }
     if (hello.keysChecksum() != computeKeysChecksum(keys)) {
@@ -193,7 +209,7 @@ public final class Contact implements FrameEndpoint, AutoCloseable {
             inventory.getCoverageScore(),
             state.computeAvailableCount(peerId),
             reconciliation.getItemCount(),
-            isInitiator ? reconciliation.sampleIds() : new long[0]));
+            isInitiator ? reconciliation.sampleIds() : denyLists.encodeStatus()));
   }
 
   private void startTurn(Inventory items, Hello peer) {

@@ -11,6 +11,7 @@ import org.offpay.relay.store.RelayStore;
 /** Batches a relay's changes into writes to its store, and compacts the store. */
 final class RecordLog {
   private static final int MIN_COMPACTION_RECORD_COUNT = 1024;
+  private static final int DENY_LIST_ENTRIES_PER_RECORD = 64;
 
   private final RelayStore store;
   private List<RelayRecord> unsavedRecords = new ArrayList<>();
@@ -23,7 +24,7 @@ final class RecordLog {
 
   List<RelayRecord> readRecords() throws IOException {
     List<RelayRecord> records = store.readRecords();
-    storedRecordCount = records.size();
+    storedRecordCount = countRecords(records);
     return records;
   }
 
@@ -38,7 +39,7 @@ final class RecordLog {
     }
     List<RelayRecord> records = unsavedRecords;
     unsavedRecords = new ArrayList<>();
-    storedRecordCount += records.size();
+    storedRecordCount += countRecords(records);
     try {
       // A failed append may have left a torn record, which would hide all later ones.
       if (hasFailedWrite || storedRecordCount > 2 * liveRecordCount + MIN_COMPACTION_RECORD_COUNT) {
@@ -52,5 +53,16 @@ final class RecordLog {
       hasFailedWrite = true;
       throw new UncheckedIOException("cannot write the relay store: " + e.getMessage(), e);
     }
+  }
+
+  /** A deny list counts as the number of packets that have its length. */
+  private static int countRecords(List<RelayRecord> records) {
+    int count = records.size();
+    for (RelayRecord record : records) {
+      if (record instanceof RelayRecord.StoredDenyList stored) {
+        count += stored.list().getEntryCount() / DENY_LIST_ENTRIES_PER_RECORD;
+      }
+    }
+    return count;
   }
 }

@@ -7,10 +7,12 @@ import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.offpay.protocol.DenyList;
 import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.keys.BankKeys;
@@ -119,6 +121,16 @@ public final class Relay {
   public void addKeys(
       Collection<KeyCertificate> certificates, Collection<KeyRevocation> revocations) {
     updateState(() -> state.addKeys(certificates, revocations));
+  }
+
+  /** Carries {@code list} from now on, if the bank signed it and it supersedes the relay's own. */
+  public void addDenyList(DenyList list) {
+    updateState(() -> state.addDenyList(list));
+  }
+
+  /** Returns the latest deny list that the app or a peer has supplied. */
+  public Optional<DenyList> findDenyList() {
+    return readState(state::findDenyList).map(RelayRecord.StoredDenyList::list);
   }
 
   /** Records that a gateway is reachable now. Peers prefer relays that often have coverage. */

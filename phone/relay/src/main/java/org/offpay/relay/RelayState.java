@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.offpay.protocol.DenyList;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.keys.BankKeys;
@@ -33,6 +36,7 @@ final class RelayState {
   private final VerdictTable verdicts;
   private final CoverageHistory coverage = new CoverageHistory();
   private BankKeys keys;
+  private RelayRecord.@Nullable StoredDenyList denyList;
   private long maintainedAtMillis;
 
   RelayState(RelayStore store, BankKeys trustedKeys, RelayOptions options) throws IOException {
@@ -142,6 +146,20 @@ final class RelayState {
     return true;
   }
 
+  /** Returns the deny list, unless its signing key has been revoked. */
+  Optional<RelayRecord.StoredDenyList> findDenyList() {
+    return Optional.ofNullable(denyList)
+        .filter(stored -> !keys.isRevoked(KeyPurpose.SIGNING, stored.list().signingKeyId()));
+  }
+
+  /** Stores {@code list} if it supersedes the stored one and the bank signed it. */
+  void addDenyList(DenyList list) {
+    if (list.supersedesList(findDenyList().map(RelayRecord.StoredDenyList::list).orElse(null))
+        && keys.verifySignature(options.crypto(), list)) {
+      commitRecord(new RelayRecord.StoredDenyList(list, getTimeMillis()));
+    }
+  }
+
   void markDelivered(StoredVerdict own) {
     if (own.equals(verdicts.findVerdict(own.verdict().subject()))) {
       commitRecord(
@@ -200,6 +218,8 @@ final class RelayState {
     } else if (record instanceof StoredVerdict stored) {
       packets.removePackets(stored.verdict().subject());
       verdicts.putVerdict(stored);
+    } else if (record instanceof RelayRecord.StoredDenyList stored) {
+      denyList = stored;
     } else if (record instanceof RelayRecord.PacketRemoval removal) {
       packets.removePackets(removal.digest());
     } else {
@@ -223,6 +243,7 @@ final class RelayState {
   private List<RelayRecord> listLiveRecords() {
     List<RelayRecord> records = new ArrayList<>();
     records.add(new RelayRecord.Keys(keys));
+    findDenyList().ifPresent(records::add);
     records.addAll(packets.listPackets(packet -> true));
     verdicts.listRows(row -> true).forEach(row -> records.add(row.stored()));
     return records;

@@ -14,6 +14,7 @@ import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.command.ApplyTransfer;
 import org.offpay.ledger.api.feed.FeedCodec;
+import org.offpay.ledger.api.query.ListDeniedAllowances;
 import org.offpay.ledger.api.query.ListPayments;
 import org.offpay.ledger.api.query.Query;
 import org.offpay.ledger.api.query.ReadFeed;
@@ -54,6 +55,7 @@ public final class Ledger {
     scanHandlers.add(
         ScanStatement.class, query -> new StatementScan(openArchive(), query).readPage());
     scanHandlers.add(ReadNames.class, this::readNames);
+    scanHandlers.add(ListDeniedAllowances.class, this::listDeniedAllowances);
     scanHandlers.add(ListPayments.class, query -> openArchive().listPayments(query));
     scanHandlers.add(
         ReadSnapshotSummary.class, query -> readCut(query, SnapshotQueries::readSummary));
@@ -177,9 +179,13 @@ public final class Ledger {
         .orElse(null);
   }
 
-  /** Returns whether allowances await release or retirement, which further entries perform. */
+  /**
+   * Returns whether allowances await release, retirement or indexing, which further entries
+   * perform.
+   */
   public boolean isMaintenanceDue() {
-    return callLocked(shard.allowances::isMaintenanceDue);
+    return callLocked(
+        () -> shard.allowances.isMaintenanceDue() || shard.deniedAllowances.isBackfillDue());
   }
 
   /** Takes the lock for one row at a time, so that a long page does not delay the log. */
@@ -196,6 +202,13 @@ public final class Ledger {
   private ArchiveQueries openArchive() {
     Feed.State feed = callLocked(shard.feed::getState);
     return new ArchiveQueries(archive, feed.startPosition(), feed.endPosition());
+  }
+
+  private ListDeniedAllowances.Result listDeniedAllowances(ListDeniedAllowances query) {
+    return DeniedAllowances.collectPages(
+        query.limit(),
+        getState().timeMillis(),
+        fromKey -> callLocked(() -> shard.deniedAllowances.readPage(fromKey)));
   }
 
   private <R> R readCut(SnapshotQuery<R> query, Function<SnapshotQueries, R> reader) {

@@ -64,6 +64,7 @@ final class Shard {
   final Feed feed;
   final Transfers transfers;
   final Allowances allowances;
+  final DeniedAllowances deniedAllowances;
   final Settlement settlement;
   final RequestHandlers handlers = new RequestHandlers();
 
@@ -91,6 +92,8 @@ final class Shard {
     transfers = new Transfers(number, clock, wallets, stored.transfers());
     live = LiveAllowances.load(rows);
     allowances = new Allowances(rows, clock, wallets, feed, live);
+    deniedAllowances = new DeniedAllowances(rows, format, clock, wallets, live, allowances);
+    wallets.setProfileListener(deniedAllowances::onProfileChange);
     evidence = new FraudEvidence(rows, clock, wallets, allowances);
     settlement =
         new Settlement(
@@ -130,6 +133,7 @@ final class Shard {
       clock.advanceExpiry();
     }
     allowances.runMaintenanceStep();
+    deniedAllowances.runMaintenanceStep();
     feed.truncate();
     return new EntryResult(replies, decisions);
   }

@@ -45,6 +45,10 @@ enum Table {
   DEPOSIT_TOTAL(19),
   /** No fields: the {@link ShardFormat}, once it is 3 or higher. */
   ENTRY_FORMAT(20),
+  /** Removal time, wallet, first serial: an allowance that payees should decline. */
+  DENIED_ALLOWANCE(27),
+  /** No fields: the next wallet that the first scan for {@link #DENIED_ALLOWANCE} reads. */
+  DENIAL_BACKFILL(28),
   /** Wallet, external reference: the answer to a refused transaction. */
   REFUSED_TRANSACTION(30),
   /** Digest of a {@code ResolveWalletReference}: its refusal. */

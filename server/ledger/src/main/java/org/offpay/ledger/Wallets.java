@@ -1,5 +1,6 @@
 package org.offpay.ledger;
 
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.Cbor;
@@ -13,6 +14,7 @@ import org.offpay.protocol.WalletId;
 /** The profile and account rows of a shard's wallets. */
 final class Wallets {
   private final RowStore rows;
+  private BiConsumer<WalletId, WalletProfile> profileListener = (wallet, profile) -> {};
 
   /** One command checks a profile in several steps, so the latest one is kept decoded. */
   private @Nullable CachedProfile cachedProfile;
@@ -21,6 +23,11 @@ final class Wallets {
 
   Wallets(RowStore rows) {
     this.rows = rows;
+  }
+
+  /** Sets the listener that sees each profile before it is stored. */
+  void setProfileListener(BiConsumer<WalletId, WalletProfile> listener) {
+    profileListener = listener;
   }
 
   boolean contains(WalletId wallet) {
@@ -57,6 +64,7 @@ final class Wallets {
   }
 
   void putProfile(WalletId wallet, WalletProfile profile) {
+    profileListener.accept(wallet, profile);
     cachedProfile = null;
     rows.put(Table.PROFILE.createKey(wallet.value()), Cbor.encode(profile));
   }

@@ -1,5 +1,6 @@
 package org.offpay.relay.store;
 
+import org.offpay.protocol.DenyList;
 import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.encoding.ByteReader;
 import org.offpay.protocol.encoding.ByteWriter;
@@ -8,7 +9,11 @@ import org.offpay.protocol.keys.BankKeys;
 
 /** One change to a relay's state. Replaying the records in order restores the state. */
 public sealed interface RelayRecord
-    permits StoredPacket, StoredVerdict, RelayRecord.Keys, RelayRecord.PacketRemoval {
+    permits StoredPacket,
+        StoredVerdict,
+        RelayRecord.Keys,
+        RelayRecord.PacketRemoval,
+        RelayRecord.StoredDenyList {
   byte[] encode();
 
   static RelayRecord decode(byte[] encoded) {
@@ -23,6 +28,7 @@ public sealed interface RelayRecord
       case Keys.TYPE -> new Keys(BankKeys.readTrusted(reader));
       case PacketRemoval.TYPE ->
           new PacketRemoval(new PacketDigest(reader.readBytes(PacketDigest.LENGTH)));
+      case StoredDenyList.TYPE -> new StoredDenyList(DenyList.readFrom(reader), reader.readInt64());
       default -> throw new MalformedMessageException("relay record has unknown type " + type);
     };
   }
@@ -44,6 +50,20 @@ public sealed interface RelayRecord
     @Override
     public byte[] encode() {
       return new ByteWriter().writeUint8(TYPE).writeBytes(digest).toBytes();
+    }
+  }
+
+  /** The verified deny list, which replaces any earlier one. */
+  record StoredDenyList(DenyList list, long storedAtMillis) implements RelayRecord {
+    private static final int TYPE = 20;
+
+    @Override
+    public byte[] encode() {
+      return new ByteWriter()
+          .writeUint8(TYPE)
+          .writeBytes(list.encode())
+          .writeInt64(storedAtMillis)
+          .toBytes();
     }
   }
 }

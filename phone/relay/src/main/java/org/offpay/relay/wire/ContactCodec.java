@@ -1,6 +1,7 @@
 package org.offpay.relay.wire;
 
 import java.util.Arrays;
+import org.offpay.protocol.DenyList;
 import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.Protocol;
 import org.offpay.protocol.Verdict;
@@ -29,6 +30,8 @@ public final class ContactCodec {
   private static final int PACKET = 6;
   private static final int VERDICT = 7;
   private static final int END_OF_TURN = 8;
+  private static final int DENY_LIST_REQUEST = 20;
+  private static final int DENY_LIST = 21;
 
   private ContactCodec() {}
 
@@ -49,6 +52,10 @@ public final class ContactCodec {
       writer.writeUint8(PACKET).writeUint8(copy.copyBudget()).writeBytes(copy.packet());
     } else if (message instanceof VerdictCopy copy) {
       writer.writeUint8(VERDICT).writeUint16(copy.ageMinutes()).writeBytes(copy.verdict().encode());
+    } else if (message instanceof ContactMessage.DenyListRequest) {
+      writer.writeUint8(DENY_LIST_REQUEST);
+    } else if (message instanceof ContactMessage.DenyListCopy copy) {
+      writer.writeUint8(DENY_LIST).writeBytes(copy.list().encode());
     } else {
       writer.writeUint8(END_OF_TURN).writeBoolean(((EndOfTurn) message).hasMore());
     }
@@ -70,6 +77,8 @@ public final class ContactCodec {
       case PACKET ->
           new PacketCopy(reader.readUint8(), reader.readBytes(PacketHeader.PACKET_LENGTH));
       case VERDICT -> new VerdictCopy(reader.readUint16(), Verdict.readFrom(reader));
+      case DENY_LIST_REQUEST -> new ContactMessage.DenyListRequest();
+      case DENY_LIST -> new ContactMessage.DenyListCopy(DenyList.readFrom(reader));
       case END_OF_TURN -> new EndOfTurn(reader.readBoolean());
       default -> throw new MalformedMessageException("contact message has unknown type " + type);
     };

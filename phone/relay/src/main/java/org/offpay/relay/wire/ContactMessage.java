@@ -1,5 +1,6 @@
 package org.offpay.relay.wire;
 
+import org.offpay.protocol.DenyList;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.keys.KeyCertificate;
 import org.offpay.protocol.keys.KeyRevocation;
@@ -20,7 +21,8 @@ public sealed interface ContactMessage {
    * @param salt chosen by the initiator, for {@link ItemIds}
    * @param coverageScore how often the sender has coverage; 255 means that it is online now
    * @param acceptedPacketCount how many packets the sender can store
-   * @param sampleIds a random sample of the initiator's ids
+   * @param sampleIds a random sample of the initiator's ids; from the responder, the state of its
+   *     deny list, which relays before release 0.5.0 neither send nor read
    */
   record Hello(
       int bankTag,
@@ -49,6 +51,12 @@ public sealed interface ContactMessage {
 
   /** A verdict. It carries an age, because the two clocks need not agree. */
   record VerdictCopy(int ageMinutes, Verdict verdict) implements ContactMessage {}
+
+  /** Asks for the deny list that the responder's {@link Hello} described. */
+  record DenyListRequest() implements ContactMessage {}
+
+  /** A deny list that supersedes the receiver's. */
+  record DenyListCopy(DenyList list) implements ContactMessage {}
 
   /** Passes the turn. Two in a row without {@code hasMore} end the contact. */
   record EndOfTurn(boolean hasMore) implements ContactMessage {}

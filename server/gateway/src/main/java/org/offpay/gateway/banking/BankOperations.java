@@ -18,6 +18,7 @@ public record BankOperations(
     LedgerSnapshots snapshots,
     Audits audits,
     FraudProofs fraudProofs,
+    DenyLists denyLists,
     Compensations compensations) {
   public static BankOperations create(BankContext context) {
     Policies policies = new Policies(context);
@@ -42,6 +43,7 @@ public record BankOperations(
         new LedgerSnapshots(context),
         new Audits(context.ledger()),
         new FraudProofs(context),
+        new DenyLists(context),
         new Compensations(context, policies, payments));
   }
 }

@@ -22,6 +22,9 @@ final class PublicRoutes {
     routes.addRoute(
         PublicEndpoints.GET_KEYS, request -> completedFuture(bank.policies().getBankInfo()));
     routes.addRoute(
+        PublicEndpoints.GET_DENY_LIST,
+        request -> bank.denyLists().readUpdate(request.findParameter(Parameter.KNOWN_CHECKSUM)));
+    routes.addRoute(
         PublicEndpoints.ENROL, request -> bank.enrolments().enrolWallet(request.parseBody()));
     // The balance read also returns the wallet's key, which saves this route a round trip.
     routes.addRoute(

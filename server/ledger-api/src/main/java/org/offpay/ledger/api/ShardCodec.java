@@ -35,6 +35,7 @@ import org.offpay.ledger.api.query.FindExternalTransaction;
 import org.offpay.ledger.api.query.FindRegistration;
 import org.offpay.ledger.api.query.GetDocument;
 import org.offpay.ledger.api.query.ListAllowances;
+import org.offpay.ledger.api.query.ListDeniedAllowances;
 import org.offpay.ledger.api.query.ListDevices;
 import org.offpay.ledger.api.query.ListEvidence;
 import org.offpay.ledger.api.query.ListFeedConsumers;
@@ -114,7 +115,8 @@ public final class ShardCodec {
           CheckClaim.class,
           ReadEntryFormat.class,
           ScanStatement.class,
-          ReadNames.class);
+          ReadNames.class,
+          ListDeniedAllowances.class);
 
   private static final ClassValue<Class<?>> RESULT_TYPES =
       new ClassValue<>() {

@@ -155,7 +155,7 @@ class EveryEndpointTest {
     // The list in docs/concepts/security.md.
     assertThat(isPublicById.keySet())
         .filteredOn(isPublicById::get)
-        .containsExactlyInAnyOrder("uploadPackets", "getKeys", "enrol");
+        .containsExactlyInAnyOrder("uploadPackets", "getKeys", "getDenyList", "enrol");
     isPublicById.remove("uploadPackets");
     assertThat(isPublicById).containsOnlyKeys(listEndpoints().map(Endpoint::operationId).toList());
   }
@@ -232,6 +232,7 @@ class EveryEndpointTest {
     VersionedPolicy policy = cluster.callBank(BankCalls.getPolicy());
     return switch (endpoint.operationId()) {
       case "getKeys" -> PublicCalls.getKeys();
+      case "getDenyList" -> PublicCalls.getDenyList(1);
       case "enrol" ->
           PublicCalls.enrolWallet(
               cluster

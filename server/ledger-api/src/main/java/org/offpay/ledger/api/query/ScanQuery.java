@@ -7,4 +7,10 @@ package org.offpay.ledger.api.query;
  * @param <R> the type of its result
  */
 public sealed interface ScanQuery<R> extends Query<R>
-    permits ReadFeed, ReadStatement, ScanStatement, ReadNames, ListPayments, SnapshotQuery {}
+    permits ReadFeed,
+        ReadStatement,
+        ScanStatement,
+        ReadNames,
+        ListPayments,
+        ListDeniedAllowances,
+        SnapshotQuery {}

@@ -1,0 +1,15 @@
+package org.offpay.api.wallet;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import org.jspecify.annotations.Nullable;
+import org.offpay.protocol.DenyList;
+
+/** The answer to a phone that asks for the deny list. */
+public record DenyListUpdate(
+    @JsonPropertyDescription(
+            "The signed list, in base64url. Absent if its checksum is known_checksum.")
+        @Nullable DenyList denyList) {
+  @JsonCreator(mode = JsonCreator.Mode.PROPERTIES)
+  public DenyListUpdate {}
+}

@@ -1,0 +1,88 @@
+package org.offpay.relay;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.offpay.protocol.DenyList;
+import org.offpay.relay.store.RelayRecord.StoredDenyList;
+import org.offpay.relay.wire.ContactMessage;
+
+/**
+ * One side's part in passing the newer deny list. The responder describes its list in a field of
+ * its hello that earlier releases ignore, so such a peer is never sent a message that it cannot
+ * parse.
+ */
+final class DenyListExchange {
+  /**
+   * A relay keeps a list this long for each entry, so lists cost it about 1 radio byte a second.
+   */
+  static final long MIN_AGE_MILLIS_PER_ENTRY = TimeUnit.SECONDS.toMillis(5);
+
+  private final RelayState state;
+  private boolean isListQueued;
+
+  private record Status(long issuedAtMillis, long checksum, boolean acceptsList) {
+    static final int FIELD_COUNT = 3;
+
+    boolean isOutdatedBy(Status other) {
+      return acceptsList && issuedAtMillis < other.issuedAtMillis && checksum != other.checksum;
+    }
+  }
+
+  DenyListExchange(RelayState state) {
+    this.state = state;
+  }
+
+  /** Returns the values for the responder's hello. */
+  long[] encodeStatus() {
+    Status status = getStatus();
+    return new long[] {status.issuedAtMillis(), status.checksum(), status.acceptsList() ? 1 : 0};
+  }
+
+  /**
+   * Compares the responder's list with the initiator's, and starts a transfer in either direction.
+   */
+  void acceptStatus(long[] fields, Consumer<ContactMessage> output) {
+    if (fields.length < Status.FIELD_COUNT) {
+      return;
+    }
+    Status local = getStatus();
+    Status peer = new Status(fields[0], fields[1], fields[2] != 0);
+    isListQueued = peer.isOutdatedBy(local);
+    if (local.isOutdatedBy(peer)) {
+      output.accept(new ContactMessage.DenyListRequest());
+    }
+  }
+
+  void queueList() {
+    isListQueued = true;
+  }
+
+  boolean hasQueuedList() {
+    return isListQueued;
+  }
+
+  @Nullable ContactMessage pollList() {
+    if (!isListQueued) {
+      return null;
+    }
+    isListQueued = false;
+    return state
+        .findDenyList()
+        .map(stored -> new ContactMessage.DenyListCopy(stored.list()))
+        .orElse(null);
+  }
+
+  private Status getStatus() {
+    StoredDenyList stored = state.findDenyList().orElse(null);
+    if (stored == null) {
+      return new Status(0, DenyList.EMPTY_CHECKSUM, true);
+    }
+    DenyList list = stored.list();
+    return new Status(
+        list.getIssuedAtMillis(),
+        list.getChecksum(),
+        state.computeAgeMillis(stored.storedAtMillis())
+            >= list.getEntryCount() * MIN_AGE_MILLIS_PER_ENTRY);
+  }
+}

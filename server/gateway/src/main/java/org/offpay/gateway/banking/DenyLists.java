@@ -1,0 +1,128 @@
+package org.offpay.gateway.banking;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.offpay.api.ApiException;
+import org.offpay.api.ErrorCode;
+import org.offpay.api.wallet.DenyListUpdate;
+import org.offpay.ledger.api.query.ListDeniedAllowances;
+import org.offpay.protocol.AllowanceId;
+import org.offpay.protocol.BankSigner;
+import org.offpay.protocol.DenyList;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds the deny list from all shards when a phone asks, and reuses it for a short time.
+ * Thread-safe.
+ */
+public final class DenyLists {
+  private static final Logger logger = LoggerFactory.getLogger(DenyLists.class);
+
+  private static final long MIN_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A gateway thus makes the shards read at most 1,000 rows a second. */
+  private static final long LIFETIME_NANOS_PER_ROW = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** A synchronizing phone waits no longer for a shard that is down. */
+  private static final long READ_TIMEOUT_MILLIS = 2_000;
+
+  private final Supplier<CompletableFuture<List<ListDeniedAllowances.Result>>> shardReader;
+  private final Supplier<BankSigner> signer;
+  private final LongSupplier nanoClock;
+  private volatile @Nullable DenyList latest;
+  private volatile long expiresAtNanos;
+  private CompletableFuture<Boolean> refresh = completedFuture(false);
+
+  DenyLists(BankContext bank) {
+    this(
+        () ->
+            bank.callAllShards(new ListDeniedAllowances(DenyList.MAX_ENTRY_COUNT))
+                .thenApplyAsync(results -> results, bank.workers()),
+        () -> bank.getKeys().getSigner(),
+        System::nanoTime);
+  }
+
+  DenyLists(
+      Supplier<CompletableFuture<List<ListDeniedAllowances.Result>>> shardReader,
+      Supplier<BankSigner> signer,
+      LongSupplier nanoClock) {
+    this.shardReader = shardReader;
+    this.signer = signer;
+    this.nanoClock = nanoClock;
+    expiresAtNanos = nanoClock.getAsLong();
+  }
+
+  /**
+   * Returns the list unless it has {@code knownChecksum}. While a shard is down, it is the last
+   * complete one.
+   */
+  public CompletableFuture<DenyListUpdate> readUpdate(Optional<Long> knownChecksum) {
+    return refreshIfExpired()
+        .thenApply(
+            unused -> {
+              DenyList list = latest;
+              if (list == null) {
+                throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "this gateway has not read the deny list from every shard yet");
+              }
+              return new DenyListUpdate(
+                  knownChecksum.equals(Optional.of(list.getChecksum())) ? null : list);
+            });
+  }
+
+  private synchronized CompletableFuture<Boolean> refreshIfExpired() {
+    if (refresh.isDone() && nanoClock.getAsLong() - expiresAtNanos >= 0) {
+      refresh =
+          shardReader
+              .get()
+              .orTimeout(READ_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+              .handle(
+                  (results, error) -> {
+                    long rowCount = error == null ? publishList(results) : 0;
+                    expiresAtNanos =
+                        nanoClock.getAsLong()
+                            + Math.max(MIN_LIFETIME_NANOS, rowCount * LIFETIME_NANOS_PER_ROW);
+                    return error == null;
+                  });
+    }
+    return refresh;
+  }
+
+  /**
+   * Returns the number of rows read. A new phone also replaces a key, so those entries are cut
+   * first.
+   */
+  private int publishList(List<ListDeniedAllowances.Result> results) {
+    List<AllowanceId> ids =
+        Stream.concat(
+                results.stream().flatMap(result -> result.deniedByStatus().stream()),
+                results.stream().flatMap(result -> result.deniedByKeyReplacement().stream()))
+            .toList();
+    if (ids.size() > DenyList.MAX_ENTRY_COUNT) {
+      logger.warn(
+          "The deny list holds only {} of at least {} denied allowances",
+          DenyList.MAX_ENTRY_COUNT,
+          ids.size());
+    }
+    // Unlike the maximum, the mean advances with a change on any shard, even one whose clock is
+    // behind.
+    long timeMillis =
+        results.stream().mapToLong(ListDeniedAllowances.Result::timeMillis).sum() / results.size();
+    latest =
+        signer
+            .get()
+            .signDenyList(
+                timeMillis, ids.subList(0, Math.min(ids.size(), DenyList.MAX_ENTRY_COUNT)));
+    return ids.size();
+  }
+}
