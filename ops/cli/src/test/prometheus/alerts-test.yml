@@ -46,6 +46,7 @@ tests:
       - { series: 'offpay_disk_capacity_bytes', values: 100+0x10 }
       - { series: 'offpay_gateway_key_expiry_timestamp_seconds{kind="signing"}', values: 10000000+0x10 }
       - { series: 'offpay_tls_certificate_expiry_timestamp_seconds', values: 2500000+0x10 }
+      - { series: 'offpay_backup_lag_seconds', values: 31+0x10 }
       - { series: 'offpay_audit_violations{scope="full"}', values: 2+0x10 }
       - { series: 'offpay_audit_timestamp_seconds{scope="full"}', values: -180000+0x10 }
     promql_expr_test:
@@ -61,7 +62,21 @@ tests:
           - { labels: '{alertname="OffpayUploadLatencyHigh"}', value: 1 }
           - { labels: '{alertname="OffpayDiskSpaceLow"}', value: 1 }
           - { labels: '{alertname="OffpayDiskAlmostFull"}', value: 1 }
+          - { labels: '{alertname="OffpayBackupLagging"}', value: 1 }
           - { labels: '{alertname="OffpayBankKeyExpiring"}', value: 1 }
           - { labels: '{alertname="OffpayTlsCertificateExpiring"}', value: 1 }
           - { labels: '{alertname="OffpayAuditMismatch"}', value: 1 }
           - { labels: '{alertname="OffpayAuditOverdue"}', value: 1 }
+
+  - name: a backup follower that has stopped
+    interval: 1m
+    input_series:
+      - { series: 'offpay_backup_lag_seconds', values: 1 1 stale }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - { labels: '{alertname="OffpayBackupLagging"}', value: 1 }

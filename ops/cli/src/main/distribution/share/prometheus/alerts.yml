@@ -65,6 +65,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."
 
+      - alert: OffpayBackupLagging
+        # The range keeps a follower visible while it is down.
+        expr: min(offpay_backup_lag_seconds) > 30 or (count(last_over_time(offpay_backup_lag_seconds[7d])) unless count(offpay_backup_lag_seconds))
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The backup follower is behind or down, so losing the cluster would lose receipts."
+
       - alert: OffpayBankKeyExpiring
         # Allowances are refused once their upload deadline, by default up to 60 days away, is after the expiry.
         expr: min by (kind) (offpay_gateway_key_expiry_timestamp_seconds) - time() < 120 * 86400

@@ -17,6 +17,9 @@ import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.Transaction;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.api.bank.WalletDetails;
+import org.offpay.api.claim.Claim;
+import org.offpay.api.claim.ClaimPage;
+import org.offpay.api.claim.ClaimPayout;
 import org.offpay.api.fraud.Compensation;
 import org.offpay.api.fraud.CompensationRequest;
 import org.offpay.api.fraud.FraudProofPage;
@@ -297,6 +300,25 @@ public final class BankEndpoints {
           CompensationRequest.class,
           Compensation.class,
           "Pay a defrauded payee from the guarantee wallet, once per payment");
+
+  public static final Endpoint<Void, ClaimPage> LIST_CLAIMS =
+      TABLE.addRead(
+          "listClaims",
+          Access.AUDITOR,
+          "/v1/bank/claims",
+          ClaimPage.class,
+          "List the payments that a restore lost and phones have claimed, by payer and serial",
+          Parameter.FROM_WALLET,
+          Parameter.FROM_SERIAL);
+
+  public static final Endpoint<ClaimPayout, Claim> PAY_CLAIM =
+      TABLE.addWrite(
+          "payClaim",
+          Access.OPERATOR,
+          "POST /v1/bank/claim-payouts",
+          ClaimPayout.class,
+          Claim.class,
+          "Pay a claim from its payer's balance, once");
 
   private BankEndpoints() {}
 

@@ -1,6 +1,8 @@
 package org.offpay.api;
 
 import java.util.List;
+import org.offpay.api.claim.Claim;
+import org.offpay.api.claim.ClaimRequest;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.wallet.AllowancePage;
 import org.offpay.api.wallet.AllowanceRequest;
@@ -120,6 +122,15 @@ public final class PublicEndpoints {
           RefundResult.class,
           "Return all or part of a received payment",
           Parameter.WALLET);
+
+  public static final Endpoint<ClaimRequest, Claim> FILE_CLAIM =
+      TABLE.addWrite(
+          "fileClaim",
+          Access.PUBLIC,
+          "POST /v1/claims",
+          ClaimRequest.class,
+          Claim.class,
+          "Claim a payment that a restore from backup lost, once per payment");
 
   private PublicEndpoints() {}
 

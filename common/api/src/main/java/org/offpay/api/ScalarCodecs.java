@@ -29,9 +29,11 @@ import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.RequestId;
 import org.offpay.protocol.SignedAllowance;
 import org.offpay.protocol.SignedPayment;
+import org.offpay.protocol.Verdict;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.encoding.ByteText;
+import org.offpay.protocol.keys.KeyCertificate;
 import org.offpay.protocol.ticket.TicketBook;
 
 /** Codecs of JSON scalars that never coerce: {@code 1.5} and {@code "1"} are not integers. */
@@ -65,6 +67,8 @@ final class ScalarCodecs {
     addHex(PayeeCertificate.class, PayeeCertificate::decode, PayeeCertificate::encode);
     addHex(SignedAllowance.class, SignedAllowance::decode, SignedAllowance::encode);
     addHex(SignedPayment.class, SignedPayment::decode, SignedPayment::encode);
+    addHex(Verdict.class, Verdict::decode, Verdict::encode);
+    addHex(KeyCertificate.class, KeyCertificate::decode, KeyCertificate::encode);
     addBase64Url(TicketBook.class, TicketBook::decode, TicketBook::encode);
     addBase64Url(DenyList.class, DenyList::decode, DenyList::encode);
   }

@@ -22,6 +22,9 @@ import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.Transaction;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.api.bank.WalletDetails;
+import org.offpay.api.claim.Claim;
+import org.offpay.api.claim.ClaimPage;
+import org.offpay.api.claim.ClaimPayout;
 import org.offpay.api.fraud.Compensation;
 import org.offpay.api.fraud.CompensationRequest;
 import org.offpay.api.fraud.FraudProofPage;
@@ -214,6 +217,18 @@ public final class BankCalls {
         .with(Parameter.FROM_WALLET, fromWallet)
         .with(Parameter.FROM_SERIAL, fromSerial)
         .build();
+  }
+
+  public static ApiCall<ClaimPage> listClaims(@Nullable WalletId fromWallet, long fromSerial) {
+    return CallBuilder.of(BankEndpoints.LIST_CLAIMS)
+        .with(Parameter.FROM_WALLET, fromWallet)
+        .with(Parameter.FROM_SERIAL, fromSerial)
+        .build();
+  }
+
+  public static ApiCall<Claim> payClaim(Claim claim, boolean coverShortfall) {
+    return CallBuilder.of(BankEndpoints.PAY_CLAIM)
+        .build(new ClaimPayout(claim.payer(), claim.serial(), claim.paymentId(), coverShortfall));
   }
 
   public static ApiCall<Compensation> compensatePayee(SignedPayment rejectedPayment) {

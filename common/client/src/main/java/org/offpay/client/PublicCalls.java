@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Map;
 import org.offpay.api.Parameter;
 import org.offpay.api.PublicEndpoints;
+import org.offpay.api.claim.Claim;
+import org.offpay.api.claim.ClaimRequest;
 import org.offpay.api.wallet.BankInfo;
 import org.offpay.api.wallet.DenyListUpdate;
 import org.offpay.api.wallet.EnrolmentRequest;
@@ -33,6 +35,10 @@ public final class PublicCalls {
 
   public static ApiCall<PayeeIdentity> enrolWallet(String code, WalletKey publicKey) {
     return CallBuilder.of(PublicEndpoints.ENROL).build(new EnrolmentRequest(code, publicKey));
+  }
+
+  public static ApiCall<Claim> fileClaim(ClaimRequest request) {
+    return CallBuilder.of(PublicEndpoints.FILE_CLAIM).build(request);
   }
 
   /** Uploads packets. The results are in their order; the caller verifies each verdict. */

@@ -40,6 +40,12 @@ public record ClusterDirectory(Path configFile) {
     return getOfflineDirectory();
   }
 
+  /** Returns the notice for a command that has written what a restore needs. */
+  public String describeOfflineChange() {
+    return getOfflineDirectory()
+        + " has changed: replace its copy in offline storage, which a restore needs.";
+  }
+
   public Path getServerDirectory(ServerId server) {
     return server.isNode()
         ? FileNames.getNodeDirectory(getPath(), server.index())

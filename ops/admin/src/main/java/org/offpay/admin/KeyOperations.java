@@ -1,5 +1,8 @@
 package org.offpay.admin;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -13,6 +16,7 @@ import org.offpay.crypto.keyring.KeyRingDocument;
 import org.offpay.crypto.keyring.KeyRingEditor;
 import org.offpay.crypto.keyring.KeyState;
 import org.offpay.crypto.keyring.OfflineKeys;
+import org.offpay.crypto.keyring.OfflineRing;
 import org.offpay.ledgerclient.document.DocumentWatcher;
 
 /** Changes the key ring of a running cluster. Each change needs the offline directory. */
@@ -65,14 +69,14 @@ public final class KeyOperations {
 
   /** Commits an idempotent change. */
   KeyRingDocument updateRing(Consumer<KeyRingEditor> change) {
-    OfflineKeys offlineKeys =
-        KeyFiles.readOfflineKeys(admin.getDirectory().requireOfflineDirectory());
+    Path offlineDirectory = admin.getDirectory().requireOfflineDirectory();
+    OfflineKeys offlineKeys = KeyFiles.readOfflineKeys(offlineDirectory);
     return watcher
         .update(
             document -> {
               KeyRingEditor editor = KeyRingEditor.editRing(offlineKeys, document.decodeRing());
               change.accept(editor);
-              return new KeyRingDocument(editor.signRing());
+              return saveOffline(offlineDirectory, new KeyRingDocument(editor.signRing()));
             })
         .join()
         .value();
@@ -104,5 +108,15 @@ public final class KeyOperations {
                               + ring.version()));
     }
     return ring;
+  }
+
+  private static KeyRingDocument saveOffline(Path offlineDirectory, KeyRingDocument document) {
+    try {
+      OfflineRing.saveRing(offlineDirectory, document);
+      return document;
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "cannot save the key ring in " + offlineDirectory + ", so it is unchanged: " + e, e);
+    }
   }
 }

@@ -47,12 +47,17 @@ public final class ShardMover {
     applyPlacement(topology, topology.nodes(), topology.shards().size());
   }
 
-  /** Raises the shard count to {@code shardCount}. New shards take new wallets only. */
+  /**
+   * Raises the shard count to {@code shardCount}. New shards take new wallets only. Needs the
+   * offline directory.
+   */
   public void addShards(int shardCount) throws IOException {
     Topology topology = admin.fetchTopology();
     Limits.requireRange(
         "shard count", shardCount, topology.shards().size(), Limits.MAX_SHARD_COUNT);
+    ShardHistory history = new ShardHistory(admin.getDirectory().requireOfflineDirectory());
     applyPlacement(topology, topology.nodes(), shardCount);
+    history.saveShardCount(shardCount);
     // Balance reads must include a new shard's outbox before it can hold a payer.
     for (int shardId = 0; shardId < shardCount; shardId++) {
       callShard(shardId, new SetShardCount(shardCount));
@@ -62,6 +67,9 @@ public final class ShardMover {
       Shard shard = admin.fetchTopology().getShard(shardId);
       applyStep(new Shard(shardId, shard.replicas(), shard.preferredLeader(), ShardState.ACTIVE));
     }
+    // Until then, a gateway may assign wallet ids under an earlier shard count.
+    waitForTopologyPolls();
+    history.saveWalletIds(admin.getLedger());
   }
 
   /**

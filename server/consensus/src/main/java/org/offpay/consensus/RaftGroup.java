@@ -1,6 +1,7 @@
 package org.offpay.consensus;
 
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 
@@ -29,6 +30,14 @@ public interface RaftGroup<P extends Proposal> extends AutoCloseable {
    * including a network thread.
    */
   CompletableFuture<Long> awaitReadIndex();
+
+  /**
+   * Returns the data of an entry, or nothing if the log has been compacted past it. An entry of
+   * Raft itself has no bytes. May block on the disk.
+   *
+   * @param index at most a result of this replica's {@link #awaitReadIndex}
+   */
+  Optional<ByteBuffer> readCommittedEntry(long index);
 
   /** True between {@code onLeaderStart} and {@code onLeaderStop}. A hint, not a lease. */
   boolean isLeader();

@@ -58,12 +58,12 @@ record Account(
         retiredSerial);
   }
 
-  Account assignSerials(int serialCount) {
+  Account assignSerials(long serialCount) {
     return new Account(
         balance, depositTotal, withdrawalTotal, nextSerial + serialCount, retiredSerial);
   }
 
-  Account retireSerials(int serialCount) {
+  Account retireSerials(long serialCount) {
     return new Account(
         balance, depositTotal, withdrawalTotal, nextSerial, retiredSerial + serialCount);
   }

@@ -32,15 +32,23 @@ final class Allowances {
   private final Wallets wallets;
   private final Feed feed;
   private final LiveAllowances live;
+  private final RestoreState restore;
   private final RowQueue releaseQueue;
   private final RowQueue retirementQueue;
 
-  Allowances(RowStore rows, ShardClock clock, Wallets wallets, Feed feed, LiveAllowances live) {
+  Allowances(
+      RowStore rows,
+      ShardClock clock,
+      Wallets wallets,
+      Feed feed,
+      LiveAllowances live,
+      RestoreState restore) {
     this.rows = rows;
     this.clock = clock;
     this.wallets = wallets;
     this.feed = feed;
     this.live = live;
+    this.restore = restore;
     this.releaseQueue = new RowQueue(rows, Table.LIVE_ALLOWANCE);
     this.retirementQueue = new RowQueue(rows, Table.RETIREMENT);
   }
@@ -60,12 +68,15 @@ final class Allowances {
               + Limits.MAX_LIVE_ALLOWANCES_PER_WALLET
               + " allowances");
     }
-    long firstSerial =
-        wallets
-            .updateAccount(
-                wallet,
-                account -> account.debit(request.ceiling()).assignSerials(request.serialCount()))
-            .nextSerial();
+    Account previous =
+        wallets.updateAccount(
+            wallet,
+            account ->
+                account
+                    .debit(request.ceiling())
+                    .assignSerials(
+                        restore.countSkippedSerials(account.nextSerial()) + request.serialCount()));
+    long firstSerial = restore.recordGap(wallet, previous.nextSerial());
     long expiresAtMillis = clock.getTimeMillis() + request.lifetimeMillis();
     long deadlineMillis = expiresAtMillis + request.graceMillis();
     AllowanceTerms terms =
@@ -184,15 +195,16 @@ final class Allowances {
     byte[] key = Table.RELEASED_ALLOWANCE.createKey(wallet.value(), lastSerial);
     ReleasedAllowance released = Rows.read(rows, key, ReleasedAllowance.class);
     if (released == null
-        || released.issued().terms().firstSerial() != wallets.getAccount(wallet).retiredSerial()) {
+        || released.issued().terms().firstSerial()
+            != restore.skipGap(wallet, wallets.getAccount(wallet).retiredSerial())) {
       return;
     }
     Account previous =
         wallets.updateAccount(
-            wallet, account -> account.retireSerials(released.issued().terms().serialCount()));
+            wallet, account -> account.retireSerials(lastSerial + 1 - account.retiredSerial()));
     rows.delete(key);
     feed.unpin(released.issued().issuePosition(), released.releasePosition());
-    long nextSerial = lastSerial + 1;
+    long nextSerial = restore.skipGap(wallet, lastSerial + 1);
     if (nextSerial < previous.nextSerial() && live.find(wallet.value(), nextSerial) == null) {
       listReleased(wallet.value(), nextSerial, 1)
           .forEach(next -> queueRetirement(next.issued().terms()));

@@ -2,7 +2,6 @@ package org.offpay.ledger;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
@@ -155,12 +154,13 @@ public final class Ledger {
         });
   }
 
-  /**
-   * Deletes cluster documents outside the log. Only a restore may call this, on every replica's
-   * copy of the backup, so that the new cluster does not adopt the old one's hosts.
-   */
-  public static void deleteDocuments(RowStore rows, Collection<String> names) {
-    names.forEach(name -> rows.delete(Table.DOCUMENT.createKey(name)));
+  /** Gives a restore the state under the lock. */
+  <T> T callWithShard(Function<Shard, T> operation) {
+    return callLocked(() -> operation.apply(shard));
+  }
+
+  RowStore getRows() {
+    return rows;
   }
 
   /** Returns the shard's clocks and counters. */

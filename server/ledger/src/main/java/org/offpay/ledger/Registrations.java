@@ -26,9 +26,11 @@ final class Registrations {
   private final int shard;
   private final RowStore rows;
   private final Wallets wallets;
+  private final RestoreState restore;
   private long walletCount;
 
-  Registrations(int shard, RowStore rows, Wallets wallets, long walletCount) {
+  Registrations(int shard, RowStore rows, Wallets wallets, RestoreState restore, long walletCount) {
+    this.restore = restore;
     this.walletCount = walletCount;
     this.shard = shard;
     this.rows = rows;
@@ -37,6 +39,16 @@ final class Registrations {
 
   /** The hash of name and key tells a retry from another use of the reference. */
   record Registration(WalletId wallet, long argumentHash) {}
+
+  static int getDirectoryShard(WalletId wallet) {
+    return (int) (wallet.value() >>> HASH_BITS) & (Limits.MAX_SHARD_COUNT - 1);
+  }
+
+  /** Returns whether this shard, as the directory shard of {@code wallet}, has assigned the id. */
+  boolean isAssigned(WalletId wallet) {
+    Table table = wallet.shard() == shard ? Table.PROFILE : Table.ASSIGNED_ID;
+    return rows.get(table.createKey(wallet.value())) != null;
+  }
 
   long getWalletCount() {
     return walletCount;
@@ -111,12 +123,12 @@ final class Registrations {
    * customer the id that payee addresses in circulation still name.
    */
   private WalletId assignId(RegisterWallet command) {
-    Table table = command.homeShard() == shard ? Table.PROFILE : Table.ASSIGNED_ID;
+
     long candidate = hash(command.externalReference().getBytes(StandardCharsets.UTF_8));
     while (true) {
       long number = ((long) shard << HASH_BITS) | (candidate++ & ((1L << HASH_BITS) - 1));
-      WalletId wallet = WalletId.of(command.homeShard(), number);
-      if (rows.get(table.createKey(wallet.value())) == null) {
+      WalletId wallet = WalletId.of(restore.selectHomeShard(number, command.homeShard()), number);
+      if (!isAssigned(wallet)) {
         return wallet;
       }
     }

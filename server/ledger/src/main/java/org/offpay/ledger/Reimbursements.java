@@ -111,7 +111,8 @@ final class Reimbursements {
   }
 
   /** Refuses before its first write, so a caller writes its own rows afterwards. */
-  private void moveMoney(FeedEvent event, byte[] record, WalletId recipient) {
+  void moveMoney(FeedEvent event, byte[] record, WalletId recipient) {
+
     wallets.getUnfrozenProfile(event.wallet());
     if (!transfers.canReach(recipient.value())) {
       throw new RefusalException(

@@ -66,16 +66,19 @@ final class Shard {
   final Allowances allowances;
   final DeniedAllowances deniedAllowances;
   final Settlement settlement;
+  final Registrations registrations;
+  final RestoreState restore;
+  final RestoreClaims claims;
   final RequestHandlers handlers = new RequestHandlers();
 
   private final int number;
   private final RowStore rows;
   private final ShardClock clock;
-
   private final WalletRequests requests;
-  private final Registrations registrations;
   private final LiveAllowances live;
   private final FraudEvidence evidence;
+  private final ExternalTransactions transactions;
+  private final Reimbursements reimbursements;
   private long snapshotEpoch;
 
   Shard(ShardRow stored, RowStore rows, Archive archive) {
@@ -86,12 +89,14 @@ final class Shard {
     clock = new ShardClock(stored.timeMillis(), stored.expiryTimeMillis());
     wallets = new Wallets(rows);
     devices = new Devices(rows, wallets);
+    restore = new RestoreState(rows);
+    clock.holdExpiryUntil(restore.getPoint().graceEndMillis());
     requests = new WalletRequests(rows, clock, wallets);
-    registrations = new Registrations(number, rows, wallets, stored.walletCount());
+    registrations = new Registrations(number, rows, wallets, restore, stored.walletCount());
     feed = new Feed(rows, archive, stored.feed());
     transfers = new Transfers(number, clock, wallets, stored.transfers());
     live = LiveAllowances.load(rows);
-    allowances = new Allowances(rows, clock, wallets, feed, live);
+    allowances = new Allowances(rows, clock, wallets, feed, live, restore);
     deniedAllowances = new DeniedAllowances(rows, format, clock, wallets, live, allowances);
     wallets.setProfileListener(deniedAllowances::onProfileChange);
     evidence = new FraudEvidence(rows, clock, wallets, allowances);
@@ -106,6 +111,11 @@ final class Shard {
             feed,
             evidence,
             stored.paymentCount());
+    reimbursements = new Reimbursements(rows, clock, wallets, transfers, feed);
+    transactions = new ExternalTransactions(rows, clock, wallets, feed);
+    claims =
+        new RestoreClaims(
+            rows, clock, wallets, allowances, restore, transactions, reimbursements, transfers);
     addWalletHandlers();
     addKeyHandlers();
     addReimbursementHandlers();
@@ -232,7 +242,6 @@ final class Shard {
   }
 
   private void addReimbursementHandlers() {
-    Reimbursements reimbursements = new Reimbursements(rows, clock, wallets, transfers, feed);
     RefundAnswers refunds = new RefundAnswers(rows, clock, devices, reimbursements);
     handlers.add(
         Refund.class, command -> requests.applyOnce(command, () -> reimbursements.refund(command)));
@@ -249,7 +258,6 @@ final class Shard {
   }
 
   private void addBankHandlers() {
-    ExternalTransactions transactions = new ExternalTransactions(rows, clock, wallets, feed);
     handlers.add(
         RegisterWallet.class,
         command -> registrations.register(command, transfers.getShardCount()));
@@ -262,6 +270,7 @@ final class Shard {
     handlers.add(SetWalletStatus.class, transactions::setStatus);
     handlers.add(FindExternalTransaction.class, transactions::find);
     handlers.add(ListEvidence.class, evidence::list);
+    claims.addHandlers(handlers);
     handlers.add(SetFeedCursor.class, feed::setCursor);
     handlers.add(RemoveFeedConsumer.class, feed::removeConsumer);
     handlers.add(

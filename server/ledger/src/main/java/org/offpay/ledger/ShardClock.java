@@ -4,6 +4,7 @@ package org.offpay.ledger;
 final class ShardClock {
   private long timeMillis;
   private long expiryTimeMillis;
+  private long graceEndMillis;
 
   ShardClock(long timeMillis, long expiryTimeMillis) {
     this.timeMillis = timeMillis;
@@ -19,11 +20,18 @@ final class ShardClock {
     return expiryTimeMillis;
   }
 
+  /** Suspends expiry for the grace period after a restore. */
+  void holdExpiryUntil(long endMillis) {
+    graceEndMillis = endMillis;
+  }
+
   void advanceTo(long entryTimeMillis) {
     timeMillis = Math.max(timeMillis, entryTimeMillis);
   }
 
   void advanceExpiry() {
-    expiryTimeMillis = timeMillis;
+    if (timeMillis >= graceEndMillis) {
+      expiryTimeMillis = timeMillis;
+    }
   }
 }

@@ -45,6 +45,12 @@ enum Table {
   DEPOSIT_TOTAL(19),
   /** No fields: the {@link ShardFormat}, once it is 3 or higher. */
   ENTRY_FORMAT(20),
+  /** No fields: the {@link RestorePoint}. Wallet number: the home shard of a lost wallet. */
+  RESTORE(24),
+  /** Wallet, first skipped serial: the serial after those that a restore skipped. */
+  SERIAL_GAP(25),
+  /** Payer, serial: the claims for that serial. Payer, -1, allowance id: the sum of its claims. */
+  RESTORE_CLAIM(26),
   /** Removal time, wallet, first serial: an allowance that payees should decline. */
   DENIED_ALLOWANCE(27),
   /** No fields: the next wallet that the first scan for {@link #DENIED_ALLOWANCE} reads. */

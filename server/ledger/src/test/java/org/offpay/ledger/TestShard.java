@@ -3,6 +3,8 @@ package org.offpay.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.offpay.ledger.api.AllowanceTerms;
@@ -28,6 +30,9 @@ final class TestShard {
   static final long LIFETIME_MILLIS = 1_000;
   static final long GRACE_MILLIS = 2_000;
   static final long RETENTION_MILLIS = 4_000;
+
+  /** Every entry that has been applied. */
+  final List<byte[]> log = new ArrayList<>();
 
   MemoryStore store = new MemoryStore();
   Ledger ledger;
@@ -59,7 +64,7 @@ final class TestShard {
   <R> R call(ShardRequest<R> request) {
     if (request instanceof Command<?> command) {
       return unwrap(
-          request, ledger.apply(startEntry(List.of(command)).finishEntry()).replies().get(0));
+          request, applyEntry(startEntry(List.of(command)).finishEntry()).replies().get(0));
     }
     return unwrap(
         request,
@@ -76,12 +81,12 @@ final class TestShard {
   Decision settle(TestPayment payment) {
     LogEntryEncoder entry = startEntry(List.of());
     entry.addPayment(payment.bytes(), 0, payment.screenOn(ledger).matchingIndexes().get(0));
-    return Decision.unpack(ledger.apply(entry.finishEntry()).decisions()[0]);
+    return Decision.unpack(applyEntry(entry.finishEntry()).decisions()[0]);
   }
 
   void advanceTo(long newTimeMillis) {
     timeMillis = newTimeMillis;
-    ledger.apply(startEntry(List.of()).finishEntry());
+    applyEntry(startEntry(List.of()).finishEntry());
   }
 
   WalletId createWallet(long balance) {
@@ -134,5 +139,12 @@ final class TestShard {
 
   private LogEntryEncoder startEntry(List<? extends Command<?>> commands) {
     return TestPayment.startEntry(entryFormat, timeMillis, false, commands);
+  }
+
+  private EntryResult applyEntry(ByteBuffer entry) {
+    byte[] bytes = new byte[entry.remaining()];
+    entry.duplicate().get(bytes);
+    log.add(bytes);
+    return ledger.apply(entry);
   }
 }

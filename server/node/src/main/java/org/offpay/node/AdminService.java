@@ -12,6 +12,7 @@ import org.offpay.ledger.api.Cbor;
 import org.offpay.ledgerclient.admin.AdminRequest;
 import org.offpay.ledgerclient.admin.NodeAdminClient;
 import org.offpay.node.proposal.AdmissionLimit;
+import org.offpay.node.replica.LogExport;
 import org.offpay.node.replica.ReplicaBackup;
 import org.offpay.node.replica.ShardReplica;
 import org.offpay.transport.ServiceHandler;
@@ -51,6 +52,10 @@ final class AdminService implements ServiceHandler, AutoCloseable {
     if (request instanceof AdminRequest.OverrideRecovery) {
       return CompletableFuture.completedFuture(Cbor.encode(replica.getGroup().overrideRecovery()));
     }
+    if (request instanceof AdminRequest.ReadLog read) {
+      return LogExport.readChunk(replica.getGroup(), read.fromIndex(), executor)
+          .thenApply(Cbor::encode);
+    }
     if (request instanceof AdminRequest.ListBackupFiles list) {
       return replica.getBackup().listFiles(list.epoch(), executor).thenApply(Cbor::encode);
     }
@@ -65,6 +70,9 @@ final class AdminService implements ServiceHandler, AutoCloseable {
       throws IOException {
     if (request instanceof AdminRequest.ReadBackupFile read) {
       return backup.readChunk(read.epoch(), read.name(), read.offset());
+    }
+    if (request instanceof AdminRequest.GetBackupLogIndex get) {
+      return Cbor.encode(backup.getLogIndex(get.epoch()));
     }
     if (request instanceof AdminRequest.PrepareBackup prepare) {
       backup.prepareFiles(prepare.epoch());

@@ -132,12 +132,17 @@ public final class ShardStore implements AutoCloseable {
   }
 
   /**
-   * Saves a snapshot when the rows are cut for {@code epoch}, or fails if they never are.
-   * Thread-safe.
+   * Saves a snapshot when the rows are cut for {@code epoch}, or fails if they never are. {@code
+   * cutListener} runs on the thread that cuts them. Thread-safe.
    */
-  public CompletableFuture<Void> saveSnapshotAtCut(long epoch, Path snapshotDirectory) {
+  public CompletableFuture<Void> saveSnapshotAtCut(
+      long epoch, Path snapshotDirectory, Runnable cutListener) {
     return cutTrigger.scheduleAction(
-        epoch, () -> saveSnapshot(snapshotDirectory).thenAccept(checksums -> {}));
+        epoch,
+        () -> {
+          cutListener.run();
+          return saveSnapshot(snapshotDirectory).thenAccept(checksums -> {});
+        });
   }
 
   /** Cancels {@link #saveSnapshotAtCut} unless the cut has happened. Thread-safe. */

@@ -169,7 +169,7 @@ class RowStoreTest extends StoreFixture {
   void saveSnapshotAtCut_epochIsCut_savesRowsAsOfCut() throws IOException {
     Random random = new Random(7);
     Path snapshot = createSnapshotDirectory();
-    CompletableFuture<Void> saved = store.saveSnapshotAtCut(2, snapshot);
+    CompletableFuture<Void> saved = store.saveSnapshotAtCut(2, snapshot, () -> {});
     store.getRows().cut(1);
     writeRandomRows(random, 100);
     store.getRows().cut(2);
@@ -184,11 +184,12 @@ class RowStoreTest extends StoreFixture {
 
   @Test
   void saveSnapshotAtCut_epochSkippedOrPassed_failsAndStoreStaysHealthy() throws IOException {
-    CompletableFuture<Void> skipped = store.saveSnapshotAtCut(2, createSnapshotDirectory());
+    CompletableFuture<Void> skipped =
+        store.saveSnapshotAtCut(2, createSnapshotDirectory(), () -> {});
     store.getRows().cut(3);
 
     assertThatThrownBy(skipped::join).hasMessageContaining("epoch 3");
-    assertThatThrownBy(store.saveSnapshotAtCut(3, createSnapshotDirectory())::join)
+    assertThatThrownBy(store.saveSnapshotAtCut(3, createSnapshotDirectory(), () -> {})::join)
         .hasMessageContaining("epoch 3");
     store.requireHealthy();
   }

@@ -49,7 +49,9 @@ class ArchitectureTest {
           entry("client", "protocol api"),
           entry("wallet", "protocol api client"),
           entry("relay", "protocol api client"),
-          entry("admin", "protocol crypto ledger.api io cluster transport ledgerclient api client"),
+          entry(
+              "admin",
+              "protocol crypto ledger io storage cluster transport ledgerclient api client"),
           entry(
               "localcluster",
               "protocol ledger.api cluster transport ledgerclient consensus api client admin"),

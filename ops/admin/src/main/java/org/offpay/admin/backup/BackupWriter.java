@@ -9,10 +9,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
 import org.offpay.admin.ClusterAdmin;
 import org.offpay.admin.KeyOperations;
 import org.offpay.admin.backup.BackupManifest.BackupFile;
@@ -21,6 +24,7 @@ import org.offpay.admin.provision.ClusterProvisioner;
 import org.offpay.cluster.config.ConfigCodec;
 import org.offpay.cluster.config.Topology;
 import org.offpay.crypto.keyring.KeyRingDocument;
+import org.offpay.io.CorruptStorageException;
 import org.offpay.io.DurableFiles;
 import org.offpay.ledger.api.command.CutSnapshot;
 import org.offpay.ledger.api.query.ReadShard;
@@ -30,10 +34,15 @@ import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.ledgerclient.Snapshot;
 import org.offpay.ledgerclient.admin.BackupListing;
 import org.offpay.ledgerclient.admin.NodeAdminClient;
+import org.offpay.ledgerclient.shard.NodeStatus;
+import org.offpay.storage.SnapshotVerifier;
 import org.offpay.transport.Futures;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Downloads every shard's state at one snapshot cut, while settlement continues. */
 public final class BackupWriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BackupWriter.class);
   private static final int MAX_CUT_ATTEMPTS = 10;
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
@@ -44,6 +53,10 @@ public final class BackupWriter {
   /** By shard id, the node from which the shard is downloaded. */
   private final List<NodeAdminClient> sources = new ArrayList<>();
 
+  private final Map<Replica, CorruptStorageException> damageByReplica = new ConcurrentHashMap<>();
+
+  private record Replica(int shardId, int nodeId) {}
+
   private BackupWriter(ClusterAdmin admin, Path outputDirectory) {
     this.admin = admin;
     this.ledger = admin.getLedger();
@@ -53,22 +66,35 @@ public final class BackupWriter {
   /** Writes a backup to an absent or empty directory. */
   public static BackupManifest writeBackup(ClusterAdmin admin, Path outputDirectory)
       throws IOException {
+    return writeFiles(admin, outputDirectory, false);
+  }
+
+  /** Writes a backup that saved logs can continue. */
+  static BackupManifest writeBase(ClusterAdmin admin, Path outputDirectory) throws IOException {
+    return writeFiles(admin, outputDirectory, true);
+  }
+
+  private static BackupManifest writeFiles(ClusterAdmin admin, Path outputDirectory, boolean hasLog)
+      throws IOException {
     ClusterProvisioner.requireEmpty(outputDirectory);
     DurableFiles.createDirectories(outputDirectory);
     BackupWriter writer = new BackupWriter(admin, outputDirectory);
-    try {
-      return writer.downloadCluster();
-    } finally {
-      writer.releaseSources();
+    while (true) {
+      try {
+        return writer.downloadCluster(hasLog);
+      } catch (CorruptStorageException e) {
+        FileUtils.cleanDirectory(outputDirectory.toFile());
+      } finally {
+        writer.releaseSources();
+      }
     }
   }
 
-  private BackupManifest downloadCluster() throws IOException {
+  private BackupManifest downloadCluster(boolean hasLog) throws IOException {
     long startedAtMillis = System.currentTimeMillis();
     Topology topology = admin.fetchTopology();
     for (Topology.Shard shard : topology.shards()) {
-      sources.add(
-          new NodeAdminClient(ledger.getShardClient(), admin.waitForLeader(shard.id(), TIMEOUT)));
+      sources.add(new NodeAdminClient(ledger.getShardClient(), selectSource(shard)));
     }
     Snapshot snapshot = cutWithRetries();
     if (snapshot.shards().size() != sources.size()
@@ -76,12 +102,18 @@ public final class BackupWriter {
       throw new IllegalStateException(
           "shards are being added: finish 'offpay topology add-shards' first");
     }
-    List<ShardBackup> shards = new ArrayList<>();
-    for (SnapshotSummary summary : snapshot.shards()) {
-      shards.add(
-          new ShardBackup(
-              summary.feedPosition(), downloadShard(summary.shard(), snapshot.epoch())));
+    if (hasLog) {
+      writeLogPosition(snapshot);
     }
+    // Concurrently, because a node deletes a backup that is not being read.
+    List<ShardBackup> shards =
+        ShardTasks.runAll(
+            sources.size(),
+            sources.size(),
+            shard ->
+                new ShardBackup(
+                    snapshot.shards().get(shard).feedPosition(),
+                    downloadShard(shard, snapshot.epoch())));
     // Read after the cut, so that it has the key of every receipt in the backup.
     KeyRingDocument keyRing = new KeyOperations(admin).fetchDocument();
     BackupManifest manifest =
@@ -94,6 +126,35 @@ public final class BackupWriter {
             shards);
     ConfigCodec.write(outputDirectory.resolve(BackupManifest.FILE_NAME), manifest);
     return manifest;
+  }
+
+  /** Returns the leader, or a replica that has caught up if the leader's files are damaged. */
+  private int selectSource(Topology.Shard shard) throws IOException {
+    int leaderId = admin.waitForLeader(shard.id(), TIMEOUT);
+    CorruptStorageException damage = damageByReplica.get(new Replica(shard.id(), leaderId));
+    if (damage == null) {
+      return leaderId;
+    }
+    return admin.readNodeStatuses(shard.replicas()).stream()
+        .filter(
+            node ->
+                node.replicas().stream()
+                    .anyMatch(replica -> replica.shard() == shard.id() && replica.caughtUp()))
+        .map(NodeStatus::nodeId)
+        .filter(nodeId -> !damageByReplica.containsKey(new Replica(shard.id(), nodeId)))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IOException(
+                    "no reachable replica of shard " + shard.id() + " is intact", damage));
+  }
+
+  private void writeLogPosition(Snapshot snapshot) throws IOException {
+    ChecksummedRecords.writeRecord(
+        outputDirectory.resolve(BaseBackup.POSITION_FILE),
+        new BaseBackup.LogPosition(
+            snapshot.shards().stream().mapToLong(SnapshotSummary::timeMillis).max().orElseThrow(),
+            callAllShards(shard -> sources.get(shard).getBackupLogIndex(shard, snapshot.epoch()))));
   }
 
   /** A concurrent snapshot can take the chosen epoch before every source is prepared for it. */
@@ -130,6 +191,15 @@ public final class BackupWriter {
       downloadFile(shardId, epoch, entry, BackupManifest.resolveFile(directory, entry.name()));
       files.add(BackupFile.readFile(directory, entry.name()));
     }
+    try {
+      SnapshotVerifier.verifySnapshot(directory);
+    } catch (CorruptStorageException e) {
+      int nodeId = sources.get(shardId).getNodeId();
+      LOGGER.error(
+          "The copy of shard {} from node {} is discarded: {}", shardId, nodeId, e.getMessage());
+      damageByReplica.put(new Replica(shardId, nodeId), e);
+      throw e;
+    }
     return files;
   }
 
@@ -158,6 +228,7 @@ public final class BackupWriter {
   private void releaseSources() {
     callAllShards(
         shardId -> sources.get(shardId).deleteBackup(shardId).exceptionally(nodeDown -> null));
+    sources.clear();
   }
 
   private <T> List<T> callAllShards(IntFunction<CompletableFuture<T>> call) {

@@ -1,2 +1,2 @@
-/** Consistent backups of a running cluster, and their restoration as a new cluster. */
+/** Consistent backups of a running cluster, and their layout on disk. */
 package org.offpay.admin.backup;

@@ -38,6 +38,11 @@ public record ClusterLayout(
     ClusterConfig.checkReplicaCount(replicaCount);
   }
 
+  /** Throws if a server's specification is malformed, or two servers share a port. */
+  public void checkAddresses() {
+    createTopology(shardCount);
+  }
+
   Topology createTopology(int foundingShardCount) {
     List<Node> nodes =
         IntStream.range(0, nodeSpecs.size())

@@ -1,10 +1,8 @@
 package org.offpay.cli.audit;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import org.offpay.api.Validation;
 import org.offpay.api.history.Cursor;
@@ -30,7 +28,6 @@ final class FeedReplay {
   private final RefundReplay refunds;
   private final WalletDifferences balances;
   private final WalletDifferences escrows = new WalletDifferences();
-  private final Set<String> compensatedPaymentIds = new HashSet<>();
   private final LongAdder signatureCount = new LongAdder();
   private Cursor openingCursor;
   private long eventCount;
@@ -67,6 +64,14 @@ final class FeedReplay {
   void addClosingRow(SnapshotRow row) {
     if (row.balance() < 0) {
       violations.addViolation("the balance of wallet " + row.wallet() + " is " + row.balance());
+    }
+    if (row.externalReference().isEmpty()) {
+      violations.addViolation(
+          "wallet "
+              + row.wallet()
+              + " holds "
+              + row.balance()
+              + " but is not registered: repeat the registration that a restore lost");
     }
     balances.addAmount(row.wallet(), -row.balance());
     escrows.addAmount(row.wallet(), -row.escrow());
@@ -148,9 +153,7 @@ final class FeedReplay {
       case PAYMENT, OVERSPEND -> allowances.applyDecision(event);
       case ESCROW_RELEASE -> allowances.applyRelease(event);
       case REFUND -> refunds.applyRefund(event);
-      case COMPENSATION ->
-          violations.checkEvent(
-              compensatedPaymentIds.add(event.reference()), event, "is paid twice");
+      case COMPENSATION -> refunds.applyCompensation(event);
       case DEPOSIT, WITHDRAWAL -> {}
     }
   }

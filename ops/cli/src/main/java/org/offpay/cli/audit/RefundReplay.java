@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.LedgerEvent;
 import org.offpay.api.history.RefundDetails;
@@ -24,6 +25,7 @@ final class RefundReplay {
   private final Violations violations;
   private final Set<Map.Entry<WalletId, RefundId>> refundIds = new HashSet<>();
   private final Map<WalletId, List<LedgerEvent>> refundsByPayer = new HashMap<>();
+  private final Map<String, LedgerEvent> compensationsByPaymentId = new HashMap<>();
 
   RefundReplay(Cursor oldestCursor, Violations violations) {
     this.oldestCursor = oldestCursor;
@@ -43,6 +45,14 @@ final class RefundReplay {
         .add(refund);
   }
 
+  /** A compensation from the payer's own balance pays a claim, and can be refunded. */
+  void applyCompensation(LedgerEvent compensation) {
+    violations.checkEvent(
+        compensationsByPaymentId.put(compensation.reference(), compensation) == null,
+        compensation,
+        "is paid twice");
+  }
+
   Set<WalletId> listRefundedPayers() {
     return refundsByPayer.keySet();
   }
@@ -52,14 +62,21 @@ final class RefundReplay {
     for (LedgerEvent refund : refundsByPayer.getOrDefault(payer, List.of())) {
       StatementEntry payment = paymentsById.get(refund.reference());
       long total = totalsByPaymentId.merge(refund.reference(), refund.amount(), Long::sum);
-      if (payment == null) {
-        violations.checkEvent(
-            oldestCursor.getPosition(payer.shard()) > 0, refund, "has no payment");
+      LedgerEvent claim = compensationsByPaymentId.get(refund.reference());
+      if (payment != null) {
+        checkRefund(refund, total, payment.counterparty(), payment.amount());
+      } else if (claim != null && claim.wallet().equals(payer)) {
+        checkRefund(refund, total, claim.recipient(), claim.amount());
       } else {
         violations.checkEvent(
-            refund.wallet().equals(payment.counterparty()), refund, "is not from the payee");
-        violations.checkEvent(total <= payment.amount(), refund, "exceeds its payment");
+            oldestCursor.getPosition(payer.shard()) > 0, refund, "has no payment");
       }
     }
+  }
+
+  private void checkRefund(
+      LedgerEvent refund, long refundedTotal, @Nullable WalletId payee, long paidAmount) {
+    violations.checkEvent(refund.wallet().equals(payee), refund, "is not from the payee");
+    violations.checkEvent(refundedTotal <= paidAmount, refund, "exceeds its payment");
   }
 }

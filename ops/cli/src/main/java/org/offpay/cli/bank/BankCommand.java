@@ -22,6 +22,7 @@ import picocli.CommandLine.Command;
       ExportCommand.class,
       PolicyCommand.class,
       FraudCommand.class,
+      ClaimsCommand.class,
       TransactionCommands.Freeze.class,
       TransactionCommands.Activate.class,
       WalletCommands.ReplaceKey.class,

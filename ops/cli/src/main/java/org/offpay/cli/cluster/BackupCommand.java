@@ -4,20 +4,24 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import org.offpay.admin.ClusterAdmin;
-import org.offpay.admin.ClusterDirectory;
+import org.offpay.admin.backup.BackupDirectory;
 import org.offpay.admin.backup.BackupManifest;
-import org.offpay.admin.backup.BackupRestorer;
 import org.offpay.admin.backup.BackupWriter;
+import org.offpay.admin.backup.restore.BackupContent;
+import org.offpay.admin.backup.restore.BackupVerifier;
 import org.offpay.cli.common.ClusterOption;
 import org.offpay.cli.common.OutputOption;
-import org.offpay.node.NodeServer;
+import org.offpay.ledger.api.query.SnapshotTotals;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code offpay backup}. */
-@Command(name = "backup", description = "Back up a running cluster, or restore it as a new one.")
+@Command(
+    name = "backup",
+    description = "Back up a running cluster, or restore it as a new one.",
+    subcommands = {BackupFollowCommand.class, BackupRestoreCommand.class})
 public final class BackupCommand {
   @Command(name = "create", description = "Download a consistent copy of all shards.")
   void createBackup(
@@ -28,43 +32,40 @@ public final class BackupCommand {
       throws IOException {
     try (ClusterAdmin admin = cluster.connectAdmin()) {
       BackupManifest manifest = BackupWriter.writeBackup(admin, backupDirectory);
-      output.printResult(manifest, "Backed up " + describeContent(manifest));
+      output.printResult(
+          manifest,
+          "Backed up "
+              + describeLedger(
+                  manifest.totals(), manifest.shards().size(), manifest.startedAtMillis()));
     }
   }
 
-  @Command(name = "restore", description = "Like 'init', but with the keys and data of a backup.")
-  void restoreBackup(
-      @Parameters(paramLabel = "BACKUP", description = "The directory that 'create' wrote.")
+  @Command(
+      name = "verify",
+      description = "Check every file of a backup, and replay it. Needs no keys.")
+  void verifyBackup(
+      @Parameters(
+              paramLabel = "BACKUP",
+              description = "The directory that 'create' or 'follow' wrote.")
           Path backupDirectory,
       @Option(
-              names = "--offline-keys",
-              paramLabel = "OFFLINE",
-              required = true,
-              description = "The 'offline' directory of the cluster that was backed up.")
-          Path offlineDirectory,
-      @Mixin DirectoryOption directoryOption,
-      @Mixin LayoutOptions layout,
+              names = "--work-directory",
+              paramLabel = "DIR",
+              defaultValue = "${sys:java.io.tmpdir}",
+              description = "Holds a temporary copy of the ledger (default: ${DEFAULT-VALUE}).")
+          Path workDirectory,
       @Mixin OutputOption output)
       throws IOException {
-    BackupRestorer restorer =
-        new BackupRestorer(backupDirectory, offlineDirectory, NodeServer::restoreReplica);
-    ClusterDirectory directory = directoryOption.getDirectory();
-    restorer.restoreCluster(directory, layout.createLayout(restorer.getManifest().shards().size()));
+    BackupContent content =
+        BackupVerifier.verifyBackup(new BackupDirectory(backupDirectory), workDirectory);
     output.printResult(
-        directory.readConfig(),
-        "Restored "
-            + describeContent(restorer.getManifest())
-            + "\n\n"
-            + LayoutOptions.describeDeployment(directory, directory.listServers())
-            + "\nEach node's data is in node-N/data; move it if you use --data-directory."
-            + "\nStop the old cluster first: both would settle the same payments.");
+        content,
+        "The backup is intact. It restores "
+            + describeLedger(content.totals(), content.shardCount(), content.restoredToMillis()));
   }
 
-  private static String describeContent(BackupManifest manifest) {
+  static String describeLedger(SnapshotTotals totals, int shardCount, long timeMillis) {
     return "%d wallets on %d shards, with every receipt issued before %s."
-        .formatted(
-            manifest.totals().walletCount(),
-            manifest.shards().size(),
-            Instant.ofEpochMilli(manifest.startedAtMillis()));
+        .formatted(totals.walletCount(), shardCount, Instant.ofEpochMilli(timeMillis));
   }
 }

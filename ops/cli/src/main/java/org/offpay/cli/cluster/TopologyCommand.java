@@ -63,7 +63,7 @@ public final class TopologyCommand {
 
   @Command(
       name = "add-shards",
-      description = "Add shards for new wallets. Shards cannot be removed.")
+      description = "Add shards for new wallets. Shards cannot be removed. Needs 'offline'.")
   void addShards(
       @Mixin ClusterOption cluster,
       @Option(
@@ -76,6 +76,7 @@ public final class TopologyCommand {
     try (ClusterAdmin admin = cluster.connectAdmin()) {
       createMover(admin).addShards(shardCount);
       printLine("The cluster has " + shardCount + " active shards.");
+      printLine(admin.getDirectory().describeOfflineChange());
     }
   }
 

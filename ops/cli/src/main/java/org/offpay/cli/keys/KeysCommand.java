@@ -31,7 +31,9 @@ public final class KeysCommand {
       name = "list",
       description = "Show the bank id, and every key with its state and expiry.")
   void listKeys(@Mixin ClusterOption cluster, @Mixin OutputOption output) {
-    runOperation(cluster, output, KeyOperations::fetchRing);
+    try (ClusterAdmin admin = cluster.connectAdmin()) {
+      printRing(output, new KeyOperations(admin).fetchRing(), "");
+    }
   }
 
   @Command(
@@ -59,11 +61,14 @@ public final class KeysCommand {
   private static void runOperation(
       ClusterOption cluster, OutputOption output, Function<KeyOperations, KeyRing> operation) {
     try (ClusterAdmin admin = cluster.connectAdmin()) {
-      printRing(output, operation.apply(new KeyOperations(admin)));
+      printRing(
+          output,
+          operation.apply(new KeyOperations(admin)),
+          admin.getDirectory().describeOfflineChange());
     }
   }
 
-  private static void printRing(OutputOption output, KeyRing ring) {
+  private static void printRing(OutputOption output, KeyRing ring, String notice) {
     List<KeyRow> rows =
         ring.entries().stream()
             .sorted(Comparator.comparing(KeyEntry::kind))
@@ -88,6 +93,6 @@ public final class KeysCommand {
     }
     output.printResult(
         new Listing(ring.getBankId().toString(), ring.version(), rows),
-        "Bank id " + ring.getBankId() + "\n\n" + table);
+        "Bank id " + ring.getBankId() + "\n\n" + table + "\n" + notice);
   }
 }

@@ -23,6 +23,7 @@ import org.offpay.consensus.ReplicaUnavailableException;
 import org.offpay.consensus.ReplicatedStateMachine;
 import org.offpay.consensus.format.Members;
 import org.offpay.consensus.jraft.JraftOptions;
+import org.offpay.consensus.log.CommittedEntries;
 import org.offpay.consensus.network.RequestHeader;
 import org.offpay.consensus.recovery.MemberReport;
 import org.offpay.consensus.recovery.RecoveryRounds;
@@ -114,6 +115,14 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
     return isLeader()
         ? requireNonNull(active).awaitReadIndex()
         : CompletableFuture.failedFuture(createNotLeaderError());
+  }
+
+  @Override
+  public Optional<ByteBuffer> readCommittedEntry(long index) {
+    if (findRunning().isEmpty()) {
+      throw createNotLeaderError();
+    }
+    return CommittedEntries.readData(startup.getStorage().getLogStorage(), index);
   }
 
   @Override

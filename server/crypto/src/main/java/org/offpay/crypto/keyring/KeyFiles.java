@@ -39,17 +39,8 @@ public final class KeyFiles {
         OfflineKeys.importKeys(
             createSecret(offlineDirectory.resolve(ROOT_KEY)),
             createSecret(offlineDirectory.resolve(WRAPPING_KEY)));
-    return distributeRing(KeyRingEditor.createRing(offlineKeys, nowMillis), gatewayDirectories);
-  }
-
-  /**
-   * Gives the gateways of a new cluster the keys of {@code ring}, as version 0. A cluster that is
-   * restored from a backup thus returns the same receipts.
-   */
-  public static KeyRing restoreBank(
-      OfflineKeys offlineKeys, KeyRing ring, Map<Integer, Path> gatewayDirectories)
-      throws IOException {
-    return distributeRing(KeyRingEditor.restartRing(offlineKeys, ring), gatewayDirectories);
+    return distributeRing(
+        KeyRingEditor.createRing(offlineKeys, nowMillis), offlineDirectory, gatewayDirectories);
   }
 
   public static OfflineKeys readOfflineKeys(Path offlineDirectory) {
@@ -57,8 +48,7 @@ public final class KeyFiles {
         readSecret(offlineDirectory.resolve(ROOT_KEY)), readWrappingKey(offlineDirectory));
   }
 
-  public static void copyOfflineKeys(Path sourceDirectory, Path targetDirectory)
-      throws IOException {
+  static void copyOfflineKeys(Path sourceDirectory, Path targetDirectory) throws IOException {
     for (String name : List.of(ROOT_KEY, WRAPPING_KEY)) {
       DurableFiles.write(
           targetDirectory.resolve(name), Files.readAllBytes(sourceDirectory.resolve(name)));
@@ -81,7 +71,8 @@ public final class KeyFiles {
     ConfigCodec.write(FileNames.getInitialDocumentFile(directory, KeyRingDocument.NAME), document);
   }
 
-  private static KeyRing distributeRing(KeyRingEditor editor, Map<Integer, Path> gatewayDirectories)
+  static KeyRing distributeRing(
+      KeyRingEditor editor, Path offlineDirectory, Map<Integer, Path> gatewayDirectories)
       throws IOException {
     for (Map.Entry<Integer, Path> gateway : new TreeMap<>(gatewayDirectories).entrySet()) {
       editor.addGateway(
@@ -91,6 +82,7 @@ public final class KeyFiles {
     for (Path directory : gatewayDirectories.values()) {
       writeInitialRing(directory, document);
     }
+    OfflineRing.saveRing(offlineDirectory, document);
     return document.decodeRing();
   }
 

@@ -17,11 +17,15 @@ import org.offpay.protocol.keys.Curve25519Key;
 import org.offpay.protocol.keys.KeyCertificate;
 import org.offpay.protocol.keys.KeyPurpose;
 import org.offpay.protocol.keys.KeyRevocation;
+import org.offpay.protocol.keys.RestoreEpoch;
 
 /** Builds the next version of a key ring with the offline keys. Not thread-safe. */
 public final class KeyRingEditor {
   /** How long a key's certificate is valid after its activation. */
   private static final Duration KEY_LIFETIME = Duration.ofDays(2 * 365);
+
+  /** A restore skips this many ids, in case even the offline copy of the ring is outdated. */
+  private static final int RESTORE_ID_INCREMENT = 100;
 
   private static final String OFFLINE_RECIPIENT = "offline";
   private static final CryptoProvider CRYPTO = PortableCryptoProvider.INSTANCE;
@@ -92,10 +96,7 @@ public final class KeyRingEditor {
   /** Generates a key, unless an interrupted rotation left one published. */
   public KeyRingEditor publishKey(KeyKind kind) {
     if (findKey(kind, KeyState.PUBLISHED).isEmpty()) {
-      Protocol.requireRange("key count", entries.size() + 1L, 1, KeyRing.MAX_KEY_COUNT);
-      int id = (int) entries.stream().filter(entry -> entry.kind() == kind).count() + 1;
-      entries.add(new KeyEntry(kind, id, KeyState.PUBLISHED, 0));
-      secrets.add(SecretBytes.generate(random));
+      generateKey(kind, 1);
     }
     return this;
   }
@@ -110,6 +111,27 @@ public final class KeyRingEditor {
         .ifPresent(active -> replaceEntry(active, active.withState(KeyState.RETAINED)));
     replaceEntry(published, published.withState(KeyState.ACTIVE));
     return this;
+  }
+
+  /**
+   * Activates a signing and a sealing key that no earlier cluster had. Phones seal to the highest
+   * id, and tell the restored cluster's verdicts from older ones by the signing key.
+   */
+  void rotateAfterRestore(long nowMillis) {
+    for (KeyKind kind : List.of(KeyKind.SIGNING, KeyKind.SEALING)) {
+      // The old cluster may have activated it.
+      findKey(kind, KeyState.PUBLISHED).ifPresent(published -> activateKey(kind, nowMillis));
+      generateKey(kind, RESTORE_ID_INCREMENT);
+      activateKey(kind, nowMillis);
+    }
+  }
+
+  /** Adds the epoch that starts with the active signing key. */
+  void addRestoreEpoch(long restoredToMillis) {
+    int signingKeyId = findKey(KeyKind.SIGNING, KeyState.ACTIVE).orElseThrow().id();
+    KeyCertificate statement =
+        new RestoreEpoch(signingKeyId, restoredToMillis).signStatement(offlineKeys.root());
+    publicKeys = publicKeys.addKeys(CRYPTO, List.of(statement), List.of());
   }
 
   /** Revokes a key that is not active. Revoking it again changes nothing. */
@@ -161,6 +183,19 @@ public final class KeyRingEditor {
         (name, key) -> recipients.add(Recipient.wrapSecrets(CRYPTO, random, name, key, secrets)));
     return new KeyRing(version, protocolVersion, publicKeys, entries, recipients)
         .encode(offlineKeys.root());
+  }
+
+  private void generateKey(KeyKind kind, int idIncrement) {
+    Protocol.requireRange("key count", entries.size() + 1L, 1, KeyRing.MAX_KEY_COUNT);
+    int highestId =
+        entries.stream()
+            .filter(entry -> entry.kind() == kind)
+            .mapToInt(KeyEntry::id)
+            .max()
+            .orElse(0);
+    Protocol.requireRange("key id", (long) highestId + idIncrement, 1, Short.MAX_VALUE);
+    entries.add(new KeyEntry(kind, highestId + idIncrement, KeyState.PUBLISHED, 0));
+    secrets.add(SecretBytes.generate(random));
   }
 
   private void certifyKey(KeyPurpose purpose, KeyEntry entry, long nowMillis) {

@@ -1,5 +1,6 @@
 package org.offpay.crypto.keyring;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -26,7 +27,9 @@ class KeyFilesTest {
     KeyRing ring =
         KeyFiles.initializeBank(offline, Map.of(0, gateways.get(0), 1, gateways.get(1)), 0);
     KeyRing restored =
-        KeyFiles.restoreBank(KeyFiles.readOfflineKeys(offline), ring, Map.of(0, gateways.get(2)));
+        new OfflineRing(offline, ring.getBankId())
+            .restoreBank(
+                List.of(ring), 0, 0, directory.resolve("new-offline"), Map.of(0, gateways.get(2)));
 
     assertThat(restored.version()).isZero();
     assertThat(restored.recipients())
@@ -38,7 +41,7 @@ class KeyFilesTest {
       OnlineKeys keys =
           new OnlineKeys(
               PortableCryptoProvider.INSTANCE, stored, KeyFiles.readWrappingKey(gateway));
-      assertThat(keys.getSigner().key().getPublicKey())
+      assertThat(requireNonNull(keys.findSigner(1)).key().getPublicKey())
           .isEqualTo(
               ring.publicKeys().findKey(KeyPurpose.SIGNING, 1).orElseThrow().publicKey().toBytes());
       assertThat(gateway.resolve("root-key.json")).doesNotExist();

@@ -19,12 +19,14 @@ public record BankOperations(
     Audits audits,
     FraudProofs fraudProofs,
     DenyLists denyLists,
-    Compensations compensations) {
+    Compensations compensations,
+    Claims claims) {
   public static BankOperations create(BankContext context) {
     Policies policies = new Policies(context);
     Wallets wallets = new Wallets(context);
     WalletDevices devices = new WalletDevices(context.ledger());
     Payments payments = new Payments(context);
+    Claims claims = new Claims(context);
     return new BankOperations(
         new BatchPacer(
             () -> context.ledger().getShardClient().hasRecentPayments(), context.workers()),
@@ -36,7 +38,7 @@ public record BankOperations(
         new Transactions(context.ledger()),
         new Allowances(context, policies),
         payments,
-        new PaymentRefunds(context.ledger(), payments),
+        new PaymentRefunds(context.ledger(), payments, claims),
         new Statements(context, wallets),
         new History(context),
         new ConsumerRegistry(context),
@@ -44,6 +46,7 @@ public record BankOperations(
         new Audits(context.ledger()),
         new FraudProofs(context),
         new DenyLists(context),
-        new Compensations(context, policies, payments));
+        new Compensations(context, policies, payments),
+        claims);
   }
 }

@@ -1,5 +1,6 @@
 package org.offpay.gateway.banking;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.offpay.api.ApiException;
@@ -11,6 +12,7 @@ import org.offpay.ledger.api.DeviceRecord;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.Reply;
+import org.offpay.ledger.api.RestoreClaim;
 import org.offpay.ledger.api.command.Debit;
 import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.Refund;
@@ -21,6 +23,7 @@ import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Payment;
 import org.offpay.protocol.WalletId;
+import org.offpay.transport.Futures;
 
 /**
  * Refunds payments. The payer's shard proves the payment, which is immutable; the payee's shard
@@ -29,10 +32,12 @@ import org.offpay.protocol.WalletId;
 public final class PaymentRefunds {
   private final LedgerClient ledger;
   private final Payments payments;
+  private final Claims claims;
 
-  PaymentRefunds(LedgerClient ledger, Payments payments) {
+  PaymentRefunds(LedgerClient ledger, Payments payments, Claims claims) {
     this.ledger = ledger;
     this.payments = payments;
+    this.claims = claims;
   }
 
   public CompletableFuture<RefundResult> refundPayment(
@@ -110,23 +115,43 @@ public final class PaymentRefunds {
    * Has one refusal for every cause, so that a wallet cannot learn which serials another has used.
    */
   private CompletableFuture<Payment> readSettledPayment(WalletId payee, RefundRequest request) {
-    return payments
-        .readPayment(request.payer(), request.serial())
+    return findPaidPayment(request)
         .handle(
-            (recorded, error) -> {
+            (paid, error) -> {
               if (error != null) {
                 FinalRefusals.requireRefusal(error);
               }
               if (error != null
-                  || recorded.outcome() != Outcome.SETTLED
-                  || !recorded.paymentId().equals(request.paymentId())
-                  || !recorded.payee().equals(payee)) {
+                  || paid.isEmpty()
+                  || !paid.get().computeId().equals(request.paymentId())
+                  || !paid.get().payee().wallet().equals(payee)) {
                 throw new RefusalException(
                     RefusalCode.PAYMENT_NOT_ELIGIBLE,
                     "the bank has no record that payment %s settled to wallet %s"
                         .formatted(request.paymentId(), payee));
               }
-              return recorded.signedPayment().payment();
+              return paid.get();
             });
+  }
+
+  /** Finds the payment with the request's serial that has settled, or was paid as a claim. */
+  private CompletableFuture<Optional<Payment>> findPaidPayment(RefundRequest request) {
+    return Futures.recoverRefusal(
+        payments
+            .readPayment(request.payer(), request.serial())
+            .thenApply(
+                recorded ->
+                    recorded.outcome() == Outcome.SETTLED
+                        ? Optional.of(recorded.signedPayment().payment())
+                        : Optional.<Payment>empty()),
+        RefusalCode.NOT_FOUND,
+        () ->
+            claims
+                .findClaim(request.payer(), request.serial(), request.paymentId())
+                .thenApply(
+                    found ->
+                        found
+                            .filter(claim -> claim.paidAtMillis() != 0)
+                            .map(RestoreClaim::decodePayment)));
   }
 }

@@ -9,6 +9,7 @@ import org.offpay.api.bank.RegistrationResults;
 import org.offpay.api.history.StatementPage;
 import org.offpay.gateway.banking.BankOperations;
 import org.offpay.gateway.banking.BatchPacer;
+import org.offpay.gateway.banking.Claims;
 import org.offpay.gateway.banking.ConsumerRegistry;
 import org.offpay.gateway.banking.Enrolments;
 import org.offpay.gateway.banking.LedgerSnapshots;
@@ -27,6 +28,7 @@ final class BankRoutes {
     addHistoryRoutes(routes, bank);
     addSnapshotRoutes(routes, bank.snapshots());
     addConsumerRoutes(routes, bank.consumers());
+    addClaimRoutes(routes, bank.claims());
     routes.addRoute(
         BankEndpoints.RECORD_AUDIT, request -> bank.audits().recordAudit(request.parseBody()));
     routes.addRoute(
@@ -140,6 +142,13 @@ final class BankRoutes {
     routes.addRoute(
         BankEndpoints.GET_REPLICA_DIGESTS,
         request -> snapshots.readDigests(request.requireParameter(Parameter.EPOCH)));
+  }
+
+  private static void addClaimRoutes(RouteTable routes, Claims claims) {
+    routes.addRoute(
+        BankEndpoints.LIST_CLAIMS,
+        request -> claims.listClaims(request.getFromWallet(), request.getFromSerial()));
+    routes.addRoute(BankEndpoints.PAY_CLAIM, request -> claims.payClaim(request.parseBody()));
   }
 
   private static void addConsumerRoutes(RouteTable routes, ConsumerRegistry consumers) {

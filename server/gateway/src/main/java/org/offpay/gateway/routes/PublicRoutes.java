@@ -26,6 +26,8 @@ final class PublicRoutes {
         request -> bank.denyLists().readUpdate(request.findParameter(Parameter.KNOWN_CHECKSUM)));
     routes.addRoute(
         PublicEndpoints.ENROL, request -> bank.enrolments().enrolWallet(request.parseBody()));
+    routes.addRoute(
+        PublicEndpoints.FILE_CLAIM, request -> bank.claims().fileClaim(request.parseBody()));
     // The balance read also returns the wallet's key, which saves this route a round trip.
     routes.addRoute(
         PublicEndpoints.GET_BALANCE,

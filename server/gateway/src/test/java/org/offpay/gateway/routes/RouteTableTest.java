@@ -54,7 +54,7 @@ class RouteTableTest {
     BankOperations uncalled =
         new BankOperations(
             null, null, null, null, null, null, null, null, null, null, null, null, null, null,
-            null, null, null, null);
+            null, null, null, null, null);
     PublicRoutes.addRoutes(routes, uncalled);
     BankRoutes.addRoutes(routes, uncalled);
     routes.addDocumentRoute(Runnable::run);

@@ -12,8 +12,10 @@ import org.offpay.ledger.api.command.CreateWallet;
 import org.offpay.ledger.api.command.CutSnapshot;
 import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.EnrolKey;
+import org.offpay.ledger.api.command.FileRestoreClaim;
 import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.command.IssueCappedAllowance;
+import org.offpay.ledger.api.command.PayRestoreClaim;
 import org.offpay.ledger.api.command.PutDocument;
 import org.offpay.ledger.api.command.PutDocumentOnce;
 import org.offpay.ledger.api.command.RecordRefusal;
@@ -40,6 +42,7 @@ import org.offpay.ledger.api.query.ListDevices;
 import org.offpay.ledger.api.query.ListEvidence;
 import org.offpay.ledger.api.query.ListFeedConsumers;
 import org.offpay.ledger.api.query.ListPayments;
+import org.offpay.ledger.api.query.ListRestoreClaims;
 import org.offpay.ledger.api.query.ReadEntryFormat;
 import org.offpay.ledger.api.query.ReadFeed;
 import org.offpay.ledger.api.query.ReadFormerKey;
@@ -116,7 +119,10 @@ public final class ShardCodec {
           ReadEntryFormat.class,
           ScanStatement.class,
           ReadNames.class,
-          ListDeniedAllowances.class);
+          ListDeniedAllowances.class,
+          FileRestoreClaim.class,
+          PayRestoreClaim.class,
+          ListRestoreClaims.class);
 
   private static final ClassValue<Class<?>> RESULT_TYPES =
       new ClassValue<>() {

@@ -14,7 +14,9 @@ public sealed interface AdminRequest {
           PrepareBackup.class,
           ListBackupFiles.class,
           ReadBackupFile.class,
-          DeleteBackup.class);
+          DeleteBackup.class,
+          GetBackupLogIndex.class,
+          ReadLog.class);
 
   /** Returns the shard of the replica that the request is for. */
   int shard();
@@ -33,6 +35,12 @@ public sealed interface AdminRequest {
 
   /** See {@link NodeAdminClient#deleteBackup}. */
   record DeleteBackup(int shard) implements AdminRequest {}
+
+  /** See {@link NodeAdminClient#getBackupLogIndex}. */
+  record GetBackupLogIndex(int shard, long epoch) implements AdminRequest {}
+
+  /** See {@link NodeAdminClient#readLog}. */
+  record ReadLog(int shard, long fromIndex) implements AdminRequest {}
 
   /** Encodes {@code request} for the wire. */
   static byte[] encode(AdminRequest request) {

@@ -14,12 +14,19 @@ public final class NodeAdminClient {
 
   private static final long TIMEOUT_MILLIS = 60_000;
 
+  /** Short, so that a paused leader delays a backup follower little more than an election does. */
+  private static final long LOG_TIMEOUT_MILLIS = 5_000;
+
   private final ShardClient client;
   private final int nodeId;
 
   public NodeAdminClient(ShardClient client, int nodeId) {
     this.client = client;
     this.nodeId = nodeId;
+  }
+
+  public int getNodeId() {
+    return nodeId;
   }
 
   /**
@@ -58,8 +65,27 @@ public final class NodeAdminClient {
     return call(new AdminRequest.DeleteBackup(shard)).thenRun(() -> {});
   }
 
+  /** Returns the index of the first log entry that the listed backup does not reflect. */
+  public CompletableFuture<Long> getBackupLogIndex(int shard, long epoch) {
+    return call(new AdminRequest.GetBackupLogIndex(shard, epoch))
+        .thenApply(response -> Cbor.decode(response, Long.class));
+  }
+
+  /**
+   * Reads the entry {@code fromIndex} and about {@link #MAX_CHUNK_BYTES} of the committed entries
+   * after it. Fails unless the node leads the shard.
+   */
+  public CompletableFuture<LogChunk> readLog(int shard, long fromIndex) {
+    return call(new AdminRequest.ReadLog(shard, fromIndex), LOG_TIMEOUT_MILLIS)
+        .thenApply(response -> Cbor.decode(response, LogChunk.class));
+  }
+
   private CompletableFuture<byte[]> call(AdminRequest request) {
+    return call(request, TIMEOUT_MILLIS);
+  }
+
+  private CompletableFuture<byte[]> call(AdminRequest request, long timeoutMillis) {
     return client.callNode(
-        nodeId, Service.ADMINISTRATION, () -> AdminRequest.encode(request), TIMEOUT_MILLIS);
+        nodeId, Service.ADMINISTRATION, () -> AdminRequest.encode(request), timeoutMillis);
   }
 }

@@ -36,6 +36,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
   private volatile ShardState state;
 
   private boolean isLeader;
+  private long currentIndex;
 
   LedgerStateMachine(
       int shard,
@@ -57,6 +58,11 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
     return ledger;
   }
 
+  /** Returns the index of the entry that is being applied. Only for the thread that applies it. */
+  long getCurrentIndex() {
+    return currentIndex;
+  }
+
   ShardStore getStore() {
     return store;
   }
@@ -74,6 +80,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
   @Override
   public void applyEntry(long index, ByteBuffer data, @Nullable ProposedEntry proposal) {
 
+    currentIndex = index;
     EntryResult result;
     try {
       store.requireHealthy();

@@ -108,7 +108,12 @@ public final class ShardReplica implements AutoCloseable {
       stateMachine.close();
       throw e;
     }
-    backup = new ReplicaBackup(directory.getBackupDirectory(), stateMachine::getStore);
+    backup =
+        new ReplicaBackup(
+            directory.getBackupDirectory(),
+            stateMachine::getStore,
+            stateMachine::getCurrentIndex,
+            System::nanoTime);
     proposer.start("proposer-" + shard, group, this::selectEntryFormat);
     scheduler = CriticalThreads.createScheduler("transfers-" + shard);
     transferSender =
@@ -301,6 +306,7 @@ public final class ShardReplica implements AutoCloseable {
         proposer.requestTick();
         transferSender.flushPendingOutboxes();
       }
+      backup.deleteIfAbandoned(resources.auditExecutor);
     } catch (RuntimeException e) {
       // A failed or replaced store stops this replica only, not the process.
       LOGGER.warn("Cannot run the periodic tasks of shard {}", shard, e);

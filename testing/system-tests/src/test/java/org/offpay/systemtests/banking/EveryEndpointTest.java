@@ -1,6 +1,7 @@
 package org.offpay.systemtests.banking;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.offpay.systemtests.banking.SharedCluster.assertRefused;
@@ -42,6 +43,9 @@ import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.api.bank.WalletDetails;
+import org.offpay.api.claim.Claim;
+import org.offpay.api.claim.ClaimRequest;
+import org.offpay.api.history.PaymentDetails;
 import org.offpay.api.history.StatementCsv;
 import org.offpay.api.policy.Guarantee;
 import org.offpay.api.policy.VersionedPolicy;
@@ -58,20 +62,27 @@ import org.offpay.client.WalletCalls;
 import org.offpay.cluster.config.FileNames;
 import org.offpay.cluster.tls.Identity;
 import org.offpay.cluster.tls.Role;
+import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.localcluster.sample.SamplePayer;
 import org.offpay.localcluster.sample.SampleWallet;
+import org.offpay.protocol.Allowance;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Payment;
+import org.offpay.protocol.SignedAllowance;
 import org.offpay.protocol.SignedPayment;
+import org.offpay.protocol.Verdict;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.crypto.SigningKey;
+import org.offpay.systemtests.support.Restores;
 import org.offpay.systemtests.support.TestCluster;
 import org.offpay.testsupport.TestAuthority;
 
 /** Checks each declared endpoint with a request that is valid, so only its credential can fail. */
 class EveryEndpointTest {
-  @RegisterExtension static final SharedCluster cluster = new SharedCluster();
+  /** Restored, because only such a cluster accepts a claim. */
+  @RegisterExtension
+  static final SharedCluster cluster = new SharedCluster(Restores::writeRestoredBank);
 
   private static final ObjectMapper JSON = new ObjectMapper();
   private static ApiClient auditorApi;
@@ -155,9 +166,35 @@ class EveryEndpointTest {
     // The list in docs/concepts/security.md.
     assertThat(isPublicById.keySet())
         .filteredOn(isPublicById::get)
-        .containsExactlyInAnyOrder("uploadPackets", "getKeys", "getDenyList", "enrol");
+        .containsExactlyInAnyOrder("uploadPackets", "getKeys", "getDenyList", "enrol", "fileClaim");
     isPublicById.remove("uploadPackets");
     assertThat(isPublicById).containsOnlyKeys(listEndpoints().map(Endpoint::operationId).toList());
+  }
+
+  @Test
+  void fileClaim_invalidEvidence_isRefused() throws IOException {
+    ClaimRequest valid = createClaim(5, 50);
+    SignedAllowance allowance = requireNonNull(valid.allowance());
+    SignedPayment byOtherKey = valid.signedPayment().payment().sign(payer.bankId(), payee.key());
+    ClaimRequest larger = createClaim(60, 60);
+    SignedAllowance raised =
+        new SignedAllowance(
+            requireNonNull(larger.allowance()).allowance(), 1, allowance.signature());
+    PaymentDetails settled =
+        cluster.callBank(BankCalls.getPayment(payment.payer(), payment.serial()));
+    Verdict receipt = Verdict.decode(settled.verdict());
+
+    for (ClaimRequest request :
+        List.of(
+            createClaim(51, 50),
+            new ClaimRequest(byOtherKey, null, allowance, null),
+            new ClaimRequest(larger.signedPayment(), null, raised, null),
+            new ClaimRequest(valid.signedPayment(), receipt, null, null),
+            new ClaimRequest(settled.signedPayment(), receipt, null, null))) {
+      assertRefused(
+          ErrorCode.PAYMENT_NOT_ELIGIBLE,
+          () -> cluster.publicApi.execute(PublicCalls.fileClaim(request)));
+    }
   }
 
   @Test
@@ -297,8 +334,42 @@ class EveryEndpointTest {
       }
       case "listFraudProofs" -> BankCalls.listFraudProofs(reuseSerial().payment().payer(), 0);
       case "compensate" -> BankCalls.compensatePayee(reuseSerial());
+      case "fileClaim" -> createClaimCall();
+      case "listClaims" ->
+          BankCalls.listClaims(cluster.publicApi.execute(createClaimCall()).payer(), 0);
+      case "payClaim" -> BankCalls.payClaim(cluster.publicApi.execute(createClaimCall()), true);
       default -> throw new AssertionError("add an example of " + endpoint);
     };
+  }
+
+  private ApiCall<Claim> createClaimCall() {
+    return PublicCalls.fileClaim(createClaim(5, 50));
+  }
+
+  /** Signs an allowance from before the restore, as a gateway of the old cluster would have. */
+  private ClaimRequest createClaim(long amount, long ceiling) {
+    Allowance current = payer.allowance();
+    Allowance lost =
+        new Allowance(
+            current.wallet(),
+            current.id(),
+            current.payerKey(),
+            ceiling,
+            ceiling,
+            0,
+            current.serialCount(),
+            current.expiresAtMillis(),
+            current.uploadDeadlineMillis());
+    OnlineKeys keys = Restores.openKeys(cluster.test.getCluster().getDirectory());
+    Payment body =
+        new SamplePayer(payer.wallet(), lost, payer.bankId(), payer.sealer())
+            .createPayment(0, payee, amount)
+            .body();
+    return new ClaimRequest(
+        body.sign(payer.bankId(), payer.wallet().key()),
+        null,
+        requireNonNull(keys.findSigner(1)).signAllowance(lost),
+        null);
   }
 
   private SignedPayment reuseSerial() throws IOException {
@@ -316,6 +387,7 @@ class EveryEndpointTest {
         cluster.callBank(BankCalls.listDevices(payee.id(), null)),
         cluster.callBank(BankCalls.readFeed(null, null, Validation.MAX_BATCH_SIZE)).nextCursor(),
         cluster.callBank(BankCalls.getPolicy()),
+        cluster.callBank(BankCalls.listClaims(payment.payer(), 0)),
         cluster.callBank(BankCalls.listConsumers()));
   }
 

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.offpay.admin.GatewayClients;
+import org.offpay.admin.provision.ClusterProvisioner;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.bank.KeyReplacement;
@@ -32,6 +33,7 @@ import org.offpay.client.ApiClient;
 import org.offpay.client.BankCalls;
 import org.offpay.client.WalletCalls;
 import org.offpay.cluster.config.Topology;
+import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.localcluster.sample.SamplePayer;
 import org.offpay.localcluster.sample.SamplePayment;
@@ -50,9 +52,17 @@ import org.offpay.systemtests.support.TestCluster;
 
 /** One cluster for all tests of a class, with shorthands for its APIs. */
 final class SharedCluster implements BeforeAllCallback, AfterAllCallback {
-  final TestCluster test = new TestCluster(new LocalClusterOptions(3, 2));
+  final TestCluster test;
   GatewayClients gateways;
   ApiClient publicApi;
+
+  SharedCluster() {
+    this(ClusterProvisioner::createCluster);
+  }
+
+  SharedCluster(LocalCluster.Provisioning provisioning) {
+    test = new TestCluster(new LocalClusterOptions(3, 2), provisioning);
+  }
 
   @Override
   public void beforeAll(ExtensionContext context) throws IOException {

@@ -17,6 +17,7 @@ import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.sample.SampleBank;
 import org.offpay.protocol.WalletId;
 import org.offpay.systemtests.support.CommandResult;
+import org.offpay.systemtests.support.Restores;
 
 /** Opens the files that each release wrote. */
 class CompatibilityTest {
@@ -54,7 +55,11 @@ class CompatibilityTest {
 
     try (LocalCluster cluster = fixture.restoreBackup(fixture.getCluster().getOfflineDirectory());
         SampleBank bank = new SampleBank(cluster.getDirectory())) {
-      fixture.readExpectations().atBackup().assertRepeated(bank);
+      fixture
+          .readExpectations()
+          .atBackup()
+          .withActiveKey(Restores.openKeys(cluster.getDirectory()).getSigner())
+          .assertRepeated(bank);
       assertAuditPasses(cluster);
     }
   }

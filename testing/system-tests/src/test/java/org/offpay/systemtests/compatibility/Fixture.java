@@ -14,7 +14,9 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.offpay.admin.ClusterDirectory;
-import org.offpay.admin.backup.BackupRestorer;
+import org.offpay.admin.backup.BackupDirectory;
+import org.offpay.admin.backup.restore.BackupRestorer;
+import org.offpay.admin.backup.restore.RestoreOptions;
 import org.offpay.admin.provision.CertificateAuthority;
 import org.offpay.admin.provision.ClusterLayout;
 import org.offpay.admin.provision.IssuedCertificate;
@@ -81,7 +83,11 @@ record Fixture(Path root) {
 
   LocalCluster restoreBackup(Path offlineDirectory) throws IOException {
     BackupRestorer restorer =
-        new BackupRestorer(getBackupDirectory(), offlineDirectory, NodeServer::restoreReplica);
+        new BackupRestorer(
+            new BackupDirectory(getBackupDirectory()),
+            offlineDirectory,
+            RestoreOptions.DEFAULT,
+            NodeServer::restoreReplica);
     return LocalCluster.start(CLUSTER_OPTIONS, restorer::restoreCluster);
   }
 

@@ -3,8 +3,10 @@ package org.offpay.systemtests.compatibility;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,6 +14,10 @@ import java.util.TreeMap;
 import org.offpay.api.ApiJson;
 import org.offpay.client.ApiCall;
 import org.offpay.localcluster.sample.SampleBank;
+import org.offpay.protocol.Allowance;
+import org.offpay.protocol.BankSigner;
+import org.offpay.protocol.SignedAllowance;
+import org.offpay.protocol.Verdict;
 
 /** Requests to a gateway, with the responses that every later release must repeat. */
 record RecordedAnswers(List<Upload> uploads, Map<String, JsonNode> responsesByTarget) {
@@ -32,6 +38,24 @@ record RecordedAnswers(List<Upload> uploads, Map<String, JsonNode> responsesByTa
       responses.put(read.target(), fetchJson(bank, read.target()));
     }
     return new RecordedAnswers(uploads, responses);
+  }
+
+  /** A gateway signs allowances, and rejections that no shard records, with its active key. */
+  RecordedAnswers withActiveKey(BankSigner activeSigner) {
+    Map<String, JsonNode> responses = new TreeMap<>(responsesByTarget);
+    responses.replaceAll((target, response) -> response.deepCopy());
+    for (JsonNode response : responses.values()) {
+      for (String field : List.of("allowance", "signed_allowance")) {
+        response.findParents(field).stream()
+            .filter(parent -> parent.get(field).isTextual())
+            .forEach(
+                parent ->
+                    ((ObjectNode) parent)
+                        .put(field, resignAllowance(parent.get(field), activeSigner)));
+      }
+    }
+    return new RecordedAnswers(
+        uploads.stream().map(upload -> resignRejection(upload, activeSigner)).toList(), responses);
   }
 
   void assertRepeated(SampleBank bank) throws IOException {
@@ -63,6 +87,19 @@ record RecordedAnswers(List<Upload> uploads, Map<String, JsonNode> responsesByTa
     } else {
       assertThat(actual.toString()).as(path).isEqualTo(expected.toString());
     }
+  }
+
+  private static Upload resignRejection(Upload upload, BankSigner signer) {
+    Verdict verdict = Verdict.decode(upload.verdict());
+    return verdict.decidedAtMillis() == 0
+        ? new Upload(
+            upload.packet(), signer.signVerdict(verdict.subject(), verdict.outcome(), 0).encode())
+        : upload;
+  }
+
+  private static String resignAllowance(JsonNode hex, BankSigner signer) {
+    Allowance terms = SignedAllowance.decode(HexFormat.of().parseHex(hex.asText())).allowance();
+    return HexFormat.of().formatHex(signer.signAllowance(terms).encode());
   }
 
   private static byte[] uploadPacket(SampleBank bank, byte[] packet) throws IOException {

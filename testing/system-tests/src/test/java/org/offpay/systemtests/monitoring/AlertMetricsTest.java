@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.offpay.admin.MonitoringClient;
 import org.offpay.admin.ServerId;
 import org.offpay.admin.provision.CertificateAuthority;
@@ -16,6 +17,7 @@ import org.offpay.api.snapshot.AuditResult;
 import org.offpay.client.BankCalls;
 import org.offpay.cluster.config.Topology;
 import org.offpay.localcluster.LocalClusterOptions;
+import org.offpay.systemtests.support.FollowerProcess;
 import org.offpay.systemtests.support.TestCluster;
 
 class AlertMetricsTest {
@@ -27,8 +29,14 @@ class AlertMetricsTest {
   @RegisterExtension final TestCluster test = new TestCluster(new LocalClusterOptions(1, 1));
 
   @Test
-  void scrape_newCluster_exportsEveryMetricOfTheRules() throws IOException {
-    String metrics = fetchMetrics(NODE) + fetchMetrics(GATEWAY);
+  void scrape_newCluster_exportsEveryMetricOfTheRules(@TempDir Path directory) throws IOException {
+    String metrics;
+    try (FollowerProcess follower =
+        new FollowerProcess(test.getCluster(), directory.resolve("backup"))) {
+      waitUntilAsserted(
+          () -> assertThat(follower.fetchMetrics()).doesNotContain("lag_seconds +Inf"));
+      metrics = fetchMetrics(NODE) + fetchMetrics(GATEWAY) + follower.fetchMetrics();
+    }
 
     assertThat(Pattern.compile("offpay_\\w+").matcher(Files.readString(RULES_FILE)).results())
         .isNotEmpty()

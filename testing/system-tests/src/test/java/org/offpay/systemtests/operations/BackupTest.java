@@ -12,9 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.admin.ServerId;
+import org.offpay.admin.backup.BackupDirectory;
 import org.offpay.admin.backup.BackupManifest;
-import org.offpay.admin.backup.BackupRestorer;
-import org.offpay.admin.provision.ClusterLayout;
 import org.offpay.api.snapshot.Snapshot;
 import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.LocalClusterOptions;
@@ -23,11 +22,11 @@ import org.offpay.localcluster.sample.SampleBank;
 import org.offpay.localcluster.sample.SamplePayer;
 import org.offpay.localcluster.sample.SamplePayment;
 import org.offpay.localcluster.sample.SampleWallet;
-import org.offpay.node.NodeServer;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Verdict;
 import org.offpay.systemtests.support.CheckedLoad;
 import org.offpay.systemtests.support.CommandResult;
+import org.offpay.systemtests.support.Restores;
 import org.offpay.systemtests.support.TestCluster;
 
 class BackupTest {
@@ -38,7 +37,7 @@ class BackupTest {
   @Test
   void restore_backupTakenUnderLoad_balancesAndReturnsTheSameReceipts() throws Exception {
     Path backup = root.resolve("backup");
-    Path offlineDirectory = test.getCluster().getDirectory().getOfflineDirectory();
+
     SamplePayer payer = test.createPayer(1);
     SampleWallet payee = test.createWallet(2);
     // Both store a cluster document, which must not carry over to the new cluster.
@@ -58,17 +57,14 @@ class BackupTest {
     SamplePayment underLaterAllowance = test.createPayer(1).createPayment(0, payee, 3);
     test.getCluster().getServers().stopAll();
 
-    BackupRestorer restorer =
-        new BackupRestorer(backup, offlineDirectory, NodeServer::restoreReplica);
+    BackupManifest manifest = new BackupDirectory(backup).listBases().get(0).manifest();
     try (LocalCluster restored =
             LocalCluster.start(
-                new LocalClusterOptions(4, 1),
-                (directory, layout) ->
-                    runRestore(backup, directory.getPath(), layout).requireSuccess());
+                new LocalClusterOptions(4, 1), Restores.of(backup, test.getCluster()));
         SampleBank bank = new SampleBank(restored.getDirectory())) {
       Snapshot snapshot = bank.takeSnapshot();
-      assertThat(snapshot.balanceTotal()).isEqualTo(restorer.getManifest().totals().balanceTotal());
-      assertThat(snapshot.escrowTotal()).isEqualTo(restorer.getManifest().totals().escrowTotal());
+      assertThat(snapshot.balanceTotal()).isEqualTo(manifest.totals().balanceTotal());
+      assertThat(snapshot.escrowTotal()).isEqualTo(manifest.totals().escrowTotal());
       assertThat(bank.readBalance(payee).balance()).isEqualTo(100);
 
       List<Verdict> verdicts =
@@ -88,33 +84,25 @@ class BackupTest {
       CommandResult.runOffpay("audit", "--full", "--cluster=" + restored.getDirectory().getPath())
           .requireSuccess();
     }
-    assertDamageIsDetected(backup, restorer.getManifest());
+    assertDamageIsDetected(backup, manifest);
   }
 
   private void assertDamageIsDetected(Path backup, BackupManifest manifest) throws IOException {
     Path file = backup.resolve("shard-1").resolve(manifest.shards().get(1).files().get(0).name());
+    CommandResult.runOffpay("backup", "verify", backup.toString()).requireSuccess();
     byte[] content = Files.readAllBytes(file);
     content[0] ^= 1;
     Files.write(file, content);
     Path directory = root.resolve("damaged");
 
     String errors =
-        runRestore(backup, directory, new LocalClusterOptions(3, 1).createLayout(ports))
+        Restores.of(backup, test.getCluster())
+            .runRestore(directory, new LocalClusterOptions(3, 1).createLayout(ports))
             .requireFailure();
 
     assertThat(errors).contains(file + " is damaged");
     assertThat(directory).doesNotExist();
-  }
-
-  private CommandResult runRestore(Path backup, Path directory, ClusterLayout layout)
-      throws IOException {
-    return CommandResult.runOffpay(
-        "backup",
-        "restore",
-        backup.toString(),
-        "--offline-keys=" + test.getCluster().getDirectory().getOfflineDirectory(),
-        "--directory=" + directory,
-        "--nodes=" + String.join(",", layout.nodeSpecs()),
-        "--gateways=" + String.join(",", layout.gatewaySpecs()));
+    assertThat(CommandResult.runOffpay("backup", "verify", backup.toString()).requireFailure())
+        .contains(file + " is damaged");
   }
 }

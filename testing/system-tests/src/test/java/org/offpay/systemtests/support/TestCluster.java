@@ -18,6 +18,7 @@ import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.offpay.admin.ServerId;
+import org.offpay.admin.provision.ClusterProvisioner;
 import org.offpay.api.snapshot.ReplicaDigests.ReplicaDigest;
 import org.offpay.api.snapshot.Snapshot;
 import org.offpay.api.wallet.AllowanceRequest;
@@ -50,11 +51,17 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
   private static final int CPUS_PER_FORK = 4;
 
   private final LocalClusterOptions options;
+  private final LocalCluster.Provisioning provisioning;
   private final AtomicInteger walletCount = new AtomicInteger();
   private LocalCluster cluster;
   private SampleBank bank;
 
   public TestCluster(LocalClusterOptions options) {
+    this(options, ClusterProvisioner::createCluster);
+  }
+
+  public TestCluster(LocalClusterOptions options, LocalCluster.Provisioning provisioning) {
+    this.provisioning = provisioning;
     this.options = options.withMaxCpuCount(CPUS_PER_FORK);
   }
 
@@ -69,7 +76,7 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
 
   @Override
   public void beforeEach(ExtensionContext context) throws IOException {
-    cluster = LocalCluster.start(options);
+    cluster = LocalCluster.start(options, provisioning);
     bank = new SampleBank(cluster.getDirectory());
   }
 

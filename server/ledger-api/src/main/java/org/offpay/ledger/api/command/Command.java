@@ -18,6 +18,7 @@ public sealed interface Command<R> extends ShardRequest<R>
         CreateWallet,
         Deposit,
         Debit,
+        FileRestoreClaim,
         ReplaceKey,
         SetWalletStatus,
         PutDocument,

@@ -10,7 +10,13 @@ import org.offpay.protocol.WalletId;
  * @param <R> the type of its result
  */
 public sealed interface Debit<R> extends Command<R>
-    permits Withdraw, Compensate, CompensateClaim, WalletDebit, IssueCappedAllowance, RefundById {
+    permits Withdraw,
+        Compensate,
+        CompensateClaim,
+        WalletDebit,
+        IssueCappedAllowance,
+        RefundById,
+        PayRestoreClaim {
   WalletId wallet();
 
   /** Returns the final attempt of this command. */

@@ -20,6 +20,7 @@ public sealed interface Query<R> extends ShardRequest<R>
         FindExternalTransaction,
         GetDocument,
         ReadShard,
+        ListRestoreClaims,
         ListEvidence,
         ListFeedConsumers,
         ScanQuery {}

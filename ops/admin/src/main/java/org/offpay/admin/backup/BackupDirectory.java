@@ -1,0 +1,117 @@
+package org.offpay.admin.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
+import org.offpay.admin.ClusterAdmin;
+import org.offpay.admin.backup.log.SavedLogWriter;
+import org.offpay.io.DurableFiles;
+import org.offpay.io.FileIo;
+import org.offpay.ledger.api.Limits;
+
+/**
+ * The layout of a backup. That of {@code backup create} is one {@link BaseBackup}. That of {@code
+ * backup follow} has {@code base-TIME/} directories, {@code log/shard-N/} and {@code progress}.
+ */
+public record BackupDirectory(Path path) {
+  private static final String BASE_PREFIX = "base-";
+  private static final DateTimeFormatter BASE_TIME =
+      DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSSX", Locale.ROOT).withZone(ZoneOffset.UTC);
+
+  /**
+   * What a follower has saved.
+   *
+   * @param savedUntilMillis a restore keeps every receipt from before this time; 0 without a base
+   * @param lastIndexes by shard, the last log entry that is durable
+   */
+  public record Progress(String clusterId, long savedUntilMillis, List<Long> lastIndexes) {
+    public long getLastIndex(int shard) {
+      return shard < lastIndexes.size() ? lastIndexes.get(shard) : 0;
+    }
+  }
+
+  /** Returns nothing unless a follower has written the directory. */
+  public Optional<Progress> findProgress() throws IOException {
+    return Files.exists(getProgressFile())
+        ? Optional.of(ChecksummedRecords.readRecord(getProgressFile(), Progress.class))
+        : Optional.empty();
+  }
+
+  public void writeProgress(Progress progress) throws IOException {
+    ChecksummedRecords.writeRecord(getProgressFile(), progress);
+  }
+
+  /** Returns the complete bases, oldest first. */
+  public List<BaseBackup> listBases() throws IOException {
+    if (Files.exists(path.resolve(BackupManifest.FILE_NAME))) {
+      return List.of(BaseBackup.read(path, false));
+    }
+    List<BaseBackup> bases = new ArrayList<>();
+    for (Path child : FileIo.listDirectory(path)) {
+      if (String.valueOf(child.getFileName()).startsWith(BASE_PREFIX)) {
+        bases.add(BaseBackup.read(child, true));
+      }
+    }
+    bases.sort(Comparator.comparingLong(base -> base.manifest().epoch()));
+    return bases;
+  }
+
+  public Path getLogDirectory(int shard) {
+    return path.resolve("log").resolve("shard-" + shard);
+  }
+
+  /** Returns the number of shards that have a saved log. */
+  public int countLogs() {
+    return (int)
+        IntStream.range(0, Limits.MAX_SHARD_COUNT)
+            .takeWhile(shard -> Files.exists(getLogDirectory(shard)))
+            .count();
+  }
+
+  /** Downloads a base, which appears only once it is complete. */
+  public BaseBackup addBase(ClusterAdmin admin) throws IOException {
+    Path staging = clearStagingDirectory();
+    BackupManifest manifest = BackupWriter.writeBase(admin, staging);
+    Path base =
+        path.resolve(
+            BASE_PREFIX + BASE_TIME.format(Instant.ofEpochMilli(manifest.startedAtMillis())));
+    DurableFiles.rename(staging, base);
+    return BaseBackup.read(base, true);
+  }
+
+  /** Keeps the latest {@code baseCount} bases, and the entries after the oldest of them. */
+  public void deleteOldBases(int baseCount) throws IOException {
+    List<BaseBackup> bases = listBases();
+    int obsoleteCount = Math.max(0, bases.size() - baseCount);
+    for (BaseBackup base : bases.subList(0, obsoleteCount)) {
+      DurableFiles.rename(base.directory(), clearStagingDirectory());
+    }
+    clearStagingDirectory();
+    BaseBackup.LogPosition oldest = requireNonNull(bases.get(obsoleteCount).position());
+    for (int shard = countLogs() - 1; shard >= 0; shard--) {
+      SavedLogWriter.deleteBefore(getLogDirectory(shard), oldest.getNextIndex(shard));
+    }
+  }
+
+  private Path clearStagingDirectory() throws IOException {
+    Path staging = path.resolve("incomplete");
+    FileUtils.deleteDirectory(staging.toFile());
+    return staging;
+  }
+
+  private Path getProgressFile() {
+    return path.resolve("progress");
+  }
+}

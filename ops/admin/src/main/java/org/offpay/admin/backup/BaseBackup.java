@@ -1,0 +1,66 @@
+package org.offpay.admin.backup;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.offpay.admin.backup.BackupManifest.BackupFile;
+import org.offpay.cluster.config.ConfigCodec;
+import org.offpay.storage.SnapshotVerifier;
+
+/**
+ * A complete copy of all shards at one cut.
+ *
+ * @param position null in a backup that no log continues
+ */
+public record BaseBackup(Path directory, BackupManifest manifest, @Nullable LogPosition position) {
+  static final String POSITION_FILE = "log-position";
+
+  /**
+   * Where the saved logs continue a backup.
+   *
+   * @param timeMillis the latest time of any shard at the cut
+   * @param nextIndexes by shard, the first entry that the backup does not reflect
+   */
+  public record LogPosition(long timeMillis, List<Long> nextIndexes) {
+    /** A shard that was added later starts empty, at its first entry. */
+    public long getNextIndex(int shard) {
+      return shard < nextIndexes.size() ? nextIndexes.get(shard) : 1;
+    }
+  }
+
+  static BaseBackup read(Path directory, boolean hasLog) throws IOException {
+    return new BaseBackup(
+        directory,
+        ConfigCodec.read(directory.resolve(BackupManifest.FILE_NAME), BackupManifest.class),
+        hasLog
+            ? ChecksummedRecords.readRecord(directory.resolve(POSITION_FILE), LogPosition.class)
+            : null);
+  }
+
+  /** Returns the earliest time to which this backup can be restored. */
+  public long getTimeMillis() {
+    return position == null ? manifest.startedAtMillis() : position.timeMillis();
+  }
+
+  public Path getShardDirectory(int shard) {
+    return BackupManifest.getShardDirectory(directory, shard);
+  }
+
+  /** Reads every file, and throws for the first that is damaged. */
+  public void verifyFiles() throws IOException {
+    for (int shard = 0; shard < manifest.shards().size(); shard++) {
+      Path shardDirectory = getShardDirectory(shard);
+      for (BackupFile expected : manifest.shards().get(shard).files()) {
+        if (!BackupFile.readFile(shardDirectory, expected.name()).equals(expected)) {
+          throw new IOException(
+              shardDirectory.resolve(expected.name())
+                  + " is damaged: its size or checksum differs from "
+                  + BackupManifest.FILE_NAME);
+        }
+      }
+      // An earlier release computed those checksums over whatever a node sent.
+      SnapshotVerifier.verifySnapshot(shardDirectory);
+    }
+  }
+}

@@ -1,0 +1,199 @@
+package org.offpay.admin.backup.follow;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.offpay.admin.ClusterAdmin;
+import org.offpay.admin.backup.BackupDirectory;
+import org.offpay.admin.backup.BackupDirectory.Progress;
+import org.offpay.admin.backup.BaseBackup;
+import org.offpay.admin.provision.ClusterProvisioner;
+import org.offpay.io.DirectoryLock;
+import org.offpay.transport.Futures;
+
+/**
+ * Keeps a {@link BackupDirectory} current. It outlasts any outage of the cluster, and downloads a
+ * new base if the nodes have compacted entries that it lacks. A failure of its own log ends it.
+ */
+public final class BackupFollower implements AutoCloseable {
+  private static final long PROGRESS_INTERVAL_MILLIS = 250;
+  private static final long BASE_RETRY_DELAY_MILLIS = 5_000;
+
+  /** Returns the milliseconds to wait before it is repeated. */
+  private interface Step {
+    long runStep() throws IOException;
+  }
+
+  private final ClusterAdmin admin;
+  private final BackupDirectory directory;
+  private final BaseSchedule schedule;
+  private final Consumer<String> reporter;
+  private final DirectoryLock lock;
+  private final List<ShardFollower> shards = new CopyOnWriteArrayList<>();
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final CountDownLatch stopRequest = new CountDownLatch(1);
+  private final CompletableFuture<Void> failure = new CompletableFuture<>();
+  private volatile Progress progress;
+  private volatile @Nullable BaseBackup latestBase;
+
+  /** Locks {@code directory}, which is new or was written by a follower of the same cluster. */
+  public BackupFollower(
+      ClusterAdmin admin,
+      BackupDirectory directory,
+      BaseSchedule schedule,
+      Consumer<String> reporter)
+      throws IOException {
+    this.admin = admin;
+    this.directory = directory;
+    this.schedule = schedule;
+    this.reporter = reporter;
+    progress = loadProgress(directory, admin.getDirectory().readConfig().clusterId());
+    latestBase = directory.listBases().stream().reduce((older, newer) -> newer).orElse(null);
+    lock =
+        DirectoryLock.acquire(
+            directory.path(), "another follower is writing to " + directory.path());
+  }
+
+  public void start() {
+    repeatStep(this::recordProgress);
+    repeatStep(this::addBaseIfDue);
+  }
+
+  /** Returns the time before which a restore would keep every receipt, or 0 without a base. */
+  public long getSavedUntilMillis() {
+    return progress.savedUntilMillis();
+  }
+
+  /** Blocks for as long as the follower works, and throws what has stopped it. */
+  public void waitForFailure() throws InterruptedException, ExecutionException {
+    failure.get();
+  }
+
+  private static Progress loadProgress(BackupDirectory directory, String clusterId)
+      throws IOException {
+    Progress progress = directory.findProgress().orElse(null);
+    if (progress == null) {
+      ClusterProvisioner.requireEmpty(directory.path());
+      progress = new Progress(clusterId, 0, List.of());
+      directory.writeProgress(progress);
+    }
+    if (!progress.clusterId().equals(clusterId)) {
+      throw new IllegalArgumentException(
+          "%s is the backup of cluster %s, not of %s: use a new directory"
+              .formatted(directory.path(), progress.clusterId(), clusterId));
+    }
+    return progress;
+  }
+
+  private long recordProgress() throws IOException {
+    // Taken first: a shard that had settled a payment by then is in the topology read next.
+    long caughtUpAtMillis =
+        shards.stream().mapToLong(ShardFollower::getCaughtUpAtMillis).min().orElse(0);
+    int followedCount = shards.size();
+    int shardCount;
+    try {
+      shardCount = admin.fetchTopology().shards().size();
+    } catch (CompletionException e) {
+      reporter.accept("Cannot read the topology: " + Futures.unwrapError(e).getMessage());
+      shardCount = admin.getLedger().getTopology().shards().size();
+      caughtUpAtMillis = 0;
+    }
+    followShards(shardCount);
+    BaseBackup base = latestBase;
+    long savedUntilMillis = progress.savedUntilMillis();
+    if (base != null) {
+      boolean isCurrent = followedCount == shardCount && isContinued(base);
+      savedUntilMillis =
+          Math.max(
+              savedUntilMillis, isCurrent ? caughtUpAtMillis : base.manifest().startedAtMillis());
+    }
+    List<Long> lastIndexes = shards.stream().map(shard -> shard.getRange().lastIndex()).toList();
+    Progress next = new Progress(progress.clusterId(), savedUntilMillis, lastIndexes);
+    directory.writeProgress(next);
+    progress = next;
+    return PROGRESS_INTERVAL_MILLIS;
+  }
+
+  private void followShards(int shardCount) throws IOException {
+    List<ShardFollower> added = new ArrayList<>();
+    for (int shard = shards.size(); shard < shardCount; shard++) {
+      added.add(
+          new ShardFollower(admin.getLedger(), shard, directory.getLogDirectory(shard), reporter));
+    }
+    shards.addAll(added);
+    added.forEach(shard -> repeatStep(shard::copyChunk));
+  }
+
+  /** Returns whether every shard's log is gapless from {@code base} on. */
+  private boolean isContinued(BaseBackup base) {
+    BaseBackup.LogPosition position = requireNonNull(base.position());
+    return IntStream.range(0, shards.size())
+        .allMatch(
+            shard -> shards.get(shard).getRange().firstIndex() <= position.getNextIndex(shard));
+  }
+
+  /** A base is cut only while every log is being saved, so that the logs continue it. */
+  private long addBaseIfDue() {
+    BaseBackup base = latestBase;
+    if (shards.isEmpty() || shards.stream().anyMatch(shard -> shard.getCaughtUpAtMillis() == 0)) {
+      return PROGRESS_INTERVAL_MILLIS;
+    }
+    if (base != null && !isContinued(base)) {
+      reporter.accept(
+          "The nodes have compacted entries that were not saved; downloading a new base.");
+    } else if (base != null
+        && System.currentTimeMillis() - base.manifest().startedAtMillis()
+            < schedule.interval().toMillis()) {
+      return PROGRESS_INTERVAL_MILLIS;
+    }
+    try {
+      BaseBackup added = directory.addBase(admin);
+      latestBase = added;
+      directory.deleteOldBases(schedule.keptCount());
+      reporter.accept("Saved " + added.directory());
+      return PROGRESS_INTERVAL_MILLIS;
+    } catch (IOException | RuntimeException e) {
+      reporter.accept("Cannot save a base, and will try again: " + Futures.unwrapError(e));
+      return BASE_RETRY_DELAY_MILLIS;
+    }
+  }
+
+  private void repeatStep(Step step) {
+    threads.execute(
+        () -> {
+          try {
+            long delayMillis = 0;
+            while (!stopRequest.await(delayMillis, TimeUnit.MILLISECONDS)) {
+              delayMillis = step.runStep();
+            }
+          } catch (IOException | InterruptedException | RuntimeException | Error e) {
+            failure.completeExceptionally(e);
+          }
+        });
+  }
+
+  /** Waits for the current steps, which may include the download of a base. */
+  @Override
+  public void close() throws IOException {
+    stopRequest.countDown();
+    threads.shutdown();
+    try (lock) {
+      threads.awaitTermination(Long.MAX_VALUE, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

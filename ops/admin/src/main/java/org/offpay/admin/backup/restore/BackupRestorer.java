@@ -1,0 +1,134 @@
+package org.offpay.admin.backup.restore;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import org.offpay.admin.ClusterDirectory;
+import org.offpay.admin.ServerId;
+import org.offpay.admin.ShardHistory;
+import org.offpay.admin.backup.BackupDirectory;
+import org.offpay.admin.backup.BaseBackup;
+import org.offpay.admin.provision.ClusterLayout;
+import org.offpay.admin.provision.ClusterProvisioner;
+import org.offpay.cluster.config.FileNames;
+import org.offpay.cluster.config.Topology;
+import org.offpay.crypto.keyring.KeyRing;
+import org.offpay.crypto.keyring.KeyRingDocument;
+import org.offpay.crypto.keyring.OfflineRing;
+import org.offpay.ledger.RestorePoint;
+import org.offpay.ledger.RestoredLedger;
+
+/**
+ * Creates a new cluster from a backup. It keeps the bank's keys, so receipts stay the same, and has
+ * a new TLS authority, so no server of the old cluster can join it.
+ *
+ * @param offlineDirectory that of the old cluster
+ */
+public record BackupRestorer(
+    BackupDirectory backup,
+    Path offlineDirectory,
+    RestoreOptions options,
+    ReplicaInstaller installer) {
+  /** Installs a shard's files as a stopped node's replica. */
+  public interface ReplicaInstaller {
+    void restoreReplica(Path nodeDirectory, Path dataDirectory, int shardId, Path filesDirectory)
+        throws IOException;
+  }
+
+  /**
+   * Verifies and replays the backup, then writes a cluster directory with each node's data. The
+   * shard count in {@code layout} is ignored.
+   */
+  public BackupContent restoreCluster(ClusterDirectory directory, ClusterLayout layout)
+      throws IOException {
+    ClusterProvisioner.requireEmpty(directory.getPath());
+    layout.checkAddresses();
+    BaseBackup base = BackupVerifier.selectBase(backup, options.untilMillis());
+    OfflineRing offlineRing =
+        new OfflineRing(offlineDirectory, base.manifest().keyRing().decodeRing().getBankId());
+    if (!Files.isWritable(offlineDirectory)) {
+      throw new IOException(
+          offlineDirectory + " must be writable: a restore records its new keys there");
+    }
+    base.verifyFiles();
+    Path parentDirectory =
+        Files.createDirectories(requireNonNull(directory.getPath().normalize().getParent()));
+    try (ReplayedCluster cluster = new ReplayedCluster(base, parentDirectory)) {
+      BackupContent content = cluster.replayLogs(backup, options.untilMillis());
+      // The serial floor must not fall back with a slow local clock.
+      long nowMillis = Math.max(System.currentTimeMillis(), content.restoredToMillis());
+      List<KeyRing> rings = listRings(cluster);
+      int shardCount = prepareShards(cluster, content, nowMillis);
+      // Again, because the replay takes long and a failure below deletes the content.
+      ClusterProvisioner.requireEmpty(directory.getPath());
+      try {
+        ClusterProvisioner.createCluster(
+            directory,
+            new ClusterLayout(
+                layout.nodeSpecs(), layout.gatewaySpecs(), shardCount, layout.replicaCount()),
+            (newOfflineDirectory, gateways) ->
+                offlineRing.restoreBank(
+                    rings, content.restoredToMillis(), nowMillis, newOfflineDirectory, gateways),
+            base.manifest().foundingShardCount());
+        new ShardHistory(offlineDirectory).copyTo(directory.getOfflineDirectory());
+        installReplicas(cluster, directory);
+      } catch (IOException | RuntimeException e) {
+        // A shard without its data would start as an empty ledger that signs for the bank.
+        if (Files.exists(directory.getOfflineDirectory())) {
+          FileUtils.cleanDirectory(directory.getPath().toFile());
+        }
+        throw e;
+      }
+      return content;
+    }
+  }
+
+  private List<KeyRing> listRings(ReplayedCluster cluster) throws IOException {
+    return Stream.concat(
+            backup.listBases().stream().map(base -> base.manifest().keyRing()),
+            cluster
+                .getLedger(0)
+                .findDocument(KeyRingDocument.NAME)
+                .map(KeyRingDocument.TYPE.decoder())
+                .stream())
+        .map(KeyRingDocument::decodeRing)
+        .toList();
+  }
+
+  /** Allows for everything that the old cluster did later, and returns the shard count. */
+  private int prepareShards(ReplayedCluster cluster, BackupContent content, long nowMillis)
+      throws IOException {
+    ShardHistory history = new ShardHistory(offlineDirectory);
+    int shardCount =
+        Math.max(content.shardCount(), Math.max(history.readShardCount(), options.minShardCount()));
+    cluster.addShards(shardCount);
+    history.forEachWalletId(
+        wallet ->
+            cluster.getLedger(RestoredLedger.getDirectoryShard(wallet)).reserveWalletId(wallet));
+    RestorePoint point = RestorePoint.create(nowMillis, options.gracePeriod());
+    for (int shard = 0; shard < shardCount; shard++) {
+      cluster.getLedger(shard).setRestorePoint(shardCount, point);
+    }
+    // These name the old cluster's processes. Without them, the new cluster uses its version 0.
+    cluster.getLedger(0).deleteDocument(Topology.DOCUMENT_NAME);
+    cluster.getLedger(0).deleteDocument(KeyRingDocument.NAME);
+    return shardCount;
+  }
+
+  private void installReplicas(ReplayedCluster cluster, ClusterDirectory directory)
+      throws IOException {
+    for (Topology.Shard shard : directory.readTopology().shards()) {
+      Path files = cluster.saveSnapshot(shard.id());
+      for (int nodeId : shard.replicas()) {
+        Path nodeDirectory = directory.getServerDirectory(ServerId.ofNode(nodeId));
+        installer.restoreReplica(
+            nodeDirectory, nodeDirectory.resolve(FileNames.DATA_DIRECTORY), shard.id(), files);
+      }
+    }
+  }
+}

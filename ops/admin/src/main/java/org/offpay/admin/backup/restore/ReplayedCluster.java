@@ -1,0 +1,128 @@
+package org.offpay.admin.backup.restore;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.IOUtils;
+import org.offpay.admin.backup.BackupDirectory;
+import org.offpay.admin.backup.BackupDirectory.Progress;
+import org.offpay.admin.backup.BaseBackup;
+import org.offpay.admin.backup.ShardTasks;
+import org.offpay.admin.backup.log.SavedLogReader;
+import org.offpay.api.history.Cursor;
+import org.offpay.ledger.CausalReplay;
+import org.offpay.ledger.RestoredLedger;
+import org.offpay.ledger.api.query.SnapshotSummary;
+import org.offpay.ledger.api.query.SnapshotTotals;
+import org.offpay.storage.engine.DatabaseEnvironment;
+
+/**
+ * Working copies of all shards of a backup, in a temporary directory that {@link #close} deletes.
+ */
+final class ReplayedCluster implements Closeable {
+  private final BaseBackup base;
+  private final Path workDirectory;
+  private final DatabaseEnvironment environment;
+  private final List<ReplayedShard> shards = new ArrayList<>();
+
+  ReplayedCluster(BaseBackup base, Path parentDirectory) throws IOException {
+    this.base = base;
+    workDirectory = Files.createTempDirectory(parentDirectory, "offpay-replay-");
+    environment = new DatabaseEnvironment();
+  }
+
+  /** Replays the logs up to {@code untilMillis}, and fails unless the result balances. */
+  BackupContent replayLogs(BackupDirectory backup, long untilMillis) throws IOException {
+    // Read before the logs, to which a follower may be appending.
+    Progress progress = backup.findProgress().orElse(new Progress("", 0, List.of()));
+    addShards(
+        Math.max(
+            base.manifest().shards().size(),
+            Math.max(progress.lastIndexes().size(), backup.countLogs())));
+    BaseBackup.LogPosition position = base.position();
+    for (int shard = 0; position != null && shard < shards.size(); shard++) {
+      shards
+          .get(shard)
+          .openLog(
+              new SavedLogReader(
+                  backup.getLogDirectory(shard),
+                  position.getNextIndex(shard),
+                  progress.getLastIndex(shard)));
+    }
+    long entryCount = applyEntries(untilMillis);
+    addShards(
+        shards.stream()
+            .mapToInt(shard -> shard.getLedger().getState().shardCount())
+            .max()
+            .orElseThrow());
+    return summarizeContent(entryCount);
+  }
+
+  /** Opens shards until there are {@code shardCount}. */
+  void addShards(int shardCount) throws IOException {
+    for (int shard = shards.size(); shard < shardCount; shard++) {
+      shards.add(new ReplayedShard(environment, base, shard, getShardDirectory(shard)));
+    }
+  }
+
+  RestoredLedger getLedger(int shard) {
+    return new RestoredLedger(shards.get(shard).getLedger());
+  }
+
+  /** Returns a directory with the shard's files. */
+  Path saveSnapshot(int shard) throws IOException {
+    Path directory = getShardDirectory(shard).resolve("snapshot");
+    shards.get(shard).saveSnapshot(directory);
+    return directory;
+  }
+
+  private long applyEntries(long untilMillis) throws IOException {
+    CausalReplay replay = new CausalReplay(shards.stream().map(ReplayedShard::getLedger).toList());
+    long entryCount = 0;
+    long roundEntryCount;
+    do {
+      roundEntryCount =
+          runOnAllShards(shard -> shards.get(shard).applyEntries(replay, untilMillis)).stream()
+              .mapToLong(Long::longValue)
+              .sum();
+      entryCount += roundEntryCount;
+    } while (roundEntryCount > 0);
+    return entryCount;
+  }
+
+  private BackupContent summarizeContent(long entryCount) throws IOException {
+    List<SnapshotSummary> summaries = runOnAllShards(shard -> getLedger(shard).computeSummary());
+    SnapshotTotals totals = SnapshotTotals.combine(summaries);
+    if (!totals.isBalanced() || (entryCount == 0 && !totals.equals(base.manifest().totals()))) {
+      throw new IOException("the ledger in " + base.directory() + " does not add up: " + totals);
+    }
+    // A shard without any entry was added after the cut of the base.
+    long restoredToMillis =
+        shards.stream()
+            .mapToLong(ReplayedShard::getRestoredToMillis)
+            .map(timeMillis -> timeMillis == 0 ? base.getTimeMillis() : timeMillis)
+            .min()
+            .orElseThrow();
+    Cursor feedCursor = new Cursor(summaries.stream().map(SnapshotSummary::feedPosition).toList());
+    return new BackupContent(restoredToMillis, shards.size(), entryCount, feedCursor, totals);
+  }
+
+  private <T> List<T> runOnAllShards(ShardTasks.ShardTask<T> task) throws IOException {
+    return ShardTasks.runAll(shards.size(), Runtime.getRuntime().availableProcessors(), task);
+  }
+
+  private Path getShardDirectory(int shard) {
+    return workDirectory.resolve("shard-" + shard);
+  }
+
+  @Override
+  public void close() throws IOException {
+    IOUtils.close(shards.toArray(Closeable[]::new));
+    environment.close();
+    FileUtils.deleteDirectory(workDirectory.toFile());
+  }
+}

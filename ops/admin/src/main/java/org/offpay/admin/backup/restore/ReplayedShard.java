@@ -1,0 +1,103 @@
+package org.offpay.admin.backup.restore;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.IOUtils;
+import org.jspecify.annotations.Nullable;
+import org.offpay.admin.backup.BaseBackup;
+import org.offpay.admin.backup.log.SavedLogReader;
+import org.offpay.io.CorruptStorageException;
+import org.offpay.ledger.CausalReplay;
+import org.offpay.ledger.Ledger;
+import org.offpay.storage.ShardStore;
+import org.offpay.storage.StoreLimits;
+import org.offpay.storage.engine.DatabaseEnvironment;
+
+/** A working copy of one shard, and its position in the saved log. One thread at a time uses it. */
+final class ReplayedShard implements Closeable {
+  private final int shard;
+  private final ShardStore store;
+  private final Ledger ledger;
+  private @Nullable SavedLogReader log;
+  private byte @Nullable [] nextEntry;
+
+  /** A shard that {@code base} does not have starts empty. */
+  ReplayedShard(DatabaseEnvironment environment, BaseBackup base, int shard, Path directory)
+      throws IOException {
+    this.shard = shard;
+    Path storeDirectory = directory.resolve("store");
+    if (shard < base.manifest().shards().size()) {
+      // A store hard-links its snapshot, and the backup may be on another file system.
+      Path copy = directory.resolve("base");
+      FileUtils.copyDirectory(base.getShardDirectory(shard).toFile(), copy.toFile());
+      store = ShardStore.restoreSnapshot(environment, StoreLimits.DEFAULT, storeDirectory, copy);
+    } else {
+      store = ShardStore.createEmpty(environment, StoreLimits.DEFAULT, storeDirectory);
+    }
+    try {
+      ledger =
+          Ledger.open(
+              shard, base.manifest().foundingShardCount(), store.getRows(), store.getArchive());
+    } catch (RuntimeException e) {
+      store.close();
+      throw e;
+    }
+  }
+
+  Ledger getLedger() {
+    return ledger;
+  }
+
+  void openLog(SavedLogReader reader) throws IOException {
+    log = reader;
+    readNextEntry();
+  }
+
+  /** Applies entries until one is later than {@code untilMillis} or must wait, and counts them. */
+  long applyEntries(CausalReplay replay, long untilMillis) throws IOException {
+    long entryCount = 0;
+    while (nextEntry != null
+        && CausalReplay.readTimeMillis(nextEntry) <= untilMillis
+        && replay.tryApplyEntry(shard, nextEntry)) {
+      store.requireHealthy();
+      entryCount++;
+      readNextEntry();
+    }
+    return entryCount;
+  }
+
+  /** Returns a time such that the shard has applied every decision with an earlier one. */
+  long getRestoredToMillis() {
+    return Math.max(
+        ledger.getState().timeMillis(),
+        nextEntry == null ? 0 : CausalReplay.readTimeMillis(nextEntry));
+  }
+
+  void saveSnapshot(Path directory) throws IOException {
+    Files.createDirectories(directory);
+    ledger.flush(() -> store.saveSnapshot(directory)).join();
+  }
+
+  private void readNextEntry() throws IOException {
+    try {
+      nextEntry = requireNonNull(log).readEntry();
+    } catch (CorruptStorageException e) {
+      throw new IOException(
+          "the log of shard %d is usable only with --until %s"
+              .formatted(shard, Instant.ofEpochMilli(ledger.getState().timeMillis() - 1)),
+          e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    store.close();
+    IOUtils.close(log);
+  }
+}

@@ -1,0 +1,2 @@
+/** Replays a backup, verifies it, and turns it into a new cluster. */
+package org.offpay.admin.backup.restore;

@@ -1,0 +1,121 @@
+package org.offpay.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.offpay.admin.ClusterDirectory;
+import org.offpay.admin.backup.BackupDirectory;
+import org.offpay.admin.backup.restore.BackupContent;
+import org.offpay.admin.backup.restore.BackupRestorer;
+import org.offpay.admin.backup.restore.RestoreOptions;
+import org.offpay.cli.common.DurationText;
+import org.offpay.cli.common.OutputOption;
+import org.offpay.cluster.config.ClusterConfig;
+import org.offpay.cluster.config.Topology;
+import org.offpay.node.NodeServer;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code offpay backup restore}. */
+@Command(name = "restore", description = "Like 'init', but with the keys and data of a backup.")
+final class BackupRestoreCommand implements Callable<Integer> {
+  /** Extends {@code cluster.json}. {@code rootKeyCopiedTo} is the new offline directory. */
+  private record Result(
+      String clusterId,
+      String rootPublicKey,
+      int replicaCount,
+      Topology topology,
+      BackupContent content,
+      String rootKeyCopiedTo) {}
+
+  @Mixin private DirectoryOption directoryOption;
+  @Mixin private LayoutOptions layout;
+  @Mixin private OutputOption output;
+
+  @Parameters(paramLabel = "BACKUP", description = "The directory that 'create' or 'follow' wrote.")
+  private Path backupDirectory;
+
+  @Option(
+      names = "--offline-keys",
+      paramLabel = "OFFLINE",
+      required = true,
+      description =
+          "The latest 'offline' directory of the old cluster. Its root key is copied to DIR/offline, and the new keys are recorded in it.")
+  private Path offlineDirectory;
+
+  @Option(
+      names = "--until",
+      paramLabel = "TIME",
+      description =
+          "Discard what happened after TIME, such as 2027-01-08T14:30:00Z or 2027-01-08T20:00+05:30.")
+  private @Nullable OffsetDateTime until;
+
+  @Option(
+      names = "--grace-period",
+      paramLabel = "DURATION",
+      converter = DurationText.class,
+      description = "How long nothing expires, so that phones can upload again (default: 7d).")
+  private long gracePeriodMillis = RestoreOptions.DEFAULT.gracePeriod().toMillis();
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      description =
+          "The old cluster's shard count, if neither BACKUP nor OFFLINE is recent enough to have it.")
+  private int minShardCount = RestoreOptions.DEFAULT.minShardCount();
+
+  @Override
+  public Integer call() throws IOException {
+    RestoreOptions options =
+        new RestoreOptions(
+            until == null ? Long.MAX_VALUE : until.toInstant().toEpochMilli(),
+            Duration.ofMillis(gracePeriodMillis),
+            minShardCount);
+    ClusterDirectory directory = directoryOption.getDirectory();
+    BackupContent content =
+        new BackupRestorer(
+                new BackupDirectory(backupDirectory),
+                offlineDirectory,
+                options,
+                NodeServer::restoreReplica)
+            .restoreCluster(directory, layout.createLayout(minShardCount));
+    ClusterConfig config = directory.readConfig();
+    output.printResult(
+        new Result(
+            config.clusterId(),
+            config.rootPublicKey(),
+            config.replicaCount(),
+            config.topology(),
+            content,
+            directory.getOfflineDirectory().toString()),
+        describeRestore(directory, content));
+    return ExitCode.OK;
+  }
+
+  private String describeRestore(ClusterDirectory directory, BackupContent content) {
+    return """
+        Restored %s
+
+        %s
+        Each node's data is in node-N/data; move it if you use --data-directory.
+        Stop the old cluster first: both would settle the same payments.
+        The root key was copied to %s, which replaces %s: move it to offline storage.
+        The ledger feed continues at cursor %s.
+        As phones synchronize, see 'offpay bank claims list'."""
+        .formatted(
+            BackupCommand.describeLedger(
+                content.totals(),
+                directory.readTopology().shards().size(),
+                content.restoredToMillis()),
+            LayoutOptions.describeDeployment(directory, directory.listServers()),
+            directory.getOfflineDirectory(),
+            offlineDirectory,
+            content.feedCursor());
+  }
+}

@@ -1,0 +1,94 @@
+package org.offpay.crypto.keyring;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.offpay.cluster.config.FileNames;
+import org.offpay.protocol.BankId;
+import org.offpay.protocol.keys.KeyCertificate;
+
+/**
+ * The copy of the latest key ring in the offline directory. Every change of the ring needs that
+ * directory anyway, so a restore from any backup forgets no key and no revocation.
+ */
+public final class OfflineRing {
+  private final Path offlineDirectory;
+  private final OfflineKeys offlineKeys;
+
+  /** Reads the offline keys, and fails unless they belong to the bank {@code bankId}. */
+  public OfflineRing(Path offlineDirectory, BankId bankId) {
+    this.offlineDirectory = offlineDirectory;
+    offlineKeys = KeyFiles.readOfflineKeys(offlineDirectory);
+    if (!bankId.equals(offlineKeys.root().getBankId())) {
+      throw new IllegalArgumentException(
+          offlineDirectory + " does not hold the root key of bank " + bankId);
+    }
+  }
+
+  /** Call it before the cluster gets {@code document}, so that the copy is never behind. */
+  public static void saveRing(Path offlineDirectory, KeyRingDocument document) throws IOException {
+    KeyFiles.writeInitialRing(offlineDirectory, document);
+  }
+
+  /**
+   * Writes the offline directory and version 0 of the key ring of a restored cluster. The ring has
+   * every earlier key, a new signing and sealing key, and the {@link RestoreEpoch}.
+   *
+   * @param savedRings the rings in the backup
+   * @param gatewayDirectories by gateway id
+   */
+  public KeyRing restoreBank(
+      List<KeyRing> savedRings,
+      long restoredToMillis,
+      long nowMillis,
+      Path newOfflineDirectory,
+      Map<Integer, Path> gatewayDirectories)
+      throws IOException {
+    KeyRingEditor editor = KeyRingEditor.restartRing(offlineKeys, selectLatestRing(savedRings));
+    editor.rotateAfterRestore(nowMillis);
+    // Another restore with this directory must not reuse the ids. It needs only its own epoch.
+    saveRing(offlineDirectory, new KeyRingDocument(editor.signRing()));
+    editor.addRestoreEpoch(restoredToMillis);
+    KeyFiles.copyOfflineKeys(offlineDirectory, newOfflineDirectory);
+    return KeyFiles.distributeRing(editor, newOfflineDirectory, gatewayDirectories);
+  }
+
+  /** Versions restart with each restore, but keys and statements are only ever added. */
+  private KeyRing selectLatestRing(List<KeyRing> savedRings) {
+    List<KeyRing> rings = new ArrayList<>(savedRings);
+    // Releases before 0.5.0 kept no copy.
+    if (Files.exists(FileNames.getInitialDocumentFile(offlineDirectory, KeyRingDocument.NAME))) {
+      rings.add(KeyRingDocument.TYPE.readInitialValue(offlineDirectory).decodeRing());
+    }
+    KeyRing latest =
+        Collections.max(
+            rings,
+            Comparator.comparingInt((KeyRing ring) -> ring.entries().size())
+                .thenComparingInt(ring -> listStatements(ring).size()));
+    for (KeyRing ring : rings) {
+      if (!listStatements(latest).containsAll(listStatements(ring))) {
+        throw new IllegalArgumentException(
+            "the key rings in the backup and in "
+                + offlineDirectory
+                + " each have keys that the other lacks: pass the offline directory that the"
+                + " last 'offpay keys' command used");
+      }
+    }
+    return latest;
+  }
+
+  private static List<Object> listStatements(KeyRing ring) {
+    return Stream.<Object>concat(
+            ring.publicKeys().getCertificates().stream()
+                .map(KeyCertificate::publicKey)
+                .filter(key -> !key.equals(ring.publicKeys().getRootKey())),
+            ring.publicKeys().getRevocations().stream())
+        .toList();
+  }
+}

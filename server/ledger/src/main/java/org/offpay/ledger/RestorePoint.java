@@ -1,0 +1,22 @@
+package org.offpay.ledger;
+
+import java.time.Duration;
+
+/**
+ * How a shard allows for the log entries that its latest restore may have lost.
+ *
+ * @param serialFloor above every serial that the old cluster can have issued
+ * @param graceEndMillis nothing expires before this time, so that phones can upload again
+ */
+public record RestorePoint(long serialFloor, long graceEndMillis) {
+  static final RestorePoint NONE = new RestorePoint(0, 0);
+
+  /** No wallet obtains serials at this rate, and the floor stays below 2^53 until the year 2255. */
+  private static final long MAX_SERIALS_PER_MILLISECOND = 1_000;
+
+  /** The floor follows from the time, because a counter would be restored along with the ledger. */
+  public static RestorePoint create(long restoredAtMillis, Duration gracePeriod) {
+    return new RestorePoint(
+        restoredAtMillis * MAX_SERIALS_PER_MILLISECOND, restoredAtMillis + gracePeriod.toMillis());
+  }
+}

@@ -1,0 +1,68 @@
+package org.offpay.ledger;
+
+import java.util.Optional;
+import java.util.function.Function;
+import org.offpay.ledger.api.EntryFormat;
+import org.offpay.ledger.api.ShardCodec;
+import org.offpay.ledger.api.query.GetDocument;
+import org.offpay.ledger.api.query.Query;
+import org.offpay.ledger.api.query.ReadSnapshotSummary;
+import org.offpay.ledger.api.query.SnapshotSummary;
+import org.offpay.protocol.WalletId;
+
+/**
+ * The reads and changes that a restore makes outside the log, before the state is copied to the
+ * replicas of a new cluster. One thread uses it, while nothing else uses the ledger.
+ */
+public record RestoredLedger(Ledger ledger) {
+  /** Returns the shard on which {@link #reserveWalletId} must be called for {@code wallet}. */
+  public static int getDirectoryShard(WalletId wallet) {
+    return Registrations.getDirectoryShard(wallet);
+  }
+
+  /** Returns the content of a cluster document, unless it is still at version 0. */
+  public Optional<byte[]> findDocument(String name) {
+    return Optional.ofNullable(runQuery(ledger, new GetDocument(name, 0)).content());
+  }
+
+  public void deleteDocument(String name) {
+    ledger.getRows().delete(Table.DOCUMENT.createKey(name));
+  }
+
+  /** Sums the current rows. Call it once, after the last entry. */
+  public SnapshotSummary computeSummary() {
+    long epoch = ledger.getState().snapshotEpoch() + 1;
+    return runQuery(
+        ledger,
+        ledger.flush(
+            () -> {
+              ledger.getRows().cut(epoch);
+              return new ReadSnapshotSummary(epoch);
+            }));
+  }
+
+  /** Keeps the id for its external reference, unless the registration has survived. */
+  public void reserveWalletId(WalletId wallet) {
+    Shard shard = getShard();
+    if (!shard.registrations.isAssigned(wallet)) {
+      shard.restore.reserveWalletId(wallet);
+    }
+  }
+
+  /** Makes the shard one of {@code shardCount}, which starts from {@code point}. */
+  public void setRestorePoint(int shardCount, RestorePoint point) {
+    Shard shard = getShard();
+    // An earlier release would ignore the point, and refuses a store of this format.
+    shard.format.advanceTo(EntryFormat.V3);
+    shard.transfers.raiseShardCount(shardCount);
+    shard.restore.writePoint(point);
+  }
+
+  static <R> R runQuery(Ledger ledger, Query<R> query) {
+    return ShardCodec.decodeReply(query, ShardCodec.encodeReply(ledger.query(query)));
+  }
+
+  private Shard getShard() {
+    return ledger.callWithShard(Function.identity());
+  }
+}

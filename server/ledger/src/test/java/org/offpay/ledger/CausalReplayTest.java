@@ -1,0 +1,148 @@
+package org.offpay.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.offpay.ledger.api.AllowanceTerms;
+import org.offpay.ledger.api.command.AcknowledgeTransfer;
+import org.offpay.ledger.api.command.ApplyTransfer;
+import org.offpay.ledger.api.command.CreateWallet;
+import org.offpay.ledger.api.command.Refund;
+import org.offpay.ledger.api.command.RegisterWallet;
+import org.offpay.ledger.api.command.SealOutbox;
+import org.offpay.ledger.api.query.SnapshotTotals;
+import org.offpay.protocol.PaymentId;
+import org.offpay.protocol.WalletId;
+
+class CausalReplayTest {
+  private static final int SHARD_COUNT = 3;
+
+  private final List<TestShard> shards =
+      IntStream.range(0, SHARD_COUNT).mapToObj(shard -> new TestShard(shard, SHARD_COUNT)).toList();
+  private final List<AllowanceTerms> allowances =
+      shards.stream()
+          .map(shard -> shard.issueAllowance(shard.createWallet(10_000), 5_000))
+          .toList();
+
+  @Test
+  void replay_logsCutAtRandom_balancesAndKeepsEverythingBeforeTheShortestLogEnds() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<int[]> logSizesByStep = new ArrayList<>();
+    for (int step = 0; step < 200; step++) {
+      runRandomStep(random, step);
+      logSizesByStep.add(getLogSizes());
+    }
+
+    int shortenedCount = 0;
+    for (int trial = 0; trial < 200; trial++) {
+      int[] lastSteps = random.ints(SHARD_COUNT, 0, logSizesByStep.size()).toArray();
+      int[] savedCounts =
+          IntStream.range(0, SHARD_COUNT)
+              .map(shard -> logSizesByStep.get(lastSteps[shard])[shard])
+              .toArray();
+      int[] appliedCounts = replayLogs(savedCounts);
+
+      int[] minCounts = logSizesByStep.get(Arrays.stream(lastSteps).min().orElseThrow());
+      for (int shard = 0; shard < SHARD_COUNT; shard++) {
+        assertThat(appliedCounts[shard]).isGreaterThanOrEqualTo(minCounts[shard]);
+      }
+      shortenedCount += Arrays.equals(appliedCounts, savedCounts) ? 0 : 1;
+    }
+    assertThat(shortenedCount).isGreaterThan(100);
+    assertThat(replayLogs(getLogSizes())).isEqualTo(getLogSizes());
+  }
+
+  @Test
+  void replay_refundOfUnsavedPayment_stopsBeforeIt() {
+    WalletId payee = allowances.get(1).wallet();
+    TestPayment payment = TestPayment.create(allowances.get(0), 0, payee, 10);
+    byte[] paymentId = PaymentId.compute(payment.bytes(), 0).toBytes();
+    shards.get(0).settle(payment);
+    shards
+        .get(1)
+        .call(
+            new Refund(
+                payee,
+                shards.get(1).authorize(payee),
+                paymentId,
+                payment.getPayer(),
+                10,
+                10,
+                false));
+
+    assertLastEntryOfShard1NeedsThatOfShard0();
+  }
+
+  @Test
+  void replay_walletOfUnsavedRegistration_stopsBeforeIt() {
+    RegisterWallet registration = new RegisterWallet("late", 1, "", null);
+    shards.get(1).call(new CreateWallet(shards.get(0).call(registration).wallet(), registration));
+
+    assertLastEntryOfShard1NeedsThatOfShard0();
+  }
+
+  private void assertLastEntryOfShard1NeedsThatOfShard0() {
+    int[] sizes = getLogSizes();
+    assertThat(replayLogs(sizes)).isEqualTo(sizes);
+    assertThat(replayLogs(sizes[0] - 1, sizes[1], sizes[2]))
+        .containsExactly(sizes[0] - 1, sizes[1] - 1, sizes[2]);
+  }
+
+  private void runRandomStep(SplittableRandom random, int serialIndex) {
+    int sourceShard = random.nextInt(SHARD_COUNT);
+    int destination = random.nextInt(SHARD_COUNT);
+    TestShard source = shards.get(sourceShard);
+    source.settle(
+        TestPayment.create(
+            allowances.get(sourceShard),
+            serialIndex,
+            allowances.get(destination).wallet(),
+            random.nextInt(1, 20)));
+    if (random.nextBoolean()) {
+      source.call(new SealOutbox(destination));
+    }
+    ApplyTransfer transfer = source.ledger.getNextTransfer(destination);
+    if (transfer != null) {
+      AcknowledgeTransfer acknowledgement = shards.get(destination).call(transfer);
+      if (random.nextInt(4) > 0) {
+        source.call(acknowledgement);
+      }
+    }
+  }
+
+  /**
+   * Asserts that the result balances, and returns the number of entries that each shard applied.
+   */
+  private int[] replayLogs(int... savedCounts) {
+    List<Ledger> ledgers =
+        IntStream.range(0, SHARD_COUNT)
+            .mapToObj(shard -> new TestShard(shard, SHARD_COUNT).ledger)
+            .toList();
+    CausalReplay replay = new CausalReplay(ledgers);
+    int[] counts = new int[SHARD_COUNT];
+    int[] previousCounts;
+    do {
+      previousCounts = counts.clone();
+      for (int shard = 0; shard < SHARD_COUNT; shard++) {
+        while (counts[shard] < savedCounts[shard]
+            && replay.tryApplyEntry(shard, shards.get(shard).log.get(counts[shard]))) {
+          counts[shard]++;
+        }
+      }
+    } while (!Arrays.equals(counts, previousCounts));
+    SnapshotTotals totals =
+        SnapshotTotals.combine(
+            ledgers.stream().map(ledger -> new RestoredLedger(ledger).computeSummary()).toList());
+    assertThat(totals.isBalanced()).as("%s", totals).isTrue();
+    return counts;
+  }
+
+  private int[] getLogSizes() {
+    return shards.stream().mapToInt(shard -> shard.log.size()).toArray();
+  }
+}

@@ -1,0 +1,145 @@
+package org.offpay.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.offpay.ledger.api.AllowanceTerms;
+import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.command.Deposit;
+import org.offpay.ledger.api.command.FileRestoreClaim;
+import org.offpay.ledger.api.command.PayRestoreClaim;
+import org.offpay.ledger.api.command.RegisterWallet;
+import org.offpay.ledger.api.command.Withdraw;
+import org.offpay.ledger.api.query.ListAllowances;
+import org.offpay.ledger.api.query.ListRestoreClaims;
+import org.offpay.protocol.Outcome;
+import org.offpay.protocol.Payment;
+import org.offpay.protocol.PaymentLayout;
+import org.offpay.protocol.Protocol;
+import org.offpay.protocol.WalletId;
+
+class RestoreTest {
+  private static final long DEADLINE_MILLIS =
+      TestShard.START_MILLIS + TestShard.LIFETIME_MILLIS + TestShard.GRACE_MILLIS;
+  private static final long GRACE_END_MILLIS = TestShard.START_MILLIS + 5_000;
+
+  private final TestShard shard = new TestShard(0, 1);
+  private final WalletId payer = shard.createWallet(1_000);
+  private final WalletId payee = shard.createWallet(0);
+  private final AllowanceTerms surviving = shard.issueAllowance(payer, 100);
+  private final MemoryStore backup = shard.ledger.flush(shard.store::copy);
+  private final AllowanceTerms lost = shard.issueAllowance(payer, 50);
+
+  @Test
+  void issue_afterRestore_repeatsNoSerialAndRetiresAcrossTheGap() {
+    restoreBackup(ledger -> {});
+
+    AllowanceTerms later = shard.call(shard.createIssue(payer, 10, 10, 200, 1));
+    assertThat(later.firstSerial()).isGreaterThan(lost.getLastSerial()).isLessThan(1L << 53);
+    assertThat(shard.issueAllowance(payer, 10).firstSerial()).isEqualTo(later.getLastSerial() + 1);
+    assertThat(shard.settle(createPayment(later, 0, 1)).outcome()).isEqualTo(Outcome.SETTLED);
+
+    // The later allowance is due first, and must wait for the surviving one.
+    LongStream.range(0, 6).forEach(step -> shard.advanceTo(GRACE_END_MILLIS + step * 1_000));
+    assertThat(shard.call(new ListAllowances(payer, 0, 10)).allowances()).isEmpty();
+    shard.assertRefused(createClaim(createPayment(surviving, 0, 1), true), RefusalCode.NOT_FOUND);
+    shard.assertRefused(createClaim(createPayment(later, 0, 1), true), RefusalCode.NOT_FOUND);
+    assertThat(shard.call(createClaim(createPayment(lost, 0, 1), true)).hasReceipt()).isTrue();
+  }
+
+  @Test
+  void settle_afterDeadline_succeedsDuringGracePeriodAndIsAClaimAfterwards() {
+    restoreBackup(ledger -> {});
+    TestPayment early = createPayment(surviving, 0, 10);
+    TestPayment late = createPayment(surviving, 1, 10);
+
+    shard.advanceTo(DEADLINE_MILLIS + 1);
+    assertThat(shard.settle(early).outcome()).isEqualTo(Outcome.SETTLED);
+    shard.assertRefused(createClaim(late, true), RefusalCode.NOT_FOUND);
+
+    shard.advanceTo(GRACE_END_MILLIS);
+    assertThat(shard.settle(late).outcome()).isEqualTo(Outcome.EXPIRED);
+    shard.assertRefused(createClaim(early, true), RefusalCode.NOT_FOUND);
+    shard.assertRefused(createClaim(late, false), RefusalCode.NOT_FOUND);
+    assertThat(shard.call(createClaim(late, true)).paidAtMillis()).isZero();
+  }
+
+  @Test
+  void fileClaim_withoutRestore_isRefused() {
+    TestPayment unissued = createPayment(lost, 1_000, 1);
+    shard.assertRefused(createClaim(unissued, true), RefusalCode.NOT_FOUND);
+  }
+
+  @Test
+  void fileClaim_withoutReceipt_isLimitedToTheCeilingAndOnePerSerial() {
+    restoreBackup(ledger -> {});
+    shard.call(createClaim(createPayment(lost, 0, 30), false));
+    shard.call(createClaim(createPayment(lost, 0, 30), false));
+
+    shard.assertRefused(createClaim(createPayment(lost, 0, 1), false), RefusalCode.LIMIT_EXCEEDED);
+    shard.assertRefused(createClaim(createPayment(lost, 1, 21), false), RefusalCode.LIMIT_EXCEEDED);
+    shard.call(createClaim(createPayment(lost, 1, 20), false));
+    shard.call(createClaim(createPayment(lost, 1, 7), true));
+
+    assertThat(shard.call(new ListRestoreClaims(WalletId.of(0, 0), 0, 10)).claims())
+        .extracting(claim -> claim.decodePayment().amount())
+        .containsExactly(30L, 20L, 7L);
+    assertThat(shard.call(new ListRestoreClaims(payer, lost.firstSerial() + 1, 1)).claims())
+        .hasSize(2);
+  }
+
+  @Test
+  void payClaim_balanceTooLow_movesMoneyOnceAndOnlyIfTheBankCoversIt() {
+    restoreBackup(ledger -> {});
+    Payment payment = shard.call(createClaim(createPayment(lost, 0, 30), true)).decodePayment();
+    byte[] paymentId = payment.computeId().toBytes();
+    shard.call(new Withdraw(payer, 890, "cash"));
+
+    shard.assertRefused(
+        new PayRestoreClaim(payer, payment.serial(), paymentId, false),
+        RefusalCode.INSUFFICIENT_FUNDS);
+    PayRestoreClaim covered = new PayRestoreClaim(payer, payment.serial(), paymentId, true);
+    assertThat(shard.call(covered).coveredAmount()).isEqualTo(20);
+    shard.call(new Deposit(payer, 500, "salary"));
+    assertThat(shard.call(covered).coveredAmount()).isEqualTo(20);
+
+    assertThat(shard.readWallet(payer).homeBalance()).isEqualTo(500);
+    assertThat(shard.readWallet(payee).homeBalance()).isEqualTo(30);
+  }
+
+  @Test
+  void register_lostWalletUnderAnotherShardCount_keepsItsReservedId() {
+    WalletId original = shard.call(new RegisterWallet("lost", 0, "", null)).wallet();
+    restoreBackup(ledger -> ledger.reserveWalletId(original));
+
+    assertThat(shard.call(new RegisterWallet("lost", 1, "", null)).wallet()).isEqualTo(original);
+    assertThat(shard.call(new RegisterWallet("new", 1, "", null)).wallet().shard()).isOne();
+  }
+
+  private void restoreBackup(Consumer<RestoredLedger> change) {
+    shard.store = backup;
+    shard.ledger = Ledger.open(0, 1, backup, backup);
+    RestoredLedger restored = new RestoredLedger(shard.ledger);
+    change.accept(restored);
+    restored.setRestorePoint(
+        2,
+        RestorePoint.create(
+            shard.timeMillis, Duration.ofMillis(GRACE_END_MILLIS - shard.timeMillis)));
+    shard.restart();
+  }
+
+  private TestPayment createPayment(AllowanceTerms allowance, int serialIndex, long amount) {
+    TestPayment payment = TestPayment.create(allowance, serialIndex, payee, amount);
+    payment.bytes()[PaymentLayout.VERSION_OFFSET] = Protocol.VERSION;
+    return payment;
+  }
+
+  private FileRestoreClaim createClaim(TestPayment payment, boolean hasReceipt) {
+    return new FileRestoreClaim(
+        Arrays.copyOf(payment.bytes(), PaymentLayout.SIGNED_LENGTH), hasReceipt, lost.ceiling());
+  }
+}
