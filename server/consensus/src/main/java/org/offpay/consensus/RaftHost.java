@@ -17,6 +17,7 @@ import org.offpay.consensus.recovery.RecoveryRecords;
 import org.offpay.consensus.replica.HostEnvironment;
 import org.offpay.consensus.replica.Replica;
 import org.offpay.consensus.replica.ReplicaStorage;
+import org.offpay.consensus.replica.ScrubRateLimiter;
 import org.offpay.transport.NodeLinks;
 import org.offpay.transport.RpcException;
 import org.offpay.transport.RpcServer;
@@ -26,6 +27,8 @@ import org.offpay.transport.Service;
 public final class RaftHost implements AutoCloseable {
   private final HostEnvironment environment;
   private final Map<Integer, Replica<?>> replicas = new ConcurrentHashMap<>();
+  private final Map<Integer, RepairCounters> repairCounters = new ConcurrentHashMap<>();
+  private final ScrubRateLimiter scrubRateLimiter = new ScrubRateLimiter(System.nanoTime());
 
   /** Registers the Raft and recovery services, which only nodes may call, on {@code server}. */
   public RaftHost(HostOptions options, RpcServer server, NodeLinks links) {
@@ -70,10 +73,20 @@ public final class RaftHost implements AutoCloseable {
     if (previous != null && !previous.isTerminated()) {
       throw new IllegalStateException("group " + options.groupId() + " is already running");
     }
-    Replica<P> replica = new Replica<>(environment, options, stateMachine);
+    Replica<P> replica =
+        new Replica<>(
+            environment,
+            options,
+            stateMachine,
+            scrubRateLimiter,
+            getRepairCounters(options.groupId()));
     replicas.put(options.groupId(), replica);
     replica.start();
     return replica;
+  }
+
+  public RepairCounters getRepairCounters(int groupId) {
+    return repairCounters.computeIfAbsent(groupId, unused -> new RepairCounters());
   }
 
   /** Closes every replica. */

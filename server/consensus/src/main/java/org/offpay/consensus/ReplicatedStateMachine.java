@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param <P> the leader-side attachment of an entry
  */
-public interface ReplicatedStateMachine<P extends Proposal> {
+public interface ReplicatedStateMachine<P extends Proposal> extends SnapshotFormat {
   /**
    * Returns the highest version of the entry format that {@link #applyEntry} reads. It is constant,
    * and is called on any thread.
@@ -42,16 +42,16 @@ public interface ReplicatedStateMachine<P extends Proposal> {
    * {@code directory} in the background. Subdirectories are allowed.
    *
    * <p>Once the future completes the files must never change, so immutable files may be hard links.
-   * The group checksums and fsyncs each file that the previous snapshot does not hold under the
-   * same name, and sends a follower only the files whose content it lacks.
+   * The group verifies and fsyncs each file that the previous snapshot does not hold under the same
+   * name, and sends a follower only the files whose content it lacks.
    *
    * @return the {@code FileChecksum} values that are already known, by path in {@code directory}
    */
   CompletableFuture<Map<Path, Long>> saveSnapshot(Path directory);
 
   /**
-   * Replaces the whole state with the verified snapshot in {@code directory}. The directory is
-   * deleted after a later snapshot: hard-link its files, and never modify them.
+   * Replaces the whole state with the snapshot in {@code directory}. The directory is deleted after
+   * a later snapshot: hard-link its files, and never modify them.
    */
   void loadSnapshot(Path directory) throws IOException;
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -46,6 +47,14 @@ abstract class ClusterTestBase {
         .isInstanceOfSatisfying(
             ReplicaUnavailableException.class,
             error -> assertThat(error.getReason()).isEqualTo(reason));
+  }
+
+  /** Damages a snapshot file of which the node has no other copy. */
+  static void damageLinkedFile(TestNode node) throws IOException {
+    Path file = node.listFiles("snapshots").get(0);
+    node.process.stateMachine().linkedFile =
+        Files.createLink(node.directory.resolve("linked"), file);
+    flipByte(file, 0);
   }
 
   static void flipByte(Path file, long offset) throws IOException {

@@ -137,7 +137,7 @@ class RecoveryTest extends ClusterTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"vote, 0", "log, -2", "snapshots, 0", "snapshots, -1"})
+  @CsvSource({"vote, 0", "log, -2", "snapshots, -1"})
   void start_corruptFile_setsItAsideAndRecovers(String name, int fileIndex) throws IOException {
     startWithSnapshotAndSegments();
     List<Path> files = node2.listFiles(name);

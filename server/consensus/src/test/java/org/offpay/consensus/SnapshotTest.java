@@ -113,7 +113,7 @@ class SnapshotTest extends ClusterTestBase {
     node3.kill();
     cluster.commitValues(150);
     discardLog(node1);
-    flipByte(node1.listFiles("snapshots").get(0), 0);
+    damageLinkedFile(node1);
 
     node3.start();
 

@@ -116,6 +116,10 @@ final class TestNode {
     return process.group();
   }
 
+  RepairCounters getRepairCounters() {
+    return process.host().getRepairCounters(GROUP_ID);
+  }
+
   GroupStatus getStatus() {
     return getGroup().getStatus();
   }

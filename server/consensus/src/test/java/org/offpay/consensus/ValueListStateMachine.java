@@ -28,6 +28,10 @@ final class ValueListStateMachine implements ReplicatedStateMachine<ValueListSta
   final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   final AtomicInteger idleCallCount = new AtomicInteger();
   final AtomicBoolean needsIdleSnapshot = new AtomicBoolean();
+
+  /** If set, the first file of every snapshot is a hard link to it, as a sealed segment is. */
+  volatile Path linkedFile;
+
   private final List<Long> values = new ArrayList<>();
   private final int latestEntryFormat;
 
@@ -62,12 +66,17 @@ final class ValueListStateMachine implements ReplicatedStateMachine<ValueListSta
         .thenApply(unused -> Map.of());
   }
 
-  private static void writeFiles(Path directory, List<String> lines) {
+  private void writeFiles(Path directory, List<String> lines) {
     try {
       Files.createDirectory(directory);
       for (int start = 0; start <= lines.size(); start += VALUES_PER_FILE) {
         int end = Math.min(start + VALUES_PER_FILE, lines.size());
-        Files.write(directory.resolve("%09d".formatted(start)), lines.subList(start, end));
+        Path file = directory.resolve("%09d".formatted(start));
+        if (linkedFile != null && start == 0) {
+          Files.createLink(file, linkedFile);
+        } else {
+          Files.write(file, lines.subList(start, end));
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -3,6 +3,7 @@ package org.offpay.node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,7 +34,10 @@ import org.slf4j.LoggerFactory;
 final class HostedReplicas implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(HostedReplicas.class);
   private static final long RECONCILE_INTERVAL_MILLIS = 250;
-  private static final long RESTART_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** The first restart is immediate, because it completes a repair. */
+  private static final long MIN_RESTART_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private static final long HANDOVER_TIMEOUT_MILLIS = 2_000;
 
   /** Starts the replica of one shard. */
@@ -43,14 +47,13 @@ final class HostedReplicas implements AutoCloseable {
         throws IOException;
   }
 
-  private record Failure(String detail, long failedAtNanos) {}
-
   private final int nodeId;
   private final DataDirectory dataDirectory;
   private final Supplier<Topology> topologySource;
   private final ReplicaFactory replicaFactory;
   private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
-  private final Map<Integer, Failure> failures = new ConcurrentHashMap<>();
+  private final Map<Integer, String> failures = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> lastRestartNanos = new HashMap<>();
   private final ScheduledExecutorService scheduler = CriticalThreads.createScheduler("replicas");
 
   HostedReplicas(
@@ -94,15 +97,18 @@ final class HostedReplicas implements AutoCloseable {
         }
       } catch (IOException | RuntimeException e) {
         LOGGER.error("Cannot start or stop the replica of shard {}", shard, e);
-        failures.put(shard, new Failure(e.toString(), System.nanoTime()));
+        failures.put(shard, e.toString());
       }
     }
   }
 
   private void startIfDue(int shard, Topology topology) throws IOException {
-    Failure failure = failures.get(shard);
-    if (failure != null && System.nanoTime() - failure.failedAtNanos() < RESTART_DELAY_NANOS) {
-      return;
+    if (failures.containsKey(shard)) {
+      Long previousNanos = lastRestartNanos.get(shard);
+      if (previousNanos != null && System.nanoTime() - previousNanos < MIN_RESTART_INTERVAL_NANOS) {
+        return;
+      }
+      lastRestartNanos.put(shard, System.nanoTime());
     }
     // A replica that the topology has dropped may still be needed for a majority until it has left.
     ReplicaDirectory directory = dataDirectory.getReplicaDirectory(shard);
@@ -125,7 +131,7 @@ final class HostedReplicas implements AutoCloseable {
         LOGGER.info("Deleted the replica of shard {}, which has left its group", shard);
       }
       case FAILED -> {
-        failures.put(shard, new Failure(status.detail(), System.nanoTime()));
+        failures.put(shard, status.detail());
         stopReplica(shard, replica, directory.getStoreDirectory());
       }
       default -> replica.updateTopology(topology);
@@ -139,21 +145,9 @@ final class HostedReplicas implements AutoCloseable {
     FileUtils.deleteDirectory(obsoleteDirectory.toFile());
   }
 
-  private static ReplicaStatus createFailedStatus(int shard, Failure failure) {
+  private static ReplicaStatus createFailedStatus(int shard, String detail) {
     return new ReplicaStatus(
-        shard,
-        ReplicaRole.FAILED,
-        0,
-        null,
-        List.of(),
-        0,
-        0,
-        false,
-        List.of(),
-        failure.detail(),
-        0,
-        0,
-        0);
+        shard, ReplicaRole.FAILED, 0, null, List.of(), 0, 0, false, List.of(), detail, 0, 0, 0);
   }
 
   /** Hands over leadership first, so that a planned stop costs clients no election timeout. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
@@ -115,11 +116,27 @@ final class Segment implements Closeable {
   }
 
   LogEntry readEntry(long index) throws IOException {
+    return readValidRecord(index).toEntry();
+  }
+
+  private LogRecord readValidRecord(long index) throws IOException {
     LogRecord record = readRecord(index);
     if (record == null) {
       throw new CorruptStorageException(file, "the record of index " + index + " is invalid");
     }
-    return record.toEntry();
+    return record;
+  }
+
+  /**
+   * Reads the header and the records up to {@code lastIndex} again, and throws if one is damaged.
+   */
+  void verifyThrough(long lastIndex, LongConsumer rateLimiter) throws IOException {
+    if (!Encoding.readChecksummed(file, Header::readFrom).equals(header)) {
+      throw new CorruptStorageException(file, "it has the header of another segment");
+    }
+    for (long index = getFirstIndex(); index <= Math.min(lastIndex, getLastIndex()); index++) {
+      rateLimiter.accept(readValidRecord(index).getSizeBytes());
+    }
   }
 
   /** Returns an appender at the end of the last record. */

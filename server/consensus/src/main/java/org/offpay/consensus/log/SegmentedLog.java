@@ -8,8 +8,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.format.Disk;
 import org.offpay.io.CorruptStorageException;
@@ -39,7 +41,11 @@ public final class SegmentedLog implements Closeable {
   /** Open on the last segment from its first append until it is full or truncated. */
   private @Nullable FileAppender appender;
 
-  private long firstIndexKept;
+  private volatile long firstIndexKept;
+
+  /** Receives no further entry, so that a snapshot can make it obsolete. */
+  private volatile @Nullable Segment damagedSegment;
+
   private volatile long lastIndex;
 
   /** A segment is closed once it holds {@code segmentBytes}. Call {@link #load} next. */
@@ -106,7 +112,9 @@ public final class SegmentedLog implements Closeable {
       throw new IOException("cannot append index " + firstIndex + " after index " + lastIndex);
     }
     Segment segment = findSegment(lastIndex);
-    if (segment == null || segment.getSizeBytes() >= segmentBytes) {
+    if (segment == null
+        || segment.getSizeBytes() >= segmentBytes
+        || segment.equals(damagedSegment)) {
       closeAppender();
       Segment obsolete = countObsoleteSegments() > 0 ? segments.pollFirstEntry().getValue() : null;
       segment = Segment.create(directory, firstIndex, obsolete);
@@ -116,6 +124,41 @@ public final class SegmentedLog implements Closeable {
     }
     segment.appendEntries(entries, appender, disk);
     publishSegment(segment);
+  }
+
+  /**
+   * Verifies the segments that are still needed, and returns the damage of the last damaged one.
+   *
+   * @param committedIndex later entries are skipped, because they may be truncated meanwhile
+   * @param rateLimiter gets the size of each read, and may block or throw
+   */
+  public Optional<IOException> findDamage(long committedIndex, LongConsumer rateLimiter) {
+    for (Segment segment : segments.headMap(committedIndex, true).descendingMap().values()) {
+      try {
+        if (isNeeded(segment)) {
+          segment.verifyThrough(committedIndex, rateLimiter);
+        }
+      } catch (IOException e) {
+        // Otherwise the segment was recycled during the read.
+        if (isNeeded(segment)) {
+          damagedSegment = segment;
+          return Optional.of(e);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns whether the segment that {@link #findDamage} reported last is still needed. */
+  public boolean hasDamage() {
+    Segment segment = damagedSegment;
+    return segment != null && isNeeded(segment);
+  }
+
+  private boolean isNeeded(Segment segment) {
+    Long nextFirstIndex = segments.higherKey(segment.getFirstIndex());
+    return segment.equals(findSegment(segment.getFirstIndex()))
+        && (nextFirstIndex == null || nextFirstIndex > firstIndexKept);
   }
 
   /** Allows the space of the entries before {@code index} to be reused. */

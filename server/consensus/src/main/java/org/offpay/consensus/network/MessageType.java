@@ -11,7 +11,8 @@ public enum MessageType {
   READ_MANIFEST(5),
   READ_CHUNK(6),
   VERIFY_FILE(7),
-  REPORT_STATE(8);
+  REPORT_STATE(8),
+  FIND_SNAPSHOT(9);
 
   private static final MessageType[] TYPES = values();
 

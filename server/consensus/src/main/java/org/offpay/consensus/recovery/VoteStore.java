@@ -18,15 +18,17 @@ import org.offpay.io.FileIo;
 
 /** The durable term, vote and recovery floor of a replica, mirrored to its recovery record. */
 public final class VoteStore implements RaftMetaStorage, Closeable {
-  private final FileChannel channel;
+  private final Path file;
   private final RecoveryRecord record;
   private final Disk disk;
   private final FailureHandler failureHandler;
   private volatile VoterState state;
+  private volatile FileChannel channel;
 
   public VoteStore(Path file, RecoveryRecord record, Disk disk, FailureHandler failureHandler)
       throws IOException {
     this.state = Objects.requireNonNullElse(VoterState.readFile(file), VoterState.INITIAL);
+    this.file = file;
     this.channel = FileIo.openOrCreate(file);
     this.record = record;
     this.disk = disk;
@@ -80,6 +82,16 @@ public final class VoteStore implements RaftMetaStorage, Closeable {
   /** Discards the entries between the local log and the floor. */
   public synchronized void clearFloor() throws IOException {
     saveState(state.withFloor(EntryId.NONE));
+  }
+
+  /** Rewrites a damaged file from memory, and returns whether it did. */
+  public synchronized boolean repairFile() throws IOException {
+    if (state.equals(VoterState.INITIAL) || !DurableFiles.repairFile(file, state.encode())) {
+      return false;
+    }
+    channel.close();
+    channel = FileIo.openOrCreate(file);
+    return true;
   }
 
   @Override

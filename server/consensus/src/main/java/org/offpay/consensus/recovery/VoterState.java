@@ -29,14 +29,16 @@ record VoterState(long term, int votedNodeId, EntryId floor) {
 
   /** Overwrites the file in place. The value fits in one sector, which a disk writes atomically. */
   void writeFile(FileChannel channel) throws IOException {
-    byte[] bytes =
-        Encoding.encodeChecksummed(
-            output -> {
-              output.writeLong(term);
-              output.writeInt(votedNodeId);
-              floor.writeTo(output);
-            });
-    FileIo.writeFully(channel, 0, ByteBuffer.wrap(bytes));
+    FileIo.writeFully(channel, 0, ByteBuffer.wrap(encode()));
+  }
+
+  byte[] encode() {
+    return Encoding.encodeChecksummed(
+        output -> {
+          output.writeLong(term);
+          output.writeInt(votedNodeId);
+          floor.writeTo(output);
+        });
   }
 
   VoterState withFloor(EntryId newFloor) {

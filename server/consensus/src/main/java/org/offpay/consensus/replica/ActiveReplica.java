@@ -100,6 +100,10 @@ final class ActiveReplica<P extends Proposal> {
     if (isLeader()) {
       reconciler.reconcileMembers(members, desired);
     }
+    if (isLeader() && storage.getIntegrity().hasDamage()) {
+      balancer.resignLeadership("its snapshot is damaged");
+    }
+    storage.getSnapshots().releaseExpiredLeases();
     long snapshotIndex = storage.getSnapshots().getLastEntryId().index();
     snapshots.checkTriggers(
         driver.getReplayCost(context.options().snapshotLogBytes()),
@@ -156,7 +160,10 @@ final class ActiveReplica<P extends Proposal> {
         .handleMessage(header, body)
         .thenApply(
             message -> {
-              boolean acceptsLeadership = isCaughtUp() && balancer.acceptsLeadership();
+              boolean acceptsLeadership =
+                  isCaughtUp()
+                      && balancer.acceptsLeadership()
+                      && !storage.getIntegrity().hasDamage();
               return new RaftResponse(
                       getAppliedIndex(), acceptsLeadership, latestEntryFormat, message)
                   .encode();
@@ -198,7 +205,7 @@ final class ActiveReplica<P extends Proposal> {
         isCaughtUp(),
         List.of(),
         votes.hasReachedFloor()
-            ? ""
+            ? storage.getIntegrity().describeDamage()
             : "the replica waits for a leader whose log reaches its recovery floor, "
                 + votes.getFloor());
   }

@@ -19,6 +19,7 @@ import org.offpay.consensus.GroupStatus;
 import org.offpay.consensus.Membership;
 import org.offpay.consensus.Proposal;
 import org.offpay.consensus.RaftGroup;
+import org.offpay.consensus.RepairCounters;
 import org.offpay.consensus.ReplicaUnavailableException;
 import org.offpay.consensus.ReplicatedStateMachine;
 import org.offpay.consensus.format.Members;
@@ -45,6 +46,7 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
   private final ReplicatedStateMachine<P> stateMachine;
   private final ScheduledExecutorService controlThread;
   private final ReplicaStartup startup;
+  private final ScrubRateLimiter scrubRateLimiter;
   private final RequestRouter router;
   private final RemovalDetector removalDetector;
   private final CompletableFuture<Stop> stopRequest = new CompletableFuture<>();
@@ -58,12 +60,19 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
   private volatile boolean isStarted;
 
   public Replica(
-      HostEnvironment host, GroupOptions options, ReplicatedStateMachine<P> stateMachine) {
+      HostEnvironment host,
+      GroupOptions options,
+      ReplicatedStateMachine<P> stateMachine,
+      ScrubRateLimiter scrubRateLimiter,
+      RepairCounters repairCounters) {
+    this.scrubRateLimiter = scrubRateLimiter;
     this.stateMachine = stateMachine;
     desiredMembership = options.membership();
-    context = ReplicaContext.create(host, options, this::failReplica);
+    context =
+        ReplicaContext.create(
+            host, options, this::failReplica, stopRequest, stateMachine, repairCounters);
     controlThread = CriticalThreads.createScheduler("raft-" + options.groupId() + "-control");
-    startup = new ReplicaStartup(context, () -> desiredMembership, stopRequest);
+    startup = new ReplicaStartup(context, () -> desiredMembership);
     router = new RequestRouter(context, startup);
     removalDetector = new RemovalDetector(context.channel());
   }
@@ -217,6 +226,10 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
       active = replica;
       replica.start(members.get(), desiredMembership);
       isStarted = true;
+      Scrubber scrubber = new Scrubber(context, startup.getStorage(), replica, scrubRateLimiter);
+      context
+          .workers()
+          .execute(() -> context.failureHandler().runOrFail(scrubber::scrubUntilStopped));
     }
   }
 
@@ -253,7 +266,7 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
       ActiveReplica<P> replica = active;
       if (replica != null) {
         if (stop.role() == ReplicaRole.FAILED) {
-          context.failureHandler().runOrFail(startup.getStorage()::markFailed);
+          context.failureHandler().runOrFail(() -> startup.getStorage().setFailureMarker(true));
         }
         replica.stop();
       }

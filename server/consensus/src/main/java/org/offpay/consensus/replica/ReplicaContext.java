@@ -2,11 +2,14 @@ package org.offpay.consensus.replica;
 
 import com.alipay.sofa.jraft.util.NamedThreadFactory;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import org.offpay.consensus.GroupOptions;
+import org.offpay.consensus.RepairCounters;
+import org.offpay.consensus.SnapshotFormat;
 import org.offpay.consensus.format.FailureHandler;
 import org.offpay.consensus.network.GroupChannel;
 
@@ -22,18 +25,29 @@ record ReplicaContext(
     GroupChannel channel,
     ExecutorService messageThread,
     ExecutorService workers,
-    FailureHandler failureHandler) {
+    FailureHandler failureHandler,
+    CompletableFuture<?> stopRequest,
+    SnapshotFormat snapshotFormat,
+    RepairCounters repairCounters) {
 
   /** {@link RequestRouter} and the library's in-flight limit bound the work of both executors. */
   static ReplicaContext create(
-      HostEnvironment host, GroupOptions options, FailureHandler failureHandler) {
+      HostEnvironment host,
+      GroupOptions options,
+      FailureHandler failureHandler,
+      CompletableFuture<?> stopRequest,
+      SnapshotFormat snapshotFormat,
+      RepairCounters repairCounters) {
     return new ReplicaContext(
         host,
         options,
         new GroupChannel(host.network(), host.clocks(), options.groupId(), host.nodeId()),
         Executors.newSingleThreadExecutor(createThreadFactory(options, "message")),
         Executors.newCachedThreadPool(createThreadFactory(options, "worker")),
-        failureHandler);
+        failureHandler,
+        stopRequest,
+        snapshotFormat,
+        repairCounters);
   }
 
   static ThreadFactory createThreadFactory(GroupOptions options, String purpose) {

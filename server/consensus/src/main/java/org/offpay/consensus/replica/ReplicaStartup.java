@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.Membership;
@@ -19,6 +20,7 @@ import org.offpay.consensus.format.Members;
 import org.offpay.consensus.recovery.MemberReport;
 import org.offpay.consensus.recovery.RecoveryRounds;
 import org.offpay.consensus.recovery.StateQuery;
+import org.offpay.consensus.snapshot.SnapshotIntegrity;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +31,7 @@ import org.slf4j.LoggerFactory;
 final class ReplicaStartup implements Closeable {
   private static final Logger logger = LoggerFactory.getLogger(ReplicaStartup.class);
   private static final long RETRY_DELAY_MILLIS = 100;
+  private static final long REPAIR_RETRY_DELAY_MILLIS = 1_000;
 
   private final ReplicaContext context;
   private final Supplier<Membership> desiredMembership;
@@ -39,13 +42,10 @@ final class ReplicaStartup implements Closeable {
   private volatile boolean isWaiting;
   private volatile boolean isOverridden;
 
-  ReplicaStartup(
-      ReplicaContext context,
-      Supplier<Membership> desiredMembership,
-      CompletableFuture<?> stopRequest) {
+  ReplicaStartup(ReplicaContext context, Supplier<Membership> desiredMembership) {
     this.context = context;
     this.desiredMembership = desiredMembership;
-    this.stopRequest = stopRequest;
+    this.stopRequest = context.stopRequest();
   }
 
   /** Returns the latest known members, or nothing if the replica was stopped while it waited. */
@@ -56,6 +56,9 @@ final class ReplicaStartup implements Closeable {
         cause.isEmpty()
             ? Optional.of(requireNonNull(localReport).members())
             : recoverReplica(cause.get());
+    if (members.isPresent()) {
+      repairSnapshot(members.get(), cause.isPresent() || getStorage().hasFailureMarker());
+    }
     progress = createProgress("it is loading its snapshot");
     return members;
   }
@@ -65,7 +68,7 @@ final class ReplicaStartup implements Closeable {
     return requireNonNull(storage);
   }
 
-  /** Returns null until the files are verified. */
+  /** Returns null until the log and the vote are verified. */
   @Nullable MemberReport getLocalReport() {
     return localReport;
   }
@@ -91,6 +94,47 @@ final class ReplicaStartup implements Closeable {
   private void openStorage() throws IOException {
     storage = ReplicaStorage.open(context);
     localReport = getStorage().createReport();
+  }
+
+  /** Returns once the snapshot may be loaded, or the replica has been stopped. */
+  private void repairSnapshot(Members members, boolean verifiesAllFiles) throws IOException {
+    if (getStorage().getReplacer().hasPrefetchedSnapshot() && replaceSnapshot(members)) {
+      return;
+    }
+    SnapshotIntegrity integrity = getStorage().getIntegrity();
+    progress = createProgress("it is verifying its snapshot");
+    if (verifiesAllFiles) {
+      integrity.verifyFiles(integrity.listFiles());
+    } else {
+      integrity.verifyNewestFiles();
+    }
+    getStorage().setFailureMarker(integrity.hasDamage());
+    while (integrity.hasDamage() && !stopRequest.isDone()) {
+      progress = createProgress(integrity.describeDamage());
+      // If every member is damaged, they still serve what is intact, and the scrubber retries.
+      if (replaceSnapshot(members) || integrity.isLoadable()) {
+        return;
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(REPAIR_RETRY_DELAY_MILLIS));
+    }
+  }
+
+  private boolean replaceSnapshot(Members members) throws IOException {
+    List<Integer> sourceIds =
+        Stream.concat(members.getAllIds().stream(), desiredMembership.get().nodeIds().stream())
+            .distinct()
+            .toList();
+    if (!getStorage().getReplacer().replaceSnapshot(sourceIds)) {
+      return false;
+    }
+    close();
+    openStorage();
+    getStorage().setFailureMarker(false);
+    context.repairCounters().recordRepair();
+    logger.info(
+        "The replica of group {} has replaced its damaged snapshot", context.options().groupId());
+    repairSnapshot(members, /* verifiesAllFiles= */ false);
+    return true;
   }
 
   private Optional<Members> recoverReplica(String cause) throws IOException {

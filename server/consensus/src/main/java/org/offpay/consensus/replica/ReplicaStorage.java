@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.IOUtils;
 import org.offpay.consensus.GroupOptions;
@@ -31,6 +32,8 @@ import org.offpay.consensus.recovery.MemberReport;
 import org.offpay.consensus.recovery.RecoveryRecord;
 import org.offpay.consensus.recovery.VoteStore;
 import org.offpay.consensus.snapshot.JraftSnapshotStorage;
+import org.offpay.consensus.snapshot.SnapshotIntegrity;
+import org.offpay.consensus.snapshot.SnapshotReplacer;
 import org.offpay.consensus.snapshot.SnapshotStore;
 import org.offpay.consensus.snapshot.StoredSnapshot;
 import org.offpay.io.CorruptStorageException;
@@ -39,13 +42,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The verified files of a replica: {@code current/} holds {@code vote}, {@code log/} and {@code
- * snapshots/}, and {@code corrupt/} holds the last {@code current/} that failed verification.
+ * The files of a replica: {@code current/} holds {@code vote}, {@code log/} and {@code snapshots/},
+ * and {@code corrupt/} holds the last {@code current/} that failed verification.
  */
 public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
   private static final Logger logger = LoggerFactory.getLogger(ReplicaStorage.class);
   private static final String CURRENT = "current";
   private static final String CORRUPT = "corrupt";
+  private static final String VOTE = "vote";
   private static final String SNAPSHOTS = "snapshots";
   private static final int SEGMENTS_PER_SNAPSHOT = 8;
   private static final long MAX_SEGMENT_BYTES = 256 << 20;
@@ -53,6 +57,8 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
   private final ReplicaContext context;
   private final List<ConfigurationEntry> configurations = new ArrayList<>();
   private final SnapshotStore snapshots;
+  private final SnapshotIntegrity integrity;
+  private final SnapshotReplacer replacer;
   private final SegmentedLog log;
   private final RecoveryRecord record;
   private final VoteStore votes;
@@ -64,8 +70,15 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
     Disk disk = context.host().disk();
     FailureHandler failureHandler = context.failureHandler();
     Path directory = options.directory().resolve(CURRENT);
-    snapshots = new SnapshotStore(directory.resolve(SNAPSHOTS), context.workers(), failureHandler);
+    snapshots =
+        new SnapshotStore(
+            directory.resolve(SNAPSHOTS),
+            context.snapshotFormat(),
+            context.workers(),
+            failureHandler);
     snapshots.load();
+    integrity = new SnapshotIntegrity(snapshots);
+    replacer = new SnapshotReplacer(snapshots, integrity, context.channel(), context.stopRequest());
     long segmentBytes =
         Math.min(options.snapshotLogBytes() / SEGMENTS_PER_SNAPSHOT, MAX_SEGMENT_BYTES);
     log = new SegmentedLog(directory.resolve("log"), segmentBytes, disk);
@@ -73,17 +86,16 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
     Path recordFile = context.host().getRecordFile(options.groupId());
     record = new RecoveryRecord(recordFile, loadLog(), snapshots.getLastEntryId());
     opened.add(record);
-    votes = new VoteStore(directory.resolve("vote"), record, disk, failureHandler);
+    votes = new VoteStore(directory.resolve(VOTE), record, disk, failureHandler);
     logStorage = new JraftLogStorage(log, configurations, record::setLogTail, failureHandler);
     opened.add(votes);
-    // A snapshot may hold months of history, so a plain process restart does not read all of it.
-    if (record.hasFailureMarker() || votes.findRecoveryCause().isPresent()) {
-      snapshots.verifyRemainingFiles();
-      record.setFailureMarker(false);
-    }
+    context.repairCounters().trackDamagedFiles(() -> integrity.listDamagedFiles().size());
   }
 
-  /** Opens and verifies the files. Corrupt ones are set aside, which leaves an empty replica. */
+  /**
+   * Opens the files. If the log, the vote or a manifest is corrupt, all are set aside, which leaves
+   * an empty replica.
+   */
   static ReplicaStorage open(ReplicaContext context) throws IOException {
     try {
       return openCurrent(context);
@@ -91,7 +103,13 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
       Path directory = context.options().directory();
       logger.error(
           "{}; moving the replica's files to {}", e.getMessage(), directory.resolve(CORRUPT));
-      moveCurrent(directory, CORRUPT);
+      if (Files.exists(directory.resolve(CORRUPT)) && !holdsEntries(directory.resolve(CURRENT))) {
+        // The replica has received nothing since, so the earlier files may be the last copy.
+        FileUtils.deleteDirectory(directory.resolve(CURRENT).toFile());
+      } else {
+        moveCurrent(directory, CORRUPT);
+      }
+      context.repairCounters().recordRepair();
       return openCurrent(context);
     }
   }
@@ -119,6 +137,18 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
     return snapshots;
   }
 
+  SnapshotIntegrity getIntegrity() {
+    return integrity;
+  }
+
+  SnapshotReplacer getReplacer() {
+    return replacer;
+  }
+
+  SegmentedLog getLog() {
+    return log;
+  }
+
   VoteStore getVotes() {
     return votes;
   }
@@ -127,9 +157,13 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
     return logStorage;
   }
 
-  /** Makes the next start verify every file. */
-  void markFailed() throws IOException {
-    record.setFailureMarker(true);
+  /** The marker makes a start verify every file. */
+  void setFailureMarker(boolean hasFailed) throws IOException {
+    record.setFailureMarker(hasFailed);
+  }
+
+  boolean hasFailureMarker() {
+    return record.hasFailureMarker();
   }
 
   EntryId getDurableTail() {
@@ -157,6 +191,7 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
   public SnapshotStorage createSnapshotStorage(NodeOptions options) {
     return new JraftSnapshotStorage(
         snapshots,
+        integrity,
         context.channel(),
         context.workers(),
         record::setSnapshotTail,
@@ -186,6 +221,12 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
     } catch (IOException e) {
       IOUtils.closeQuietly(opened);
       throw e;
+    }
+  }
+
+  private static boolean holdsEntries(Path current) throws IOException {
+    try (Stream<Path> paths = Files.walk(current)) {
+      return paths.anyMatch(path -> Files.isRegularFile(path) && !path.endsWith(VOTE));
     }
   }
 

@@ -66,16 +66,20 @@ final class RequestRouter {
       throw new RpcException(RpcException.Reason.UNREACHABLE, "the replica is recovering");
     }
     return switch (header.type()) {
-      case READ_MANIFEST, READ_CHUNK, VERIFY_FILE -> serveSnapshot(header.type(), body);
+      case READ_MANIFEST, READ_CHUNK, VERIFY_FILE, FIND_SNAPSHOT ->
+          serveSnapshot(header.type(), body, active);
       default -> active.handleMessage(header, body);
     };
   }
 
-  private CompletableFuture<ByteBuffer> serveSnapshot(MessageType type, ByteBuf body) {
+  private CompletableFuture<ByteBuffer> serveSnapshot(
+      MessageType type, ByteBuf body, ActiveReplica<?> active) {
     ByteBuffer request = ByteBuffer.wrap(ByteBufUtil.getBytes(body));
     SnapshotServer server =
-        new SnapshotServer(startup.getStorage().getSnapshots(), context.failureHandler());
+        new SnapshotServer(
+            startup.getStorage().getSnapshots(), startup.getStorage().getIntegrity());
     return CompletableFuture.supplyAsync(
-        () -> server.answerRequest(type, request), context.workers());
+        () -> server.answerRequest(type, request, () -> active.takeSnapshot().join()),
+        context.workers());
   }
 }

@@ -23,6 +23,7 @@ final class SnapshotScheduler {
   private final BooleanSupplier idleListener;
   private final Queue<CompletableFuture<Void>> requests = new ArrayBlockingQueue<>(64);
   private final IdleSnapshotTrigger idleTrigger = new IdleSnapshotTrigger();
+  private final CompletableFuture<Void> stopFailure = new CompletableFuture<>();
   private volatile boolean isSaving;
   private long lastStartNanos = System.nanoTime();
 
@@ -39,7 +40,7 @@ final class SnapshotScheduler {
       request.completeExceptionally(
           PendingProposals.createOverloadError(requests.size() + " snapshot requests are waiting"));
     }
-    return request;
+    return request.applyToEither(stopFailure, saved -> saved);
   }
 
   /**
@@ -68,8 +69,9 @@ final class SnapshotScheduler {
     }
   }
 
+  /** Fails the running, waiting and later requests. */
   void failAll(ReplicaUnavailableException error) {
-    drainRequests().forEach(request -> request.completeExceptionally(error));
+    stopFailure.completeExceptionally(error);
   }
 
   private List<CompletableFuture<Void>> drainRequests() {

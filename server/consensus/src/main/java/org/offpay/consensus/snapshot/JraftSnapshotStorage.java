@@ -13,6 +13,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ public final class JraftSnapshotStorage implements SnapshotStorage {
   }
 
   private final SnapshotStore store;
+  private final SnapshotIntegrity integrity;
   private final GroupChannel channel;
   private final Executor workers;
   private final TailListener tailListener;
@@ -39,11 +41,13 @@ public final class JraftSnapshotStorage implements SnapshotStorage {
 
   public JraftSnapshotStorage(
       SnapshotStore store,
+      SnapshotIntegrity integrity,
       GroupChannel channel,
       Executor workers,
       TailListener tailListener,
       FailureHandler failureHandler) {
     this.store = store;
+    this.integrity = integrity;
     this.channel = channel;
     this.workers = workers;
     this.tailListener = tailListener;
@@ -137,7 +141,11 @@ public final class JraftSnapshotStorage implements SnapshotStorage {
     private void runDownload() {
       try {
         if (store.getLastEntryId().index() != snapshotIndex) {
-          download.downloadSnapshot();
+          Path filesDirectory = store.prepareDownload();
+          store.publishSnapshot(
+              filesDirectory,
+              download.downloadFiles(
+                  filesDirectory, Set.of(), (local, file) -> !integrity.isDamaged(file)));
           tailListener.setSnapshotTail(store.getLastEntryId());
         }
       } catch (IOException e) {

@@ -3,7 +3,10 @@ package org.offpay.consensus.snapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.LongConsumer;
+import org.offpay.io.CorruptStorageException;
 import org.offpay.io.FileChecksum;
+import org.offpay.io.FileScanner;
 
 /**
  * One file of a snapshot.
@@ -26,8 +29,34 @@ public record SnapshotFile(String name, long sizeBytes, long checksum) {
     return new SnapshotFile(name, Files.size(file), FileChecksum.computeValue(file));
   }
 
-  boolean isIntactIn(Path filesDirectory) throws IOException {
-    return Files.isRegularFile(filesDirectory.resolve(name))
-        && equals(describeFile(filesDirectory, name));
+  /** Throws unless the disk holds this file. {@code rateLimiter} gets the size of each read. */
+  void verifyIn(Path filesDirectory, LongConsumer rateLimiter) throws IOException {
+    Path file = filesDirectory.resolve(name);
+    FileChecksum actual = new FileChecksum();
+    if (!Files.isRegularFile(file) || Files.size(file) != sizeBytes) {
+      throw new CorruptStorageException(file, "it is missing, or its size is not " + sizeBytes);
+    }
+    FileScanner.scanFile(
+        file,
+        chunk -> {
+          actual.addBytes(chunk);
+          rateLimiter.accept(chunk.remaining());
+        });
+    if (actual.getValue() != checksum) {
+      throw new CorruptStorageException(file, "checksum mismatch");
+    }
+  }
+
+  void verifyIn(Path filesDirectory) throws IOException {
+    verifyIn(filesDirectory, byteCount -> {});
+  }
+
+  boolean isIntactIn(Path filesDirectory) {
+    try {
+      verifyIn(filesDirectory);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
   }
 }

@@ -4,39 +4,58 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import org.offpay.consensus.format.Encoding;
-import org.offpay.consensus.format.FailureHandler;
 import org.offpay.consensus.network.MessageType;
 
-/** Answers the requests of a follower's {@link SnapshotDownload}. */
+/**
+ * Answers the requests of another member's {@link SnapshotDownload}. That member checks each file
+ * against the checksum from the time of its writing, and reports a mismatch with {@code
+ * VERIFY_FILE}.
+ */
 public final class SnapshotServer {
   private final SnapshotStore store;
-  private final FailureHandler failureHandler;
+  private final SnapshotIntegrity integrity;
 
-  public SnapshotServer(SnapshotStore store, FailureHandler failureHandler) {
+  public SnapshotServer(SnapshotStore store, SnapshotIntegrity integrity) {
     this.store = store;
-    this.failureHandler = failureHandler;
+    this.integrity = integrity;
   }
 
-  /** Blocks on the disk. A damaged file stops this replica, so that another one leads. */
-  public ByteBuffer answerRequest(MessageType type, ByteBuffer body) {
+  /** Blocks on the disk. {@code saveSnapshot} saves a new snapshot if the replica is running. */
+  public ByteBuffer answerRequest(MessageType type, ByteBuffer body, Runnable saveSnapshot) {
     SnapshotRequest request = Encoding.decode(body, SnapshotRequest::readFrom);
+    if (type == MessageType.FIND_SNAPSHOT) {
+      if (store.getLastEntryId().index() < request.snapshotIndex()) {
+        saveSnapshot.run();
+      }
+      return ByteBuffer.allocate(Long.BYTES).putLong(0, store.getLastEntryId().index());
+    }
     StoredSnapshot snapshot = store.retainSnapshot(request.snapshotIndex());
     try {
+      store.renewLease(snapshot);
       return switch (type) {
         case READ_MANIFEST -> ByteBuffer.wrap(Encoding.encode(snapshot.manifest()::writeTo));
-        case READ_CHUNK ->
-            snapshot.readChunk(request.fileName(), request.offset(), SnapshotRequest.CHUNK_BYTES);
+        case READ_CHUNK -> readChunk(snapshot, request);
         case VERIFY_FILE -> {
-          snapshot.verifyFile(request.fileName());
+          integrity.verifyFile(snapshot, request.fileName());
           yield ByteBuffer.allocate(0);
         }
         default -> throw new IllegalArgumentException(type + " is not a snapshot message");
       };
-    } catch (IOException e) {
-      failureHandler.failReplica(e);
-      throw new UncheckedIOException(e);
     } finally {
       store.releaseSnapshot(snapshot);
+    }
+  }
+
+  private ByteBuffer readChunk(StoredSnapshot snapshot, SnapshotRequest request) {
+    String name = request.fileName();
+    if (integrity.isDamaged(snapshot.getFile(name))) {
+      throw new IllegalStateException("snapshot file " + name + " is damaged");
+    }
+    try {
+      return snapshot.readChunk(name, request.offset(), SnapshotRequest.CHUNK_BYTES);
+    } catch (IOException e) {
+      integrity.verifyFile(snapshot, name);
+      throw new UncheckedIOException(e);
     }
   }
 }

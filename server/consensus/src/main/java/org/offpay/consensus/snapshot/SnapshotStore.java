@@ -6,23 +6,25 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
-import org.offpay.consensus.format.Encoding;
+import org.offpay.consensus.SnapshotFormat;
 import org.offpay.consensus.format.EntryId;
 import org.offpay.consensus.format.FailureHandler;
 import org.offpay.consensus.format.Members;
-import org.offpay.io.CorruptStorageException;
 import org.offpay.io.DurableFiles;
+import org.offpay.io.FileChecksum;
 import org.offpay.io.FileIo;
 
 /**
@@ -33,18 +35,24 @@ import org.offpay.io.FileIo;
 public final class SnapshotStore {
   private static final Pattern SNAPSHOT_NAME = Pattern.compile("\\d{19}");
 
-  private static final long QUICK_VERIFICATION_BYTES = 256 << 20;
+  private static final String REPLACEMENT = "replacement";
+  private static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private record Lease(StoredSnapshot snapshot, long endNanos) {}
 
   private final Path directory;
-  private List<String> uncheckedNames = List.of();
+  private final SnapshotFormat format;
   private final Executor workers;
   private final FailureHandler failureHandler;
 
   // Guarded by this. Being the latest snapshot counts as one reference.
   private final List<StoredSnapshot> references = new ArrayList<>();
+  private final Map<Long, Lease> leasesByIndex = new HashMap<>();
   private volatile @Nullable StoredSnapshot latest;
 
-  public SnapshotStore(Path directory, Executor workers, FailureHandler failureHandler) {
+  public SnapshotStore(
+      Path directory, SnapshotFormat format, Executor workers, FailureHandler failureHandler) {
+    this.format = format;
     this.directory = directory;
     this.workers = workers;
     this.failureHandler = failureHandler;
@@ -56,16 +64,23 @@ public final class SnapshotStore {
   public static void importSnapshot(Path directory, Members members, Path source)
       throws IOException {
     // A first snapshot replaces none, so nothing runs in the background.
-    SnapshotStore store = new SnapshotStore(directory, Runnable::run, cause -> {});
+    SnapshotStore store =
+        new SnapshotStore(directory, new SnapshotFormat() {}, Runnable::run, cause -> {});
     store.load();
     Path filesDirectory = store.prepareSave();
     PathUtils.copyDirectory(source, filesDirectory);
-    store.finishSave(filesDirectory, new EntryId(1, 1), members, Map.of());
+    Map<Path, Long> checksums = new HashMap<>();
+    for (Path file : findPaths(source, Files::isRegularFile)) {
+      checksums.put(
+          filesDirectory.resolve(source.relativize(file)), FileChecksum.computeValue(file));
+    }
+    store.finishSave(filesDirectory, new EntryId(1, 1), members, checksums);
   }
 
-  /** Opens the latest snapshot, verifies its newest files, and deletes older snapshots. */
+  /** Opens the latest snapshot and deletes older ones. */
   public void load() throws IOException {
     DurableFiles.createDirectories(directory);
+    finishReplacement();
     List<Path> snapshots =
         FileIo.listDirectory(directory).stream()
             .filter(child -> SNAPSHOT_NAME.matcher(child.getFileName().toString()).matches())
@@ -73,19 +88,14 @@ public final class SnapshotStore {
     if (snapshots.isEmpty()) {
       return;
     }
-    StoredSnapshot snapshot = StoredSnapshot.open(snapshots.get(snapshots.size() - 1));
-    uncheckedNames = snapshot.verifyNewestFiles(QUICK_VERIFICATION_BYTES);
-    setLatest(snapshot);
+    setLatest(StoredSnapshot.open(snapshots.get(snapshots.size() - 1)));
     for (Path older : snapshots.subList(0, snapshots.size() - 1)) {
       FileUtils.deleteDirectory(older.toFile());
     }
   }
 
-  /** Verifies the content of the files of which {@link #load} has checked only the size. */
-  public void verifyRemainingFiles() throws IOException {
-    for (String name : uncheckedNames) {
-      requireNonNull(latest).verifyFile(name);
-    }
+  SnapshotFormat getFormat() {
+    return format;
   }
 
   public @Nullable StoredSnapshot getLatest() {
@@ -113,6 +123,23 @@ public final class SnapshotStore {
     return snapshot;
   }
 
+  /** Keeps a snapshot that another member is downloading, which the library may not know of. */
+  synchronized void renewLease(StoredSnapshot retainedSnapshot) {
+    Lease lease = new Lease(retainedSnapshot, System.nanoTime() + LEASE_NANOS);
+    if (leasesByIndex.put(retainedSnapshot.getIndex(), lease) == null) {
+      references.add(retainedSnapshot);
+    }
+  }
+
+  public synchronized void releaseExpiredLeases() {
+    for (Lease lease : List.copyOf(leasesByIndex.values())) {
+      if (System.nanoTime() - lease.endNanos() >= 0) {
+        leasesByIndex.remove(lease.snapshot().getIndex());
+        releaseSnapshot(lease.snapshot());
+      }
+    }
+  }
+
   synchronized void releaseSnapshot(StoredSnapshot snapshot) {
     references.remove(snapshot);
     if (!references.contains(snapshot)) {
@@ -136,10 +163,34 @@ public final class SnapshotStore {
         directory.resolve("downloading").resolve(StoredSnapshot.FILES_NAME));
   }
 
+  /** Returns the directory in which a replacement for a damaged snapshot is downloaded. */
+  Path getRepairDirectory() {
+    return directory.resolve("repairing");
+  }
+
+  /** Makes the next {@link #load} open the complete snapshot in {@link #getRepairDirectory}. */
+  void commitReplacement() throws IOException {
+    DurableFiles.rename(getRepairDirectory(), directory.resolve(REPLACEMENT));
+  }
+
+  /** The damaged snapshot may have the same index, so one rename cannot replace it. */
+  private void finishReplacement() throws IOException {
+    Path replacement = directory.resolve(REPLACEMENT);
+    if (Files.exists(replacement)) {
+      Path target = resolveSnapshot(StoredSnapshot.open(replacement).getIndex());
+      FileUtils.deleteDirectory(target.toFile());
+      DurableFiles.rename(replacement, target);
+    }
+  }
+
+  private Path resolveSnapshot(long index) {
+    return directory.resolve(String.format(Locale.ROOT, "%019d", index));
+  }
+
   /**
-   * Checksums and syncs the saved files that the latest snapshot lacks, and publishes them.
+   * Verifies and syncs the saved files that the latest snapshot lacks, and publishes them.
    *
-   * @param knownChecksums the checksums of the files that need not be read
+   * @param knownChecksums the checksums that were computed as the files were written
    */
   void finishSave(
       Path filesDirectory, EntryId lastEntryId, Members members, Map<Path, Long> knownChecksums)
@@ -150,32 +201,46 @@ public final class SnapshotStore {
       String name = filesDirectory.relativize(path).toString();
       SnapshotFile file = previous == null ? null : previous.findLinkedFile(name, path);
       if (file == null) {
-        Long checksum = knownChecksums.get(path);
-        file =
-            checksum == null
-                ? SnapshotFile.describeFile(filesDirectory, name)
-                : new SnapshotFile(name, Files.size(path), checksum);
+        file = verifyNewFile(filesDirectory, name, knownChecksums.get(path));
         DurableFiles.sync(path);
-      } else if (file.sizeBytes() != Files.size(path)) {
-        throw new CorruptStorageException(path, "it was modified after the previous snapshot");
       }
       files.put(name, file);
     }
     publishSnapshot(filesDirectory, new Manifest(lastEntryId, members, files));
   }
 
-  /** Makes the synced files in {@code filesDirectory} the latest snapshot. */
-  void publishSnapshot(Path filesDirectory, Manifest manifest) throws IOException {
+  private SnapshotFile verifyNewFile(Path filesDirectory, String name, @Nullable Long knownChecksum)
+      throws IOException {
+    if (knownChecksum != null) {
+      SnapshotFile file =
+          new SnapshotFile(name, Files.size(filesDirectory.resolve(name)), knownChecksum);
+      file.verifyIn(filesDirectory);
+      return file;
+    }
+    // In this order, so that damage between the two reads cannot get a valid checksum.
+    SnapshotFile file = SnapshotFile.describeFile(filesDirectory, name);
+    format.verifySnapshotFile(filesDirectory, name);
+    return file;
+  }
+
+  /**
+   * Makes the synced files in {@code filesDirectory} a complete snapshot in its parent directory.
+   */
+  static StoredSnapshot completeSnapshot(Path filesDirectory, Manifest manifest)
+      throws IOException {
     for (Path subdirectory : findPaths(filesDirectory, Files::isDirectory)) {
       DurableFiles.sync(subdirectory);
     }
-    Path staging = requireNonNull(filesDirectory.getParent());
-    DurableFiles.write(
-        staging.resolve(StoredSnapshot.MANIFEST_NAME),
-        Encoding.encodeChecksummed(manifest::writeTo));
-    Path target =
-        directory.resolve(String.format(Locale.ROOT, "%019d", manifest.lastEntryId().index()));
-    DurableFiles.rename(staging, target);
+    StoredSnapshot snapshot =
+        new StoredSnapshot(requireNonNull(filesDirectory.getParent()), manifest);
+    snapshot.writeManifest();
+    return snapshot;
+  }
+
+  /** Makes the synced files in {@code filesDirectory} the latest snapshot. */
+  void publishSnapshot(Path filesDirectory, Manifest manifest) throws IOException {
+    Path target = resolveSnapshot(manifest.lastEntryId().index());
+    DurableFiles.rename(completeSnapshot(filesDirectory, manifest).directory(), target);
     setLatest(new StoredSnapshot(target, manifest));
   }
 

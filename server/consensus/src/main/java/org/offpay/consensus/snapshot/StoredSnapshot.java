@@ -11,7 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.format.Encoding;
-import org.offpay.io.CorruptStorageException;
+import org.offpay.io.DurableFiles;
 import org.offpay.io.FileIo;
 
 /** A complete snapshot: {@code directory} holds the manifest and the state machine's files. */
@@ -24,6 +24,12 @@ public record StoredSnapshot(Path directory, Manifest manifest) {
         directory, Encoding.readChecksummed(directory.resolve(MANIFEST_NAME), Manifest::readFrom));
   }
 
+  /** Writes the manifest unless the disk holds it already, and returns whether it did. */
+  boolean writeManifest() throws IOException {
+    return DurableFiles.repairFile(
+        directory.resolve(MANIFEST_NAME), Encoding.encodeChecksummed(manifest::writeTo));
+  }
+
   long getIndex() {
     return manifest.lastEntryId().index();
   }
@@ -33,32 +39,23 @@ public record StoredSnapshot(Path directory, Manifest manifest) {
   }
 
   /**
-   * Checks the size of every file and the content of the newest ones, until at least {@code
-   * budgetBytes} have been read. Returns the names of the files whose content was not checked.
+   * Returns the files that every start verifies: the newest ones, until they hold at least {@code
+   * budgetBytes}, and those whose size is wrong.
    */
-  List<String> verifyNewestFiles(long budgetBytes) throws IOException {
+  List<String> selectFilesToVerify(long budgetBytes) {
     List<SnapshotFile> files = new ArrayList<>(manifest.files().values());
     files.sort(Comparator.comparingLong(file -> -locateFile(file).lastModified()));
-    List<String> uncheckedNames = new ArrayList<>();
-    long readBytes = 0;
+    List<String> names = new ArrayList<>();
+    long selectedBytes = 0;
     for (SnapshotFile file : files) {
-      if (readBytes < budgetBytes
+      if (selectedBytes < budgetBytes
           || file.sizeBytes() == 0
           || locateFile(file).length() != file.sizeBytes()) {
-        verifyFile(file.name());
-        readBytes += file.sizeBytes();
-      } else {
-        uncheckedNames.add(file.name());
+        names.add(file.name());
+        selectedBytes += file.sizeBytes();
       }
     }
-    return uncheckedNames;
-  }
-
-  void verifyFile(String name) throws IOException {
-    if (!getFile(name).isIntactIn(getFilesDirectory())) {
-      throw new CorruptStorageException(
-          getFilesDirectory().resolve(name), "it is missing or differs from the manifest");
-    }
+    return names;
   }
 
   ByteBuffer readChunk(String name, long offset, int maxBytes) throws IOException {
@@ -71,14 +68,15 @@ public record StoredSnapshot(Path directory, Manifest manifest) {
   /** Returns the manifest's entry for {@code name} if {@code path} is a hard link to that file. */
   @Nullable SnapshotFile findLinkedFile(String name, Path path) throws IOException {
     SnapshotFile file = manifest.files().get(name);
-    return file != null && Files.isSameFile(path, getFilesDirectory().resolve(name)) ? file : null;
+    Path ownPath = getFilesDirectory().resolve(name);
+    return file != null && Files.exists(ownPath) && Files.isSameFile(path, ownPath) ? file : null;
   }
 
   private File locateFile(SnapshotFile file) {
     return getFilesDirectory().resolve(file.name()).toFile();
   }
 
-  private SnapshotFile getFile(String name) {
+  SnapshotFile getFile(String name) {
     SnapshotFile file = manifest.files().get(name);
     if (file == null) {
       throw new IllegalArgumentException("snapshot " + getIndex() + " has no file " + name);

@@ -28,19 +28,19 @@ class StoredSnapshotTest {
   }
 
   @Test
-  void verifyNewestFiles_budgetCoversOneFile_leavesTheOlderOneForLater() throws IOException {
+  void selectFilesToVerify_budgetCoversOneFile_leavesTheOlderOneForLater() throws IOException {
     writeOldFile("0000");
 
-    assertThat(snapshot.verifyNewestFiles(4)).containsExactly("old");
-    assertThatThrownBy(() -> snapshot.verifyFile("old"))
+    assertThat(snapshot.selectFilesToVerify(4)).containsExactly("recent");
+    assertThatThrownBy(() -> snapshot.getFile("old").verifyIn(snapshot.getFilesDirectory()))
         .isInstanceOf(CorruptStorageException.class);
   }
 
   @Test
-  void verifyNewestFiles_olderFileTruncated_isCorruptionBeyondTheBudget() throws IOException {
+  void selectFilesToVerify_olderFileTruncated_selectsItBeyondTheBudget() throws IOException {
     writeOldFile("12");
 
-    assertThatThrownBy(() -> snapshot.verifyNewestFiles(4)).hasMessageContaining("old is corrupt");
+    assertThat(snapshot.selectFilesToVerify(4)).containsExactly("recent", "old");
   }
 
   private void writeOldFile(String content) throws IOException {

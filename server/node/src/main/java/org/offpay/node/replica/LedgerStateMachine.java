@@ -16,6 +16,7 @@ import org.offpay.ledger.api.query.ShardState;
 import org.offpay.node.proposal.ProposedEntry;
 import org.offpay.node.proposal.Proposer;
 import org.offpay.storage.ShardStore;
+import org.offpay.storage.SnapshotVerifier;
 import org.offpay.storage.StoreLimits;
 import org.offpay.storage.engine.DatabaseEnvironment;
 import org.offpay.storage.engine.StorageException;
@@ -118,6 +119,16 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
     store.close();
     openLedger(
         ShardStore.restoreSnapshot(environment, StoreLimits.DEFAULT, storeDirectory, directory));
+  }
+
+  @Override
+  public void verifySnapshotFile(Path directory, String name) throws IOException {
+    SnapshotVerifier.verifyFile(directory, name);
+  }
+
+  @Override
+  public boolean isVerifiedOnRead(String name) {
+    return SnapshotVerifier.isVerifiedOnRead(name);
   }
 
   @Override

@@ -1,0 +1,22 @@
+package org.offpay.consensus;
+
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** What an application can tell about the files of its snapshots. Called on any thread. */
+public interface SnapshotFormat {
+  /**
+   * Checks the file {@code name} of the complete snapshot in {@code directory} against checksums
+   * inside it, and throws if it is damaged. The group's own checksum of a file covers only damage
+   * that happens after the group has first read it.
+   */
+  default void verifySnapshotFile(Path directory, String name) throws IOException {}
+
+  /**
+   * Returns whether damage to the file {@code name} fails a read instead of changing its result. A
+   * replica can then run with that damage until another member supplies a snapshot.
+   */
+  default boolean isVerifiedOnRead(String name) {
+    return false;
+  }
+}

@@ -1,0 +1,116 @@
+package org.offpay.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.offpay.consensus.network.MessageType;
+
+/** Damage at rest in the files of running replicas. */
+class RepairTest extends ClusterTestBase {
+  @BeforeEach
+  void startWithSnapshotAndLog() {
+    cluster.startNodes(3);
+    cluster.commitValues(150);
+    cluster.waitUntilConverged();
+    cluster.listStartedNodes().forEach(node -> node.getGroup().takeSnapshot().join());
+    cluster.commitValues(50);
+    cluster.waitUntilConverged();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"vote, 0, 10", "log, 0, 10", "log, 0, 1000", "snapshots, 0, 10", "snapshots, -1, 10"})
+  void scrub_localCopyExists_repairsWithoutRestartOrDownload(String name, int fileIndex, int offset)
+      throws IOException {
+    List<Path> files = node2.listFiles(name);
+    flipByte(files.get(Math.floorMod(fileIndex, files.size())), offset);
+
+    cluster.waitUntil(
+        () -> {
+          cluster.commitValues(1);
+          return node2.getRepairCounters().getRepairCount() == 1;
+        });
+
+    node2.kill();
+    node2.start();
+    cluster.waitUntilConverged();
+    assertThat(node2.getRepairCounters().getRepairCount()).as("repairs at the start").isZero();
+    assertThat(cluster.network.getRequestCount(MessageType.READ_CHUNK)).isZero();
+  }
+
+  @Test
+  void scrub_intactFilesUnderCompaction_repairsNothing() {
+    cluster.snapshotLogBytes = 20_000;
+    node2.kill();
+    node2.start();
+
+    cluster.waitUntil(
+        () -> {
+          cluster.commitValues(5);
+          return node2.getRepairCounters().getPassCount() >= 1;
+        });
+
+    assertThat(node2.getRepairCounters().getScrubbedBytes()).isPositive();
+    assertThat(node2.getRepairCounters().getRepairCount()).isZero();
+  }
+
+  /** A replica that discarded its files would wait for node 3, and stop the group. */
+  @Test
+  void scrub_leaderDamagedWhileAMemberIsDown_repairsFromTheFollower() throws IOException {
+    node3.kill();
+    damageLinkedFile(node1);
+
+    restartAfterPrefetch(node1);
+
+    cluster.commitValues(1);
+    cluster.waitUntil(() -> node1.getValues().containsAll(cluster.acknowledgedValues));
+    assertThat(node1.getRepairCounters().getRepairCount()).isEqualTo(1);
+    assertThat(node1.getRepairCounters().getDamagedFileCount()).isZero();
+  }
+
+  @Test
+  void start_bothHoldersOfACommitHaveDamagedSnapshots_losesNothing() throws IOException {
+    node3.kill();
+    cluster.commitValues(10);
+    for (TestNode node : List.of(node1, node2)) {
+      node.kill();
+      flipByte(node.listFiles("snapshots").get(0), 0);
+    }
+
+    cluster.listStartedNodes().forEach(TestNode::start);
+
+    cluster.waitUntilConverged();
+  }
+
+  @Test
+  void scrub_noIntactMemberIsReachable_keepsServingAndRepairsLater() throws IOException {
+    node3.kill();
+    damageLinkedFile(node1);
+    damageLinkedFile(node2);
+
+    cluster.waitUntil(
+        () ->
+            Stream.of(node1, node2)
+                    .allMatch(node -> node.getStatus().detail().contains("is damaged"))
+                && cluster.network.getRequestCount(MessageType.READ_CHUNK) >= 2);
+    cluster.commitValues(10);
+    assertThat(node1.getRepairCounters().getDamagedFileCount()).isEqualTo(1);
+
+    node3.start();
+    restartAfterPrefetch(node1);
+    restartAfterPrefetch(node2);
+    cluster.waitUntilConverged();
+  }
+
+  private void restartAfterPrefetch(TestNode node) {
+    cluster.waitUntil(() -> node.getStatus().detail().contains("must restart"));
+    node.kill();
+    node.start();
+  }
+}
