@@ -47,6 +47,14 @@ public record ShardStatus(
     List<String> problems = new ArrayList<>();
     findMembershipProblem().ifPresent(problems::add);
     placement.replicas().forEach(nodeId -> findReplicaProblem(nodeId, 0).ifPresent(problems::add));
+    // A replica with a damaged file stays caught up until its repair.
+    replicas.forEach(
+        (nodeId, replica) -> {
+          if (replica.caughtUp() && !replica.detail().isEmpty()) {
+            describeProblem(ServerId.ofNode(nodeId) + ": " + replica.detail())
+                .ifPresent(problems::add);
+          }
+        });
     return problems;
   }
 

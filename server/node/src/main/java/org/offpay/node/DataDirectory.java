@@ -3,29 +3,36 @@ package org.offpay.node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.offpay.cluster.config.ConfigCodec;
+import org.offpay.cluster.config.ConfigException;
 import org.offpay.cluster.config.NodeConfig;
 import org.offpay.io.DirectoryLock;
+import org.offpay.io.DurableFiles;
 import org.offpay.node.replica.ReplicaDirectory;
 
 /**
  * A node's data directory, locked against a second process and bound to one node of one cluster.
  */
 final class DataDirectory implements AutoCloseable {
-  private static final String IDENTITY_FILE = "identity.json";
+  /** Two copies, because no other node can supply the identity if one is damaged. */
+  private static final List<String> IDENTITY_FILES = List.of("identity.json", "identity.copy.json");
 
   record Owner(String clusterId, int nodeId) {}
 
   private final Path path;
   private final DirectoryLock lock;
+  private final Owner owner;
 
   DataDirectory(Path path, NodeConfig config) throws IOException {
     this.path = path;
+    owner = new Owner(config.clusterId(), config.nodeId());
     lock =
         DirectoryLock.acquire(
             path, "data directory " + path + " is in use by another node process");
     try {
-      verifyOwner(new Owner(config.clusterId(), config.nodeId()));
+      verifyOwner();
+      repairIdentity();
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
@@ -44,14 +51,28 @@ final class DataDirectory implements AutoCloseable {
     return path.resolve("warm-up");
   }
 
-  /** Another node's log and vote would pass every checksum, and break Raft's guarantees. */
-  private void verifyOwner(Owner expected) throws IOException {
-    Path file = path.resolve(IDENTITY_FILE);
-    if (!Files.exists(file)) {
-      ConfigCodec.write(file, expected);
+  /** Writes the identity files that are missing or damaged, and returns whether there was one. */
+  boolean repairIdentity() throws IOException {
+    boolean hasRepaired = false;
+    for (String name : IDENTITY_FILES) {
+      hasRepaired |= DurableFiles.repairFile(path.resolve(name), ConfigCodec.encode(owner));
     }
-    Owner actual = ConfigCodec.read(file, Owner.class);
-    if (!actual.equals(expected)) {
+    return hasRepaired;
+  }
+
+  private boolean namesOwner(Path file) {
+    try {
+      return ConfigCodec.read(file, Owner.class).equals(owner);
+    } catch (ConfigException e) {
+      return false;
+    }
+  }
+
+  /** Another node's log and vote would pass every checksum, and break Raft's guarantees. */
+  private void verifyOwner() throws IOException {
+    List<Path> files = IDENTITY_FILES.stream().map(path::resolve).filter(Files::exists).toList();
+    if (!files.isEmpty() && files.stream().noneMatch(this::namesOwner)) {
+      Owner actual = ConfigCodec.read(files.get(0), Owner.class);
       throw new IOException(
           "data directory %s belongs to node %d of cluster %s, but this is node %d of cluster %s"
               .formatted(

@@ -34,6 +34,7 @@ import org.slf4j.LoggerFactory;
 final class HostedReplicas implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(HostedReplicas.class);
   private static final long RECONCILE_INTERVAL_MILLIS = 250;
+  private static final long SCRUB_INTERVAL_SECONDS = 10;
 
   /** The first restart is immediate, because it completes a repair. */
   private static final long MIN_RESTART_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -71,6 +72,8 @@ final class HostedReplicas implements AutoCloseable {
         RECONCILE_INTERVAL_MILLIS,
         RECONCILE_INTERVAL_MILLIS,
         TimeUnit.MILLISECONDS);
+    scheduler.scheduleWithFixedDelay(
+        this::scrubIdentity, SCRUB_INTERVAL_SECONDS, SCRUB_INTERVAL_SECONDS, TimeUnit.SECONDS);
   }
 
   Optional<ShardReplica> findReplica(int shard) {
@@ -83,6 +86,16 @@ final class HostedReplicas implements AutoCloseable {
     replicas.forEach((shard, replica) -> statuses.put(shard, replica.getStatus()));
     failures.forEach((shard, failure) -> statuses.put(shard, createFailedStatus(shard, failure)));
     return List.copyOf(statuses.values());
+  }
+
+  private synchronized void scrubIdentity() {
+    try {
+      if (!scheduler.isShutdown() && dataDirectory.repairIdentity()) {
+        LOGGER.warn("Rewrote a damaged identity file in {}", dataDirectory.getPath());
+      }
+    } catch (IOException e) {
+      LOGGER.error("Cannot rewrite a damaged identity file in {}", dataDirectory.getPath(), e);
+    }
   }
 
   private synchronized void reconcileShards() {

@@ -1,5 +1,7 @@
 package org.offpay.ledgerclient.document;
 
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -14,6 +16,8 @@ public final class ClusterDocuments implements AutoCloseable {
   /** While shard 0 is available, a process adopts an update within about this time. */
   public static final long POLL_INTERVAL_MILLIS = 2_000;
 
+  private static final long SCRUB_INTERVAL_SECONDS = 10;
+
   private final ShardClient client;
   private final Path cacheDirectory;
   private final List<DocumentWatcher<?>> watchers = new CopyOnWriteArrayList<>();
@@ -23,10 +27,24 @@ public final class ClusterDocuments implements AutoCloseable {
     this.client = client;
     this.cacheDirectory = cacheDirectory;
     schedulePoll(() -> watchers.forEach(DocumentWatcher::refresh));
+    executor.scheduleWithFixedDelay(
+        () -> watchers.forEach(watcher -> watcher.getCache().scrubFile()),
+        SCRUB_INTERVAL_SECONDS,
+        SCRUB_INTERVAL_SECONDS,
+        TimeUnit.SECONDS);
   }
 
   public void startDiscovery(TopologyDiscovery discovery) {
     schedulePoll(discovery::pollNodesIfDue);
+  }
+
+  public void registerMetrics(MeterRegistry registry) {
+    FunctionCounter.builder(
+            "offpay.document.repairs",
+            watchers,
+            list -> list.stream().mapToLong(watcher -> watcher.getCache().getRepairCount()).sum())
+        .description("Damaged cache files that were rewritten or ignored")
+        .register(registry);
   }
 
   private void schedulePoll(Runnable poll) {

@@ -2,9 +2,8 @@ package org.offpay.ledgerclient.document;
 
 import static java.util.Objects.requireNonNull;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -13,13 +12,13 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.offpay.cluster.config.ConfigCodec;
 import org.offpay.cluster.config.DocumentType;
 import org.offpay.cluster.config.FileNames;
 import org.offpay.ledger.api.Document;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.command.PutDocument;
 import org.offpay.ledger.api.query.GetDocument;
+import org.offpay.ledgerclient.document.DocumentCache.CachedDocument;
 import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.transport.Futures;
 import org.slf4j.Logger;
@@ -36,15 +35,16 @@ public final class DocumentWatcher<T> {
   /** A document's content with its version, which is 0 for the content that {@code init} wrote. */
   public record Versioned<T>(long version, T value) {}
 
-  record CacheFile(long version, byte[] content) {}
-
   private final ShardClient client;
   private final DocumentType<T> type;
-  private final Path cacheFile;
+  private final DocumentCache cache;
   private final Executor executor;
   private final List<Consumer<T>> listeners = new CopyOnWriteArrayList<>();
   private final AtomicLong completedReadCount = new AtomicLong();
   private volatile Versioned<T> current;
+
+  /** A cache without a checksum, until shard 0 has confirmed or replaced it. */
+  private volatile @Nullable CachedDocument unverifiedCache;
 
   // Guarded by this.
   private boolean isReadRunning;
@@ -59,12 +59,14 @@ public final class DocumentWatcher<T> {
     this.client = client;
     this.type = type;
     this.executor = executor;
-    cacheFile = FileNames.getDocumentCacheFile(cacheDirectory, type.name());
+    cache = new DocumentCache(FileNames.getDocumentCacheFile(cacheDirectory, type.name()));
     current = new Versioned<>(0, initialValue);
-    if (Files.exists(cacheFile)) {
-      CacheFile cached = ConfigCodec.read(cacheFile, CacheFile.class);
+    CachedDocument cached = cache.readDocument(type).orElse(null);
+    if (cached != null) {
       current =
-          new Versioned<>(cached.version(), type.decodeFileContent(cacheFile, cached.content()));
+          new Versioned<>(
+              cached.version(), type.decodeFileContent(cache.getFile(), cached.content()));
+      unverifiedCache = cached.checksum() == null ? cached : null;
     }
   }
 
@@ -133,6 +135,10 @@ public final class DocumentWatcher<T> {
             attempt, RefusalCode.VERSION_CONFLICT, () -> update(change, attemptCount - 1));
   }
 
+  DocumentCache getCache() {
+    return cache;
+  }
+
   /** Returns how often shard 0 has answered. */
   long getCompletedReadCount() {
     return completedReadCount.get();
@@ -141,6 +147,9 @@ public final class DocumentWatcher<T> {
   /** Returns the current version, with its content if it is newer than {@code knownVersion}. */
   @SuppressWarnings("NullAway") // javac 17 does not expose array annotations from class files.
   Document exportDocument(long knownVersion) {
+    if (unverifiedCache != null) {
+      return new Document(0, null);
+    }
     Versioned<T> latest = current;
     return new Document(
         latest.version(),
@@ -149,7 +158,9 @@ public final class DocumentWatcher<T> {
 
   /** Adopts another process's copy if it is newer. */
   void offerDocument(Document document) {
-    adoptIfChanged(document, /* minVersion= */ 0);
+    if (document.version() > current.version()) {
+      adoptIfChanged(document, /* minVersion= */ 0);
+    }
   }
 
   private synchronized void startNextRead() {
@@ -161,7 +172,9 @@ public final class DocumentWatcher<T> {
     }
     long knownVersion = current.version();
     client
-        .call(DOCUMENT_SHARD, new GetDocument(type.name(), knownVersion))
+        .call(
+            DOCUMENT_SHARD,
+            new GetDocument(type.name(), unverifiedCache == null ? knownVersion : 0))
         .thenCompose(
             document -> {
               completedReadCount.incrementAndGet();
@@ -179,7 +192,7 @@ public final class DocumentWatcher<T> {
   }
 
   private CompletableFuture<Versioned<T>> adoptIfChanged(Document document, long minVersion) {
-    if (document.version() == current.version()) {
+    if (document.version() == current.version() && unverifiedCache == null) {
       return CompletableFuture.completedFuture(current);
     }
     return CompletableFuture.supplyAsync(() -> adoptDocument(document, minVersion), executor)
@@ -195,24 +208,24 @@ public final class DocumentWatcher<T> {
   }
 
   private Versioned<T> adoptDocument(Document document, long minVersion) {
-    if (document.version() < minVersion) {
+    CachedDocument unverified = unverifiedCache;
+    boolean hasCachedContent =
+        unverified != null && Arrays.equals(unverified.content(), document.content());
+    if (document.version() < minVersion && !hasCachedContent) {
       // Overwriting the cache could destroy the last copy of a key.
       throw new IllegalStateException(
           "shard 0 has version %d, older than version %d in %s; if the cluster was restored from a backup, remove that file and restart"
-              .formatted(document.version(), minVersion, cacheFile));
+              .formatted(document.version(), minVersion, cache.getFile()));
     }
-    if (document.version() <= current.version()) {
+    if (document.version() <= current.version() && unverified == null) {
       return current;
     }
     byte[] content = requireNonNull(document.content());
     Versioned<T> latest = new Versioned<>(document.version(), type.decoder().apply(content));
-    try {
-      ConfigCodec.write(cacheFile, new CacheFile(document.version(), content));
-    } catch (IOException e) {
-      logger.error("Cannot cache document {} in {}: {}", type.name(), cacheFile, e.toString());
-    }
+    cache.writeDocument(document.version(), content);
     synchronized (listeners) {
       current = latest;
+      unverifiedCache = null;
       listeners.forEach(listener -> notifyListener(listener, latest));
     }
     logger.info("Adopted version {} of document {}", latest.version(), type.name());

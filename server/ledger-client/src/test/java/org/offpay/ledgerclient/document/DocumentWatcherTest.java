@@ -7,7 +7,9 @@ import static org.offpay.transport.TestNetwork.awaitResult;
 import static org.offpay.transport.TestNetwork.waitUntil;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -18,13 +20,17 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.offpay.cluster.config.DocumentType;
+import org.offpay.cluster.config.FileNames;
 import org.offpay.cluster.tls.Identity;
 import org.offpay.ledger.api.Document;
 import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.command.PutDocument;
+import org.offpay.ledger.api.query.GetDocument;
 import org.offpay.ledgerclient.ScriptedCluster;
 import org.offpay.ledgerclient.document.DocumentWatcher.Versioned;
 import org.offpay.ledgerclient.shard.ShardClient;
@@ -109,6 +115,58 @@ class DocumentWatcherTest {
     assertThat(awaitFailure(watcher.refresh(), IllegalStateException.class))
         .hasMessageContaining("older than version 2");
     assertThat(createWatcher().getValue()).isEqualTo("second");
+  }
+
+  @Test
+  void start_anyBitOfTheCacheFlipped_neverUsesDamagedContent() throws IOException {
+    storeDocument(2, "second");
+    awaitResult(createWatcher().refresh());
+    byte[] intact = Files.readAllBytes(getCacheFile());
+
+    for (int bit = 0; bit < intact.length * Byte.SIZE; bit++) {
+      byte[] damaged = intact.clone();
+      damaged[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+      Files.write(getCacheFile(), damaged);
+
+      assertThat(createWatcher().getCurrent())
+          .isIn(new Versioned<>(0, "initial"), new Versioned<>(2, "second"));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, second", "7, third", "3, third"})
+  void refresh_cacheWithoutChecksum_isReplacedByTheShardsDocument(long version, String text)
+      throws IOException {
+    Files.writeString(
+        getCacheFile(),
+        "{\"format_version\": 1, \"version\": %d, \"content\": \"%s\"}"
+            .formatted(version, Base64.getEncoder().encodeToString(text.getBytes(UTF_8))));
+    storeDocument(3, "third");
+    cluster.responder =
+        (shard, request) ->
+            ((GetDocument) request).knownVersion() == 3 ? new Document(3, null) : stored;
+    DocumentWatcher<String> watcher = createWatcher();
+    assertThat(watcher.getCurrent()).isEqualTo(new Versioned<>(version, text));
+
+    assertThat(awaitResult(watcher.refresh())).isEqualTo(new Versioned<>(3, "third"));
+    assertThat(getCacheFile()).content(UTF_8).contains("checksum");
+  }
+
+  @Test
+  void scrubFile_cacheDamaged_rewritesIt() throws IOException {
+    storeDocument(2, "second");
+    DocumentWatcher<String> watcher = createWatcher();
+    awaitResult(watcher.refresh());
+    Files.writeString(getCacheFile(), Files.readString(getCacheFile()).replace(": 2,", ": 3,"));
+
+    watcher.getCache().scrubFile();
+
+    assertThat(watcher.getCache().getRepairCount()).isEqualTo(1);
+    assertThat(createWatcher().getCurrent()).isEqualTo(new Versioned<>(2, "second"));
+  }
+
+  private Path getCacheFile() {
+    return FileNames.getDocumentCacheFile(directory, TYPE.name());
   }
 
   private DocumentWatcher<String> createWatcher() {

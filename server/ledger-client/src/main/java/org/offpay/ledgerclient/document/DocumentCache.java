@@ -1,0 +1,121 @@
+package org.offpay.ledgerclient.document;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.offpay.cluster.config.ConfigCodec;
+import org.offpay.cluster.config.ConfigException;
+import org.offpay.cluster.config.DocumentType;
+import org.offpay.io.Checksums;
+import org.offpay.io.DurableFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The checksummed file in which a process keeps a document's latest version. Thread-safe. */
+final class DocumentCache {
+  private static final Logger logger = LoggerFactory.getLogger(DocumentCache.class);
+
+  /**
+   * The file's content.
+   *
+   * @param checksum covers {@code version} and {@code content}; releases before 0.5.0 wrote none
+   */
+  record CachedDocument(long version, byte[] content, @Nullable Integer checksum) {
+    static CachedDocument create(long version, byte[] content) {
+      return new CachedDocument(version, content, computeChecksum(version, content));
+    }
+  }
+
+  private final Path file;
+  private final AtomicLong repairCount = new AtomicLong();
+  private byte @Nullable [] expectedBytes;
+
+  DocumentCache(Path file) {
+    this.file = file;
+  }
+
+  Path getFile() {
+    return file;
+  }
+
+  long getRepairCount() {
+    return repairCount.get();
+  }
+
+  /** Returns nothing if the file is missing or damaged, as on a new disk. */
+  synchronized Optional<CachedDocument> readDocument(DocumentType<?> type) {
+    if (!Files.exists(file)) {
+      return Optional.empty();
+    }
+    byte[] bytes = ConfigCodec.readBytes(file);
+    try {
+      CachedDocument cached = ConfigCodec.decode(bytes, CachedDocument.class, file.toString());
+      if (cached.checksum() == null) {
+        type.decodeFileContent(file, cached.content());
+      } else if (cached.checksum() == computeChecksum(cached.version(), cached.content())) {
+        expectedBytes = bytes;
+      } else {
+        throw new ConfigException(file + ": checksum mismatch");
+      }
+      return Optional.of(cached);
+    } catch (ConfigException e) {
+      logger.error("Ignoring a damaged cache: {}", e.getMessage());
+      renameDamagedFile();
+      return Optional.empty();
+    }
+  }
+
+  synchronized void writeDocument(long version, byte[] content) {
+    expectedBytes = ConfigCodec.encode(CachedDocument.create(version, content));
+    restoreExpectedBytes();
+  }
+
+  /** Rewrites the file from memory if it is damaged. */
+  synchronized void scrubFile() {
+    if (expectedBytes != null && !isIntact() && restoreExpectedBytes()) {
+      logger.warn("Rewrote the damaged cache {}", file);
+      repairCount.incrementAndGet();
+    }
+  }
+
+  /** An operator's commands share a cache, so the file may hold another intact version. */
+  private boolean isIntact() {
+    try {
+      CachedDocument cached = ConfigCodec.read(file, CachedDocument.class);
+      return Objects.equals(cached.checksum(), computeChecksum(cached.version(), cached.content()));
+    } catch (ConfigException e) {
+      return false;
+    }
+  }
+
+  private boolean restoreExpectedBytes() {
+    try {
+      return DurableFiles.repairFile(file, requireNonNull(expectedBytes));
+    } catch (IOException e) {
+      logger.error("Cannot write the cache {}: {}", file, e.toString());
+      return false;
+    }
+  }
+
+  /** It is kept, because it could hold the last copy of a key. */
+  private void renameDamagedFile() {
+    repairCount.incrementAndGet();
+    try {
+      DurableFiles.rename(file, file.resolveSibling(file.getFileName() + ".corrupt"));
+    } catch (IOException e) {
+      throw new ConfigException(file + " is damaged and cannot be renamed: " + e, e);
+    }
+  }
+
+  private static int computeChecksum(long version, byte[] content) {
+    return Checksums.computeCrc32c(
+        ByteBuffer.allocate(Long.BYTES).putLong(0, version), ByteBuffer.wrap(content));
+  }
+}
