@@ -1,6 +1,7 @@
 package org.offpay.ledger;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,11 +12,19 @@ import org.offpay.ledger.api.TransferBatch;
 import org.offpay.ledger.api.query.PendingCredits;
 import org.offpay.protocol.WalletId;
 
-/** The unacknowledged credits for one destination: sealed batches, then the open one. */
+/**
+ * The unacknowledged credits for one destination: sealed batches, then the open one. Only the
+ * oldest sealed batch can have been sent, so the amounts in the others may still grow.
+ */
 final class Outbox {
   private final int destinationShard;
   private final ArrayDeque<TimedBatch> sealed;
   private final Long2LongOpenHashMap openCredits;
+
+  /** By payee, the newest batch that holds it among the sealed ones after the oldest. */
+  private final Long2ObjectOpenHashMap<TransferBatch> unsentBatches =
+      new Long2ObjectOpenHashMap<>();
+
   private long openSequence;
   private long openedAtMillis;
 
@@ -44,6 +53,7 @@ final class Outbox {
     openCredits = new Long2LongOpenHashMap(open.payees(), open.amounts());
     openSequence = open.sequence();
     openedAtMillis = state.open().openedAtMillis();
+    sealed.stream().skip(1).forEach(timed -> indexUnsentBatch(timed.batch()));
   }
 
   State getState() {
@@ -62,6 +72,19 @@ final class Outbox {
     return openCredits.size();
   }
 
+  /**
+   * Adds the credit to an unsent sealed batch that holds {@code payee}, and returns whether there
+   * is one. The outbox then grows with the destination's wallets, not with the length of its
+   * outage.
+   */
+  boolean mergeIntoUnsentBatch(long payee, long amount) {
+    TransferBatch batch = unsentBatches.isEmpty() ? null : unsentBatches.get(payee);
+    if (batch != null) {
+      batch.amounts()[Arrays.binarySearch(batch.payees(), payee)] += amount;
+    }
+    return batch != null;
+  }
+
   void addCredit(long payee, long amount, long timeMillis) {
     if (openCredits.isEmpty()) {
       openedAtMillis = timeMillis;
@@ -73,6 +96,9 @@ final class Outbox {
   void seal() {
     if (!openCredits.isEmpty()) {
       sealed.add(copyOpenBatch());
+      if (sealed.size() > 1) {
+        indexUnsentBatch(sealed.getLast().batch());
+      }
       openCredits.clear();
       openSequence++;
     }
@@ -85,6 +111,12 @@ final class Outbox {
   void acknowledge(long appliedSequence) {
     while (!sealed.isEmpty() && sealed.getFirst().batch().sequence() <= appliedSequence) {
       sealed.removeFirst();
+      TransferBatch oldest = getOldestSealed();
+      if (oldest != null) {
+        for (long payee : oldest.payees()) {
+          unsentBatches.remove(payee, oldest);
+        }
+      }
     }
   }
 
@@ -104,6 +136,12 @@ final class Outbox {
       return timeMillis - sealed.getFirst().openedAtMillis();
     }
     return openCredits.isEmpty() ? 0 : timeMillis - openedAtMillis;
+  }
+
+  private void indexUnsentBatch(TransferBatch batch) {
+    for (long payee : batch.payees()) {
+      unsentBatches.put(payee, batch);
+    }
   }
 
   private TimedBatch copyOpenBatch() {

@@ -94,7 +94,7 @@ final class Shard {
     requests = new WalletRequests(rows, clock, wallets);
     registrations = new Registrations(number, rows, wallets, restore, stored.walletCount());
     feed = new Feed(rows, archive, stored.feed());
-    transfers = new Transfers(number, clock, wallets, stored.transfers());
+    transfers = new Transfers(number, format, clock, wallets, stored.transfers());
     live = LiveAllowances.load(rows);
     allowances = new Allowances(rows, clock, wallets, feed, live, restore);
     deniedAllowances = new DeniedAllowances(rows, format, clock, wallets, live, allowances);

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.Done;
+import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.TransferBatch;
 import org.offpay.ledger.api.command.AcknowledgeTransfer;
@@ -22,6 +23,7 @@ final class Transfers {
   static final int MAX_BATCH_PAYEES = 4096;
 
   private final int shard;
+  private final ShardFormat format;
   private final ShardClock clock;
   private final Wallets wallets;
   private final List<Outbox> outboxes = new ArrayList<>();
@@ -31,8 +33,9 @@ final class Transfers {
   /** Both the array and the list are indexed by shard. */
   record State(long[] appliedSequences, long creditCount, List<Outbox.State> outboxes) {}
 
-  Transfers(int shard, ShardClock clock, Wallets wallets, State state) {
+  Transfers(int shard, ShardFormat format, ShardClock clock, Wallets wallets, State state) {
     this.shard = shard;
+    this.format = format;
     this.clock = clock;
     this.wallets = wallets;
     this.appliedSequences = state.appliedSequences();
@@ -96,6 +99,9 @@ final class Transfers {
   void addCredit(long payee, long amount) {
     int destinationShard = WalletId.getShard(payee);
     Outbox outbox = outboxes.get(destinationShard);
+    if (format.isAtLeast(EntryFormat.V3) && outbox.mergeIntoUnsentBatch(payee, amount)) {
+      return;
+    }
     outbox.addCredit(payee, amount, clock.getTimeMillis());
     if (outbox.getOpenPayeeCount() == MAX_BATCH_PAYEES) {
       seal(destinationShard);

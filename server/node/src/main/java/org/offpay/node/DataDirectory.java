@@ -76,11 +76,7 @@ final class DataDirectory implements AutoCloseable {
       throw new IOException(
           "data directory %s belongs to node %d of cluster %s, but this is node %d of cluster %s"
               .formatted(
-                  path,
-                  actual.nodeId(),
-                  actual.clusterId(),
-                  expected.nodeId(),
-                  expected.clusterId()));
+                  path, actual.nodeId(), actual.clusterId(), owner.nodeId(), owner.clusterId()));
     }
   }
 

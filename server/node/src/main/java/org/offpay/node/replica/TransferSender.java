@@ -17,16 +17,21 @@ import org.offpay.ledger.api.TransferBatch;
 import org.offpay.ledger.api.command.ApplyTransfer;
 import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.SealOutbox;
+import org.offpay.transport.Futures;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Moves a leader's outboxes to their destinations. Every step is an idempotent command in one of
  * the two shards' logs, so the sender has no state that a crash could lose.
  *
  * <p>Each destination has at most one round at a time: deliver the sealed batches, seal the open
- * one, deliver that. While a destination is down, its credits therefore stay netted in the open
- * batch, and any number of concurrent flushes share one batch.
+ * one, deliver that. While a destination is down, its credits therefore stay netted in the outbox,
+ * and any number of concurrent flushes share one batch.
  */
 final class TransferSender {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TransferSender.class);
+
   /** Commits a command on a shard, which may be the sender's own. */
   interface CommandExecutor {
     <R> CompletableFuture<R> executeCommand(int shard, Command<R> command);
@@ -39,6 +44,7 @@ final class TransferSender {
   private static final class Rounds {
     boolean isRunning;
     @Nullable QueuedRound next;
+    long consecutiveFailureCount;
   }
 
   private final int shard;
@@ -46,6 +52,7 @@ final class TransferSender {
   private final CommandExecutor commands;
   private final Executor executor;
   private final Map<Integer, Rounds> roundsByDestination = new HashMap<>();
+  private long failureCount;
 
   /** {@code executor} runs the steps that take the ledger's lock. */
   TransferSender(int shard, Supplier<Ledger> ledger, CommandExecutor commands, Executor executor) {
@@ -81,12 +88,35 @@ final class TransferSender {
     return round.result();
   }
 
+  synchronized long getFailureCount() {
+    return failureCount;
+  }
+
+  private synchronized void finishRound(int destination, Rounds rounds, @Nullable Throwable error) {
+    if (error != null) {
+      failureCount++;
+      // Logs at powers of two, because every waiting flush starts another round.
+      if (Long.bitCount(++rounds.consecutiveFailureCount) == 1) {
+        LOGGER.warn(
+            "Shard {} cannot deliver its credits to shard {} (attempt {}): {}",
+            shard,
+            destination,
+            rounds.consecutiveFailureCount,
+            Futures.unwrapError(error).toString());
+      }
+    } else if (rounds.consecutiveFailureCount > 0) {
+      rounds.consecutiveFailureCount = 0;
+      LOGGER.info("Shard {} delivers its credits to shard {} again", shard, destination);
+    }
+    startNextRound(destination, rounds);
+  }
+
   private synchronized void startNextRound(int destination, Rounds rounds) {
     QueuedRound round = rounds.next;
     rounds.next = null;
     rounds.isRunning = round != null;
     if (round != null) {
-      round.result().whenComplete((done, error) -> startNextRound(destination, rounds));
+      round.result().whenComplete((done, error) -> finishRound(destination, rounds, error));
       round.start().complete(null);
     }
   }

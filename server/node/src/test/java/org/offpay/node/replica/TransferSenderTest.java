@@ -106,6 +106,7 @@ class TransferSenderTest {
             },
             Runnable::run);
     assertThatThrownBy(crashingSender.flushOutbox(DESTINATION)::join).hasRootCauseMessage("crash");
+    assertThat(crashingSender.getFailureCount()).isEqualTo(1);
 
     for (DurableShard shard : shards) {
       shard.restartFromDisk(isInSnapshot);
