@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,14 @@ public interface ReplicatedStateMachine<P extends Proposal> extends SnapshotForm
   default boolean onIdle() {
     return false;
   }
+
+  /**
+   * Verifies the application's files that are in no snapshot. Called periodically on another
+   * thread.
+   *
+   * @param rateLimiter must get the size of each read; it blocks, and throws when the replica stops
+   */
+  default void scrubFiles(LongConsumer rateLimiter) {}
 
   /** The replica has stopped after a disk or state machine error. Called once, on any thread. */
   default void onFailure(Throwable cause) {}

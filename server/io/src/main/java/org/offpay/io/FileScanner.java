@@ -29,11 +29,12 @@ public final class FileScanner {
   public static void scanFile(Path file, ChunkVisitor visitor) throws IOException {
     ByteBuffer buffer = BUFFERS.get();
     try (FileChannel channel = DirectIo.openChannel(file, StandardOpenOption.READ)) {
-      long sizeBytes = channel.size();
-      // Direct I/O refuses a read at an unaligned end of file.
-      while (channel.position() < sizeBytes && channel.read(buffer.clear()) > 0) {
+      int readBytes;
+      do {
+        readBytes = channel.read(buffer.clear());
         visitor.visitChunk(buffer.flip());
-      }
+        // Direct I/O refuses another read at an unaligned end of file.
+      } while (readBytes > 0 && readBytes % DirectIo.BLOCK_BYTES == 0);
     }
   }
 }

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
 import org.apache.commons.io.FileUtils;
 import org.offpay.io.FileAppender.CachePolicy;
 import org.offpay.ledger.store.Archive;
@@ -101,6 +102,22 @@ public final class ShardStore implements AutoCloseable {
    */
   public boolean compactRowsIfDue() {
     return compactor.compactIfDue(rows.getWrittenBytes());
+  }
+
+  /**
+   * Verifies the files that are in no snapshot yet, and fails the store if one is damaged.
+   * Thread-safe.
+   *
+   * @param rateLimiter gets the size of each read, and may block or throw
+   */
+  public void scrubFiles(LongConsumer rateLimiter) {
+    try {
+      records.scrubSegments(rateLimiter);
+      database.scrubTableFiles(rateLimiter);
+    } catch (IOException | StorageException e) {
+      // Has no effect on a store that has been closed meanwhile.
+      health.recordFailure("verify the store", e);
+    }
   }
 
   /** Throws {@link StorageException} if a read or a background write has failed. */

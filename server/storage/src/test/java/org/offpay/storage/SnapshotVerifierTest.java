@@ -81,6 +81,17 @@ class SnapshotVerifierTest extends StoreFixture {
             next.resolve(tailName), FileChecksum.computeValue(snapshot.resolve(tailName)));
   }
 
+  @Test
+  void scrubFiles_archiveTailDamaged_failsTheStore() throws IOException {
+    store.scrubFiles(byteCount -> {});
+    store.requireHealthy();
+    flipBit(getWorkingDirectory().resolve("archive-bodies/%019d.segment".formatted(400)), 200);
+
+    store.scrubFiles(byteCount -> {});
+
+    assertThatThrownBy(store::requireHealthy).hasMessageContaining("mismatch in slot 401");
+  }
+
   private void appendRecords(int fromPosition, int toPosition) {
     for (int position = fromPosition; position < toPosition; position++) {
       store.getArchive().append(ArchiveTest.createRecord(position));

@@ -164,7 +164,10 @@ public final class SegmentedLog implements Closeable {
   /** Allows the space of the entries before {@code index} to be reused. */
   public void discardBefore(long index) throws IOException {
     firstIndexKept = index;
-    while (countObsoleteSegments() > MAX_OBSOLETE_SEGMENTS) {
+    Segment damaged = damagedSegment;
+    int maxObsoleteCount =
+        damaged != null && segments.containsValue(damaged) ? 0 : MAX_OBSOLETE_SEGMENTS;
+    while (countObsoleteSegments() > maxObsoleteCount) {
       segments.pollFirstEntry().getValue().delete();
     }
   }

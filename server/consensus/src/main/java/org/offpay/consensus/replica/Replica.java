@@ -226,7 +226,8 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
       active = replica;
       replica.start(members.get(), desiredMembership);
       isStarted = true;
-      Scrubber scrubber = new Scrubber(context, startup.getStorage(), replica, scrubRateLimiter);
+      Scrubber scrubber =
+          new Scrubber(context, startup.getStorage(), replica, stateMachine, scrubRateLimiter);
       context
           .workers()
           .execute(() -> context.failureHandler().runOrFail(scrubber::scrubUntilStopped));

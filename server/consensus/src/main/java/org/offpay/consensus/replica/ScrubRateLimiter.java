@@ -5,10 +5,10 @@ import java.util.concurrent.TimeUnit;
 /** Limits the rate at which the scrubbers of a node read its disk together. Thread-safe. */
 public final class ScrubRateLimiter {
   /** An eighth of the smallest cloud volumes' bandwidth, and over a terabyte a day. */
-  static final long BYTES_PER_SECOND = 16 << 20;
+  private static final long BYTES_PER_SECOND = 16 << 20;
 
   /** Charged for a smaller read, which limits the read operations to 512 a second. */
-  static final long MIN_READ_BYTES = 32 << 10;
+  private static final long MIN_READ_BYTES = 32 << 10;
 
   private long nextReadNanos;
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.offpay.consensus.ReplicatedStateMachine;
 import org.offpay.consensus.snapshot.SnapshotIntegrity;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,7 @@ final class Scrubber {
   private final ReplicaStorage storage;
   private final SnapshotIntegrity integrity;
   private final ActiveReplica<?> replica;
+  private final ReplicatedStateMachine<?> stateMachine;
   private final ScrubRateLimiter rateLimiter;
   private final CountDownLatch stopSignal = new CountDownLatch(1);
   private long nextRepairNanos = System.nanoTime();
@@ -40,11 +42,13 @@ final class Scrubber {
       ReplicaContext context,
       ReplicaStorage storage,
       ActiveReplica<?> replica,
+      ReplicatedStateMachine<?> stateMachine,
       ScrubRateLimiter rateLimiter) {
     this.context = context;
     this.storage = storage;
     this.integrity = storage.getIntegrity();
     this.replica = replica;
+    this.stateMachine = stateMachine;
     this.rateLimiter = rateLimiter;
     context.stopRequest().thenRun(stopSignal::countDown);
   }
@@ -75,6 +79,7 @@ final class Scrubber {
         .getLog()
         .findDamage(replica.getStatus().appliedIndex(), this::limitRate)
         .ifPresent(this::repairLog);
+    stateMachine.scrubFiles(this::limitRate);
     List<String> names = new ArrayList<>(integrity.listFiles());
     // Otherwise a replica that restarts more often than a pass ends would never read the last
     // files.

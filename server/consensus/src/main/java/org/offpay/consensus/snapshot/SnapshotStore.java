@@ -36,7 +36,7 @@ public final class SnapshotStore {
   private static final Pattern SNAPSHOT_NAME = Pattern.compile("\\d{19}");
 
   private static final String REPLACEMENT = "replacement";
-  private static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private record Lease(StoredSnapshot snapshot, long endNanos) {}
 

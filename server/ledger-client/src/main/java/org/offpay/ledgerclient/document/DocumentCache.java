@@ -36,6 +36,7 @@ final class DocumentCache {
   private final Path file;
   private final AtomicLong repairCount = new AtomicLong();
   private byte @Nullable [] expectedBytes;
+  private long expectedVersion;
 
   DocumentCache(Path file) {
     this.file = file;
@@ -61,6 +62,7 @@ final class DocumentCache {
         type.decodeFileContent(file, cached.content());
       } else if (cached.checksum() == computeChecksum(cached.version(), cached.content())) {
         expectedBytes = bytes;
+        expectedVersion = cached.version();
       } else {
         throw new ConfigException(file + ": checksum mismatch");
       }
@@ -74,22 +76,24 @@ final class DocumentCache {
 
   synchronized void writeDocument(long version, byte[] content) {
     expectedBytes = ConfigCodec.encode(CachedDocument.create(version, content));
+    expectedVersion = version;
     restoreExpectedBytes();
   }
 
   /** Rewrites the file from memory if it is damaged. */
   synchronized void scrubFile() {
-    if (expectedBytes != null && !isIntact() && restoreExpectedBytes()) {
+    if (expectedBytes != null && !holdsOtherVersion() && restoreExpectedBytes()) {
       logger.warn("Rewrote the damaged cache {}", file);
       repairCount.incrementAndGet();
     }
   }
 
   /** An operator's commands share a cache, so the file may hold another intact version. */
-  private boolean isIntact() {
+  private boolean holdsOtherVersion() {
     try {
       CachedDocument cached = ConfigCodec.read(file, CachedDocument.class);
-      return Objects.equals(cached.checksum(), computeChecksum(cached.version(), cached.content()));
+      return cached.version() != expectedVersion
+          && Objects.equals(cached.checksum(), computeChecksum(cached.version(), cached.content()));
     } catch (ConfigException e) {
       return false;
     }

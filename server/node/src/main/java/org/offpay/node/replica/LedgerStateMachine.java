@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.ReplicaUnavailableException;
 import org.offpay.consensus.ReplicatedStateMachine;
@@ -129,6 +130,11 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
   @Override
   public boolean isVerifiedOnRead(String name) {
     return SnapshotVerifier.isVerifiedOnRead(name);
+  }
+
+  @Override
+  public void scrubFiles(LongConsumer rateLimiter) {
+    store.scrubFiles(rateLimiter);
   }
 
   @Override

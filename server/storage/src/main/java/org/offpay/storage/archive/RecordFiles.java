@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.offpay.io.FileAppender.CachePolicy;
 
@@ -148,6 +149,11 @@ final class RecordFiles implements AutoCloseable {
     checksums.putAll(bodies.exportTo(directory.resolve(BODIES_DIRECTORY)));
     checksums.putAll(extensions.exportTo(directory.resolve(EXTENSIONS_DIRECTORY)));
     return checksums;
+  }
+
+  void scrubSegments(LongConsumer rateLimiter) throws IOException {
+    bodies.scrubSegments(rateLimiter);
+    extensions.scrubSegments(rateLimiter);
   }
 
   private static long getReference(byte[] body) {

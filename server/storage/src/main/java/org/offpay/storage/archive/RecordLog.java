@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.offpay.io.FileAppender.CachePolicy;
 import org.offpay.storage.engine.BackgroundWriter;
@@ -89,6 +90,11 @@ public final class RecordLog implements AutoCloseable {
     submitRecords();
     return writer.submitCall(
         "export segments to " + targetDirectory, () -> files.exportTo(targetDirectory));
+  }
+
+  /** Verifies the segments that are in no snapshot yet. Any thread may call it. */
+  public void scrubSegments(LongConsumer rateLimiter) throws IOException {
+    files.scrubSegments(rateLimiter);
   }
 
   /** Returns the number under which the next record's extension will be stored. */

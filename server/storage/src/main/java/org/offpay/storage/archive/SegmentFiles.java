@@ -151,6 +151,10 @@ final class SegmentFiles implements AutoCloseable {
                 entry -> resolveSegment(targetDirectory, entry.getKey()), Map.Entry::getValue));
   }
 
+  List<Path> listFiles() {
+    return firstPositions.stream().map(position -> resolveSegment(directory, position)).toList();
+  }
+
   private void sealTailIfAtLeast(long sizeBytes) throws IOException {
     if (tail != null && tail.getSizeBytes() >= sizeBytes) {
       checksums.put(firstPositions.last(), tail.getChecksum());

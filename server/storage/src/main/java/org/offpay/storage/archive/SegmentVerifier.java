@@ -7,17 +7,20 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.offpay.io.CorruptStorageException;
 import org.offpay.io.FileIo;
 import org.offpay.io.FileScanner;
 
-/** Checks the exported segments of an archive against the checksums of their slots. */
+/** Checks the segments of an archive against the checksums of their slots. */
 public final class SegmentVerifier {
   private final Path file;
   private final ByteBuffer slot;
+  private final long endPosition;
   private long position;
 
-  private SegmentVerifier(Path file) throws IOException {
+  private SegmentVerifier(Path file, long endPosition) throws IOException {
+    this.endPosition = endPosition;
     this.file = file;
     slot = ByteBuffer.allocate(getSlotLength(file));
     position = SegmentFiles.parseFirstPosition(file);
@@ -28,11 +31,23 @@ public final class SegmentVerifier {
   }
 
   public static void verifySegment(Path file) throws IOException {
-    SegmentVerifier verifier = new SegmentVerifier(file);
+    SegmentVerifier verifier = new SegmentVerifier(file, Long.MAX_VALUE);
     FileScanner.scanFile(file, verifier::verifyChunk);
     if (verifier.slot.position() > 0) {
       throw new CorruptStorageException(file, "it ends inside slot " + verifier.position);
     }
+  }
+
+  /** Checks the slots before {@code endPosition} of a segment that may still be growing. */
+  static void verifyWrittenSlots(Path file, long endPosition, LongConsumer rateLimiter)
+      throws IOException {
+    SegmentVerifier verifier = new SegmentVerifier(file, endPosition);
+    FileScanner.scanFile(
+        file,
+        chunk -> {
+          rateLimiter.accept(chunk.remaining());
+          verifier.verifyChunk(chunk);
+        });
   }
 
   /** Checks that the segments in {@code directory} have no gap and end where {@code state} says. */
@@ -62,7 +77,7 @@ public final class SegmentVerifier {
   private void verifyChunk(ByteBuffer chunk) throws CorruptStorageException {
     while (chunk.remaining() >= slot.remaining()) {
       chunk.get(slot.array(), slot.position(), slot.remaining());
-      if (!SlotLog.isIntact(position, slot.array())) {
+      if (position < endPosition && !SlotLog.isIntact(position, slot.array())) {
         throw new CorruptStorageException(file, "checksum mismatch in slot " + position);
       }
       position++;

@@ -4,16 +4,18 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.offpay.io.Checksums;
 import org.offpay.io.FileAppender.CachePolicy;
+import org.offpay.storage.engine.UnsharedFiles;
 
 /** A sequence of fixed-size slots, each with a checksum. One thread writes; any thread reads. */
 final class SlotLog implements AutoCloseable {
   private final SegmentFiles segments;
   private final int contentLength;
   private final ByteBuffer pendingSlots;
-  private long writtenPosition;
+  private volatile long writtenPosition;
   private long endPosition;
 
   /** At most {@code maxPendingCount} slots may be added between two calls of {@link #flush}. */
@@ -65,6 +67,13 @@ final class SlotLog implements AutoCloseable {
 
   void deleteBefore(long position) throws IOException {
     segments.deleteBefore(position, writtenPosition);
+  }
+
+  void scrubSegments(LongConsumer rateLimiter) throws IOException {
+    for (Path file : segments.listFiles()) {
+      UnsharedFiles.verifyFile(
+          file, () -> SegmentVerifier.verifyWrittenSlots(file, writtenPosition, rateLimiter));
+    }
   }
 
   Map<Path, Long> exportTo(Path targetDirectory) throws IOException {

@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.store.RowReader;
@@ -43,6 +44,9 @@ import org.rocksdb.SstFileWriter;
  * freed native memory.
  */
 public final class Database implements AutoCloseable {
+  /** RocksDB verifies a file at full speed, so a larger one is left to the next snapshot. */
+  private static final long MAX_SCRUBBED_FILE_BYTES = 64 << 20;
+
   @FunctionalInterface
   private interface NativeCall<T> {
     T call() throws RocksDBException, IOException;
@@ -174,6 +178,21 @@ public final class Database implements AutoCloseable {
             checkpoint.createCheckpoint(checkpointDirectory.toString());
           }
         });
+  }
+
+  /** Verifies the table files that are in no snapshot yet. */
+  public void scrubTableFiles(LongConsumer rateLimiter) throws IOException {
+    for (SstFileMetaData table : callNative("list table files", database::getLiveFilesMetaData)) {
+      Path file = directory.resolve(Path.of(table.fileName()).getFileName());
+      if (table.size() <= MAX_SCRUBBED_FILE_BYTES) {
+        UnsharedFiles.verifyFile(
+            file,
+            () -> {
+              CheckpointVerifier.verifyTableFile(file);
+              rateLimiter.accept(table.size());
+            });
+      }
+    }
   }
 
   private void runNative(String operation, NativeAction action) {
