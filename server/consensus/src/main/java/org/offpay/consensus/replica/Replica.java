@@ -13,6 +13,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.GroupOptions;
 import org.offpay.consensus.GroupStatus;
@@ -29,6 +30,7 @@ import org.offpay.consensus.network.RequestHeader;
 import org.offpay.consensus.recovery.MemberReport;
 import org.offpay.consensus.recovery.RecoveryRounds;
 import org.offpay.consensus.recovery.VoteStore;
+import org.offpay.io.CorruptStorageException;
 import org.offpay.io.CriticalThreads;
 import org.offpay.ledgerclient.shard.ReplicaRole;
 import org.offpay.transport.RpcException;
@@ -255,6 +257,9 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
   private void failReplica(Throwable cause) {
     if (stopRequest.complete(new Stop(ReplicaRole.FAILED, cause.toString()))) {
       logger.error("The replica of group {} has stopped", getGroupId(), cause);
+      if (ExceptionUtils.indexOfType(cause, CorruptStorageException.class) >= 0) {
+        context.repairCounters().recordRepair(); // The restart discards the damaged file.
+      }
       // On its own thread, so that the application may close the replica from the callback.
       ReplicaContext.createThreadFactory(context.options(), "failure")
           .newThread(() -> stateMachine.onFailure(cause))

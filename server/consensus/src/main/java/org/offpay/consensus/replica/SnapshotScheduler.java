@@ -40,7 +40,7 @@ final class SnapshotScheduler {
       request.completeExceptionally(
           PendingProposals.createOverloadError(requests.size() + " snapshot requests are waiting"));
     }
-    return request.applyToEither(stopFailure, saved -> saved);
+    return request.applyToEither(stopFailure, unused -> null);
   }
 
   /**

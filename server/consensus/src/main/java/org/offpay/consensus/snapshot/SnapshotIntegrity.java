@@ -20,8 +20,6 @@ public final class SnapshotIntegrity {
    */
   private static final long MAX_SCRUBBED_CONTENT_BYTES = 8 << 20;
 
-  private static final LongConsumer NO_RATE_LIMIT = byteCount -> {};
-
   private final SnapshotStore store;
   private final Set<SnapshotFile> damagedFiles = ConcurrentHashMap.newKeySet();
 
@@ -67,13 +65,13 @@ public final class SnapshotIntegrity {
     if (snapshot != null) {
       snapshot
           .selectFilesToVerify(QUICK_VERIFICATION_BYTES)
-          .forEach(name -> verifyLatestFile(name, NO_RATE_LIMIT, 0));
+          .forEach(name -> verifyLatestFile(name, byteCount -> {}, 0));
     }
   }
 
   /** Verifies the checksum and the content of those {@code names} that the latest snapshot has. */
   public void verifyFiles(List<String> names) {
-    names.forEach(name -> verifyLatestFile(name, NO_RATE_LIMIT, Long.MAX_VALUE));
+    names.forEach(name -> verifyLatestFile(name, byteCount -> {}, Long.MAX_VALUE));
   }
 
   /** {@code rateLimiter} gets the size of each read, and may block or throw. */
@@ -101,7 +99,7 @@ public final class SnapshotIntegrity {
   }
 
   void verifyFile(StoredSnapshot snapshot, String name) {
-    verifyFile(snapshot, name, NO_RATE_LIMIT, Long.MAX_VALUE);
+    verifyFile(snapshot, name, byteCount -> {}, Long.MAX_VALUE);
   }
 
   /** Any read error counts as damage: a repair is harmless if the error was transient. */

@@ -177,6 +177,13 @@ public final class Database implements AutoCloseable {
           try (Checkpoint checkpoint = Checkpoint.create(database)) {
             checkpoint.createCheckpoint(checkpointDirectory.toString());
           }
+          // Nothing reads the options, and they have no checksum by which to verify them.
+          try (DirectoryStream<Path> files =
+              Files.newDirectoryStream(checkpointDirectory, "OPTIONS-*")) {
+            for (Path file : files) {
+              Files.delete(file);
+            }
+          }
         });
   }
 

@@ -24,7 +24,7 @@ import org.offpay.systemtests.support.TestCluster;
 class DamageTest {
   private static final long SEED = Long.getLong("offpay.damage.seed", 1);
   private static final int NODE_COUNT = 3;
-  private static final int LOAD_SECONDS = 90;
+  private static final int LOAD_SECONDS = 100;
   private static final ServerId GATEWAY = ServerId.ofGateway(0);
   private static final String SNAPSHOT = "raft/current/snapshots/0*/";
 
@@ -39,7 +39,7 @@ class DamageTest {
           SNAPSHOT + "files/archive-extensions/*.segment",
           SNAPSHOT + "files/database/*.sst",
           SNAPSHOT + "files/database/MANIFEST-*",
-          SNAPSHOT + "files/database/OPTIONS-*",
+          SNAPSHOT + "files/archive-bodies/*.segment",
           SNAPSHOT + "files/database/CURRENT",
           "store/archive-bodies/*.segment",
           "store/database/*.sst");
@@ -88,6 +88,12 @@ class DamageTest {
         replaceDiskWhileLeaderIsDamaged();
       }
     }
+
+    // The repair of the second file saves a snapshot, which must refuse to copy the first.
+    ServerId node = selectNode();
+    flippedBits.add(flipBit(node, "shard-1/store/database/MANIFEST-*"));
+    flippedBits.add(flipBit(node, "shard-1/" + SNAPSHOT + "files/store.manifest"));
+    waitUntilRepaired(flippedBits);
   }
 
   private void replaceDiskWhileLeaderIsDamaged() throws IOException {
