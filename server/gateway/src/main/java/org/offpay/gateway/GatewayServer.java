@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import org.offpay.cluster.config.DocumentType;
 import org.offpay.cluster.config.GatewayConfig;
 import org.offpay.cluster.monitoring.CertificateMetrics;
@@ -18,6 +17,7 @@ import org.offpay.cluster.monitoring.MonitoringServer;
 import org.offpay.cluster.tls.Identity;
 import org.offpay.cluster.tls.TlsCredentials;
 import org.offpay.crypto.NativeCryptoProvider;
+import org.offpay.crypto.batch.BatchVerifier;
 import org.offpay.crypto.keyring.KeyFiles;
 import org.offpay.crypto.keyring.KeyRingDocument;
 import org.offpay.crypto.keyring.KeyRingOpener;
@@ -26,9 +26,11 @@ import org.offpay.gateway.banking.TicketSupport;
 import org.offpay.gateway.http.Listeners;
 import org.offpay.gateway.http.Route;
 import org.offpay.gateway.http.UploadHandler;
+import org.offpay.gateway.packets.BatchPacketCrypto;
 import org.offpay.gateway.packets.Cluster;
 import org.offpay.gateway.packets.CryptoWorkers;
 import org.offpay.gateway.packets.LedgerCluster;
+import org.offpay.gateway.packets.PacketCrypto;
 import org.offpay.gateway.packets.PacketPipeline;
 import org.offpay.gateway.routes.JsonApi;
 import org.offpay.gateway.spool.Spool;
@@ -58,8 +60,6 @@ public final class GatewayServer implements AutoCloseable {
   /** Set and explained in {@code gateway.options}. */
   private static final Duration MAX_WARM_UP_DURATION =
       Duration.ofSeconds(Long.getLong("offpay.warmUp.maxSeconds", 0));
-
-  private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
 
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
   private volatile Optional<String> readinessProblem = Optional.of("starting");
@@ -105,19 +105,18 @@ public final class GatewayServer implements AutoCloseable {
 
     CryptoWorkers workers = addResource(new CryptoWorkers(PROCESSOR_COUNT));
     Spool spool =
-        addResource(new Spool(dataDirectory.resolve("spool"), MAX_PARTITION_BYTES, registry));
-    PacketPipeline pipeline = new PacketPipeline(cluster, workers, spool, CACHE_CAPACITY, registry);
-    resources.push(
-        () -> pipeline.awaitActivePackets().get(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+        addResource(Spool.open(dataDirectory.resolve("spool"), MAX_PARTITION_BYTES, registry));
+    BatchVerifier batchVerifier = addResource(BatchVerifier.start(NativeCryptoProvider.INSTANCE));
+    PacketCrypto crypto = new BatchPacketCrypto(batchVerifier);
+    PacketPipeline pipeline =
+        addResource(
+            new PacketPipeline(
+                config.gatewayId(), cluster, workers, crypto, spool, CACHE_CAPACITY, registry));
 
     JsonApi api =
         addResource(
             new JsonApi(
-                ledger,
-                cluster::getKeys,
-                NativeCryptoProvider.INSTANCE,
-                workers::queueRequestTask,
-                credentials));
+                ledger, cluster::getKeys, NativeCryptoProvider.INSTANCE, workers, credentials));
     api.registerMetrics(registry);
     DiskMetrics.registerGauges(registry, dataDirectory);
     Listeners listeners = addResource(new Listeners(credentials, EVENT_LOOP_COUNT));
@@ -126,6 +125,7 @@ public final class GatewayServer implements AutoCloseable {
         new WarmUp(
             listeners,
             workers,
+            crypto,
             directory,
             Identity.ofGateway(config.gatewayId()),
             dataDirectory.resolve("warm-up")));

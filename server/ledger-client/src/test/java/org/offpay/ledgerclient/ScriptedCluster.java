@@ -36,7 +36,7 @@ public final class ScriptedCluster {
   public static final int NODE_COUNT = 3;
 
   /** A batch of payments as a node received it. */
-  public record Batch(int nodeId, int paymentCount, boolean spooled) {}
+  public record Batch(int nodeId, int paymentCount) {}
 
   public final List<Node> nodes = new ArrayList<>();
   public final Queue<Batch> batches = new ConcurrentLinkedQueue<>();
@@ -99,10 +99,9 @@ public final class ScriptedCluster {
     }
 
     @Override
-    public CompletableFuture<long[]> decidePayments(
-        int shard, ByteBuffer payments, boolean spooled) {
+    public CompletableFuture<long[]> decidePayments(int shard, ByteBuffer payments) {
       int paymentCount = payments.remaining() / Decision.PAYMENT_LENGTH;
-      batches.add(new Batch(id, paymentCount, spooled));
+      batches.add(new Batch(id, paymentCount));
       if (isStalled) {
         return new CompletableFuture<>();
       }

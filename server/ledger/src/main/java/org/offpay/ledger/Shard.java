@@ -9,6 +9,7 @@ import org.offpay.ledger.api.TransferBatch;
 import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.command.AcknowledgeTransfer;
 import org.offpay.ledger.api.command.AddDevice;
+import org.offpay.ledger.api.command.AdvanceExpiry;
 import org.offpay.ledger.api.command.ApplyTransfer;
 import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.Compensate;
@@ -140,7 +141,7 @@ final class Shard {
     }
     long[] decisions = settlement.decideAll(entry.payments());
     if (!entry.holdsExpiry()) {
-      clock.advanceExpiry();
+      clock.advanceExpiryTo(Long.MAX_VALUE);
     }
     allowances.runMaintenanceStep();
     deniedAllowances.runMaintenanceStep();
@@ -284,6 +285,7 @@ final class Shard {
     handlers.add(ReadEntryFormat.class, query -> format.getVersion());
     handlers.add(GetDocument.class, documents::get);
     handlers.add(SetShardCount.class, command -> transfers.raiseShardCount(command.shardCount()));
+    handlers.add(AdvanceExpiry.class, new ExpiryHold(rows, clock)::advanceExpiry);
     handlers.add(ReadShard.class, query -> getState());
     handlers.add(CutSnapshot.class, command -> new Done());
     handlers.add(SealOutbox.class, command -> transfers.seal(command.destinationShard()));

@@ -29,9 +29,10 @@ final class ShardClock {
     timeMillis = Math.max(timeMillis, entryTimeMillis);
   }
 
-  void advanceExpiry() {
+  /** Advances the expiry time to {@code limitMillis}, or to the current time if that is earlier. */
+  void advanceExpiryTo(long limitMillis) {
     if (timeMillis >= graceEndMillis) {
-      expiryTimeMillis = timeMillis;
+      expiryTimeMillis = Math.max(expiryTimeMillis, Math.min(timeMillis, limitMillis));
     }
   }
 }

@@ -74,7 +74,9 @@ enum Table {
   /** Wallet, device id: the device's name. */
   DEVICE_NAME(38),
   /** Wallet, name: marks a name that was revoked before any device had it. */
-  RESERVED_DEVICE_NAME(39);
+  RESERVED_DEVICE_NAME(39),
+  /** No fields: the state of the {@link ExpiryHold}. */
+  EXPIRY_HOLD(21);
 
   static final byte[] NO_VALUE = new byte[0];
 

@@ -107,7 +107,9 @@ public final class NodeServer implements AutoCloseable {
         addComponent(new HostedReplicas(nodeId, dataDirectory, topology::getValue, replicaFactory));
     ShardServer.registerServices(
         server, new ReplicaRouter(nodeId, replicas, () -> topology.getCurrent().version()));
-    server.register(Service.VERDICT_CACHE, VerdictCacheService.createWarmedUp());
+    server.register(
+        Service.VERDICT_CACHE,
+        VerdictCacheService.createWarmedUp(client.getShardClient().getScheduler()));
     server.register(Service.TOPOLOGY, TopologyDiscovery.createService(topology));
     server.register(Service.ADMINISTRATION, addComponent(new AdminService(replicas)));
 

@@ -24,8 +24,8 @@ final class ReplicaRouter implements ShardHandler {
   }
 
   @Override
-  public CompletableFuture<long[]> decidePayments(int shard, ByteBuffer payments, boolean spooled) {
-    return getReplica(shard).decidePayments(payments, spooled);
+  public CompletableFuture<long[]> decidePayments(int shard, ByteBuffer payments) {
+    return getReplica(shard).decidePayments(payments);
   }
 
   @Override

@@ -19,11 +19,14 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.Topology;
 import org.offpay.io.DurableFiles;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.FlushOutbox;
 import org.offpay.ledger.api.Limits;
+import org.offpay.ledger.api.ReportBacklog;
+import org.offpay.ledger.api.command.AdvanceExpiry;
 import org.offpay.ledger.api.command.CutSnapshot;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ReadWallet;
@@ -61,7 +64,7 @@ class NodeServerTest {
   void decidePayments_copiesBeforeAndAfterRestartOfAllNodes_settleOnce() {
     List<long[]> copies =
         Futures.collectResults(
-                Stream.generate(() -> nodes.submitPayments(payer, payee, 0, 100, false))
+                Stream.generate(() -> nodes.submitPayments(payer, payee, 0, 100))
                     .limit(40)
                     .toList())
             .join();
@@ -119,19 +122,36 @@ class NodeServerTest {
   }
 
   @Test
-  void expiry_spooledPaymentsKeepArriving_waitsAndThenReturnsEscrowOnce() {
-    SyntheticPayer latePayer = nodes.createPayer(0, 7_000);
-    long deadlineMillis = nodes.callShard(0, new ReadShard()).timeMillis() + 7_000;
+  void expiry_gatewayStopsReportingAndLeaderChanges_waitsAndThenReturnsEscrowOnce() {
+    Topology.Gateway gateway =
+        new Topology.Gateway(0, new Address("127.0.0.1", 1), new Address("127.0.0.1", 2), 3);
+    long version =
+        nodes
+            .operator
+            .getTopologyWatcher()
+            .update(topology -> topology.withGateways(List.of(gateway)))
+            .join()
+            .version();
     waitUntil(
-        () -> {
-          nodes.submitPayments(payer, payee, 0, 1, true).join();
-          return nodes.callShard(0, new ReadShard()).timeMillis() > deadlineMillis;
-        });
+        () ->
+            Stream.of(0, 1, 2)
+                .allMatch(nodeId -> nodes.getStatus(nodeId).topologyVersion() == version));
+    SyntheticPayer latePayer = nodes.createPayer(0, 2_000);
+    long deadlineMillis = nodes.callShard(0, new ReadShard()).timeMillis() + 2_000;
+    nodes.gateway.callShard(0, new ReportBacklog(0, deadlineMillis - 60_000)).join();
+    nodes.stopNodes(0);
+    waitUntil(() -> nodes.callShard(0, new ReadShard()).timeMillis() > deadlineMillis + 7_000);
 
-    assertThat(listOutcomes(nodes.submitPayments(latePayer, payee, 0, 10, true).join()))
+    assertThat(listOutcomes(nodes.submitPayments(latePayer, payee, 0, 10).join()))
         .containsOnly(Outcome.SETTLED);
+    assertThat(readHomeBalance(latePayer.wallet())).isZero();
+    assertThatThrownBy(nodes.gateway.callShard(0, new ReportBacklog(1, Long.MAX_VALUE))::join)
+        .hasMessageContaining("may not send");
+    assertThatThrownBy(nodes.gateway.callShard(0, new AdvanceExpiry(Long.MAX_VALUE, 0))::join)
+        .hasMessageContaining("may not send");
+    nodes.gateway.callShard(0, new ReportBacklog(0, deadlineMillis + 1)).join();
     waitUntil(() -> readHomeBalance(latePayer.wallet()) > 0);
-    assertThat(listOutcomes(nodes.submitPayments(latePayer, payee, 9, 11, false).join()))
+    assertThat(listOutcomes(nodes.submitPayments(latePayer, payee, 9, 11).join()))
         .containsExactly(Outcome.SETTLED, Outcome.EXPIRED);
     assertThat(readHomeBalance(latePayer.wallet())).isEqualTo(SyntheticPayer.CEILING - 10);
   }
@@ -217,7 +237,7 @@ class NodeServerTest {
   }
 
   private long[] settlePayments(int fromSerial, int toSerial) {
-    long[] decisions = nodes.submitPayments(payer, payee, fromSerial, toSerial, false).join();
+    long[] decisions = nodes.submitPayments(payer, payee, fromSerial, toSerial).join();
     assertThat(listOutcomes(decisions)).containsOnly(Outcome.SETTLED);
     return decisions;
   }

@@ -156,14 +156,14 @@ final class TestNodes implements AutoCloseable {
   }
 
   CompletableFuture<long[]> submitPayments(
-      SyntheticPayer payer, WalletId payee, int fromSerial, int toSerial, boolean spooled) {
+      SyntheticPayer payer, WalletId payee, int fromSerial, int toSerial) {
     byte[] payments = new byte[(toSerial - fromSerial) * Decision.PAYMENT_LENGTH];
     ByteBuffer batch = ByteBuffer.wrap(payments);
     IntStream.range(fromSerial, toSerial)
         .forEach(serial -> payer.appendPayment(batch, serial, payee));
     return gateway
         .getShardClient()
-        .submitPayments(payer.wallet().shard(), payments, spooled, TIMEOUT_MILLIS);
+        .submitPayments(payer.wallet().shard(), payments, System.nanoTime(), TIMEOUT_MILLIS);
   }
 
   static void waitUntil(BooleanSupplier condition) {

@@ -6,11 +6,8 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -69,18 +66,6 @@ abstract class Connection extends ByteToMessageDecoder {
 
   final boolean isReady() {
     return isAuthenticated && !isClosed;
-  }
-
-  /** Returns the kernel's statistics, or null without an open connection or without epoll. */
-  final @Nullable EpollTcpInfo readTcpInfo() {
-    if (!isReady() || !(requireNonNull(context).channel() instanceof EpollSocketChannel channel)) {
-      return null;
-    }
-    try {
-      return channel.tcpInfo();
-    } catch (ChannelException e) {
-      return null; // The socket has just been closed, or the kernel lacks TCP_INFO.
-    }
   }
 
   /** Writes a frame and releases {@code payload}. All tasks already queued share its flush. */

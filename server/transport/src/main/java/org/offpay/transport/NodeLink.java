@@ -6,7 +6,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
-import io.netty.channel.epoll.EpollTcpInfo;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -32,15 +31,15 @@ import org.slf4j.LoggerFactory;
  * complete on an I/O thread, so dependent stages must not block.
  *
  * <p>A link that waits for responses and receives nothing sends a ping. If that is not answered
- * either, the node is <em>silent</em>: calls fail at once until it sends anything again. Only those
- * of Raft wait until the connection is replaced. Silence is counted in timer ticks, not elapsed
- * time, so that a pause of this process is not attributed to the node.
+ * either, the node is <em>unresponsive</em>: calls fail at once until it sends anything again. Only
+ * those of Raft wait until the connection is replaced. The wait is counted in timer ticks, not
+ * elapsed time, so that a pause of this process is not attributed to the node.
  */
 public final class NodeLink implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(NodeLink.class);
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int PING_AFTER_TICKS = 2;
-  private static final int SILENT_AFTER_TICKS = 6;
+  private static final int UNRESPONSIVE_AFTER_TICKS = 6;
 
   /** After a partition heals, a new connection is quicker than TCP's retransmission backoff. */
   private static final int RECONNECT_AFTER_TICKS = 20;
@@ -61,7 +60,6 @@ public final class NodeLink implements AutoCloseable {
   private final Address address;
   private final EventLoop eventLoop;
   private final AtomicLong outstandingBytes = new AtomicLong();
-  private final CongestionDetector congestion = new CongestionDetector(System.nanoTime());
 
   // Confined to the event loop. Requests are unsent, and owned here, until isConnected is set.
   private final Map<Long, Call> calls = new LinkedHashMap<>();
@@ -69,9 +67,9 @@ public final class NodeLink implements AutoCloseable {
   private @Nullable RpcException lastFailure;
   private long lastFailureNanos;
   private long nextCallId;
-  private int silentTickCount;
+  private int unansweredTickCount;
   private boolean isConnected;
-  private boolean isSilent;
+  private boolean isUnresponsive;
   private boolean isTickScheduled;
   private boolean isClosed;
 
@@ -84,11 +82,6 @@ public final class NodeLink implements AutoCloseable {
 
   public Address getAddress() {
     return address;
-  }
-
-  /** Returns whether the network path to the node has recently been saturated. */
-  boolean isCongested() {
-    return congestion.isCongested(System.nanoTime());
   }
 
   /** Returns whether a new call could have to wait for the transmission of earlier requests. */
@@ -157,17 +150,17 @@ public final class NodeLink implements AutoCloseable {
         return lastFailure;
       }
       connection = new ClientConnection();
-      silentTickCount = 0;
+      unansweredTickCount = 0;
       transport.connect(address, eventLoop, connection);
     }
-    return isSilent && failsOnSilence(call) ? createSilenceError() : null;
+    return isUnresponsive && failsIfUnresponsive(call) ? createUnresponsiveError() : null;
   }
 
   /**
    * Raft has its own failure detection, and would resend its failed appends to the same node. On a
    * congested connection, they would queue behind the copies that TCP is still retransmitting.
    */
-  private boolean failsOnSilence(Call call) {
+  private boolean failsIfUnresponsive(Call call) {
     return !isConnected || call.service() != Service.RAFT;
   }
 
@@ -189,18 +182,18 @@ public final class NodeLink implements AutoCloseable {
     isTickScheduled = false;
     Connection current = connection;
     // A nonzero count means that the node has not been heard since a call that has timed out.
-    if (current == null || (calls.isEmpty() && silentTickCount == 0)) {
+    if (current == null || (calls.isEmpty() && unansweredTickCount == 0)) {
       return;
     }
-    sampleCongestion(current);
-    silentTickCount++;
-    if (silentTickCount == PING_AFTER_TICKS && isConnected) {
+
+    unansweredTickCount++;
+    if (unansweredTickCount == PING_AFTER_TICKS && isConnected) {
       current.writeFrame(Connection.PING, 0, 0, Unpooled.EMPTY_BUFFER);
-    } else if (silentTickCount == SILENT_AFTER_TICKS) {
-      logger.warn("{} at {} is silent", node.name(), address);
-      isSilent = true;
-      failCalls(this::failsOnSilence, this::createSilenceError);
-    } else if (silentTickCount >= RECONNECT_AFTER_TICKS && isConnected) {
+    } else if (unansweredTickCount == UNRESPONSIVE_AFTER_TICKS) {
+      logger.warn("{} at {} is unresponsive", node.name(), address);
+      isUnresponsive = true;
+      failCalls(this::failsIfUnresponsive, this::createUnresponsiveError);
+    } else if (unansweredTickCount >= RECONNECT_AFTER_TICKS && isConnected) {
       current.close("no answer to a ping");
     }
     long nowNanos = System.nanoTime();
@@ -208,13 +201,6 @@ public final class NodeLink implements AutoCloseable {
         call -> nowNanos - call.deadlineNanos() >= 0,
         () -> createError(Reason.TIMEOUT, "no response within the timeout"));
     scheduleTick();
-  }
-
-  private void sampleCongestion(Connection current) {
-    EpollTcpInfo tcpInfo = current.readTcpInfo();
-    if (tcpInfo != null) {
-      congestion.recordSample(tcpInfo.rtt(), tcpInfo.totalRetrans(), System.nanoTime());
-    }
   }
 
   private void failCalls(Predicate<Call> condition, Supplier<RpcException> error) {
@@ -235,8 +221,8 @@ public final class NodeLink implements AutoCloseable {
     call.response().completeExceptionally(error);
   }
 
-  private RpcException createSilenceError() {
-    return createError(Reason.SILENT, "the node does not respond");
+  private RpcException createUnresponsiveError() {
+    return createError(Reason.UNRESPONSIVE, "the node does not respond");
   }
 
   private RpcException createError(Reason reason, String cause) {
@@ -319,8 +305,8 @@ public final class NodeLink implements AutoCloseable {
     }
 
     private void recordActivity() {
-      silentTickCount = 0;
-      isSilent = false;
+      unansweredTickCount = 0;
+      isUnresponsive = false;
     }
   }
 }

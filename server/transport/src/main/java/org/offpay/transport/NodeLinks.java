@@ -14,7 +14,7 @@ import org.offpay.cluster.config.Topology;
 import org.offpay.transport.RpcException.Reason;
 
 /** The links to each node of a changing topology. Thread-safe. */
-public final class NodeLinks implements AutoCloseable {
+public final class NodeLinks implements NodeCaller {
   /** {@code bypass} has no connection until an unordered call finds a backlog on the other link. */
   private record LinkPair(NodeLink ordered, NodeLink bypass) {
     NodeLink selectUnorderedLink() {
@@ -51,6 +51,7 @@ public final class NodeLinks implements AutoCloseable {
   /**
    * Follows added, moved and removed nodes, and applies the revoked certificates to the transport.
    */
+  @Override
   public synchronized void updateTopology(Topology topology) {
     transport.getCredentials().setRevokedCertificates(topology.revokedCertificates());
     Map<Integer, LinkPair> obsoleteLinks = new HashMap<>(links);
@@ -77,7 +78,7 @@ public final class NodeLinks implements AutoCloseable {
     return call(nodeId, service, Unpooled.wrappedBuffer(request), timeoutMillis);
   }
 
-  /** See {@link NodeLink#call(Service, ByteBuf, long)}. An unknown node is {@code UNREACHABLE}. */
+  @Override
   public CompletableFuture<byte[]> call(
       int nodeId, Service service, ByteBuf request, long timeoutMillis) {
     return callLink(nodeId, LinkPair::ordered, service, request, timeoutMillis);
@@ -105,12 +106,6 @@ public final class NodeLinks implements AutoCloseable {
           new RpcException(Reason.UNREACHABLE, "the topology has no node " + nodeId));
     }
     return selectLink.apply(pair).call(service, request, timeoutMillis);
-  }
-
-  /** Returns whether the network path to {@code nodeId} has recently been saturated. */
-  public boolean isCongested(int nodeId) {
-    LinkPair pair = links.get(nodeId);
-    return pair != null && pair.ordered().isCongested();
   }
 
   @Override

@@ -13,7 +13,7 @@ public final class RpcException extends RuntimeException {
     /** The connection was refused or lost, or the node does not offer the service yet. */
     UNREACHABLE,
     /** The node answers no pings: it is paused or cut off. */
-    SILENT,
+    UNRESPONSIVE,
     TIMEOUT,
     /** A bounded queue, local or remote, is full. */
     OVERLOADED,

@@ -177,8 +177,8 @@ class TransportTest {
   void call_pausedNode_failsAsSilentAndRecovers(long remainingPauseMillis) {
     CompletableFuture<Void> resume = network.pauseTransport(serverTransport);
     NodeLink unconnectedLink = clientTransport.createLink(0, server.getAddress());
-    assertFailure(call(link, Service.STATUS, PAYLOAD), Reason.SILENT, "node-0");
-    assertFailure(call(unconnectedLink, Service.STATUS, PAYLOAD), Reason.SILENT, "node-0");
+    assertFailure(call(link, Service.STATUS, PAYLOAD), Reason.UNRESPONSIVE, "node-0");
+    assertFailure(call(unconnectedLink, Service.STATUS, PAYLOAD), Reason.UNRESPONSIVE, "node-0");
     resume.completeOnTimeout(null, remainingPauseMillis, TimeUnit.MILLISECONDS);
     waitUntil(() -> isEchoed(link) && isEchoed(unconnectedLink));
   }
@@ -390,7 +390,7 @@ class TransportTest {
     return call(link, service, payload)
         .exceptionallyComposeAsync(
             error ->
-                RpcException.from(error).getReason() == Reason.SILENT
+                RpcException.from(error).getReason() == Reason.UNRESPONSIVE
                     ? callUntilHeard(link, service, payload)
                     : CompletableFuture.failedFuture(error),
             CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS));

@@ -20,10 +20,6 @@ import org.offpay.protocol.upload.UploadResult.Undecided;
 
 /** Serves {@code POST /v1/packets}: the only caller of the packet pipeline. */
 public final class UploadHandler implements RequestHandler {
-  /**
-   * A refusal waits this long, which shows whether its client has hung up and slows its retries.
-   */
-  private static final long REFUSAL_DELAY_MILLIS = 200;
 
   private static final Map<String, String> RESULT_HEADERS =
       Map.of(ServerResponse.CONTENT_TYPE, UploadCodec.CONTENT_TYPE);
@@ -63,27 +59,25 @@ public final class UploadHandler implements RequestHandler {
     } catch (MalformedMessageException e) {
       throw new ApiException(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()));
     }
-    pipeline
-        .uploadPackets(packets)
-        .thenAccept(
-            results -> {
-              latency.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
-              request
-                  .getEventLoop()
-                  .schedule(
-                      () -> sendResults(request, packets, results),
-                      results.contains(Undecided.RETRY) ? REFUSAL_DELAY_MILLIS : 0,
-                      TimeUnit.MILLISECONDS);
-            });
-  }
+    pipeline.submitUpload(
+        packets,
+        new PacketPipeline.Sender() {
+          @Override
+          public boolean isConnected() {
+            return request.isConnected();
+          }
 
-  private void sendResults(
-      ServerRequest request, List<byte[]> packets, List<UploadResult> results) {
-    if (request.isConnected()) {
-      request.sendResponse(createResponse(results));
-    } else {
-      pipeline.handleHangUp(packets, results);
-    }
+          @Override
+          public void handleResults(List<UploadResult> results, long retryAfterSeconds) {
+            latency.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+            ServerResponse response = createResponse(results);
+            request.sendResponse(
+                retryAfterSeconds == 0
+                    ? response
+                    : response.withHeader(
+                        ServerResponse.RETRY_AFTER, Long.toString(retryAfterSeconds)));
+          }
+        });
   }
 
   @Override
@@ -99,8 +93,6 @@ public final class UploadHandler implements RequestHandler {
     Problem problem =
         Problem.of(ErrorCode.OVERLOADED, "none of the " + results.size() + " packets was taken");
     recordRefusal(problem);
-    return ServerResponse.ofProblem(problem)
-        .withHeader(
-            ServerResponse.RETRY_AFTER, Long.toString(pipeline.scheduleRetry(results.size())));
+    return ServerResponse.ofProblem(problem);
   }
 }

@@ -21,8 +21,7 @@ final class PacketMetrics {
     JOINED,
     /** Opened and verified. */
     PROCESSED,
-    /** A copy of it is already in the spool. */
-    SPOOLED,
+
     /** Refused for overload. */
     REFUSED
   }
@@ -37,8 +36,10 @@ final class PacketMetrics {
         registerCounters(registry, "offpay.gateway.verdicts", "outcome", Outcome.class);
   }
 
-  void countUploads(Handling handling, int count) {
-    requireNonNull(uploadCounters.get(handling)).increment(count);
+  @SuppressWarnings("EnumOrdinal")
+  void countUploads(Submission upload) {
+    uploadCounters.forEach(
+        (handling, counter) -> counter.increment(upload.handlingCounts[handling.ordinal()]));
   }
 
   void countVerdict(Outcome outcome) {

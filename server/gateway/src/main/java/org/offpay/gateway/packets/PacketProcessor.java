@@ -5,235 +5,193 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.function.LongFunction;
+import java.util.function.BiConsumer;
 import org.offpay.crypto.keyring.OnlineKeys;
-import org.offpay.gateway.packets.CryptoWorkers.Stage;
 import org.offpay.gateway.spool.Partition;
 import org.offpay.ledger.api.Decision;
-import org.offpay.ledgerclient.cache.VerdictTable;
-import org.offpay.ledgerclient.shard.ShardSaturatedException;
 import org.offpay.protocol.BankSigner;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PaymentLayout;
-import org.offpay.protocol.Verdict;
+import org.offpay.protocol.VerdictSubject;
 import org.offpay.protocol.WalletId;
-import org.offpay.protocol.encoding.ByteWriter;
 import org.offpay.protocol.upload.PacketCheck;
-import org.offpay.protocol.upload.UploadResult.Decided;
-import org.offpay.protocol.upload.UploadResult.Undecided;
+import org.offpay.protocol.upload.PacketCheck.Rejected;
+import org.offpay.protocol.upload.PacketCheck.Verified;
 import org.offpay.transport.Futures;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes batches of new packets through verification, their shards' decisions and signing. Every
- * task's result completes, normally.
+ * Takes a batch of new packets through verification, their shards' decisions and signing.
+ *
+ * @param resultHandler gets each task once, with the keys that signed its verdict
  */
-final class PacketProcessor {
+record PacketProcessor(
+    Cluster cluster,
+    Workers workers,
+    PacketCrypto crypto,
+    ShardCircuitBreaker breaker,
+    BiConsumer<List<PacketTask>, OnlineKeys> resultHandler,
+    PacketMetrics metrics) {
   private static final Logger logger = LoggerFactory.getLogger(PacketProcessor.class);
 
-  /** A packet that is undecided this long after its arrival is spooled. */
-  static final long DECISION_TIMEOUT_MILLIS = 2_000;
+  /** A shard that answers nothing for this long is unavailable. */
+  private static final long SHARD_TIMEOUT_MILLIS = 2_000;
 
-  /** Time lost in this process must not count as a failure of a shard. */
-  private static final long MIN_CALL_TIMEOUT_MILLIS = 1_000;
+  /** The granularity of a shard's credit. */
+  private static final int MAX_CALL_PAYMENTS = 128;
 
-  /** About 4 ms of work, so that a large request spreads over the processors. */
-  private static final int MAX_BATCH_SIZE = 32;
+  private static final int SIGNATURE_MICROS = 10;
 
-  private record VerifiedTask(PacketTask task, PacketCheck.Verified payment) {}
+  private record VerifiedTask(PacketTask task, Verified check) {}
 
-  private final Cluster cluster;
-  private final CryptoWorkers workers;
-  private final VerdictTable cache;
-  private final PacketDeferrer deferrer;
-  private final PacketMetrics metrics;
-
-  PacketProcessor(
-      Cluster cluster,
-      CryptoWorkers workers,
-      VerdictTable cache,
-      PacketDeferrer deferrer,
-      PacketMetrics metrics) {
-    this.cluster = cluster;
-    this.workers = workers;
-    this.cache = cache;
-    this.deferrer = deferrer;
-    this.metrics = metrics;
-  }
-
-  /** Returns a number that changes when cached verdicts must be signed again. */
-  static int getCacheGeneration(OnlineKeys keys) {
-    return keys.getPublicKeys().getRevocations().size();
-  }
-
-  /** Queues {@code tasks}, which must all have the same source. */
-  void processTasks(List<PacketTask> tasks) {
-    for (int start = 0; start < tasks.size(); start += MAX_BATCH_SIZE) {
-      queueVerification(
-          tasks.subList(start, Math.min(tasks.size(), start + MAX_BATCH_SIZE)),
-          /* isConfirmed= */ false);
-    }
-  }
-
-  private void queueVerification(List<PacketTask> tasks, boolean isConfirmed) {
-    queueStep(
-        tasks.get(0).source() == null ? Stage.VERIFY_UPLOADED : Stage.VERIFY_SPOOLED,
-        tasks,
-        () -> verifyBatch(tasks, isConfirmed));
-  }
-
-  /** With {@code isConfirmed}, the key ring and topology were read after the packets arrived. */
-  private void verifyBatch(List<PacketTask> tasks, boolean isConfirmed) {
+  /** Runs on a worker thread. */
+  void processBatch(List<PacketTask> tasks) {
     OnlineKeys keys = cluster.getKeys();
-    boolean mayRejectUnknown = isConfirmed && keys.getRing().isProtocolSupported();
-    Map<Integer, List<VerifiedTask>> tasksByShard = new HashMap<>();
-    List<PacketTask> unconfirmed = new ArrayList<>();
-    for (PacketTask task : tasks) {
-      PacketCheck check = checkPacket(keys, task.packet());
-      if (check instanceof PacketCheck.Verified payment) {
-        tasksByShard
-            .computeIfAbsent(getPayerShard(payment), unused -> new ArrayList<>())
-            .add(new VerifiedTask(task, payment));
-      } else if (check instanceof PacketCheck.Rejected rejection
-          && (mayRejectUnknown || !rejection.provisional())) {
-        finishTask(
-            task, keys, keys.getSigner().signVerdict(rejection.subject(), rejection.outcome(), 0));
-      } else {
-        unconfirmed.add(task);
-      }
-    }
-    tasksByShard.forEach((shard, verified) -> decidePayments(shard, verified, isConfirmed));
-    if (!unconfirmed.isEmpty()) {
-      confirmDocuments(unconfirmed, isConfirmed);
-    }
-  }
-
-  private PacketCheck checkPacket(OnlineKeys keys, byte[] packet) {
-    PacketCheck check = keys.getPacketVerifier().verifyPacket(packet);
-    return check instanceof PacketCheck.Verified payment
-            && !cluster.hasShard(getPayerShard(payment))
-        ? new PacketCheck.Rejected(payment.paymentId(), Outcome.FORGED, /* provisional= */ true)
-        : check;
-  }
-
-  private void confirmDocuments(List<PacketTask> tasks, boolean isConfirmed) {
-    if (isConfirmed) {
-      // Current documents did not help, as with a packet version that this gateway lacks.
-      deferrer.deferPackets(Partition.UNCONFIRMED, tasks);
+    int shardCount = cluster.getShardCount();
+    PacketCheck[] checks;
+    try {
+      checks = crypto.checkPackets(keys, tasks.stream().map(task -> task.packet).toList());
+    } catch (RuntimeException e) {
+      // Any phone chooses these bytes, so a defect in their handling must not halt the gateway.
+      logger.error("Checking a batch of {} packets failed", tasks.size(), e);
+      deferTasks(tasks, Partition.UNOPENED);
       return;
     }
-    callOrDefer(
-        Partition.UNCONFIRMED,
-        tasks,
-        timeoutMillis -> cluster.confirmDocuments().orTimeout(timeoutMillis, TimeUnit.MILLISECONDS),
-        unused -> queueVerification(tasks, /* isConfirmed= */ true));
-  }
-
-  private void decidePayments(int shard, List<VerifiedTask> verified, boolean isConfirmed) {
-    int signingKeyId = cluster.getKeys().getSigner().keyId();
-    ByteWriter payments = new ByteWriter(verified.size() * Decision.PAYMENT_LENGTH);
-    List<PacketTask> tasks = new ArrayList<>(verified.size());
-    for (VerifiedTask item : verified) {
-      payments.writeBytes(item.payment().signedPayment()).writeUint16(signingKeyId);
-      tasks.add(item.task());
+    Map<Integer, List<VerifiedTask>> paymentsByShard = new HashMap<>();
+    List<PacketTask> rejected = new ArrayList<>();
+    List<PacketTask> unconfirmed = new ArrayList<>();
+    for (int index = 0; index < checks.length; index++) {
+      PacketTask task = tasks.get(index);
+      PacketCheck check = requireKnownShard(checks[index], shardCount);
+      task.isRejected = check instanceof Rejected;
+      if (check instanceof Verified verified) {
+        paymentsByShard
+            .computeIfAbsent(getPayerShard(verified), unused -> new ArrayList<>())
+            .add(new VerifiedTask(task, verified));
+      } else if (check instanceof Rejected rejection) {
+        signVerdict(task, keys.getSigner(), rejection.subject(), rejection.outcome(), 0);
+        (rejection.provisional() ? unconfirmed : rejected).add(task);
+      }
     }
-    callOrDefer(
-        new Partition(shard),
-        tasks,
-        timeoutMillis ->
-            cluster.decidePayments(
-                shard, payments.toBytes(), tasks.get(0).source() != null, timeoutMillis),
-        decisions -> signDecisions(verified, decisions, isConfirmed));
+    paymentsByShard.forEach(
+        (shard, payments) -> {
+          for (int start = 0; start < payments.size(); start += MAX_CALL_PAYMENTS) {
+            decidePayments(
+                shard,
+                payments.subList(start, Math.min(payments.size(), start + MAX_CALL_PAYMENTS)));
+          }
+        });
+    resultHandler.accept(rejected, keys);
+    confirmDocuments(unconfirmed, keys, shardCount);
   }
 
-  private void signDecisions(List<VerifiedTask> verified, long[] decisions, boolean isConfirmed) {
-    OnlineKeys keys = cluster.getKeys();
-    for (int index = 0; index < verified.size(); index++) {
-      VerifiedTask item = verified.get(index);
+  private void decidePayments(int shard, List<VerifiedTask> payments) {
+    Partition partition = new Partition(shard);
+    List<PacketTask> tasks = payments.stream().map(VerifiedTask::task).toList();
+    if (!breaker.isAvailable(partition)) {
+      deferTasks(tasks, partition);
+      return;
+    }
+    short signingKeyId = (short) cluster.getKeys().getSigner().keyId();
+    ByteBuffer body = ByteBuffer.allocate(payments.size() * Decision.PAYMENT_LENGTH);
+    long receivedAtNanos = tasks.get(0).receivedAtNanos;
+    for (VerifiedTask payment : payments) {
+      body.put(payment.check().signedPayment()).putShort(signingKeyId);
+      receivedAtNanos += Math.min(0, payment.task().receivedAtNanos - receivedAtNanos);
+    }
+    cluster
+        .getShardClient()
+        .submitPayments(shard, body.array(), receivedAtNanos, SHARD_TIMEOUT_MILLIS)
+        .whenComplete(
+            (decisions, error) -> {
+              if (error == null) {
+                workers.queueWork(
+                    (long) decisions.length * SIGNATURE_MICROS,
+                    () -> signDecisions(payments, decisions));
+              } else {
+                deferTasks(tasks, breaker.recordFailure(shard, Futures.unwrapError(error)));
+              }
+            });
+  }
 
+  private void signDecisions(List<VerifiedTask> payments, long[] decisions) {
+    OnlineKeys keys = cluster.getKeys();
+    List<PacketTask> signed = new ArrayList<>(decisions.length);
+    List<PacketTask> unconfirmed = new ArrayList<>();
+    for (int index = 0; index < decisions.length; index++) {
+      PacketTask task = payments.get(index).task();
       Decision decision = Decision.unpack(decisions[index]);
       BankSigner signer =
           decision.isRecorded() ? keys.findSigner(decision.signingKeyId()) : keys.getSigner();
-      if (signer == null) {
-        // Another gateway proposed the payment under a newer key ring.
-        confirmDocuments(List.of(item.task()), isConfirmed);
-      } else {
-        finishTask(
-            item.task(),
-            keys,
-            signer.signVerdict(
-                item.payment().paymentId(), decision.outcome(), decision.decidedAtMillis()));
+      // Without a signer, another gateway has proposed the payment under a newer key ring.
+      if (signer != null) {
+        signVerdict(
+            task,
+            signer,
+            payments.get(index).check().paymentId(),
+            decision.outcome(),
+            decision.decidedAtMillis());
       }
+      (signer == null ? unconfirmed : signed).add(task);
     }
+    resultHandler.accept(signed, keys);
+    confirmDocuments(unconfirmed, keys, cluster.getShardCount());
   }
 
-  private void finishTask(PacketTask task, OnlineKeys keys, Verdict verdict) {
-    byte[] encoded = verdict.encode();
-    cache.storeVerdict(task.digest(), getCacheGeneration(keys), encoded);
-    metrics.countVerdict(verdict.outcome());
-    task.result().complete(new Decided(encoded));
-  }
-
-  /** Passes the answer of {@code call} to {@code nextStep}, or spools {@code tasks} without one. */
-  private <T> void callOrDefer(
-      Partition partition,
-      List<PacketTask> tasks,
-      LongFunction<CompletableFuture<? extends T>> call,
-      Consumer<T> nextStep) {
-    PacketTask first = tasks.get(0);
-    if (deferrer.isUnavailable(partition) && !partition.equals(first.source())) {
-      deferrer.deferPackets(partition, tasks);
+  /**
+   * Holds results that depend on the absence of a key or a shard, until shard 0 has confirmed
+   * {@code keys} and {@code shardCount}. If either has changed, the tasks start again.
+   */
+  private void confirmDocuments(List<PacketTask> tasks, OnlineKeys keys, int shardCount) {
+    if (tasks.isEmpty()) {
       return;
     }
-    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - first.receivedAtNanos());
-    call.apply(Math.max(MIN_CALL_TIMEOUT_MILLIS, DECISION_TIMEOUT_MILLIS - elapsedMillis))
+    if (!breaker.isAvailable(Partition.UNCONFIRMED) || !keys.getRing().isProtocolSupported()) {
+      deferTasks(tasks, Partition.UNCONFIRMED);
+      return;
+    }
+    cluster
+        .confirmDocuments(SHARD_TIMEOUT_MILLIS)
         .whenComplete(
-            (answer, error) ->
-                queueStep(
-                    Stage.SIGN,
-                    tasks,
-                    () -> {
-                      if (error == null) {
-                        deferrer.getHealth(partition).recordAnswer(System.nanoTime());
-                        nextStep.accept(answer);
-                      } else {
-                        handleFailure(partition, tasks, Futures.unwrapError(error));
-                      }
-                    }));
+            (unused, error) -> {
+              if (error != null) {
+                deferTasks(tasks, Partition.UNCONFIRMED);
+              } else if (keys == cluster.getKeys() && shardCount == cluster.getShardCount()) {
+                tasks.forEach(task -> task.awaitedPartition = Partition.UNCONFIRMED);
+                resultHandler.accept(tasks, keys);
+              } else {
+                tasks.forEach(task -> task.verdict = null);
+                workers.execute(() -> processBatch(tasks));
+              }
+            });
   }
 
-  private void handleFailure(Partition partition, List<PacketTask> tasks, Throwable error) {
-    deferrer.getHealth(partition).recordFailure(error, System.nanoTime());
-    if (error instanceof ShardSaturatedException) {
-      refuseTasks(tasks);
-    } else {
-      deferrer.deferPackets(partition, tasks);
+  private void signVerdict(
+      PacketTask task,
+      BankSigner signer,
+      VerdictSubject subject,
+      Outcome outcome,
+      long decidedAtMillis) {
+    task.verdict = crypto.signVerdict(signer, subject, outcome, decidedAtMillis);
+    metrics.countVerdict(outcome);
+  }
+
+  private void deferTasks(List<PacketTask> tasks, Partition awaitedPartition) {
+    for (PacketTask task : tasks) {
+      task.verdict = null;
+      task.awaitedPartition = awaitedPartition;
     }
+    resultHandler.accept(tasks, cluster.getKeys());
   }
 
-  private void queueStep(Stage stage, List<PacketTask> tasks, Runnable step) {
-    workers.queueBatch(stage, tasks.size(), () -> runStep(tasks, step));
+  private static PacketCheck requireKnownShard(PacketCheck check, int shardCount) {
+    return check instanceof Verified payment && getPayerShard(payment) >= shardCount
+        ? new Rejected(payment.paymentId(), Outcome.FORGED, /* provisional= */ true)
+        : check;
   }
 
-  /** An unexpected exception must not leave a request, or later copies of a packet, waiting. */
-  private static void runStep(List<PacketTask> tasks, Runnable step) {
-    try {
-      step.run();
-    } catch (RuntimeException e) {
-      logger.error("Processing a batch of {} packets failed", tasks.size(), e);
-      refuseTasks(tasks);
-    }
-  }
-
-  private static void refuseTasks(List<PacketTask> tasks) {
-    tasks.forEach(task -> task.result().complete(Undecided.RETRY));
-  }
-
-  private static int getPayerShard(PacketCheck.Verified payment) {
+  private static int getPayerShard(Verified payment) {
     return WalletId.getShard(
         ByteBuffer.wrap(payment.signedPayment()).getLong(PaymentLayout.PAYER_OFFSET));
   }

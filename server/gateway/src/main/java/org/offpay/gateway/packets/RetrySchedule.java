@@ -3,31 +3,44 @@ package org.offpay.gateway.packets;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Spreads the retries of refused requests over the future, somewhat faster than the gateway can
- * serve them. With a fixed delay, refusing a large backlog again and again takes most of the CPU.
+ * Spreads the retries of refused requests over the future, somewhat faster than the gateway answers
+ * packets. With a fixed delay, refusing a large backlog again and again takes most of the CPU.
  */
 final class RetrySchedule {
   private static final long MIN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(25);
+  private static final double RATE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final double MIN_PACKETS_PER_WINDOW = 5_000;
 
-  /** About two thirds of a packet's real cost, so that the gateway never idles before a retry. */
-  private static final long PACKET_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+  /** Retries arrive this much faster than packets are answered, so the gateway never idles. */
+  private static final double OVERBOOKING_FACTOR = 1.25;
 
-  private final int threadCount;
+  /** A few clients that resend full requests without pause must not delay everybody's retry. */
+  private static final int MAX_COUNTED_PACKETS = 64;
+
   private long nextRetryNanos;
+  private long lastAnswerNanos;
+  private double packetsPerWindow;
 
-  RetrySchedule(int threadCount, long nowNanos) {
-    this.threadCount = threadCount;
+  RetrySchedule(long nowNanos) {
     nextRetryNanos = nowNanos;
+    lastAnswerNanos = nowNanos;
   }
 
-  /**
-   * Returns the seconds after which a refused request of {@code packetCount} packets should return.
-   */
+  synchronized void recordAnswers(int packetCount, long nowNanos) {
+    packetsPerWindow =
+        packetsPerWindow * Math.exp((lastAnswerNanos - nowNanos) / RATE_WINDOW_NANOS) + packetCount;
+    lastAnswerNanos = nowNanos;
+  }
+
+  /** Returns the seconds after which {@code packetCount} refused packets should return. */
   synchronized long scheduleRetry(int packetCount, long nowNanos) {
     long delayNanos =
         Math.min(MAX_DELAY_NANOS, Math.max(MIN_DELAY_NANOS, nextRetryNanos - nowNanos));
-    nextRetryNanos = nowNanos + delayNanos + packetCount * PACKET_INTERVAL_NANOS / threadCount;
+    double packetNanos =
+        RATE_WINDOW_NANOS / Math.max(MIN_PACKETS_PER_WINDOW, OVERBOOKING_FACTOR * packetsPerWindow);
+    nextRetryNanos =
+        nowNanos + delayNanos + (long) (Math.min(packetCount, MAX_COUNTED_PACKETS) * packetNanos);
     return TimeUnit.NANOSECONDS.toSeconds(delayNanos);
   }
 }

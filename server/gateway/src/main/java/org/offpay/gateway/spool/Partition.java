@@ -10,7 +10,7 @@ public record Partition(int id) {
   /** Packets that name an unknown key, version or shard, while shard 0 cannot confirm that. */
   public static final Partition UNCONFIRMED = new Partition(-1);
 
-  /** Packets that were refused for overload, but whose sender had already hung up. */
+  /** Packets that were refused for overload, but whose sender had disconnected. */
   public static final Partition UNOPENED = new Partition(-2);
 
   private static final String SHARD_PREFIX = "shard-";

@@ -2,86 +2,237 @@ package org.offpay.gateway.spool;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.offpay.protocol.PacketDigest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One partition of a spool. It commits appends in groups, and has them replayed. */
+/**
+ * One partition of a spool. It commits appends in groups, and replays its oldest files while what
+ * they wait for is available. All I/O runs on the spool's thread, outside the lock.
+ */
 final class PartitionSpool {
+  private static final Logger logger = LoggerFactory.getLogger(PartitionSpool.class);
 
-  private static final long GROUP_COMMIT_MILLIS = 25;
-  private static final long WRITE_TIMEOUT_MILLIS = 5_000;
+  /** Enough packets to use a shard's whole credit, even with a long round trip. */
+  static final int MAX_REPLAYING_FILES = 8;
+
+  static final int MAX_FILE_PACKETS = 1_024;
+  private static final long GROUP_COMMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long IO_ERROR_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long WRITE_TIMEOUT_SECONDS = 5;
   private static final long MAX_UNWRITTEN_BYTES = 16 << 20;
+  private static final int MAX_REMEMBERED_DIGESTS = 1 << 16;
 
-  private final Spool.Environment environment;
-  private final PartitionFiles files;
-  private final PartitionReplay replay;
+  private record Append(List<byte[]> packets, long receivedAtNanos) {}
+
+  private final Partition partition;
+  private final Spool spool;
 
   // Guarded by this.
-  private List<byte[]> groupPackets = new ArrayList<>();
+  private final List<SpoolFile> files = new ArrayList<>();
+  private List<Append> group = new ArrayList<>();
   private CompletableFuture<Boolean> groupResult = new CompletableFuture<>();
   private long unwrittenBytes;
 
-  PartitionSpool(Partition partition, Spool.Environment environment) {
-    this.environment = environment;
-    files = new PartitionFiles(partition, environment);
-    replay = new PartitionReplay(partition, files, environment);
+  // Confined to the spool's thread.
+  private final Set<SpoolFile> replayingFiles = new HashSet<>();
+
+  /** When recently written packets were received, so that later copies take no space. */
+  private final Map<PacketDigest, Long> writtenDigests = new HashMap<>();
+
+  private @Nullable SpoolFile openFile;
+  private int openPacketCount;
+  private boolean isPollScheduled;
+
+  PartitionSpool(Partition partition, Spool spool) {
+    this.partition = partition;
+    this.spool = spool;
   }
 
-  synchronized CompletableFuture<Boolean> appendPackets(List<byte[]> packets, long maxBytes) {
-    long byteCount = countBytes(packets);
-    if (getByteCount() + byteCount > Math.min(maxBytes, environment.maxPartitionBytes())
-        || unwrittenBytes + byteCount > MAX_UNWRITTEN_BYTES) {
+  synchronized CompletableFuture<Boolean> appendPackets(
+      List<byte[]> packets, long receivedAtNanos, long maxBytes) {
+    long byteCount = SpoolCodec.countBytes(packets);
+    if (getByteCount() + byteCount > maxBytes || unwrittenBytes + byteCount > MAX_UNWRITTEN_BYTES) {
       return CompletableFuture.completedFuture(false);
     }
-    if (groupPackets.isEmpty()) {
+    if (group.isEmpty()) {
       groupResult =
           new CompletableFuture<Boolean>()
-              .completeOnTimeout(false, WRITE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
-      environment.scheduleTask(this::commitGroup, GROUP_COMMIT_MILLIS);
+              .completeOnTimeout(false, WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      spool.scheduler.scheduleTask(this::commitGroup, GROUP_COMMIT_NANOS);
     }
-    groupPackets.addAll(packets);
+    group.add(new Append(packets, receivedAtNanos));
     unwrittenBytes += byteCount;
     return groupResult;
   }
 
-  /** Takes all files at once: a replay that began earlier would not start with the oldest. */
-  void addRecoveredFiles(List<SpoolFile> recovered) {
-    recovered.forEach(files::addFile);
-    replay.requestReplay();
+  synchronized void addFile(SpoolFile file) {
+    files.add(file);
+  }
+
+  synchronized List<SpoolFile> listFiles() {
+    return List.copyOf(files);
   }
 
   synchronized long getByteCount() {
-    return files.getByteCount() + unwrittenBytes;
-  }
-
-  long getAgeMillis() {
-    return files.getAgeMillis();
+    return unwrittenBytes + files.stream().mapToLong(file -> file.byteCount).sum();
   }
 
   private void commitGroup() {
-    List<byte[]> packets;
+    List<Append> appends;
     CompletableFuture<Boolean> result;
     synchronized (this) {
-      packets = groupPackets;
+      appends = group;
       result = groupResult;
-      groupPackets = new ArrayList<>();
+      group = new ArrayList<>();
     }
     boolean isDurable = false;
     try {
-      files.writePackets(packets, System.currentTimeMillis());
+      writeAppends(appends);
       isDurable = true;
     } catch (IOException e) {
-      files.reportError("Cannot write to", e);
+      openFile = null;
+      writtenDigests.clear();
+      reportError("a write failed: " + e);
     }
     synchronized (this) {
-      unwrittenBytes -= countBytes(packets);
+      unwrittenBytes -=
+          appends.stream().mapToLong(append -> SpoolCodec.countBytes(append.packets())).sum();
     }
     result.complete(isDurable);
-    replay.requestReplay();
+    schedulePoll();
   }
 
-  private static long countBytes(List<byte[]> packets) {
-    return packets.stream().mapToLong(packet -> (long) Short.BYTES + packet.length).sum();
+  private void writeAppends(List<Append> appends) throws IOException {
+    if (writtenDigests.size() > MAX_REMEMBERED_DIGESTS) {
+      writtenDigests.clear();
+    }
+    List<byte[]> packets = new ArrayList<>();
+    long oldestNanos = appends.get(0).receivedAtNanos();
+    for (Append append : appends) {
+      oldestNanos += Math.min(0, append.receivedAtNanos() - oldestNanos);
+      for (byte[] packet : append.packets()) {
+        PacketDigest digest = PacketDigest.compute(packet);
+        Long writtenNanos = writtenDigests.get(digest);
+        if (writtenNanos == null || writtenNanos - append.receivedAtNanos() > 0) {
+          writtenDigests.put(digest, append.receivedAtNanos());
+          packets.add(packet);
+        }
+      }
+    }
+    for (int start = 0; start < packets.size(); ) {
+      if (openFile == null || openPacketCount == MAX_FILE_PACKETS) {
+        openFile =
+            spool.createFile(
+                partition, spool.scheduler.getWallClockTime().toEpochMilli(), oldestNanos);
+        openPacketCount = 0;
+      }
+      SpoolFile file = openFile;
+      int count = Math.min(packets.size() - start, MAX_FILE_PACKETS - openPacketCount);
+      if (file.receivedAtNanos - oldestNanos > 0) {
+        file.receivedAtNanos = oldestNanos;
+      }
+      file.appendPackets(packets.subList(start, start + count));
+      if (openPacketCount == 0) {
+        addFile(file);
+      }
+      openPacketCount += count;
+      start += count;
+    }
+  }
+
+  private void schedulePoll() {
+    if (!isPollScheduled) {
+      isPollScheduled = true;
+      spool.scheduler.scheduleTask(
+          () -> {
+            isPollScheduled = false;
+            startReplays();
+          },
+          RETRY_DELAY_NANOS);
+    }
+  }
+
+  void startReplays() {
+    for (SpoolFile file : listFiles()) {
+      if (!spool.availability.test(partition)) {
+        schedulePoll();
+        return;
+      }
+      if (replayingFiles.size() < MAX_REPLAYING_FILES && replayingFiles.add(file)) {
+        replayFile(file);
+      }
+    }
+  }
+
+  private void replayFile(SpoolFile file) {
+    if (file == openFile) {
+      openFile = null;
+    }
+    try {
+      SpoolCodec.Content content = file.readContent();
+      if (content.isDamaged()) {
+        reportError(
+            file + " is damaged; replaying the " + content.packets().size() + " readable packets");
+      }
+      spool
+          .replayer
+          .replayPackets(partition, content.packets(), file.receivedAtNanos)
+          .exceptionally(error -> content.packets())
+          .thenAcceptAsync(remaining -> finishReplay(file, content, remaining), spool.scheduler);
+    } catch (IOException e) {
+      reportError("a read failed: " + e);
+      releaseFile(file, IO_ERROR_DELAY_NANOS);
+    }
+  }
+
+  private void finishReplay(SpoolFile file, SpoolCodec.Content content, List<byte[]> remaining) {
+    if (!remaining.isEmpty()
+        && remaining.size() == content.packets().size()
+        && !content.isDamaged()) {
+      releaseFile(file, RETRY_DELAY_NANOS);
+      return;
+    }
+    try {
+      if (!remaining.isEmpty()) {
+        SpoolFile rest = spool.createFile(partition, file.spooledAtMillis, file.receivedAtNanos);
+        rest.appendPackets(remaining);
+        synchronized (this) {
+          files.add(files.indexOf(file), rest);
+        }
+      }
+      file.delete();
+      writtenDigests.clear();
+      synchronized (this) {
+        files.remove(file);
+      }
+      releaseFile(file, 0);
+    } catch (IOException e) {
+      reportError("replacing a replayed file failed: " + e);
+      releaseFile(file, IO_ERROR_DELAY_NANOS);
+    }
+  }
+
+  private void releaseFile(SpoolFile file, long delayNanos) {
+    spool.scheduler.scheduleTask(
+        () -> {
+          replayingFiles.remove(file);
+          startReplays();
+        },
+        delayNanos);
+  }
+
+  private void reportError(String description) {
+    spool.errorCounter.increment();
+    logger.error("Spool partition {}: {}", partition, description);
   }
 }

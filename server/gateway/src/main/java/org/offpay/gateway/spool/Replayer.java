@@ -7,5 +7,6 @@ import java.util.concurrent.CompletableFuture;
 @FunctionalInterface
 public interface Replayer {
   /** Returns those of {@code packets} that must stay in {@code partition}. Must not block. */
-  CompletableFuture<List<byte[]>> replayPackets(Partition partition, List<byte[]> packets);
+  CompletableFuture<List<byte[]>> replayPackets(
+      Partition partition, List<byte[]> packets, long receivedAtNanos);
 }

@@ -3,6 +3,7 @@ package org.offpay.gateway.spool;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,76 +12,116 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.offpay.io.CriticalThreads;
 import org.offpay.io.DirectoryLock;
+import org.offpay.transport.Scheduler;
 
 /**
  * Keeps undecided packets on disk, still sealed, and replays them until they are decided, across
  * restarts. Thread-safe; one thread does all of its I/O.
  */
 public final class Spool implements AutoCloseable {
-  /** What the partitions of one spool share. */
-  record Environment(
-      Path directory,
-      long maxPartitionBytes,
-      ScheduledExecutorService ioThread,
-      AtomicLong nextSequence,
-      CompletableFuture<Replayer> replayer,
-      Counter errorCounter) {
-    void scheduleTask(Runnable task, long delayMillis) {
-      ioThread.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
-    }
+  /** About 6,500 packets. A saturated shard could not decide a full partition within 30 s. */
+  private static final long SATURATED_PARTITION_BYTES = 2 << 20;
+
+  /** An append leaves this many times its size free, so large requests cannot fill a partition. */
+  private static final int RESERVE_FACTOR = 64;
+
+  /** The size at which a partition refuses an append. */
+  public enum Limit {
+    CAPACITY,
+    SATURATED_SHARD,
+    /** For packets that another partition has already accepted. */
+    NONE
   }
 
-  private final Map<Partition, PartitionSpool> partitions = new ConcurrentHashMap<>();
-  private final Environment environment;
-  private final MeterRegistry registry;
-  private final DirectoryLock lock;
+  final Scheduler scheduler;
+  final Counter errorCounter;
+  volatile Predicate<Partition> availability = partition -> false;
+  volatile Replayer replayer =
+      (partition, packets, receivedAtNanos) -> CompletableFuture.completedFuture(packets);
 
-  /**
-   * Opens {@code directory} for this process alone. Nothing is replayed before {@link
-   * #startReplay}.
-   */
-  public Spool(Path directory, long maxPartitionBytes, MeterRegistry registry) throws IOException {
-    this.registry = registry;
-    lock =
+  private final Path directory;
+  private final long maxPartitionBytes;
+  private final MeterRegistry registry;
+  private final Map<Partition, PartitionSpool> partitions = new ConcurrentHashMap<>();
+  private final Closeable resources;
+  private long nextSequence;
+
+  /** Opens {@code directory} for this process alone, with a thread of its own. */
+  public static Spool open(Path directory, long maxPartitionBytes, MeterRegistry registry)
+      throws IOException {
+    DirectoryLock lock =
         DirectoryLock.acquire(
             directory, "spool directory " + directory + " is in use by another gateway");
-    List<SpoolFile> files = SpoolFile.recoverFiles(directory);
-    environment =
-        new Environment(
-            directory,
-            maxPartitionBytes,
-            CriticalThreads.createScheduler("spool"),
-            new AtomicLong(files.stream().mapToLong(SpoolFile::sequence).max().orElse(0) + 1),
-            new CompletableFuture<>(),
-            Counter.builder("offpay.gateway.spool.errors")
-                .description("Failed spool writes and unreadable spool files")
-                .register(registry));
-    files.stream()
-        .collect(Collectors.groupingBy(SpoolFile::partition))
-        .forEach((partition, recovered) -> getPartition(partition).addRecoveredFiles(recovered));
+    ScheduledExecutorService thread = CriticalThreads.createScheduler("spool");
+    return new Spool(
+        directory,
+        maxPartitionBytes,
+        registry,
+        Scheduler.of(thread),
+        () -> stopThread(thread, lock));
+  }
+
+  /**
+   * Nothing is replayed before {@link #startReplay}. Closing the spool closes {@code resources}.
+   */
+  public Spool(
+      Path directory,
+      long maxPartitionBytes,
+      MeterRegistry registry,
+      Scheduler scheduler,
+      Closeable resources)
+      throws IOException {
+    this.directory = directory;
+    this.maxPartitionBytes = maxPartitionBytes;
+    this.registry = registry;
+    this.scheduler = scheduler;
+    this.resources = resources;
+    errorCounter =
+        Counter.builder("offpay.gateway.spool.errors")
+            .description("Failed spool I/O and damaged spool files")
+            .register(registry);
+    for (SpoolFile file : SpoolFile.recoverFiles(directory, scheduler.getNowNanos())) {
+      getPartition(file.partition).addFile(file);
+      nextSequence = Math.max(nextSequence, file.sequence + 1);
+    }
     Gauge.builder("offpay.gateway.spool.age", this::getAgeSeconds)
         .baseUnit("seconds")
         .description("Age of the oldest spooled packet")
         .register(registry);
   }
 
-  public void startReplay(Replayer replayer) {
-    environment.replayer().complete(replayer);
+  /** Replays each partition while {@code availability} accepts it. */
+  public void startReplay(Predicate<Partition> availability, Replayer replayer) {
+    this.replayer = replayer;
+    this.availability = availability;
+    scheduler.execute(() -> partitions.values().forEach(PartitionSpool::startReplays));
   }
 
   /** Completes with true after fsync, or with false if the partition is full or the disk fails. */
-  public CompletableFuture<Boolean> appendPackets(Partition partition, List<byte[]> packets) {
-    return appendPackets(partition, packets, Long.MAX_VALUE);
+  public CompletableFuture<Boolean> appendPackets(
+      Partition partition, List<byte[]> packets, long receivedAtNanos, Limit limit) {
+    long reserveBytes =
+        Math.min(maxPartitionBytes / 2, (long) RESERVE_FACTOR * SpoolCodec.countBytes(packets));
+    long maxBytes =
+        switch (limit) {
+          case CAPACITY -> maxPartitionBytes - reserveBytes;
+          case SATURATED_SHARD -> Math.min(maxPartitionBytes, SATURATED_PARTITION_BYTES);
+          case NONE -> Long.MAX_VALUE;
+        };
+    return getPartition(partition).appendPackets(packets, receivedAtNanos, maxBytes);
   }
 
-  /** The same, and the partition is also full at {@code maxBytes}. */
-  public CompletableFuture<Boolean> appendPackets(
-      Partition partition, List<byte[]> packets, long maxBytes) {
-    return getPartition(partition).appendPackets(packets, maxBytes);
+  /** Returns when the partition's oldest packet was received, or {@code latestNanos} if earlier. */
+  public long findOldestReceivedAtNanos(Partition partition, long latestNanos) {
+    return latestNanos
+        + Stream.ofNullable(partitions.get(partition))
+            .flatMap(spool -> spool.listFiles().stream())
+            .mapToLong(file -> file.receivedAtNanos - latestNanos)
+            .reduce(0, Math::min);
   }
 
   public boolean isEmpty() {
@@ -89,16 +130,20 @@ public final class Spool implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    environment.ioThread().shutdownNow();
-    try (lock) {
-      environment.ioThread().awaitTermination(5, TimeUnit.SECONDS);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+    resources.close();
+  }
+
+  SpoolFile createFile(Partition partition, long spooledAtMillis, long receivedAtNanos) {
+    return new SpoolFile(directory, partition, nextSequence++, spooledAtMillis, receivedAtNanos);
   }
 
   private double getAgeSeconds() {
-    return partitions.values().stream().mapToLong(PartitionSpool::getAgeMillis).max().orElse(0)
+    long nowMillis = scheduler.getWallClockTime().toEpochMilli();
+    return partitions.values().stream()
+            .flatMap(spool -> spool.listFiles().stream())
+            .mapToLong(file -> nowMillis - file.spooledAtMillis)
+            .max()
+            .orElse(0)
         / 1e3;
   }
 
@@ -106,12 +151,22 @@ public final class Spool implements AutoCloseable {
     return partitions.computeIfAbsent(
         partition,
         unused -> {
-          PartitionSpool spool = new PartitionSpool(partition, environment);
+          PartitionSpool spool = new PartitionSpool(partition, this);
           Gauge.builder("offpay.gateway.spool.size", spool::getByteCount)
               .baseUnit("bytes")
               .tag("partition", partition.toString())
               .register(registry);
           return spool;
         });
+  }
+
+  private static void stopThread(ScheduledExecutorService thread, DirectoryLock lock)
+      throws IOException {
+    thread.shutdownNow();
+    try (lock) {
+      thread.awaitTermination(5, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 }

@@ -1,88 +1,115 @@
 package org.offpay.gateway.spool;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.offpay.io.Checksums;
 import org.offpay.io.DurableFiles;
-import org.offpay.protocol.encoding.ByteReader;
-import org.offpay.protocol.encoding.ByteWriter;
-import org.offpay.protocol.encoding.MalformedMessageException;
 
 /**
- * An immutable file of sealed packets, named {@code partition_sequence_spooledAtMillis.spool}. Its
- * content is {@code version:u8 count:u16 (length:u16 packet)* crc32c:u32}.
- *
- * @param spooledAtMillis when its oldest packet was spooled
+ * A file of sealed packets, named {@code partition_sequence_spooledAtMillis_v2.spool}. A name of
+ * format 1 lacks the version. Only the spool's thread changes it.
  */
-record SpoolFile(
-    Path path, Partition partition, long sequence, long spooledAtMillis, long byteCount) {
-  static final int MAX_PACKET_COUNT = 2048;
-
-  private static final int VERSION = 1;
+final class SpoolFile {
   private static final Pattern NAME =
-      Pattern.compile("(shard-\\d{1,5}|unconfirmed|unopened)_(\\d{1,18})_(\\d{1,18})\\.spool");
+      Pattern.compile(
+          "(shard-\\d{1,5}|unconfirmed|unopened)_(\\d{1,18})_(\\d{1,18})(_v2)?\\.spool");
 
-  /** Writes the file atomically, with fsync. */
-  static SpoolFile write(
+  /** The wall clock may have changed since an earlier process wrote a file, so assume the worst. */
+  private static final long RECOVERED_AGE_NANOS = TimeUnit.DAYS.toNanos(3_650);
+
+  final Partition partition;
+  final long sequence;
+  final long spooledAtMillis;
+
+  /** When the gateway received the oldest of the packets. */
+  volatile long receivedAtNanos;
+
+  volatile long byteCount;
+  private Path path;
+
+  SpoolFile(
       Path directory,
       Partition partition,
       long sequence,
       long spooledAtMillis,
-      List<byte[]> packets)
-      throws IOException {
-    ByteWriter writer = new ByteWriter().writeUint8(VERSION).writeUint16(packets.size());
-    packets.forEach(writer::writeSizedBytes);
-    byte[] content = writer.writeInt32(computeChecksum(packets)).toBytes();
-    Path path = directory.resolve(partition + "_" + sequence + "_" + spooledAtMillis + ".spool");
-    DurableFiles.write(path, content);
-    return new SpoolFile(path, partition, sequence, spooledAtMillis, content.length);
+      long receivedAtNanos) {
+    this.partition = partition;
+    this.sequence = sequence;
+    this.spooledAtMillis = spooledAtMillis;
+    this.receivedAtNanos = receivedAtNanos;
+    path = directory.resolve(getName());
   }
 
-  /** Returns the spool files in {@code directory}, and deletes unfinished writes. */
-  static List<SpoolFile> recoverFiles(Path directory) throws IOException {
+  /** Returns the spool files in {@code directory}, oldest first, and deletes unfinished writes. */
+  static List<SpoolFile> recoverFiles(Path directory, long nowNanos) throws IOException {
     List<SpoolFile> files = new ArrayList<>();
     try (var paths = Files.newDirectoryStream(directory)) {
       for (Path path : paths) {
         Matcher name = NAME.matcher(path.getFileName().toString());
         if (name.matches()) {
-          files.add(
+          SpoolFile file =
               new SpoolFile(
-                  path,
+                  directory,
                   Partition.parse(name.group(1)),
                   Long.parseLong(name.group(2)),
                   Long.parseLong(name.group(3)),
-                  Files.size(path)));
+                  nowNanos - RECOVERED_AGE_NANOS);
+          file.path = path;
+          file.byteCount = Files.size(path);
+          files.add(file);
         } else if (path.toString().endsWith(".tmp")) {
           Files.delete(path);
         }
       }
     }
+    files.sort(
+        Comparator.<SpoolFile>comparingLong(file -> file.spooledAtMillis)
+            .thenComparingLong(file -> file.sequence));
     return files;
   }
 
-  /** Throws {@link MalformedMessageException} if the file is damaged or of another version. */
-  List<byte[]> readPackets() throws IOException {
-    return ByteReader.parseMessage(
-        "spool file " + path,
-        Files.readAllBytes(path),
-        reader -> {
-          List<byte[]> packets =
-              reader.requireVersion(VERSION).readList(MAX_PACKET_COUNT, ByteReader::readSizedBytes);
-          if (reader.readInt32() != computeChecksum(packets)) {
-            throw new MalformedMessageException("spool file " + path + " has a wrong checksum");
-          }
-          return packets;
-        });
+  /** Appends with fsync, and creates the file if it is new. */
+  void appendPackets(List<byte[]> packets) throws IOException {
+    byte[] records = SpoolCodec.encodeRecords(packets);
+    if (byteCount == 0) {
+      DurableFiles.write(path, records);
+    } else {
+      Files.write(path, records, StandardOpenOption.APPEND);
+      DurableFiles.sync(path);
+    }
+    byteCount = Files.size(path);
   }
 
-  private static int computeChecksum(List<byte[]> packets) {
-    return Checksums.computeCrc32c(
-        packets.stream().map(ByteBuffer::wrap).toArray(ByteBuffer[]::new));
+  SpoolCodec.Content readContent() throws IOException {
+    try {
+      byte[] content = Files.readAllBytes(path);
+      return path.endsWith(getName())
+          ? SpoolCodec.decodeRecords(content)
+          : SpoolCodec.decodeFormat1(content);
+    } catch (NoSuchFileException e) {
+      return new SpoolCodec.Content(List.of(), true);
+    }
+  }
+
+  /** Needs no fsync: replaying a decided packet changes nothing. */
+  void delete() throws IOException {
+    Files.deleteIfExists(path);
+  }
+
+  private String getName() {
+    return partition + "_" + sequence + "_" + spooledAtMillis + "_v2.spool";
+  }
+
+  @Override
+  public String toString() {
+    return path.toString();
   }
 }

@@ -40,7 +40,7 @@ record LoopbackNode(WalletKey walletKey) implements ShardHandler {
   }
 
   @Override
-  public CompletableFuture<long[]> decidePayments(int shard, ByteBuffer payments, boolean spooled) {
+  public CompletableFuture<long[]> decidePayments(int shard, ByteBuffer payments) {
     long[] decisions = new long[payments.remaining() / Decision.PAYMENT_LENGTH];
     int signingKeyId = payments.getShort(payments.position() + PaymentLayout.SIGNED_LENGTH);
     Arrays.fill(decisions, Decision.pack(Outcome.SETTLED, signingKeyId, 1));

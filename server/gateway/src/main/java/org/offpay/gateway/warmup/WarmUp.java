@@ -22,6 +22,7 @@ import org.offpay.gateway.http.Route;
 import org.offpay.gateway.http.UploadHandler;
 import org.offpay.gateway.packets.CryptoWorkers;
 import org.offpay.gateway.packets.LedgerCluster;
+import org.offpay.gateway.packets.PacketCrypto;
 import org.offpay.gateway.packets.PacketPipeline;
 import org.offpay.gateway.routes.JsonApi;
 import org.offpay.gateway.spool.Spool;
@@ -34,6 +35,7 @@ import org.offpay.protocol.crypto.CryptoProvider;
 import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.crypto.SigningKey;
 import org.offpay.transport.RpcServer;
+import org.offpay.transport.Scheduler;
 import org.offpay.transport.Service;
 import org.offpay.transport.Transport;
 
@@ -46,6 +48,7 @@ import org.offpay.transport.Transport;
 public record WarmUp(
     Listeners listeners,
     CryptoWorkers workers,
+    PacketCrypto crypto,
     Path credentialsDirectory,
     Identity identity,
     Path directory) {
@@ -69,19 +72,18 @@ public record WarmUp(
         LedgerClient ledger =
             new LedgerClient(
                 transport, LoopbackNode.createTopology(node.getAddress()), Map.of(), directory);
-        JsonApi api =
-            new JsonApi(ledger, () -> keys, CRYPTO, workers::queueRequestTask, credentials);
-        Spool spool = new Spool(directory, 0, registry);
-        HttpListener listener =
-            startListener(
-                new PacketPipeline(
-                    new LedgerCluster(ledger, watchKeys(ledger, keys)),
-                    workers,
-                    spool,
-                    CACHE_CAPACITY,
-                    registry),
-                api,
+        JsonApi api = new JsonApi(ledger, () -> keys, CRYPTO, workers, credentials);
+        Spool spool = Spool.open(directory, 0, registry);
+        PacketPipeline pipeline =
+            new PacketPipeline(
+                0,
+                new LedgerCluster(ledger, watchKeys(ledger, keys)),
+                workers,
+                crypto,
+                spool,
+                CACHE_CAPACITY,
                 registry);
+        HttpListener listener = startListener(pipeline, api, registry);
         WarmUpClient client =
             new WarmUpClient(new Address(FREE_PORT.host(), listener.getPort()), keys, walletKey)) {
       long startNanos = System.nanoTime();
@@ -104,7 +106,9 @@ public record WarmUp(
   private static RpcServer startNode(Transport transport, SigningKey walletKey) throws IOException {
     RpcServer node = transport.listen(FREE_PORT);
     ShardServer.registerServices(node, new LoopbackNode(WalletKey.of(walletKey)));
-    node.register(Service.VERDICT_CACHE, new VerdictCacheService(CACHE_CAPACITY));
+    node.register(
+        Service.VERDICT_CACHE,
+        new VerdictCacheService(CACHE_CAPACITY, Scheduler.of(transport.selectEventLoop())));
     return node;
   }
 

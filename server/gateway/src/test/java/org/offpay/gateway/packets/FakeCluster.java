@@ -1,20 +1,22 @@
 package org.offpay.gateway.packets;
 
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.offpay.cluster.config.Address;
+import org.offpay.cluster.config.Topology;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.crypto.SyntheticPayer;
 import org.offpay.crypto.keyring.KeyFiles;
@@ -24,30 +26,38 @@ import org.offpay.crypto.keyring.KeyRingDocument;
 import org.offpay.crypto.keyring.KeyRingEditor;
 import org.offpay.crypto.keyring.OfflineKeys;
 import org.offpay.crypto.keyring.OnlineKeys;
+import org.offpay.io.CriticalThreads;
 import org.offpay.ledger.api.Decision;
+import org.offpay.ledger.api.ReportBacklog;
+import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledgerclient.cache.VerdictCacheService;
-import org.offpay.ledgerclient.shard.ShardSaturatedException;
-import org.offpay.ledgerclient.shard.ShardUnavailableException;
+import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.protocol.Outcome;
-import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.PaymentLayout;
+import org.offpay.transport.Futures;
+import org.offpay.transport.NodeCaller;
 import org.offpay.transport.RpcException;
+import org.offpay.transport.Scheduler;
+import org.offpay.transport.Service;
 
 /** Shards that settle every payment once, and a key ring that a gateway may not have seen yet. */
-public final class FakeCluster implements Cluster {
+public final class FakeCluster implements Cluster, NodeCaller {
+  private static final Scheduler SCHEDULER =
+      Scheduler.of(CriticalThreads.createScheduler("fake-cluster"));
+
   public final Set<Integer> downShards = ConcurrentHashMap.newKeySet();
   public final Set<Integer> saturatedShards = ConcurrentHashMap.newKeySet();
   public final Map<PaymentId, Long> decisions = new ConcurrentHashMap<>();
   final AtomicInteger submittedPaymentCount = new AtomicInteger();
-  final AtomicInteger spooledPaymentCount = new AtomicInteger();
+  final Map<Integer, Long> reportedMillisByShard = new ConcurrentHashMap<>();
 
   /** Decisions are returned only once this has completed. */
   public volatile CompletableFuture<Void> commitGate = CompletableFuture.completedFuture(null);
 
   volatile int shardCount = 2;
   volatile boolean isCacheUp;
-  final VerdictCacheService cacheService = new VerdictCacheService(1 << 14);
+  final VerdictCacheService cacheService = new VerdictCacheService(1 << 14, SCHEDULER);
 
   final AtomicInteger answeredCacheCallCount = new AtomicInteger();
 
@@ -56,7 +66,7 @@ public final class FakeCluster implements Cluster {
   private final AtomicLong timeMillis = new AtomicLong();
   private volatile OnlineKeys currentKeys;
   private volatile OnlineKeys knownKeys;
-  private volatile int knownShardCount = shardCount;
+  private final ShardClient client = new ShardClient(this, SCHEDULER, createTopology());
 
   public FakeCluster(Path directory) throws IOException {
     gatewayDirectory = directory.resolve("gateway");
@@ -94,67 +104,81 @@ public final class FakeCluster implements Cluster {
   }
 
   @Override
-  public boolean hasShard(int shard) {
-    return shard < knownShardCount;
+  public ShardClient getShardClient() {
+    return client;
   }
 
   @Override
-  public CompletableFuture<?> confirmDocuments() {
+  public CompletableFuture<?> confirmDocuments(long timeoutMillis) {
     if (downShards.contains(0)) {
-      return new CompletableFuture<>();
+      return CompletableFuture.failedFuture(new TimeoutException());
     }
     knownKeys = currentKeys;
-    knownShardCount = shardCount;
+    client.updateTopology(createTopology());
     return CompletableFuture.completedFuture(null);
   }
 
   @Override
-  public int selectCacheNode(PacketDigest digest) {
-    return 0;
-  }
-
-  @Override
-  public CompletableFuture<byte[]> callCacheNode(
-      int nodeId, Supplier<byte[]> request, long timeoutMillis) {
-    if (!isCacheUp) {
-      return CompletableFuture.failedFuture(
-          new RpcException(RpcException.Reason.UNREACHABLE, "it is down"));
-    }
-
-    CompletableFuture<byte[]> response = new CompletableFuture<>();
-    CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS, Runnable::run)
-        .execute(
+  public CompletableFuture<byte[]> call(
+      int nodeId, Service service, ByteBuf request, long timeoutMillis) {
+    byte[] bytes = ShardFrames.consumeRequest(request);
+    return Futures.captureError(
             () ->
-                cacheService
-                    .answerRequest(request.get())
-                    .thenAccept(response::complete)
-                    .thenRun(answeredCacheCallCount::incrementAndGet));
-    return response;
+                service == Service.VERDICT_CACHE
+                    ? callCache(bytes)
+                    : callShard(ShardFrames.getShard(bytes), service, ShardFrames.getBody(bytes)))
+        .whenCompleteAsync((response, error) -> {}, SCHEDULER);
   }
 
   @Override
-  public CompletableFuture<long[]> decidePayments(
-      int shard, byte[] payments, boolean isSpooled, long timeoutMillis) {
-    if (saturatedShards.contains(shard)) {
-      return CompletableFuture.failedFuture(new ShardSaturatedException(shard));
+  public void updateTopology(Topology topology) {}
+
+  @Override
+  public void close() {}
+
+  private CompletableFuture<byte[]> callCache(byte[] request) {
+    if (!isCacheUp) {
+      throw new RpcException(RpcException.Reason.UNREACHABLE, "the cache is down");
     }
+    return cacheService
+        .answerRequest(request)
+        .whenComplete((response, error) -> answeredCacheCallCount.incrementAndGet());
+  }
+
+  private CompletableFuture<byte[]> callShard(int shard, Service service, byte[] body) {
     if (downShards.contains(shard)) {
-      return CompletableFuture.failedFuture(
-          new ShardUnavailableException(shard, false, "it is down"));
+      throw new RpcException(RpcException.Reason.UNREACHABLE, "the shard is down");
     }
-    long[] answer = new long[payments.length / Decision.PAYMENT_LENGTH];
-    submittedPaymentCount.addAndGet(answer.length);
-    spooledPaymentCount.addAndGet(isSpooled ? answer.length : 0);
-    Arrays.setAll(
-        answer,
-        index -> {
-          int offset = index * Decision.PAYMENT_LENGTH;
-          int keyId = ByteBuffer.wrap(payments).getShort(offset + PaymentLayout.SIGNED_LENGTH);
-          return decisions.computeIfAbsent(
-              PaymentId.compute(payments, offset),
-              unused -> Decision.pack(Outcome.SETTLED, keyId, timeMillis.incrementAndGet()));
-        });
-    return commitGate.thenApply(unused -> answer);
+    if (service == Service.SHARD) {
+      reportedMillisByShard.put(
+          shard, ((ReportBacklog) ShardCodec.decodeRequest(body)).oldestReceivedAtMillis());
+      return CompletableFuture.completedFuture(
+          ShardFrames.encodeReportResult(System.currentTimeMillis()));
+    }
+    if (saturatedShards.contains(shard)) {
+      throw new RpcException(RpcException.Reason.OVERLOADED, "the queue is full");
+    }
+    byte[] response = ShardFrames.encodeDecisions(body, offset -> decidePayment(body, offset));
+    return commitGate.thenApply(unused -> response);
+  }
+
+  private long decidePayment(byte[] payments, int offset) {
+    submittedPaymentCount.incrementAndGet();
+    int keyId = ByteBuffer.wrap(payments).getShort(offset + PaymentLayout.SIGNED_LENGTH);
+    return decisions.computeIfAbsent(
+        PaymentId.compute(payments, offset),
+        unused -> Decision.pack(Outcome.SETTLED, keyId, timeMillis.incrementAndGet()));
+  }
+
+  private Topology createTopology() {
+    return new Topology(
+        1,
+        List.of(new Topology.Node(0, new Address("node", 1), "zone", 2)),
+        List.of(),
+        IntStream.range(0, shardCount)
+            .mapToObj(id -> new Topology.Shard(id, List.of(0), 0, Topology.ShardState.ACTIVE))
+            .toList(),
+        List.of());
   }
 
   private OnlineKeys openRing(KeyRing ring) {

@@ -28,7 +28,7 @@ import org.offpay.protocol.Verdict;
 import org.offpay.protocol.upload.UploadResult;
 
 class PacketPipelineTest {
-  private static final long MAX_PARTITION_BYTES = 100L * PacketHeader.PACKET_LENGTH;
+  private static final long MAX_PARTITION_BYTES = 256L * PacketHeader.PACKET_LENGTH;
 
   @TempDir Path directory;
   private FakeCluster cluster;
@@ -49,7 +49,7 @@ class PacketPipelineTest {
   void uploadPackets_concurrentAndLaterCopies_shareOneComputation() {
     List<byte[]> packets = cluster.createPackets(1, 100);
     cluster.commitGate = new CompletableFuture<>();
-    var uploads = Stream.generate(() -> gateway.pipeline.uploadPackets(packets)).limit(40).toList();
+    var uploads = Stream.generate(() -> gateway.startUpload(packets)).limit(40).toList();
     assertThat(uploads).noneMatch(CompletableFuture::isDone);
     cluster.commitGate.complete(null);
 
@@ -114,7 +114,7 @@ class PacketPipelineTest {
     List<byte[]> packets = cluster.createPackets(0, 1);
     List<Verdict> receipts = getVerdicts(packets);
     cluster.rotateKey(KeyKind.SIGNING);
-    cluster.confirmDocuments();
+    cluster.confirmDocuments(0);
     restartGateway();
     assertThat(getVerdicts(packets)).isEqualTo(receipts);
     assertThat(getVerdicts(cluster.createPackets(0, 1)))
@@ -139,7 +139,7 @@ class PacketPipelineTest {
     Verdict original = getVerdicts(packets).get(0);
     cluster.rotateKey(KeyKind.SIGNING);
     cluster.editRing(editor -> editor.revokeKey(KeyKind.SIGNING, 1));
-    cluster.confirmDocuments();
+    cluster.confirmDocuments(0);
     assertThat(getVerdicts(packets))
         .containsExactly(
             cluster
@@ -153,17 +153,40 @@ class PacketPipelineTest {
     cluster.downShards.add(1);
     List<byte[]> packets = cluster.createPackets(1, 60);
     assertThat(gateway.uploadPackets(packets)).containsOnly(PENDING);
-    for (int copy = 0; copy < 200; copy++) {
+    for (int copy = 0; copy < 20; copy++) {
       assertThat(gateway.uploadPackets(packets)).containsOnly(PENDING);
     }
-    assertThat(gateway.getUploadCount("processed")).isEqualTo(60);
+    assertThat(gateway.registry.get("offpay.gateway.spool.size").gauge().value())
+        .isLessThan(2 * 60 * PacketHeader.PACKET_LENGTH);
 
     restartGateway();
     assertThat(cluster.decisions).isEmpty();
     cluster.downShards.clear();
     waitUntil(gateway.spool::isEmpty);
     assertThat(cluster.decisions).hasSize(60);
-    assertThat(cluster.spooledPaymentCount).hasValue(60);
+    assertThat(cluster.submittedPaymentCount).hasValue(60);
+  }
+
+  @Test
+  void backlogReport_packetWaitsForShard0_holdsExpiryOfOtherShardsAcrossRestart()
+      throws IOException {
+    cluster.rotateKey(KeyKind.SEALING);
+    cluster.downShards.add(0);
+    assertThat(gateway.uploadPackets(cluster.createPackets(1, 1))).containsOnly(PENDING);
+    long deliveredAtMillis = System.currentTimeMillis();
+
+    for (int report = 0; report < 6; report++) {
+      if (report == 3) {
+        restartGateway();
+      }
+      cluster.reportedMillisByShard.clear();
+      waitUntil(() -> cluster.reportedMillisByShard.containsKey(1));
+      assertThat(cluster.reportedMillisByShard.get(1)).isLessThanOrEqualTo(deliveredAtMillis);
+    }
+    cluster.downShards.clear();
+
+    waitUntil(() -> cluster.reportedMillisByShard.get(1) > deliveredAtMillis);
+    assertThat(cluster.decisions).hasSize(1);
   }
 
   @Test
@@ -186,7 +209,7 @@ class PacketPipelineTest {
     cluster.downShards.add(1);
     cluster.saturatedShards.clear();
 
-    assertThat(gateway.uploadPackets(cluster.createPackets(1, 7_000))).containsOnly(PENDING, RETRY);
+    assertThat(uploadRequests(7, 1_000)).containsOnly(PENDING, RETRY);
   }
 
   @Test
@@ -203,18 +226,19 @@ class PacketPipelineTest {
     assertThat(gateway.uploadPackets(packets)).containsOnly(PENDING);
 
     cluster.commitGate.complete(null);
+    waitUntil(gateway.spool::isEmpty);
     assertThat(getVerdicts(packets)).allMatch(Verdict::isReceipt);
   }
 
   @Test
   void uploadPackets_onePartitionFull_refusesOnlyThatShard() {
     cluster.downShards.add(1);
-    List<UploadResult> results = gateway.uploadPackets(cluster.createPackets(1, 200));
+    List<UploadResult> results = uploadRequests(4, 50);
     assertThat(results).containsOnly(PENDING, RETRY);
     assertThat(getVerdicts(cluster.createPackets(0, 10))).allMatch(Verdict::isReceipt);
     cluster.downShards.clear();
     waitUntil(gateway.spool::isEmpty);
-    assertThat(cluster.spooledPaymentCount).hasValue(Collections.frequency(results, PENDING));
+    assertThat(cluster.decisions).hasSize(10 + Collections.frequency(results, PENDING));
   }
 
   @Test
@@ -236,6 +260,13 @@ class PacketPipelineTest {
     overload.complete(null);
     waitUntil(() -> !gateway.uploadPackets(packets).contains(RETRY));
     assertThat(cluster.submittedPaymentCount).hasValue(2);
+  }
+
+  private List<UploadResult> uploadRequests(int requestCount, int packetCount) {
+    return Stream.generate(() -> gateway.uploadPackets(cluster.createPackets(1, packetCount)))
+        .limit(requestCount)
+        .flatMap(List::stream)
+        .toList();
   }
 
   private void restartGateway() throws IOException {

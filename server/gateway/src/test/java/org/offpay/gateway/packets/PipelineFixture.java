@@ -5,37 +5,62 @@ import static org.awaitility.Awaitility.await;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import org.offpay.crypto.NativeCryptoProvider;
+import org.offpay.crypto.batch.BatchVerifier;
 import org.offpay.gateway.spool.Spool;
 import org.offpay.protocol.upload.UploadResult;
 
 /** A pipeline with one crypto thread and a real spool, against a {@link FakeCluster}. */
-public final class PipelineFixture implements AutoCloseable {
+public final class PipelineFixture implements Workers, AutoCloseable {
+  public static final PacketCrypto CRYPTO =
+      new BatchPacketCrypto(BatchVerifier.start(NativeCryptoProvider.INSTANCE));
+
   public final MeterRegistry registry = new SimpleMeterRegistry();
   public final Spool spool;
   public final PacketPipeline pipeline;
+  private final AtomicInteger jobCount = new AtomicInteger();
   private final CryptoWorkers workers = new CryptoWorkers(1);
 
   public PipelineFixture(Cluster cluster, Path directory, long maxPartitionBytes)
       throws IOException {
-    spool = new Spool(directory.resolve("spool"), maxPartitionBytes, registry);
-    pipeline = new PacketPipeline(cluster, workers, spool, 1 << 14, registry);
+    spool = Spool.open(directory.resolve("spool"), maxPartitionBytes, registry);
+    pipeline = new PacketPipeline(0, cluster, this, CRYPTO, spool, 1 << 14, registry);
   }
 
-  /** Fills the verification queue until the returned future is completed. */
+  /**
+   * Blocks the crypto thread, with a batch waiting for it, until the returned future is completed.
+   */
   public CompletableFuture<Void> overloadWorkers() {
     CompletableFuture<Void> gate = new CompletableFuture<>();
     Semaphore release = new Semaphore(0);
     gate.thenRun(release::release);
-    workers.queueBatch(CryptoWorkers.Stage.SIGN, 1, release::acquireUninterruptibly);
-    workers.queueBatch(CryptoWorkers.Stage.SIGN, 1_000_000, () -> {});
+    workers.execute(release::acquireUninterruptibly);
+
+    int initialJobCount = jobCount.get();
+    startUpload(List.of(UUID.randomUUID().toString().getBytes(StandardCharsets.UTF_8)));
+    waitUntil(() -> jobCount.get() > initialJobCount);
     return gate;
+  }
+
+  @Override
+  public int getThreadCount() {
+    return workers.getThreadCount();
+  }
+
+  @Override
+  public void queueWork(long estimatedMicros, Runnable work) {
+    jobCount.incrementAndGet();
+    workers.queueWork(estimatedMicros, work);
   }
 
   public static void waitUntil(BooleanSupplier condition) {
@@ -46,7 +71,14 @@ public final class PipelineFixture implements AutoCloseable {
   }
 
   List<UploadResult> uploadPackets(List<byte[]> packets) {
-    return pipeline.uploadPackets(packets).orTimeout(60, TimeUnit.SECONDS).join();
+    return startUpload(packets).orTimeout(60, TimeUnit.SECONDS).join();
+  }
+
+  CompletableFuture<List<UploadResult>> startUpload(List<byte[]> packets) {
+    CompletableFuture<List<UploadResult>> response = new CompletableFuture<>();
+    pipeline.submitUpload(
+        packets, new TestSender(true, (results, retryAfterSeconds) -> response.complete(results)));
+    return response;
   }
 
   public double getUploadCount(String handling) {
@@ -55,6 +87,7 @@ public final class PipelineFixture implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    pipeline.close();
     spool.close();
     workers.close();
   }

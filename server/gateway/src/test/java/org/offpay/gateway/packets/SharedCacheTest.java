@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.crypto.keyring.KeyKind;
 import org.offpay.gateway.spool.Partition;
+import org.offpay.gateway.spool.Spool;
 import org.offpay.ledgerclient.cache.CacheAnswer;
 import org.offpay.ledgerclient.cache.CacheRequest;
 import org.offpay.protocol.PacketDigest;
@@ -71,7 +72,11 @@ class SharedCacheTest {
   void uploadPackets_overloadAfterReplayByOtherGateway_refusesOnlyTheNewPacket(
       boolean isShardSaturated) {
     List<byte[]> packets = cluster.createPackets(1, 2);
-    first.spool.appendPackets(new Partition(1), packets.subList(0, 1)).join();
+    first
+        .spool
+        .appendPackets(
+            new Partition(1), packets.subList(0, 1), System.nanoTime(), Spool.Limit.CAPACITY)
+        .join();
     waitUntil(first.spool::isEmpty);
     UploadResult receipt = first.uploadPackets(packets.subList(0, 1)).get(0);
     cluster.saturatedShards.addAll(isShardSaturated ? List.of(1) : List.of());
@@ -88,26 +93,13 @@ class SharedCacheTest {
   }
 
   @Test
-  void handleHangUp_sharingStopped_overloadedGatewayReturnsTheVerdicts() {
-    first.uploadPackets(createGarbage(0, true));
-    List<byte[]> packets = createGarbage(1, false);
-    List<UploadResult> results = first.uploadPackets(packets);
-    assertThat(areVerdictsShared(packets)).isFalse();
-
-    first.pipeline.handleHangUp(packets, results);
-
-    waitUntil(() -> areVerdictsShared(packets));
-    CompletableFuture<Void> overload = second.overloadWorkers();
-    List<UploadResult> retriedResults = second.uploadPackets(packets);
-    overload.complete(null);
-    assertThat(retriedResults).usingRecursiveComparison().isEqualTo(results);
-  }
-
-  @Test
   void replay_cacheNodeReturnsAfterShard_storesVerdictLater() {
     List<byte[]> packets = cluster.createPackets(1, 1);
     cluster.isCacheUp = false;
-    first.spool.appendPackets(new Partition(1), packets).join();
+    first
+        .spool
+        .appendPackets(new Partition(1), packets, System.nanoTime(), Spool.Limit.CAPACITY)
+        .join();
     waitUntil(first.spool::isEmpty);
 
     cluster.isCacheUp = true;
@@ -118,34 +110,17 @@ class SharedCacheTest {
   }
 
   @Test
-  void uploadPackets_refusedByOverloadedGateway_makesNoClaim() {
-    CompletableFuture<Void> overload = first.overloadWorkers();
-
-    assertThat(isLookedUp(cluster.createPackets(0, 1))).isFalse();
-    overload.complete(null);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void replay_everyVerdictCached_stillSendsOneSpooledPayment(boolean isCacheLocal) {
-    List<byte[]> packets = cluster.createPackets(1, 5);
-    first.uploadPackets(packets);
-    waitUntil(() -> areVerdictsShared(packets));
-    PipelineFixture replaying = isCacheLocal ? first : second;
-
-    assertThat(replaying.spool.appendPackets(new Partition(1), packets).join()).isTrue();
-    waitUntil(replaying.spool::isEmpty);
-
-    assertThat(cluster.spooledPaymentCount).hasValue(1);
-  }
-
-  @Test
   void replay_verdictInSharedCache_countsNoUpload() {
     List<byte[]> packets = cluster.createPackets(1, 2);
     first.uploadPackets(packets.subList(1, 2));
     waitUntil(() -> cluster.answeredCacheCallCount.get() == 2);
 
-    assertThat(second.spool.appendPackets(new Partition(1), packets).join()).isTrue();
+    assertThat(
+            second
+                .spool
+                .appendPackets(new Partition(1), packets, System.nanoTime(), Spool.Limit.CAPACITY)
+                .join())
+        .isTrue();
     waitUntil(second.spool::isEmpty);
 
     assertThat(cluster.submittedPaymentCount).hasValue(2);
@@ -171,7 +146,7 @@ class SharedCacheTest {
     waitUntil(() -> cluster.answeredCacheCallCount.get() == 2);
     cluster.rotateKey(KeyKind.SIGNING);
     cluster.editRing(editor -> editor.revokeKey(KeyKind.SIGNING, 1));
-    cluster.confirmDocuments();
+    cluster.confirmDocuments(0);
     assertThat(
             ((UploadResult.Decided) second.uploadPackets(packets).get(0))
                 .decodeVerdict()
@@ -220,7 +195,7 @@ class SharedCacheTest {
     return IntStream.iterate(0, number -> number + 1)
         .mapToObj(
             number -> Protocol.startMessage(0).writeInt32(series).writeInt32(number).toBytes())
-        .filter(packet -> HitRateEstimator.isSampled(PacketDigest.compute(packet)) == isSampled)
+        .filter(packet -> SharedCache.isSampled(PacketDigest.compute(packet)) == isSampled)
         .limit(50)
         .toList();
   }

@@ -1,7 +1,6 @@
 package org.offpay.gateway.spool;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 import static org.offpay.gateway.packets.PipelineFixture.waitUntil;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -10,22 +9,16 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.protocol.encoding.ByteWriter;
 
 class SpoolTest {
@@ -41,11 +34,18 @@ class SpoolTest {
     int packetCount = 0;
     for (int restart = 0; restart < 12; restart++) {
       try (Spool spool = openSpool()) {
-        spool.startReplay(createReplayer(number -> random.nextInt(3) == 0));
+        spool.startReplay(partition -> true, createReplayer(number -> random.nextInt(3) == 0));
         for (Partition partition :
             List.of(SHARD, Partition.UNCONFIRMED, Partition.UNOPENED, SHARD)) {
-          int count = restart % 4 == 0 ? SpoolFile.MAX_PACKET_COUNT + 1 : restart;
-          assertThat(spool.appendPackets(partition, createPackets(packetCount, count)).join())
+          int count = restart % 4 == 0 ? PartitionSpool.MAX_FILE_PACKETS + 1 : restart;
+          assertThat(
+                  spool
+                      .appendPackets(
+                          partition,
+                          createPackets(packetCount, count),
+                          System.nanoTime(),
+                          Spool.Limit.CAPACITY)
+                      .join())
               .isTrue();
           packetCount += count;
         }
@@ -53,115 +53,104 @@ class SpoolTest {
     }
     drainSpool();
     assertThat(new HashSet<>(decidedNumbers)).hasSize(packetCount);
-    assertThat(SpoolFile.recoverFiles(directory)).isEmpty();
+    assertThat(SpoolFile.recoverFiles(directory, 0)).isEmpty();
   }
 
   @Test
-  void replay_longOutage_mergesFilesAndKeepsTheirAge() throws IOException {
-    long spooledAtMillis = System.currentTimeMillis() - 60_000;
-    for (int sequence = 0; sequence < 5; sequence++) {
-      SpoolFile.write(
-          directory, SHARD, sequence, spooledAtMillis + sequence, createPackets(sequence, 1));
-    }
-    AtomicInteger attemptCount = new AtomicInteger();
+  void appendPackets_longOutage_sharesOneFileAndStoresCopiesOnce() throws IOException {
     try (Spool spool = openSpool()) {
-      spool.startReplay(createReplayer(number -> attemptCount.incrementAndGet() < 0));
-      waitUntil(() -> attemptCount.get() > 5);
-      assertThat(registry.get("offpay.gateway.spool.age").gauge().value())
-          .isGreaterThanOrEqualTo(60);
+      for (int number = 0; number < 4; number++) {
+        spool
+            .appendPackets(SHARD, createPackets(number, 2), 100 + number, Spool.Limit.CAPACITY)
+            .join();
+      }
+      assertThat(spool.findOldestReceivedAtNanos(SHARD, 500)).isEqualTo(100);
+      assertThat(spool.findOldestReceivedAtNanos(Partition.UNOPENED, 500)).isEqualTo(500);
     }
-    assertThat(SpoolFile.recoverFiles(directory)).hasSize(1);
+    assertThat(SpoolFile.recoverFiles(directory, 0)).hasSize(1);
+
     drainSpool();
+
     assertThat(decidedNumbers).containsExactly(0, 1, 2, 3, 4);
   }
 
   @Test
-  void replay_manyFilesAfterRestart_startsWithOldest() throws IOException {
-    int fileCount = 200;
-    for (int sequence = 0; sequence < fileCount; sequence++) {
-      SpoolFile.write(directory, SHARD, sequence, sequence, createPackets(sequence, 1));
-    }
-    List<Integer> expectedNumbers = IntStream.range(0, fileCount).boxed().toList();
-
-    for (int restart = 0; restart < 100; restart++) {
-      CompletableFuture<List<byte[]>> firstWindow = new CompletableFuture<>();
-      try (Spool spool = openSpool()) {
-        spool.startReplay(
-            (partition, packets) -> {
-              firstWindow.complete(packets);
-              return new CompletableFuture<>();
-            });
-        assertThat(firstWindow.join())
-            .map(packet -> ByteBuffer.wrap(packet).getInt())
-            .isEqualTo(expectedNumbers);
+  void appendPackets_largeRequestsUntilRefused_leaveRoomForSmallOnes() throws IOException {
+    try (Spool spool = openSpool()) {
+      int number = 0;
+      while (spool
+          .appendPackets(Partition.UNOPENED, createPackets(number, 20_000), 0, Spool.Limit.CAPACITY)
+          .join()) {
+        number += 20_000;
       }
-    }
-  }
+      List<CompletableFuture<Boolean>> small =
+          IntStream.range(0, 1_000)
+              .mapToObj(
+                  index ->
+                      spool.appendPackets(
+                          Partition.UNOPENED,
+                          createPackets(-30 * index, 30),
+                          0,
+                          Spool.Limit.CAPACITY))
+              .toList();
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 2, 4, 6, 12})
-  void replay_damagedFile_keepsItAsideAndContinues(int damagedOffset) throws IOException {
-    Path damaged = SpoolFile.write(directory, SHARD, 1, 1, createPackets(1, 1)).path();
-    SpoolFile.write(directory, SHARD, 2, 2, createPackets(2, 1));
-    byte[] content = Files.readAllBytes(damaged);
-    content[damagedOffset] ^= 2;
-    Files.write(damaged, content);
-    drainSpool();
-    assertThat(decidedNumbers).containsExactly(2);
-    assertThat(Path.of(damaged + ".unreadable")).hasBinaryContent(content);
-    assertThat(registry.counter("offpay.gateway.spool.errors").count()).isEqualTo(1);
+      assertThat(small).allMatch(CompletableFuture::join);
+    }
   }
 
   @Test
-  void replay_slowAnswersAfterSuccessfulProbe_overlapsWindowsUpToLimit() throws IOException {
-    int windowCount = PartitionReplay.MAX_ACTIVE_WINDOWS + 3;
-    for (int sequence = 0; sequence < windowCount; sequence++) {
-      byte[] packet = new byte[(int) PartitionReplay.WINDOW_BYTES / 16];
-      SpoolFile.write(directory, SHARD, sequence, sequence, Collections.nCopies(15, packet));
+  void replay_manyFilesAfterRestart_startsWithOldestUpToLimit() throws IOException {
+    long spooledAtMillis = System.currentTimeMillis() - 61_000;
+    for (int sequence = 0; sequence < 50; sequence++) {
+      new SpoolFile(directory, SHARD, sequence, spooledAtMillis + sequence, 0)
+          .appendPackets(createPackets(sequence, 1));
     }
-    List<CompletableFuture<List<byte[]>>> replays = new CopyOnWriteArrayList<>();
-
-    try (Spool spool = new Spool(directory, Long.MAX_VALUE, new SimpleMeterRegistry())) {
+    try (Spool spool = openSpool()) {
       spool.startReplay(
-          (partition, packets) -> {
-            CompletableFuture<List<byte[]>> replay = new CompletableFuture<>();
-            replays.add(replay);
-            return replay;
-          });
-      awaitStableSize(replays, 1);
+          partition -> true,
+          (partition, packets, receivedAtNanos) ->
+              createReplayer(number -> true)
+                  .replayPackets(partition, packets, receivedAtNanos)
+                  .newIncompleteFuture());
+      // The spool's thread runs the append after it has started the replays.
+      spool.appendPackets(SHARD, createPackets(99, 1), 0, Spool.Limit.CAPACITY).join();
 
-      replays.get(0).complete(List.of());
-      awaitStableSize(replays, 1 + PartitionReplay.MAX_ACTIVE_WINDOWS);
-
-      // After a failure, no window starts while another is unanswered.
-      replays.get(3).completeExceptionally(new IOException("the shard is down"));
-      awaitStableSize(replays, 1 + PartitionReplay.MAX_ACTIVE_WINDOWS);
+      assertThat(decidedNumbers)
+          .containsExactlyElementsOf(
+              IntStream.range(0, PartitionSpool.MAX_REPLAYING_FILES).boxed().toList());
+      assertThat(registry.get("offpay.gateway.spool.age").gauge().value()).isGreaterThan(60);
     }
-
-    assertThat(SpoolFile.recoverFiles(directory)).hasSize(windowCount - 1);
   }
 
-  private static void awaitStableSize(List<?> list, int expectedSize) {
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .during(Duration.ofMillis(300))
-        .until(() -> list.size() == expectedSize);
+  @Test
+  void replay_damagedFile_losesOnePacketAndCountsError() throws IOException {
+    SpoolFile file = new SpoolFile(directory, SHARD, 1, 1, 0);
+    file.appendPackets(createPackets(0, 1_500));
+    byte[] content = Files.readAllBytes(Path.of(file.toString()));
+    content[4] ^= 2;
+    Files.write(Path.of(file.toString()), content);
+
+    drainSpool();
+
+    assertThat(decidedNumbers)
+        .containsExactlyElementsOf(IntStream.range(1, 1_500).boxed().toList());
+    assertThat(registry.counter("offpay.gateway.spool.errors").count()).isEqualTo(1);
   }
 
   private Spool openSpool() throws IOException {
     registry = new SimpleMeterRegistry();
-    return new Spool(directory, 1 << 20, registry);
+    return Spool.open(directory, 1 << 20, registry);
   }
 
   private void drainSpool() throws IOException {
     try (Spool spool = openSpool()) {
-      spool.startReplay(createReplayer(number -> true));
+      spool.startReplay(partition -> true, createReplayer(number -> true));
       waitUntil(spool::isEmpty);
     }
   }
 
   private Replayer createReplayer(IntPredicate isDecided) {
-    return (partition, packets) ->
+    return (partition, packets, receivedAtNanos) ->
         CompletableFuture.completedFuture(
             packets.stream()
                 .filter(

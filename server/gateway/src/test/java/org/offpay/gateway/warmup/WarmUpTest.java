@@ -10,6 +10,7 @@ import org.offpay.cluster.tls.Identity;
 import org.offpay.cluster.tls.TlsCredentials;
 import org.offpay.gateway.http.Listeners;
 import org.offpay.gateway.packets.CryptoWorkers;
+import org.offpay.gateway.packets.PipelineFixture;
 import org.offpay.testsupport.TestAuthority;
 
 class WarmUpTest {
@@ -20,7 +21,13 @@ class WarmUpTest {
     try (CryptoWorkers workers = new CryptoWorkers(2);
         Listeners listeners = new Listeners(TlsCredentials.load(directory), 2)) {
       WarmUp warmUp =
-          new WarmUp(listeners, workers, directory, identity, directory.resolve("warm-up"));
+          new WarmUp(
+              listeners,
+              workers,
+              PipelineFixture.CRYPTO,
+              directory,
+              identity,
+              directory.resolve("warm-up"));
       assertThatNoException().isThrownBy(() -> warmUp.sendRequests(Duration.ofSeconds(1)));
     }
   }

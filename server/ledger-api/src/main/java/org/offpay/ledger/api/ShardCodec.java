@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.offpay.ledger.api.command.AcknowledgeTransfer;
 import org.offpay.ledger.api.command.AddDevice;
+import org.offpay.ledger.api.command.AdvanceExpiry;
 import org.offpay.ledger.api.command.ApplyTransfer;
 import org.offpay.ledger.api.command.Compensate;
 import org.offpay.ledger.api.command.CompensateClaim;
@@ -122,7 +123,9 @@ public final class ShardCodec {
           ListDeniedAllowances.class,
           FileRestoreClaim.class,
           PayRestoreClaim.class,
-          ListRestoreClaims.class);
+          ListRestoreClaims.class,
+          ReportBacklog.class,
+          AdvanceExpiry.class);
 
   private static final ClassValue<Class<?>> RESULT_TYPES =
       new ClassValue<>() {

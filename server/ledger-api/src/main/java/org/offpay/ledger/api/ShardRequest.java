@@ -1,7 +1,7 @@
 package org.offpay.ledger.api;
 
 /**
- * A request to one shard: a command, a query or {@link FlushOutbox}.
+ * A request to one shard: a command, a query, {@link FlushOutbox} or {@link ReportBacklog}.
  *
  * @param <R> the type of its result
  */

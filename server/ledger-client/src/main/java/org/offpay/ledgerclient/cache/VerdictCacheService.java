@@ -11,6 +11,7 @@ import org.offpay.cluster.tls.Identity;
 import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.Protocol;
 import org.offpay.protocol.Verdict;
+import org.offpay.transport.Scheduler;
 import org.offpay.transport.ServiceHandler;
 
 /** A node's share of the gateways' shared verdict cache. It is in memory and not replicated. */
@@ -27,15 +28,17 @@ public final class VerdictCacheService implements ServiceHandler {
   private static final long RECHECK_DELAY_MILLIS = 6;
 
   private final VerdictTable table;
+  private final Scheduler scheduler;
   private CompletableFuture<Void> nextRecheck = CompletableFuture.completedFuture(null);
 
-  public VerdictCacheService(int capacity) {
-    table = new VerdictTable(capacity);
+  public VerdictCacheService(int capacity, Scheduler scheduler) {
+    this.scheduler = scheduler;
+    table = new VerdictTable(capacity, scheduler::getNowMillis);
   }
 
   /** Returns an empty cache for a node, after running its code on a scratch instance. */
-  public static VerdictCacheService createWarmedUp() {
-    VerdictCacheService scratch = new VerdictCacheService(WARM_UP_REQUEST_COUNT);
+  public static VerdictCacheService createWarmedUp(Scheduler scheduler) {
+    VerdictCacheService scratch = new VerdictCacheService(WARM_UP_REQUEST_COUNT, scheduler);
     byte[] verdict = Arrays.copyOf(new byte[] {Protocol.VERSION}, Verdict.LENGTH);
     PacketDigest stored = PacketDigest.compute(verdict);
     for (int count = 0; count < WARM_UP_REQUEST_COUNT; count++) {
@@ -48,7 +51,7 @@ public final class VerdictCacheService implements ServiceHandler {
               .encode());
       stored = claimed;
     }
-    return new VerdictCacheService(NODE_CAPACITY);
+    return new VerdictCacheService(NODE_CAPACITY, scheduler);
   }
 
   @Override
@@ -77,9 +80,10 @@ public final class VerdictCacheService implements ServiceHandler {
 
   private synchronized CompletableFuture<Void> scheduleRecheck() {
     if (nextRecheck.isDone()) {
-      nextRecheck =
-          new CompletableFuture<Void>()
-              .completeOnTimeout(null, RECHECK_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+      CompletableFuture<Void> recheck = new CompletableFuture<>();
+      nextRecheck = recheck;
+      scheduler.scheduleTask(
+          () -> recheck.complete(null), TimeUnit.MILLISECONDS.toNanos(RECHECK_DELAY_MILLIS));
     }
     return nextRecheck;
   }

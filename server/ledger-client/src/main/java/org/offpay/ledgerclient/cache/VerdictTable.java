@@ -2,7 +2,6 @@ package org.offpay.ledgerclient.cache;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.PacketDigest;
@@ -35,11 +34,7 @@ public final class VerdictTable {
   private final int setCount;
   private final LongSupplier clockMillis;
 
-  public VerdictTable(int capacity) {
-    this(capacity, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
-  }
-
-  VerdictTable(int capacity, LongSupplier clockMillis) {
+  public VerdictTable(int capacity, LongSupplier clockMillis) {
     this.clockMillis = clockMillis;
     setCount = Math.max(1, capacity / stripes.length / WAY_COUNT);
     Arrays.setAll(stripes, index -> new Stripe());

@@ -6,17 +6,19 @@ import org.offpay.cluster.config.Topology;
 
 /** Chooses the node to which a shard's calls go. Confined to the client's event loop. */
 final class LeaderTracker {
-  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private List<Integer> replicas;
   private int targetId;
   private int nextReplicaIndex;
   private int failureCount;
+  private long backoffEndNanos;
 
   /** Incremented with each new target, so that many calls that fail together change it once. */
   private long generation;
 
-  LeaderTracker(Topology.Shard shard) {
+  LeaderTracker(Topology.Shard shard, long nowNanos) {
+    backoffEndNanos = nowNanos;
     replicas = shard.replicas();
     targetId = shard.preferredLeader();
   }
@@ -42,6 +44,15 @@ final class LeaderTracker {
    */
   long getRetryDelayNanos() {
     return failureCount < replicas.size() ? 0 : RETRY_DELAY_NANOS;
+  }
+
+  void startBackoff(long endNanos) {
+    backoffEndNanos = endNanos;
+  }
+
+  /** Returns how long calls still wait after a failure. */
+  long getBackoffNanos(long nowNanos) {
+    return Math.max(0, backoffEndNanos - nowNanos);
   }
 
   void recordSuccess() {

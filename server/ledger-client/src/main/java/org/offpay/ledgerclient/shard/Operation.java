@@ -2,29 +2,31 @@ package org.offpay.ledgerclient.shard;
 
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
- * One caller's request or payments, from submission until its answer or its deadline.
+ * One caller's request or payments, from submission until its answer or its timeout.
  *
+ * @param receivedAtNanos when this process received the work; the oldest is sent first
  * @param decoder consumes this operation's part of an answer
  */
 record Operation<R>(
-    byte[] body, long deadlineNanos, Function<ByteBuffer, R> decoder, CompletableFuture<R> result) {
+    byte[] body,
+    long receivedAtNanos,
+    long submittedAtNanos,
+    long timeoutNanos,
+    Function<ByteBuffer, R> decoder,
+    CompletableFuture<R> result) {
   /** Approximates the objects around the body, so that byte bounds also limit small operations. */
   private static final int OVERHEAD_BYTES = 256;
 
-  Operation(byte[] body, long timeoutMillis, Function<ByteBuffer, R> decoder) {
-    this(
-        body,
-        System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis),
-        decoder,
-        new CompletableFuture<>());
-  }
-
   int getChargedBytes() {
     return body.length + OVERHEAD_BYTES;
+  }
+
+  /** Returns the time since the submission or, if that is later, since {@code startNanos}. */
+  long getWaitNanos(long startNanos, long nowNanos) {
+    return Math.min(nowNanos - submittedAtNanos, nowNanos - startNanos);
   }
 
   void complete(ByteBuffer answer) {

@@ -2,9 +2,11 @@ package org.offpay.ledgerclient.shard;
 
 import java.util.Set;
 import org.offpay.cluster.config.Topology;
-import org.offpay.cluster.tls.Role;
+import org.offpay.cluster.tls.Identity;
+import org.offpay.ledger.api.ReportBacklog;
 import org.offpay.ledger.api.ShardRequest;
 import org.offpay.ledger.api.command.AcknowledgeTransfer;
+import org.offpay.ledger.api.command.AdvanceExpiry;
 import org.offpay.ledger.api.command.ApplyTransfer;
 import org.offpay.ledger.api.command.CutSnapshot;
 import org.offpay.ledger.api.command.PutDocument;
@@ -22,12 +24,18 @@ final class RequestPermissions {
 
   private RequestPermissions() {}
 
-  static boolean isAllowed(Role role, ShardRequest<?> request) {
+  static boolean isAllowed(Identity caller, ShardRequest<?> request) {
+    if (request instanceof ReportBacklog report) {
+      return caller.equals(Identity.ofGateway(report.gatewayId()));
+    }
+    if (request instanceof AdvanceExpiry) {
+      return false;
+    }
     boolean isTransferStep =
         request instanceof ApplyTransfer
             || request instanceof AcknowledgeTransfer
             || request instanceof SealOutbox;
-    return switch (role) {
+    return switch (caller.role()) {
       case NODE ->
           isTransferStep
               || request instanceof SetShardCount

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.Topology;
@@ -16,9 +17,11 @@ import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.ShardRequest;
 import org.offpay.protocol.PacketDigest;
+import org.offpay.transport.NodeCaller;
 import org.offpay.transport.NodeLinks;
 import org.offpay.transport.RpcException;
 import org.offpay.transport.RpcException.Reason;
+import org.offpay.transport.Scheduler;
 import org.offpay.transport.Service;
 import org.offpay.transport.Transport;
 
@@ -37,29 +40,55 @@ public final class ShardClient implements AutoCloseable {
   /** Covers several elections. */
   public static final long DEFAULT_TIMEOUT_MILLIS = 5_000;
 
-  /** A slow leader that has answered within this time is saturated. Any other may have failed. */
-  public static final long MAX_ANSWER_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(1_200);
-
   private static final long RECENT_PAYMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long STATUS_TIMEOUT_MILLIS = 2_000;
   private static final long STATUS_RETRY_DELAY_MILLIS = 100;
 
-  private final EventLoop eventLoop;
-  private final NodeLinks links;
+  private final Scheduler scheduler;
+  private final NodeCaller links;
   private final Map<Integer, ShardRoute> routes = new ConcurrentHashMap<>();
   private final Dispatcher dispatcher;
 
   private volatile Topology topology;
   private volatile boolean isClosed;
-  private volatile long lastPaymentNanos = System.nanoTime() - RECENT_PAYMENT_NANOS;
+  private volatile long lastPaymentNanos;
 
   /** {@code peerAddresses} overrides, by node id, the addresses in {@code topology}. */
   public ShardClient(Transport transport, Topology topology, Map<Integer, Address> peerAddresses) {
+    this(transport, topology, peerAddresses, transport.selectEventLoop());
+  }
+
+  private ShardClient(
+      Transport transport,
+      Topology topology,
+      Map<Integer, Address> peerAddresses,
+      EventLoop eventLoop) {
+    this(
+        new NodeLinks(transport, topology, peerAddresses, () -> eventLoop),
+        Scheduler.of(eventLoop),
+        topology);
+  }
+
+  /** The calls of {@code links} must complete on {@code scheduler}. */
+  public ShardClient(NodeCaller links, Scheduler scheduler, Topology topology) {
+    this.links = links;
+    this.scheduler = scheduler;
     this.topology = topology;
-    eventLoop = transport.selectEventLoop();
-    links = new NodeLinks(transport, topology, peerAddresses, () -> eventLoop);
-    dispatcher = new Dispatcher(eventLoop, routes.values(), this::requestStatus);
+    lastPaymentNanos = scheduler.getNowNanos() - RECENT_PAYMENT_NANOS;
+    dispatcher = new Dispatcher(scheduler, routes.values(), this::requestStatus);
     updateTopology(topology);
+  }
+
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  /**
+   * Returns the time until {@code leadNanos} before a dispatch, or 0 if this client is quiet and
+   * writes at once. Work that takes {@code leadNanos} can wait that long at no cost in latency.
+   */
+  public long getBatchingDelayNanos(long leadNanos) {
+    return dispatcher.getBatchingDelayNanos(leadNanos);
   }
 
   public Topology getTopology() {
@@ -71,36 +100,38 @@ public final class ShardClient implements AutoCloseable {
     int clientCount = Math.max(1, newTopology.gateways().size());
     for (Topology.Shard shard : newTopology.shards()) {
       ShardRoute route =
-          routes.computeIfAbsent(
-              shard.id(),
-              id -> new ShardRoute(shard, clientCount, links, dispatcher::requestDispatch));
-      eventLoop.execute(() -> route.getLeader().setReplicas(shard.replicas()));
+          routes.computeIfAbsent(shard.id(), id -> new ShardRoute(shard, links, dispatcher));
+      scheduler.execute(() -> route.updatePlacement(shard, clientCount));
     }
     topology = newTopology;
   }
 
   /**
    * Has {@code shard} decide payments, and returns one packed {@link Decision} for each, in order.
-   * The future fails with {@link ShardSaturatedException} if they were shed.
    *
    * @param payments 1 to {@link #MAX_BATCH_PAYMENTS} records of {@link Decision#PAYMENT_LENGTH}
    *     bytes. The array must not be modified unless the future has completed normally.
-   * @param spooled whether they are retried from a spool, which makes the leader defer expiry. Such
-   *     payments go before new ones, and do not time out while the leader answers others of them.
+   * @param receivedAtNanos when this process received the oldest of them; older payments go first
+   * @param timeoutMillis how long the leader may answer no payment. If it answers others, unsent
+   *     payments fail as overloaded after half of this time.
    */
   public CompletableFuture<long[]> submitPayments(
-      int shard, byte[] payments, boolean spooled, long timeoutMillis) {
-    lastPaymentNanos = System.nanoTime();
+      int shard, byte[] payments, long receivedAtNanos, long timeoutMillis) {
+    lastPaymentNanos = scheduler.getNowNanos();
     int paymentCount = ShardMessages.validatePayments(shard, ByteBuffer.wrap(payments));
     return submitOperation(
         shard,
-        spooled ? TrafficClass.SPOOLED_PAYMENTS : TrafficClass.PAYMENTS,
-        new Operation<>(payments, timeoutMillis, answer -> readDecisions(answer, paymentCount)));
+        TrafficClass.PAYMENTS,
+        createOperation(
+            payments,
+            receivedAtNanos,
+            timeoutMillis,
+            answer -> readDecisions(answer, paymentCount)));
   }
 
   /** Returns whether payments are being submitted, so that bulk work should yield to them. */
   public boolean hasRecentPayments() {
-    return System.nanoTime() - lastPaymentNanos < RECENT_PAYMENT_NANOS;
+    return scheduler.getNowNanos() - lastPaymentNanos < RECENT_PAYMENT_NANOS;
   }
 
   public <R> CompletableFuture<R> call(int shard, ShardRequest<R> request) {
@@ -111,8 +142,9 @@ public final class ShardClient implements AutoCloseable {
     return submitOperation(
         shard,
         TrafficClass.REQUESTS,
-        new Operation<>(
+        createOperation(
             ShardCodec.encodeRequest(request),
+            scheduler.getNowNanos(),
             timeoutMillis,
             answer -> ShardMessages.decodeReply(request, answer)));
   }
@@ -127,7 +159,7 @@ public final class ShardClient implements AutoCloseable {
         .call(
             nodeId,
             Service.SHARD,
-            ShardMessages.allocateRequest(shard, false, body.length).writeBytes(body),
+            ShardMessages.allocateRequest(shard, body.length).writeBytes(body),
             timeoutMillis)
         .thenApply(
             response -> ShardMessages.decodeReply(request, ShardMessages.readAnswer(response)));
@@ -145,16 +177,15 @@ public final class ShardClient implements AutoCloseable {
     }
     CompletableFuture<byte[]> dispatched = new CompletableFuture<>();
     CompletableFuture<byte[]> response =
-        dispatched.thenCompose(payload -> links.call(nodeId, service, payload, timeoutMillis));
+        dispatched.thenCompose(
+            payload -> links.call(nodeId, service, Unpooled.wrappedBuffer(payload), timeoutMillis));
     dispatcher.addNodeCall(
-        new Dispatcher.NodeCall(
-            nodeId,
-            () -> {
-              byte[] payload = request.get();
-              dispatched.complete(payload);
-              // Node calls are mostly cache lookups, of one digest each.
-              return payload.length / PacketDigest.LENGTH;
-            }));
+        () -> {
+          byte[] payload = request.get();
+          dispatched.complete(payload);
+          // Node calls are mostly cache lookups, of one digest each.
+          return payload.length / PacketDigest.LENGTH;
+        });
     return response;
   }
 
@@ -164,7 +195,7 @@ public final class ShardClient implements AutoCloseable {
    */
   public CompletableFuture<NodeStatus> getNodeStatus(int nodeId) {
     return getNodeStatus(
-        nodeId, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(STATUS_TIMEOUT_MILLIS));
+        nodeId, scheduler.getNowNanos() + TimeUnit.MILLISECONDS.toNanos(STATUS_TIMEOUT_MILLIS));
   }
 
   private CompletableFuture<NodeStatus> getNodeStatus(int nodeId, long deadlineNanos) {
@@ -172,8 +203,8 @@ public final class ShardClient implements AutoCloseable {
         .exceptionallyCompose(
             error -> {
               // A cold JVM's first TLS handshake can take long enough to count as silence.
-              if (RpcException.from(error).getReason() != Reason.SILENT
-                  || System.nanoTime() - deadlineNanos > 0) {
+              if (RpcException.from(error).getReason() != Reason.UNRESPONSIVE
+                  || scheduler.getNowNanos() - deadlineNanos > 0) {
                 return CompletableFuture.failedFuture(error);
               }
               Executor delayed =
@@ -188,6 +219,17 @@ public final class ShardClient implements AutoCloseable {
     return links
         .call(nodeId, Service.STATUS, Unpooled.EMPTY_BUFFER, STATUS_TIMEOUT_MILLIS)
         .thenApply(response -> Cbor.decode(response, NodeStatus.class));
+  }
+
+  private <R> Operation<R> createOperation(
+      byte[] body, long receivedAtNanos, long timeoutMillis, Function<ByteBuffer, R> decoder) {
+    return new Operation<>(
+        body,
+        receivedAtNanos,
+        scheduler.getNowNanos(),
+        TimeUnit.MILLISECONDS.toNanos(timeoutMillis),
+        decoder,
+        new CompletableFuture<>());
   }
 
   private <R> CompletableFuture<R> submitOperation(
@@ -225,17 +267,11 @@ public final class ShardClient implements AutoCloseable {
   @Override
   public synchronized void close() {
     isClosed = true;
-    if (!eventLoop.isShuttingDown()) {
-      eventLoop.execute(
-          () ->
-              routes
-                  .values()
-                  .forEach(
-                      route ->
-                          route
-                              .getQueues()
-                              .forEach(queue -> queue.failAllOperations(createClosedError()))));
-    }
+    scheduler.execute(
+        () ->
+            routes.values().stream()
+                .flatMap(route -> route.getQueues().stream())
+                .forEach(queue -> queue.failAllOperations(createClosedError())));
     links.close();
   }
 }

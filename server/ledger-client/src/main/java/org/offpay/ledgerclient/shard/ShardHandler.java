@@ -17,10 +17,9 @@ public interface ShardHandler {
    * @param payments from position to limit, 1 to {@link ShardClient#MAX_BATCH_PAYMENTS} records of
    *     {@code Decision.PAYMENT_LENGTH} bytes. It is a view of the network buffer, valid only until
    *     this method returns.
-   * @param spooled whether the gateway retries them from its spool
    * @return one packed decision for each payment, in order
    */
-  CompletableFuture<long[]> decidePayments(int shard, ByteBuffer payments, boolean spooled);
+  CompletableFuture<long[]> decidePayments(int shard, ByteBuffer payments);
 
   /**
    * Executes a validated request that the caller's role permits. A refusal may be returned as a

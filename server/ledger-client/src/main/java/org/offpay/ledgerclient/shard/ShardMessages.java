@@ -10,7 +10,7 @@ import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.WalletId;
 
 /**
- * The payloads of the shard and payment services. A request is {@code shard:u16 spooled:u8 body}. A
+ * The payloads of the shard and payment services. A request is {@code shard:u16 unused:u8 body}. A
  * response is {@code 0 body}, or {@code 1 leader_id:i32} from a node that does not lead the shard.
  */
 final class ShardMessages {
@@ -21,11 +21,11 @@ final class ShardMessages {
   private ShardMessages() {}
 
   /** Returns a request with its header written and capacity for {@code bodyBytes}. */
-  static ByteBuf allocateRequest(int shard, boolean spooled, int bodyBytes) {
+  static ByteBuf allocateRequest(int shard, int bodyBytes) {
     return ByteBufAllocator.DEFAULT
         .directBuffer(REQUEST_HEADER_BYTES + bodyBytes)
         .writeShort(shard)
-        .writeBoolean(spooled);
+        .writeByte(0);
   }
 
   /** Returns a response with its header written and capacity for exactly {@code bodyBytes}. */

@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.offpay.cluster.config.Topology;
-import org.offpay.transport.NodeLinks;
+import org.offpay.transport.NodeCaller;
 
 /** A client's queues for one shard, and its view of that shard's leader. */
 final class ShardRoute {
@@ -18,16 +18,21 @@ final class ShardRoute {
   private final int shard;
   private final LeaderTracker leader;
   private final Map<TrafficClass, ShardQueue> queues = new EnumMap<>(TrafficClass.class);
-  private long lastProbeNanos = System.nanoTime();
+  private long lastProbeNanos;
 
-  ShardRoute(Topology.Shard placement, int clientCount, NodeLinks links, Runnable dispatchRequest) {
+  ShardRoute(Topology.Shard placement, NodeCaller links, Dispatcher dispatcher) {
     shard = placement.id();
-    leader = new LeaderTracker(placement);
+    lastProbeNanos = dispatcher.getNowNanos();
+    leader = new LeaderTracker(placement, lastProbeNanos);
     for (TrafficClass trafficClass : TrafficClass.values()) {
-      queues.put(
-          trafficClass,
-          new ShardQueue(shard, trafficClass, clientCount, leader, links, dispatchRequest));
+      queues.put(trafficClass, new ShardQueue(shard, trafficClass, leader, links, dispatcher));
     }
+  }
+
+  /** {@code clientCount} clients like this one share the leader. */
+  void updatePlacement(Topology.Shard placement, int clientCount) {
+    leader.setReplicas(placement.replicas());
+    queues.values().forEach(queue -> queue.getCredit().setClientCount(clientCount));
   }
 
   LeaderTracker getLeader() {
@@ -47,7 +52,7 @@ final class ShardRoute {
     boolean hasStalled = false;
     for (ShardQueue queue : queues.values()) {
       queue.expireOperations(nowNanos);
-      hasStalled |= queue.retryStalledAttempts(nowNanos);
+      hasStalled |= queue.retryStalledCalls(nowNanos);
     }
     if (hasStalled && nowNanos - lastProbeNanos > PROBE_INTERVAL_NANOS) {
       lastProbeNanos = nowNanos;

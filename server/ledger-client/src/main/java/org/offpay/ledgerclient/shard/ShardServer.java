@@ -42,7 +42,7 @@ public final class ShardServer {
     byte[] encodedRequest =
         ByteBufUtil.getBytes(payload.skipBytes(ShardMessages.REQUEST_HEADER_BYTES));
     ShardRequest<?> request = ShardCodec.decodeRequest(encodedRequest);
-    if (!RequestPermissions.isAllowed(caller.role(), request)) {
+    if (!RequestPermissions.isAllowed(caller, request)) {
       throw new RpcException(
           Reason.FORBIDDEN, caller + " may not send " + request.getClass().getSimpleName());
     }
@@ -52,11 +52,10 @@ public final class ShardServer {
   }
 
   private CompletableFuture<byte[]> handlePayments(ByteBuf payload) {
-    int shard = payload.readUnsignedShort();
-    boolean spooled = payload.readBoolean();
-    ByteBuffer payments = payload.nioBuffer();
+    int shard = payload.getUnsignedShort(payload.readerIndex());
+    ByteBuffer payments = payload.skipBytes(ShardMessages.REQUEST_HEADER_BYTES).nioBuffer();
     ShardMessages.validatePayments(shard, payments);
-    return handler.decidePayments(shard, payments, spooled).thenApply(ShardServer::encodeDecisions);
+    return handler.decidePayments(shard, payments).thenApply(ShardServer::encodeDecisions);
   }
 
   private static ServiceHandler encodeLeaderHints(ServiceHandler service) {

@@ -21,7 +21,7 @@ public final class ShardUnavailableException extends RuntimeException {
     return shard;
   }
 
-  /** Returns whether the cause is a full queue, in this client or on the leader. */
+  /** Returns whether the cause is a lack of credit or a full queue, rather than a failure. */
   public boolean isOverloaded() {
     return overloaded;
   }

@@ -4,67 +4,39 @@ import java.util.concurrent.TimeUnit;
 import org.offpay.ledger.api.Decision;
 import org.offpay.transport.Service;
 
-/** The kinds of traffic to a shard. Each has its own queue, so that none can starve another. */
+/** The kinds of traffic to a shard. Each has its own queue and credit, so neither starves. */
 enum TrafficClass {
-  /** The target is far above a normal round trip, and below the shortest timeout of a gateway. */
-  PAYMENTS(16 << 10, 8 << 20, 600),
+  /** The base credit of 1,536 payments keeps group commit effective on a slow disk. */
+  PAYMENTS(
+      Service.PAYMENTS,
+      ShardClient.MAX_BATCH_PAYMENTS * Decision.PAYMENT_LENGTH,
+      1_536 * Decision.PAYMENT_LENGTH,
+      8 << 20,
+      200),
+  /** A request may wait for a scan or for another shard, so its target is its default timeout. */
+  REQUESTS(Service.SHARD, 0, 256 << 10, 2 << 20, ShardClient.DEFAULT_TIMEOUT_MILLIS);
 
-  /**
-   * A replay lengthens a saturated leader's queue beyond the target of new payments, so those yield
-   * to it on every gateway. See journal/overload.md.
-   */
-  SPOOLED_PAYMENTS(16 << 10, 4 << 20, 1_000),
+  final Service service;
 
-  /** A request may wait for a scan or for another shard, so its delay is no sign of overload. */
-  REQUESTS(64 << 10, 2 << 20, Long.MAX_VALUE);
+  /** The size up to which operations are concatenated into one call. */
+  final int maxBatchBytes;
 
-  private final int minWindowBytes;
-  private final int maxWindowBytes;
-  private final long targetRoundTripNanos;
+  /** The credit that all clients share, however slow the leader is. */
+  final int baseCreditBytes;
 
-  TrafficClass(int minWindowBytes, int maxWindowBytes, long targetRoundTripMillis) {
-    this.minWindowBytes = minWindowBytes;
-    this.maxWindowBytes = maxWindowBytes;
-    targetRoundTripNanos = TimeUnit.MILLISECONDS.toNanos(targetRoundTripMillis);
-  }
+  final int maxCreditBytes;
+  final long targetDelayNanos;
 
-  long getTargetRoundTripNanos() {
-    return targetRoundTripNanos;
-  }
-
-  /** A replay starts after a failure, on all gateways at once. */
-  int getInitialWindowBytes() {
-    return isSpooled() ? minWindowBytes : maxWindowBytes;
-  }
-
-  boolean isSpooled() {
-    return this == SPOOLED_PAYMENTS;
-  }
-
-  /** Returns whether an unsent operation is refused when the leader is saturated. */
-  boolean isSheddable() {
-    return this == PAYMENTS;
-  }
-
-  /** Returns the number of payments or requests in a call of {@code bodyBytes}. */
-  int countItems(int bodyBytes) {
-    return this == REQUESTS ? 1 : bodyBytes / Decision.PAYMENT_LENGTH;
-  }
-
-  int getMinWindowBytes() {
-    return minWindowBytes;
-  }
-
-  int getMaxWindowBytes() {
-    return maxWindowBytes;
-  }
-
-  /** Returns the size up to which operations are concatenated into one call. */
-  int getMaxBatchBytes() {
-    return this == REQUESTS ? 0 : ShardClient.MAX_BATCH_PAYMENTS * Decision.PAYMENT_LENGTH;
-  }
-
-  Service getService() {
-    return this == REQUESTS ? Service.SHARD : Service.PAYMENTS;
+  TrafficClass(
+      Service service,
+      int maxBatchBytes,
+      int baseCreditBytes,
+      int maxCreditBytes,
+      long targetDelayMillis) {
+    this.service = service;
+    this.maxBatchBytes = maxBatchBytes;
+    this.baseCreditBytes = baseCreditBytes;
+    this.maxCreditBytes = maxCreditBytes;
+    targetDelayNanos = TimeUnit.MILLISECONDS.toNanos(targetDelayMillis);
   }
 }

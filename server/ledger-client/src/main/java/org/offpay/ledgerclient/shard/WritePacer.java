@@ -41,7 +41,11 @@ final class WritePacer {
   /** The items of one dispatch, and the number of nodes that they went to. */
   record Dispatch(int nodeCount, int paymentCount, int requestCount, int lookupCount) {}
 
-  private long nextDispatchNanos;
+  private volatile long nextDispatchNanos;
+
+  /** 0 while dispatches are not aligned. */
+  private volatile long alignedPeriodNanos;
+
   private long nextLookupNanos;
   private long lastDispatchNanos;
   private double paymentsPerSecond;
@@ -66,6 +70,13 @@ final class WritePacer {
     return Math.max(0, nextLookupNanos - nowNanos);
   }
 
+  /** See {@link ShardClient#getBatchingDelayNanos}. Thread-safe. */
+  long getBatchingDelayNanos(long leadNanos, long nowNanos) {
+    long periodNanos = alignedPeriodNanos;
+    boolean isBusy = periodNanos > 0 && nowNanos - nextDispatchNanos < BURST_NANOS;
+    return isBusy ? Math.floorMod(nextDispatchNanos - leadNanos - nowNanos, periodNanos) : 0;
+  }
+
   /** Records a dispatch that held only lookups. */
   void recordLookups(int lookupCount) {
     lookupsPerSecond += lookupCount * 1e9 / LOAD_WINDOW_NANOS;
@@ -81,6 +92,7 @@ final class WritePacer {
       delayNanos = periodNanos - Math.floorMod(wallClockNanos, periodNanos);
     }
     nextDispatchNanos = nowNanos + delayNanos;
+    alignedPeriodNanos = isAligned ? periodNanos : 0;
     boolean isSharing = isAligned && 2 * lookupsPerSecond > paymentsPerSecond;
     nextLookupNanos = nextDispatchNanos - (isSharing ? periodNanos / 2 : 0);
   }

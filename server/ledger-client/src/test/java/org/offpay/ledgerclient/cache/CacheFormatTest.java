@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.offpay.io.CriticalThreads;
 import org.offpay.ledgerclient.cache.CacheAnswer.Hit;
 import org.offpay.ledgerclient.cache.CacheAnswer.Miss;
 import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.Verdict;
+import org.offpay.transport.Scheduler;
 
 /** Fixes the bytes that servers exchange during a rolling upgrade. */
 class CacheFormatTest {
@@ -37,7 +39,11 @@ class CacheFormatTest {
             .encode();
 
     assertThat(HEX.formatHex(request)).isEqualTo("02000700000001" + DIGEST_HEX);
-    assertThat(HEX.formatHex(new VerdictCacheService(1).answerRequest(request).join()))
+    assertThat(
+            HEX.formatHex(
+                new VerdictCacheService(1, Scheduler.of(CriticalThreads.createScheduler("cache")))
+                    .answerRequest(request)
+                    .join()))
         .isEqualTo("000103");
   }
 }

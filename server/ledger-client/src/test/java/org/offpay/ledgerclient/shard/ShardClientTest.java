@@ -64,19 +64,23 @@ class ShardClientTest {
   }
 
   @Test
-  void submitPayments_backlog_sharesBatchesExceptSpooled() {
+  void submitPayments_backlog_sharesBatchesAndSendsOldestFirst() {
+    long oldestNanos = System.nanoTime();
     CompletableFuture<Void> resume = network.pauseTransport(transport);
     List<CompletableFuture<long[]>> results =
         IntStream.range(0, 5_000).mapToObj(serial -> submit(0, serial)).toList();
-    CompletableFuture<long[]> spooled =
-        client.submitPayments(0, createPayments(0, 7, 8), true, TIMEOUT_MILLIS);
+    CompletableFuture<Boolean> wasOldestFirst =
+        client
+            .submitPayments(0, createPayments(0, 7, 8), oldestNanos, TIMEOUT_MILLIS)
+            .thenApply(decisions -> results.stream().noneMatch(CompletableFuture::isDone));
     resume.complete(null);
+
     for (int serial = 0; serial < results.size(); serial++) {
       assertThat(awaitResult(results.get(serial))).containsExactly(serial);
     }
-    assertThat(awaitResult(spooled)).containsExactly(7, 8);
-    assertThat(cluster.batches)
-        .startsWith(new Batch(0, 4096, false), new Batch(0, 904, false), new Batch(0, 2, true));
+    assertThat(awaitResult(wasOldestFirst)).isTrue();
+    // The base credit alone covers 728 operations of one payment.
+    assertThat(cluster.batches).hasSizeLessThan(20);
   }
 
   @Test
@@ -124,7 +128,7 @@ class ShardClientTest {
     cluster.leaders.set(1, -1);
     ShardUnavailableException error =
         awaitFailure(
-            client.submitPayments(1, createPayments(1, 1), false, 300),
+            client.submitPayments(1, createPayments(1, 1), System.nanoTime(), 300),
             ShardUnavailableException.class);
     assertThat(error).hasMessageContaining("shard 1 is unavailable");
     assertThat(error.isOverloaded()).isFalse();
@@ -135,7 +139,7 @@ class ShardClientTest {
     cluster.nodes.get(0).isStalled = true;
     CompletableFuture<Void> resume = network.pauseTransport(transport);
     CompletableFuture<long[]> shortTimeout =
-        client.submitPayments(0, createPayments(0, 1), false, 200);
+        client.submitPayments(0, createPayments(0, 1), System.nanoTime(), 200);
     CompletableFuture<long[]> longTimeout = submit(0, 2);
     resume.complete(null);
     awaitFailure(shortTimeout, ShardUnavailableException.class);
@@ -146,30 +150,29 @@ class ShardClientTest {
   @Test
   void submitPayments_slowLeaderAndFullWindow_shedsUnsentPayments() {
     cluster.nodes.get(0).decisionDelayMillis = 1_000;
-    byte[] payments = createPayments(0, new long[100]);
-    // Each submission fills the smallest window, to which this slow answer reduces the limit.
+    byte[] payments = createPayments(0, new long[1_536]);
+    // Each submission uses all of the credit that this slow leader leaves.
     assertAnswered(0);
-    IntStream.range(0, 50).forEach(index -> client.submitPayments(0, payments, false, 4_000));
+    IntStream.range(0, 50)
+        .forEach(index -> client.submitPayments(0, payments, System.nanoTime(), 4_000));
     CompletableFuture<long[]> last =
-        client.submitPayments(0, createPayments(0, 1, 2, 3), false, 4_000);
+        client.submitPayments(0, createPayments(0, 1, 2, 3), System.nanoTime(), 4_000);
 
-    awaitFailure(last, ShardSaturatedException.class);
-    assertThat(cluster.batches).doesNotContain(new Batch(0, 3, false));
+    assertThat(awaitFailure(last, ShardUnavailableException.class).isOverloaded()).isTrue();
+    assertThat(cluster.batches).doesNotContain(new Batch(0, 3));
   }
 
   @Test
-  void submitPayments_spooledBacklogOutlastsTimeout_decidesAllWhileLeaderAnswers() {
-    assertAnswered(0);
-    // At this round trip, the window stays at one submission.
-    cluster.nodes.get(0).decisionDelayMillis = 1_400;
-    byte[] payments = createPayments(0, new long[100]);
-
+  void submitPayments_sentLateInItsTimeout_waitsWhileLeaderAnswers() {
+    cluster.nodes.get(0).decisionDelayMillis = 2_000;
+    byte[] payments = createPayments(0, new long[ShardClient.MAX_BATCH_PAYMENTS]);
+    // The second is sent after 2 s and answered after 4 s.
     List<CompletableFuture<long[]>> results =
-        IntStream.range(0, 4)
-            .mapToObj(index -> client.submitPayments(0, payments, true, 2_500))
+        IntStream.range(0, 2)
+            .mapToObj(index -> client.submitPayments(0, payments, System.nanoTime(), 3_800))
             .toList();
 
-    assertThat(awaitResult(Futures.collectResults(results))).hasSize(4);
+    assertThat(awaitResult(Futures.collectResults(results))).hasSize(2);
   }
 
   @Test
@@ -194,7 +197,7 @@ class ShardClientTest {
     waitUntil(() -> cluster.batches.size() >= 2);
     assertThat(
             awaitFailure(
-                    client.submitPayments(0, createPayments(0, 1), false, 100),
+                    client.submitPayments(0, createPayments(0, 1), System.nanoTime(), 100),
                     ShardUnavailableException.class)
                 .isOverloaded())
         .isTrue();
@@ -211,9 +214,9 @@ class ShardClientTest {
 
   @Test
   void submitPayments_invalidBatch_isRefusedByClientAndServer() {
-    assertThatThrownBy(() -> client.submitPayments(0, new byte[5], false, 100))
+    assertThatThrownBy(() -> client.submitPayments(0, new byte[5], System.nanoTime(), 100))
         .hasMessageContaining("got 5 bytes");
-    assertThatThrownBy(() -> client.submitPayments(0, createPayments(1, 1), false, 100))
+    assertThatThrownBy(() -> client.submitPayments(0, createPayments(1, 1), System.nanoTime(), 100))
         .hasMessageContaining("belongs to shard 1");
     byte[] misrouted =
         ByteBufUtil.getBytes(
@@ -305,7 +308,8 @@ class ShardClientTest {
   }
 
   private CompletableFuture<long[]> submit(int shard, long... serials) {
-    return client.submitPayments(shard, createPayments(shard, serials), false, TIMEOUT_MILLIS);
+    return client.submitPayments(
+        shard, createPayments(shard, serials), System.nanoTime(), TIMEOUT_MILLIS);
   }
 
   private void assertAnswered(int shard) {

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.offpay.consensus.RaftGroup;
 import org.offpay.consensus.ReplicaUnavailableException;
 import org.offpay.io.CriticalThreads;
@@ -14,6 +15,7 @@ import org.offpay.ledger.LogEntryEncoder;
 import org.offpay.ledger.PaymentScreening;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.Reply;
+import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.EpochCommand;
 import org.offpay.ledger.api.command.SealOutbox;
@@ -28,7 +30,6 @@ public final class Proposer implements AutoCloseable {
 
   private final Executor readExecutor;
   private final SubmissionQueue queue = new SubmissionQueue();
-  private final ExpiryHold expiryHold = new ExpiryHold(System.nanoTime());
 
   /** The entries that may have been unapplied when a queued payment was found to be undecided. */
   private final List<ProposedEntry> recentEntries = new ArrayList<>();
@@ -40,10 +41,15 @@ public final class Proposer implements AutoCloseable {
 
   /**
    * Starts the thread that proposes to {@code group}, in the format that {@code formatVersion}
-   * gives.
+   * gives. Each entry ends with {@code trailingCommands}, whose replies nobody reads.
    */
-  public void start(String threadName, RaftGroup<ProposedEntry> group, IntSupplier formatVersion) {
-    CriticalThreads.startThread(threadName, () -> proposeUntilClosed(group, formatVersion));
+  public void start(
+      String threadName,
+      RaftGroup<ProposedEntry> group,
+      IntSupplier formatVersion,
+      Supplier<List<Command<?>>> trailingCommands) {
+    CriticalThreads.startThread(
+        threadName, () -> proposeUntilClosed(group, formatVersion, trailingCommands));
   }
 
   /** Submits {@code command}, of which {@code encoded} is the encoding. */
@@ -86,17 +92,15 @@ public final class Proposer implements AutoCloseable {
     queue.requestTick();
   }
 
-  /** Keeps the entries of the next five seconds from advancing the expiry time. */
-  public void holdExpiry() {
-    expiryHold.restartHold(System.nanoTime());
-  }
-
-  private void proposeUntilClosed(RaftGroup<ProposedEntry> group, IntSupplier formatVersion) {
+  private void proposeUntilClosed(
+      RaftGroup<ProposedEntry> group,
+      IntSupplier formatVersion,
+      Supplier<List<Command<?>>> trailingCommands) {
     try {
       for (SubmissionQueue.Batch batch = queue.takeBatch();
           batch != null;
           batch = queue.takeBatch()) {
-        proposeBatch(group, formatVersion.getAsInt(), batch);
+        proposeBatch(group, trailingCommands.get(), formatVersion.getAsInt(), batch);
       }
     } catch (InterruptedException e) {
       throw new IllegalStateException("the proposer was interrupted", e);
@@ -104,15 +108,21 @@ public final class Proposer implements AutoCloseable {
   }
 
   private void proposeBatch(
-      RaftGroup<ProposedEntry> group, int formatVersion, SubmissionQueue.Batch batch)
+      RaftGroup<ProposedEntry> group,
+      List<Command<?>> trailingCommands,
+      int formatVersion,
+      SubmissionQueue.Batch batch)
       throws InterruptedException {
     List<PendingCommand> commands = batch.commands();
     LogEntryEncoder encoder =
         new LogEntryEncoder(
             formatVersion,
             awaitMajorityTime(group),
-            expiryHold.recordEntry(System.nanoTime()),
-            commands.stream().map(PendingCommand::encoded).toList(),
+            /* holdsExpiry= */ true,
+            Stream.concat(
+                    commands.stream().map(PendingCommand::encoded),
+                    trailingCommands.stream().map(ShardCodec::encodeRequest))
+                .toList(),
             batch.paymentCount());
     ProposedEntry entry = new ProposedEntry(encoder, batch.paymentCount());
     recentEntries.removeIf(recent -> recent.getResult().isCompletedExceptionally());

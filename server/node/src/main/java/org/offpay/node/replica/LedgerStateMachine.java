@@ -141,7 +141,6 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
   public void onLeaderStart(long term) {
     isLeader = true;
     store.setArchiveCached(true);
-    proposer.holdExpiry();
     proposer.requestTick();
   }
 

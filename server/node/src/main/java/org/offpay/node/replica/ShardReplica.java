@@ -28,8 +28,10 @@ import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.FlushOutbox;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.Reply;
+import org.offpay.ledger.api.ReportBacklog;
 import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.ShardRequest;
+import org.offpay.ledger.api.command.AdvanceExpiry;
 import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.query.Query;
 import org.offpay.ledger.api.query.ScanQuery;
@@ -66,6 +68,7 @@ public final class ShardReplica implements AutoCloseable {
   private final AdmissionLimit commandLimit;
   private final AdmissionLimit queryLimit;
   private final AdmissionLimit scanLimit;
+  private final GatewayBacklogs backlogs = new GatewayBacklogs();
   private final Proposer proposer;
   private final LedgerStateMachine stateMachine;
   private final RaftGroup<ProposedEntry> group;
@@ -114,7 +117,7 @@ public final class ShardReplica implements AutoCloseable {
             stateMachine::getStore,
             stateMachine::getCurrentIndex,
             System::nanoTime);
-    proposer.start("proposer-" + shard, group, this::selectEntryFormat);
+    proposer.start("proposer-" + shard, group, this::selectEntryFormat, this::createExpiryCommands);
     scheduler = CriticalThreads.createScheduler("transfers-" + shard);
     transferSender =
         new TransferSender(shard, stateMachine::getLedger, this::executeTransferStep, scheduler);
@@ -123,11 +126,7 @@ public final class ShardReplica implements AutoCloseable {
   }
 
   /** See {@link ShardHandler#decidePayments}. Copies of recorded payments do not reach the log. */
-  public CompletableFuture<long[]> decidePayments(ByteBuffer payments, boolean spooled) {
-    if (spooled) {
-      // Also if they are refused below: the gateway will send them again.
-      proposer.holdExpiry();
-    }
+  public CompletableFuture<long[]> decidePayments(ByteBuffer payments) {
     return serveCall(
         paymentLimit,
         payments.remaining(),
@@ -144,6 +143,9 @@ public final class ShardReplica implements AutoCloseable {
   public CompletableFuture<Reply> executeRequest(ShardRequest<?> request, byte[] encoded) {
     if (request instanceof Command<?> command) {
       return serveCall(commandLimit, encoded.length, () -> submitCommand(command, encoded));
+    }
+    if (request instanceof ReportBacklog report) {
+      return serveCall(queryLimit, encoded.length, () -> recordBacklog(report));
     }
     if (request instanceof SnapshotQuery<?> query) {
       return serveCall(scanLimit, encoded.length, () -> queryCut(query, MAX_CUT_POLLS));
@@ -255,6 +257,21 @@ public final class ShardReplica implements AutoCloseable {
     requireLeader();
     requireEntryFormat(command);
     return proposer.submitCommand(command, encoded);
+  }
+
+  private CompletableFuture<Reply> recordBacklog(ReportBacklog report) {
+    requireLeader();
+    backlogs.recordReport(report);
+    return CompletableFuture.completedFuture(
+        new Reply.Success(new ReportBacklog.Result(group.getMajorityTimeMillis())));
+  }
+
+  /** Until every replica can apply the command, nothing expires. */
+  private List<Command<?>> createExpiryCommands() {
+    AdvanceExpiry command = backlogs.createCommand(shardClient.getTopology());
+    return stateMachine.getLedger().getAppliedFormatVersion() < command.getRequiredFormat()
+        ? List.of()
+        : List.of(command);
   }
 
   private CompletableFuture<Reply> flushOutbox(FlushOutbox request) {

@@ -150,7 +150,8 @@ class ProposerTest {
                       case "proposeEntry" -> proposed.add((ProposedEntry) arguments[1]);
                       default -> throw new UnsupportedOperationException(method.getName());
                     }),
-        () -> LogEntryEncoder.LATEST_FORMAT);
+        () -> LogEntryEncoder.LATEST_FORMAT,
+        List::of);
   }
 
   private CompletableFuture<long[]> submitPayments(long payee, long... serials) {

@@ -53,7 +53,7 @@ final class BatchSubmitter {
     statistics.countUploads(sendMicros, paymentCount);
     long timeoutMillis = SETTLEMENT_TIMEOUT_MICROS / HistoryClock.MICROS_PER_MILLI;
     client
-        .submitPayments(shard, payments, false, timeoutMillis)
+        .submitPayments(shard, payments, System.nanoTime(), timeoutMillis)
         .thenAccept(decisions -> checkDecisions(decisions, firstDecisions))
         .whenComplete(
             (unused, error) -> {

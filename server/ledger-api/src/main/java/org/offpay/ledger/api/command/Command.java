@@ -23,6 +23,7 @@ public sealed interface Command<R> extends ShardRequest<R>
         SetWalletStatus,
         PutDocument,
         SetShardCount,
+        AdvanceExpiry,
         SetFeedCursor,
         RemoveFeedConsumer,
         SealOutbox,

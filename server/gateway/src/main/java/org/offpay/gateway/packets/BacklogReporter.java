@@ -1,0 +1,91 @@
+package org.offpay.gateway.packets;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+import org.offpay.ledger.api.ReportBacklog;
+import org.offpay.ledgerclient.shard.ShardClient;
+import org.offpay.ledgerclient.shard.ShardUnavailableException;
+import org.offpay.transport.Scheduler;
+
+/**
+ * Tells each shard, once a second, when this gateway received its oldest undecided packet that may
+ * be for that shard. The time is the shard's, derived from its last response, so neither this
+ * gateway's wall clock nor a delayed report can make it too late. Runs on the client's scheduler.
+ */
+final class BacklogReporter {
+  private static final long INTERVAL_MILLIS = 1_000;
+  private static final long TIMEOUT_MILLIS = 3_000;
+
+  private final int gatewayId;
+  private final ShardClient client;
+  private final Scheduler scheduler;
+  private final ShardCircuitBreaker breaker;
+  private final IntToLongFunction oldestReceivedAtNanos;
+  private final Set<Integer> reportingShards = new HashSet<>();
+
+  /** By shard, a lower bound of its time minus the monotonic time. */
+  private final Map<Integer, Long> clockOffsetsMillis = new HashMap<>();
+
+  private volatile boolean isStopped;
+
+  BacklogReporter(
+      int gatewayId,
+      ShardClient client,
+      ShardCircuitBreaker breaker,
+      IntToLongFunction oldestReceivedAtNanos) {
+    this.gatewayId = gatewayId;
+    this.client = client;
+    this.breaker = breaker;
+    this.oldestReceivedAtNanos = oldestReceivedAtNanos;
+    scheduler = client.getScheduler();
+    scheduler.execute(this::sendReports);
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+
+  private void sendReports() {
+    if (isStopped) {
+      return;
+    }
+    IntStream.range(0, client.getTopology().shards().size())
+        .filter(reportingShards::add)
+        .forEach(this::sendReport);
+    // On the wall clock's second, so that the reports of all gateways share a node's wake-up.
+    long delayMillis =
+        INTERVAL_MILLIS
+            - Math.floorMod(scheduler.getWallClockTime().toEpochMilli(), INTERVAL_MILLIS);
+    scheduler.scheduleTask(this::sendReports, TimeUnit.MILLISECONDS.toNanos(delayMillis));
+  }
+
+  private void sendReport(int shard) {
+    Long offsetMillis = clockOffsetsMillis.get(shard);
+    long oldestMillis =
+        offsetMillis == null
+            ? 0
+            : offsetMillis
+                + TimeUnit.NANOSECONDS.toMillis(oldestReceivedAtNanos.applyAsLong(shard));
+    client
+        .call(shard, new ReportBacklog(gatewayId, oldestMillis), TIMEOUT_MILLIS)
+        .whenComplete(
+            (result, error) -> {
+              if (error instanceof ShardUnavailableException failure && !failure.isOverloaded()) {
+                breaker.recordFailure(shard, error);
+                sendReport(shard);
+                return;
+              }
+              reportingShards.remove(shard);
+              // Any other error is a response too: a leader of release 0.4.0 knows no reports.
+              breaker.recordResponse(shard);
+              if (error == null) {
+                clockOffsetsMillis.put(shard, result.timeMillis() - scheduler.getNowMillis());
+              }
+            });
+  }
+}

@@ -1,0 +1,37 @@
+package org.offpay.ledger;
+
+import java.util.Objects;
+import org.offpay.ledger.api.Cbor;
+import org.offpay.ledger.api.Done;
+import org.offpay.ledger.api.command.AdvanceExpiry;
+import org.offpay.ledger.store.RowStore;
+
+/**
+ * Keeps the expiry time behind the packets that gateways have not yet had decided, up to a cap. The
+ * cap counts only time with a leader, so no outage of the shard uses it up.
+ */
+record ExpiryHold(RowStore rows, ShardClock clock) {
+  /** A leader advances expiry every second, so most of a longer gap was an outage. */
+  private static final long MAX_COUNTED_GAP_MILLIS = 2_000;
+
+  /** {@code heldMillis} is at least the time with a leader since the expiry time. */
+  record State(long updatedAtMillis, long heldMillis) {}
+
+  Done advanceExpiry(AdvanceExpiry command) {
+    long nowMillis = clock.getTimeMillis();
+    byte[] key = Table.EXPIRY_HOLD.createKey();
+    State state =
+        Objects.requireNonNullElse(Rows.read(rows, key, State.class), new State(nowMillis, 0));
+    // A new shard has nothing that could expire, and its lag must not count from 1970.
+    clock.advanceExpiryTo(clock.getExpiryTimeMillis() == 0 ? nowMillis : command.limitMillis());
+    long heldMillis =
+        Math.min(
+            state.heldMillis()
+                + Math.min(MAX_COUNTED_GAP_MILLIS, nowMillis - state.updatedAtMillis()),
+            nowMillis - clock.getExpiryTimeMillis());
+    long excessMillis = Math.max(0, heldMillis - command.maxHoldMillis());
+    clock.advanceExpiryTo(clock.getExpiryTimeMillis() + excessMillis);
+    rows.put(key, Cbor.encode(new State(nowMillis, heldMillis - excessMillis)));
+    return new Done();
+  }
+}

@@ -1,0 +1,72 @@
+package org.offpay.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.offpay.ledger.TestShard.START_MILLIS;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.offpay.ledger.api.EntryFormat;
+import org.offpay.ledger.api.ShardCodec;
+import org.offpay.ledger.api.command.AdvanceExpiry;
+
+class ExpiryHoldTest {
+  private static final long MAX_HOLD_MILLIS = 60_000;
+  private static final long OUTAGE_MILLIS = 86_400_000;
+
+  private final TestShard shard = new TestShard(0, 1);
+
+  @BeforeEach
+  void startShard() {
+    advanceExpiry(0);
+  }
+
+  @Test
+  void advanceExpiry_anyLimit_neverDecreasesOrPassesLimitOrTime() {
+    assertThat(runTicks(10, START_MILLIS + 4_000)).isEqualTo(START_MILLIS + 4_000);
+    assertThat(runTicks(1, 0)).isEqualTo(START_MILLIS + 4_000);
+    assertThat(runTicks(1, Long.MAX_VALUE)).isEqualTo(shard.timeMillis);
+  }
+
+  @Test
+  void advanceExpiry_limitStuckAcrossRestarts_lagsByCapOnly() {
+    for (int restart = 0; restart < 6; restart++) {
+      assertThat(runTicks(10, 0)).isEqualTo(START_MILLIS);
+      shard.restart();
+    }
+
+    assertThat(runTicks(100, 0)).isEqualTo(shard.timeMillis - MAX_HOLD_MILLIS);
+  }
+
+  @Test
+  void advanceExpiry_outagesLongerThanCap_doNotCount() {
+    for (int outage = 0; outage < 3; outage++) {
+      shard.timeMillis += OUTAGE_MILLIS;
+      assertThat(runTicks(10, 0)).isEqualTo(START_MILLIS);
+    }
+  }
+
+  @Test
+  void advanceExpiry_outageAfterCapIsUsedUp_staysBeforeOutage() {
+    runTicks(100, 0);
+    long outageStartMillis = shard.timeMillis;
+    shard.timeMillis += OUTAGE_MILLIS;
+
+    assertThat(runTicks(50, 0)).isLessThan(outageStartMillis);
+  }
+
+  private long runTicks(int count, long limitMillis) {
+    for (int tick = 0; tick < count; tick++) {
+      shard.timeMillis += 1_000;
+      advanceExpiry(limitMillis);
+    }
+    return shard.ledger.getState().expiryTimeMillis();
+  }
+
+  private void advanceExpiry(long limitMillis) {
+    byte[] command = ShardCodec.encodeRequest(new AdvanceExpiry(limitMillis, MAX_HOLD_MILLIS));
+    shard.ledger.apply(
+        new LogEntryEncoder(EntryFormat.V3, shard.timeMillis, true, List.of(command), 0)
+            .finishEntry());
+  }
+}
