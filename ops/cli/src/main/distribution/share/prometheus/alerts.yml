@@ -51,6 +51,20 @@ groups:
         annotations:
           summary: "The p99 latency of uploads is {{ $value | humanizeDuration }}."
 
+      - alert: OffpayConnectionLimitReached
+        expr: rate(offpay_gateway_connections_dropped_total{reason!="idle_timeout"}[2m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} closes {{ $value | humanize }} {{ $labels.listener }} connections a second at its {{ $labels.reason }}."
+
+      - alert: OffpayHandshakesSaturated
+        expr: rate(offpay_gateway_accept_pauses_total[2m]) > 10
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "New {{ $labels.listener }} connections wait for the CPU of {{ $labels.instance }}."
+
       - alert: OffpayDiskSpaceLow
         expr: offpay_disk_free_bytes / offpay_disk_capacity_bytes < 0.25
         for: 5m
