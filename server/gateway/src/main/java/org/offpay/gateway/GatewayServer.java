@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.offpay.cluster.config.DocumentType;
 import org.offpay.cluster.config.GatewayConfig;
 import org.offpay.cluster.monitoring.CertificateMetrics;
@@ -23,6 +24,7 @@ import org.offpay.crypto.keyring.KeyRingDocument;
 import org.offpay.crypto.keyring.KeyRingOpener;
 import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.gateway.banking.TicketSupport;
+import org.offpay.gateway.http.HttpListener;
 import org.offpay.gateway.http.Listeners;
 import org.offpay.gateway.http.Route;
 import org.offpay.gateway.http.UploadHandler;
@@ -34,6 +36,7 @@ import org.offpay.gateway.packets.PacketCrypto;
 import org.offpay.gateway.packets.PacketPipeline;
 import org.offpay.gateway.routes.JsonApi;
 import org.offpay.gateway.spool.Spool;
+import org.offpay.gateway.warmup.BackgroundWarmUp;
 import org.offpay.gateway.warmup.WarmUp;
 import org.offpay.gateway.web.WebWalletRoutes;
 import org.offpay.ledgerclient.LedgerClient;
@@ -62,7 +65,7 @@ public final class GatewayServer implements AutoCloseable {
       Duration.ofSeconds(Long.getLong("offpay.warmUp.maxSeconds", 0));
 
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
-  private volatile Optional<String> readinessProblem = Optional.of("starting");
+  private volatile Supplier<Optional<String>> readinessProblem = () -> Optional.of("starting");
 
   private GatewayServer() {}
 
@@ -88,7 +91,7 @@ public final class GatewayServer implements AutoCloseable {
     PrometheusMeterRegistry registry = MonitoringServer.createRegistry();
     addResource(
         MonitoringServer.start(
-            config.monitoringAddress(), directory, registry, () -> readinessProblem));
+            config.monitoringAddress(), directory, registry, () -> readinessProblem.get()));
     TlsCredentials credentials = TlsCredentials.load(directory);
     Transport transport = addResource(new Transport(credentials, 1));
     LedgerClient ledger =
@@ -121,22 +124,28 @@ public final class GatewayServer implements AutoCloseable {
     DiskMetrics.registerGauges(registry, dataDirectory);
     Listeners listeners = addResource(new Listeners(credentials, EVENT_LOOP_COUNT));
 
-    runWarmUp(
-        new WarmUp(
-            listeners,
-            workers,
-            crypto,
-            directory,
-            Identity.ofGateway(config.gatewayId()),
-            dataDirectory.resolve("warm-up")));
     // Opens the links to the nodes that are up, so that no upload waits for a handshake.
     ledger.getTopology().nodes().forEach(node -> ledger.getShardClient().getNodeStatus(node.id()));
     List<Route> publicRoutes = new ArrayList<>(api.listPublicRoutes());
     publicRoutes.add(UploadHandler.createRoute(pipeline, registry));
     publicRoutes.addAll(WebWalletRoutes.createRoutes());
     listeners.startBankListener(config.bankListenAddress(), api.listBankRoutes(), registry);
-    listeners.startPublicListener(config.publicListenAddress(), publicRoutes, registry);
-    readinessProblem = Optional.empty();
+    HttpListener publicListener =
+        listeners.startPublicListener(config.publicListenAddress(), publicRoutes, registry);
+    BackgroundWarmUp warmUp =
+        addResource(
+            new BackgroundWarmUp(
+                new WarmUp(
+                    listeners,
+                    workers,
+                    crypto,
+                    directory,
+                    Identity.ofGateway(config.gatewayId()),
+                    dataDirectory.resolve("warm-up")),
+                batchVerifier,
+                MAX_WARM_UP_DURATION,
+                publicListener::getRequestCount));
+    readinessProblem = () -> warmUp.isRunning() ? Optional.of("warming up") : Optional.empty();
     logger.info(
         "Gateway {} listens on {} (public) and {} (bank)",
         config.gatewayId(),
@@ -151,19 +160,6 @@ public final class GatewayServer implements AutoCloseable {
     return ledger.getDocuments().watchDocument(type, type.readInitialValue(directory));
   }
 
-  /** A failure only costs speed, so it is logged. */
-  private void runWarmUp(WarmUp warmUp) {
-    if (MAX_WARM_UP_DURATION.isZero()) {
-      return;
-    }
-    readinessProblem = Optional.of("warming up");
-    try {
-      logger.info("Completed {}% of the warm-up", warmUp.sendRequests(MAX_WARM_UP_DURATION));
-    } catch (IOException | RuntimeException e) {
-      logger.warn("Warm-up failed, so the first requests will be slow", e);
-    }
-  }
-
   private <T extends AutoCloseable> T addResource(T resource) {
     resources.push(resource);
     return resource;
@@ -172,7 +168,7 @@ public final class GatewayServer implements AutoCloseable {
   /** Stops listening, lets each delivered packet be decided or spooled, and releases everything. */
   @Override
   public synchronized void close() {
-    readinessProblem = Optional.of("stopping");
+    readinessProblem = () -> Optional.of("stopping");
     while (!resources.isEmpty()) {
       try {
         resources.pop().close();

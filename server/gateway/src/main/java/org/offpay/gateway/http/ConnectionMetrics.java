@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.Tags;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
 /** The meters of one listener's connections. */
@@ -27,6 +28,7 @@ final class ConnectionMetrics {
   private final Counter completedHandshakes;
   private final Counter failedHandshakes;
   private final Counter acceptPauses;
+  private final LongAdder requestCount = new LongAdder();
   private final Map<DropReason, Counter> dropsByReason = new EnumMap<>(DropReason.class);
 
   ConnectionMetrics(MeterRegistry registry, String listenerName) {
@@ -35,6 +37,7 @@ final class ConnectionMetrics {
     completedHandshakes = registry.counter(PREFIX + "handshakes", tags.and("result", "completed"));
     failedHandshakes = registry.counter(PREFIX + "handshakes", tags.and("result", "failed"));
     acceptPauses = registry.counter(PREFIX + "accept.pauses", tags);
+    registry.more().counter(PREFIX + "requests", tags, requestCount);
     for (DropReason reason : DropReason.values()) {
       Tags reasonTags = tags.and("reason", reason.name().toLowerCase(Locale.ROOT));
       dropsByReason.put(reason, registry.counter(PREFIX + "connections.dropped", reasonTags));
@@ -50,6 +53,14 @@ final class ConnectionMetrics {
 
   void countHandshake(boolean isCompleted) {
     (isCompleted ? completedHandshakes : failedHandshakes).increment();
+  }
+
+  void countRequest() {
+    requestCount.increment();
+  }
+
+  long getRequestCount() {
+    return requestCount.sum();
   }
 
   void countAcceptPause() {

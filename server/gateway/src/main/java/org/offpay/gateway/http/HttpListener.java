@@ -21,7 +21,7 @@ import org.offpay.cluster.config.Address;
 /** An HTTP/1.1 server on one address. */
 public final class HttpListener implements AutoCloseable {
   /** Under a second of handshakes, so that a client has not given up when its turn comes. */
-  private static final int ACCEPT_BACKLOG = 4096;
+  private static final int BACKLOG_PER_LOOP = 1024;
 
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(3);
   private static final int MAX_PLAIN_CONNECTION_COUNT = 256;
@@ -29,12 +29,13 @@ public final class HttpListener implements AutoCloseable {
   private final Channel serverChannel =
       Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
   private final List<ConnectionWorker> workers;
+  private final ConnectionMetrics metrics;
 
   HttpListener(
       ListenerOptions options, List<Route> routes, EventLoops eventLoops, MeterRegistry registry)
       throws IOException {
     Router router = new Router(routes);
-    ConnectionMetrics metrics = new ConnectionMetrics(registry, options.name());
+    metrics = new ConnectionMetrics(registry, options.name());
     List<EventLoop> loops = eventLoops.listLoops();
     int maxCountPerLoop = options.maxConnectionCount() / loops.size();
     workers =
@@ -45,7 +46,7 @@ public final class HttpListener implements AutoCloseable {
     metrics.registerGauges(this::getConnectionCount, options.maxConnectionCount());
 
     serverChannel.config().setOption(ChannelOption.SO_REUSEADDR, true);
-    serverChannel.config().setOption(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG);
+    serverChannel.config().setOption(ChannelOption.SO_BACKLOG, loops.size() * BACKLOG_PER_LOOP);
     serverChannel
         .config()
         .setRecvByteBufAllocator(
@@ -68,6 +69,11 @@ public final class HttpListener implements AutoCloseable {
 
   public int getPort() {
     return ((InetSocketAddress) serverChannel.localAddress()).getPort();
+  }
+
+  /** Returns the number of requests since the start. */
+  public long getRequestCount() {
+    return metrics.getRequestCount();
   }
 
   int getConnectionCount() {

@@ -171,6 +171,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void readHead(HttpRequest head) {
+    table.getMetrics().countRequest();
     isReading = true;
     isResponding = true;
     isHeadRequest = head.method().equals(HttpMethod.HEAD);

@@ -8,15 +8,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.Topology;
+import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.Document;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.ShardRequest;
 import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.WalletStatus;
+import org.offpay.ledger.api.command.IssueAllowance;
+import org.offpay.ledger.api.feed.FeedPage;
 import org.offpay.ledger.api.query.PendingCredits;
 import org.offpay.ledger.api.query.ReadPendingCredits;
+import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ReadWallet;
+import org.offpay.ledger.api.query.ScanStatement;
+import org.offpay.ledger.api.query.ShardState;
 import org.offpay.ledger.api.query.WalletState;
 import org.offpay.ledgerclient.shard.NodeStatus;
 import org.offpay.ledgerclient.shard.ShardHandler;
@@ -73,6 +79,28 @@ record LoopbackNode(WalletKey walletKey) implements ShardHandler {
           new long[SHARD_COUNT],
           0);
     }
-    return new Document(0, null);
+    if (request instanceof ReadShard) {
+      return new ShardState(shard, SHARD_COUNT, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    }
+    if (request instanceof ScanStatement) {
+      return new ScanStatement.Result(new FeedPage(List.of(), 0, 0, 0), 0, 0);
+    }
+    return request instanceof IssueAllowance issue ? createTerms(issue) : new Document(0, null);
+  }
+
+  private static AllowanceTerms createTerms(IssueAllowance issue) {
+    IssueAllowance.Parameters terms = issue.parameters();
+    return new AllowanceTerms(
+        issue.wallet(),
+        terms.allowanceId(),
+        terms.payerKey(),
+        terms.ceiling(),
+        terms.maxPaymentAmount(),
+        /* firstSerial= */ 0,
+        terms.serialCount(),
+        /* expiresAtMillis= */ 1,
+        /* uploadDeadlineMillis= */ 1,
+        /* retireAtMillis= */ 1,
+        terms.signingKeyId());
   }
 }

@@ -5,10 +5,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.offpay.cluster.config.Address;
 import org.offpay.cluster.monitoring.MonitoringServer;
 import org.offpay.cluster.tls.Identity;
@@ -55,13 +55,13 @@ public record WarmUp(
   private static final Address FREE_PORT =
       new Address(InetAddress.getLoopbackAddress().getHostAddress(), 0);
   private static final CryptoProvider CRYPTO = NativeCryptoProvider.INSTANCE;
-  private static final int CACHE_CAPACITY = WarmUpClient.PACKET_COUNT / 4;
+  private static final int CACHE_CAPACITY = SyntheticRequests.PACKET_COUNT / 4;
 
-  /** Takes each request's methods past the optimizing compiler's threshold of 5,000 calls. */
-  private static final int ROUND_COUNT = 200;
+  /** Takes each connection's methods past the optimizing compiler's threshold of 5,000 calls. */
+  private static final int CONNECTION_COUNT = 8_000;
 
-  /** Stops early after {@code maxDuration}, and returns the percentage that was completed. */
-  public int sendRequests(Duration maxDuration) throws IOException {
+  /** Stops early once {@code isCancelled}, and returns the percentage that was completed. */
+  int sendRequests(BooleanSupplier isCancelled) throws IOException {
     OnlineKeys keys = OnlineKeys.generateThrowaway(CRYPTO);
     SigningKey walletKey = CRYPTO.importP256Key(SecretBytes.generate(new SecureRandom()));
     MeterRegistry registry = MonitoringServer.createRegistry();
@@ -85,14 +85,12 @@ public record WarmUp(
                 registry);
         HttpListener listener = startListener(pipeline, api, registry);
         WarmUpClient client =
-            new WarmUpClient(new Address(FREE_PORT.host(), listener.getPort()), keys, walletKey)) {
-      long startNanos = System.nanoTime();
-      int roundCount = 0;
-      do {
-        client.sendRound();
-      } while (++roundCount < ROUND_COUNT
-          && System.nanoTime() - startNanos < maxDuration.toNanos());
-      return 100 * roundCount / ROUND_COUNT;
+            new WarmUpClient(
+                new Address(FREE_PORT.host(), listener.getPort()),
+                new SyntheticRequests(keys, walletKey))) {
+      int connectionCount =
+          client.sendRequests(count -> count < CONNECTION_COUNT && !isCancelled.getAsBoolean());
+      return 100 * connectionCount / CONNECTION_COUNT;
     }
   }
 

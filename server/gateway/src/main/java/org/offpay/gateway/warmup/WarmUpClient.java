@@ -1,12 +1,6 @@
 package org.offpay.gateway.warmup;
 
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
+import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
@@ -14,73 +8,44 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.netty.util.ReferenceCountUtil;
-import java.util.List;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
 import javax.net.ssl.SSLException;
-import org.offpay.api.PublicEndpoints;
 import org.offpay.cluster.config.Address;
-import org.offpay.crypto.SyntheticPayer;
-import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.gateway.http.EventLoops;
-import org.offpay.protocol.PacketHeader;
-import org.offpay.protocol.WalletId;
-import org.offpay.protocol.crypto.SigningKey;
-import org.offpay.protocol.request.HttpCall;
-import org.offpay.protocol.request.WalletAuthorization;
-import org.offpay.protocol.upload.UploadCodec;
 
-/**
- * Sends a mix like a storm's: new packets, copies, damaged packets, handshakes and balance reads.
- */
+/** Sends {@link SyntheticRequests} in a closed loop, each few on a new connection. */
 final class WarmUpClient implements AutoCloseable {
-  /** Packets are sent again after they have left the caches, which must be smaller than this. */
-  static final int PACKET_COUNT = 1024;
+  /** Many, because each mostly waits for the shard client's paced dispatches. */
+  private static final int CONCURRENT_SYNCHRONIZATIONS = 128;
 
-  private static final long ROUND_TIMEOUT_SECONDS = 30;
-
-  // A round waits about 20 ms for paced writes and polls, so small rounds leave the compiler idle.
-  private static final int CONNECTIONS_PER_ROUND = 32;
-  private static final int MAX_PACKETS_PER_UPLOAD = 8;
-  private static final int DAMAGED_PACKET_INTERVAL = 40;
-
-  private final Random random = new Random();
   private final EventLoops eventLoops = new EventLoops("warm-up", 1);
+  private final EventLoop eventLoop = eventLoops.listLoops().get(0);
   private final Address address;
+  private final SyntheticRequests requests;
   private final SslContext tls;
-  private final List<byte[]> packets;
-  private final String balancePath;
-  private final String authorization;
-  private int nextPacketIndex;
+  private final AtomicInteger connectionCount = new AtomicInteger();
 
-  WarmUpClient(Address address, OnlineKeys keys, SigningKey walletKey) throws SSLException {
+  WarmUpClient(Address address, SyntheticRequests requests) throws SSLException {
     this.address = address;
+    this.requests = requests;
     tls = createTlsContext();
-    packets = createPackets(keys);
-    WalletId wallet = WalletId.of(0, 1);
-    balancePath = PublicEndpoints.GET_BALANCE.path().replace("{wallet}", wallet.toString());
-    authorization =
-        WalletAuthorization.sign(
-                keys.getBankId(),
-                wallet,
-                walletKey,
-                new HttpCall("GET", balancePath, new byte[0]),
-                0,
-                0)
-            .formatHeader();
   }
 
-  /** Sends one round of concurrent requests, and throws unless all succeed. */
-  void sendRound() {
-    CompletableFuture<?>[] sessions = new CompletableFuture<?>[CONNECTIONS_PER_ROUND];
-    for (int index = 0; index < sessions.length; index++) {
-      List<FullHttpRequest> requests = List.of(createUpload(), createUpload(), createBalanceRead());
-      sessions[index] =
-          ScriptedConnection.sendRequests(eventLoops.listLoops().get(0), address, tls, requests);
+  /**
+   * Opens connections while {@code continueCondition} accepts their count, and returns that count.
+   * Throws unless every request succeeds.
+   */
+  int sendRequests(IntPredicate continueCondition) {
+    CompletableFuture<?>[] loops = new CompletableFuture<?>[CONCURRENT_SYNCHRONIZATIONS];
+    for (int index = 0; index < loops.length; index++) {
+      CompletableFuture<Void> completion = new CompletableFuture<>();
+      eventLoop.execute(() -> repeatSynchronization(continueCondition, completion));
+      loops[index] = completion;
     }
-    CompletableFuture.allOf(sessions).orTimeout(ROUND_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+    CompletableFuture.allOf(loops).join();
+    return connectionCount.get();
   }
 
   @Override
@@ -89,46 +54,20 @@ final class WarmUpClient implements AutoCloseable {
     ReferenceCountUtil.release(tls);
   }
 
-  private FullHttpRequest createUpload() {
-    return createRequest(
-        HttpMethod.POST, PublicEndpoints.PACKETS_PATH, UploadCodec.encodeRequest(takePackets()));
-  }
-
-  private FullHttpRequest createBalanceRead() {
-    FullHttpRequest request = createRequest(HttpMethod.GET, balancePath, new byte[0]);
-    request.headers().set(HttpHeaderNames.AUTHORIZATION, authorization);
-    return request;
-  }
-
-  /** Consecutive uploads overlap, which makes copies. */
-  private List<byte[]> takePackets() {
-    int count = 1 + random.nextInt(MAX_PACKETS_PER_UPLOAD);
-    List<byte[]> taken = packets.subList(nextPacketIndex, nextPacketIndex + count);
-    nextPacketIndex = (nextPacketIndex + count / 2) % (PACKET_COUNT - MAX_PACKETS_PER_UPLOAD);
-    return taken;
-  }
-
-  private FullHttpRequest createRequest(HttpMethod method, String target, byte[] body) {
-    FullHttpRequest request =
-        new DefaultFullHttpRequest(
-            HttpVersion.HTTP_1_1, method, target, Unpooled.wrappedBuffer(body));
-    request.headers().set(HttpHeaderNames.HOST, address.host());
-    HttpUtil.setContentLength(request, body.length);
-    return request;
-  }
-
-  private static List<byte[]> createPackets(OnlineKeys keys) {
-    SyntheticPayer payer = new SyntheticPayer(keys);
-    List<byte[]> packets =
-        IntStream.range(0, PACKET_COUNT)
-            .mapToObj(index -> payer.createPacket(index % LoopbackNode.SHARD_COUNT))
-            .toList();
-    // A branch that was never taken is compiled as a trap, which the first damaged packet would
-    // hit.
-    for (int index = 0; index < PacketHeader.PACKET_LENGTH; index += DAMAGED_PACKET_INTERVAL) {
-      packets.get(index)[index] ^= 2;
+  private void repeatSynchronization(
+      IntPredicate continueCondition, CompletableFuture<Void> completion) {
+    if (!continueCondition.test(connectionCount.get())) {
+      completion.complete(null);
+      return;
     }
-    return packets;
+    connectionCount.incrementAndGet();
+    ScriptedConnection.sendRequests(eventLoop, address, tls, requests.createSynchronization())
+        .thenRun(() -> repeatSynchronization(continueCondition, completion))
+        .exceptionally(
+            error -> {
+              completion.completeExceptionally(error);
+              return null;
+            });
   }
 
   /** The peer is this process and the packets are worthless, so its certificate is not checked. */
@@ -136,6 +75,7 @@ final class WarmUpClient implements AutoCloseable {
     return SslContextBuilder.forClient()
         .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK)
         .option(OpenSslContextOption.GROUPS, new String[] {"x25519"})
+        .option(OpenSslContextOption.USE_TASKS, false)
         .trustManager(InsecureTrustManagerFactory.INSTANCE)
         .endpointIdentificationAlgorithm(null)
         .build();

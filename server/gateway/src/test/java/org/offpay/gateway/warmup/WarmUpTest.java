@@ -1,9 +1,10 @@
 package org.offpay.gateway.warmup;
 
-import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.cluster.tls.Identity;
@@ -15,7 +16,8 @@ import org.offpay.testsupport.TestAuthority;
 
 class WarmUpTest {
   @Test
-  void sendRequests_withoutAnyNode_getsOnlySuccessfulResponses(@TempDir Path directory) {
+  void sendRequests_withoutAnyNode_getsOnlySuccessfulResponses(@TempDir Path directory)
+      throws IOException {
     Identity identity = Identity.ofGateway(0);
     new TestAuthority().writeCredentials(directory, identity.toSubject());
     try (CryptoWorkers workers = new CryptoWorkers(2);
@@ -28,7 +30,9 @@ class WarmUpTest {
               directory,
               identity,
               directory.resolve("warm-up"));
-      assertThatNoException().isThrownBy(() -> warmUp.sendRequests(Duration.ofSeconds(1)));
+      AtomicInteger connectionCount = new AtomicInteger();
+
+      assertThat(warmUp.sendRequests(() -> connectionCount.incrementAndGet() > 400)).isPositive();
     }
   }
 }
