@@ -28,9 +28,7 @@ public record BankInfo(
     this(bankId, keySet, currency, allowanceLimits, null, null);
   }
 
-  public BankInfo withSealingTickets(@Nullable Boolean isEnabled) {
-    return new BankInfo(bankId, keySet, currency, allowanceLimits, refundIds, isEnabled);
-  }
+  
 
   /** Decodes the key set and verifies that it belongs to the bank that the caller has pinned. */
   public BankKeys verifyKeys(CryptoProvider crypto, BankId pinnedBankId) {
