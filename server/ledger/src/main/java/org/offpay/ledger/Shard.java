@@ -76,6 +76,7 @@ final class Shard {
   private final RowStore rows;
   private final ShardClock clock;
   private final WalletRequests requests;
+  private final WalletKeys keys;
   private final LiveAllowances live;
   private final FraudEvidence evidence;
   private final ExternalTransactions transactions;
@@ -94,6 +95,7 @@ final class Shard {
     clock.holdExpiryUntil(restore.getPoint().graceEndMillis());
     requests = new WalletRequests(rows, clock, wallets);
     registrations = new Registrations(number, rows, wallets, restore, stored.walletCount());
+    keys = new WalletKeys(rows, format, clock, wallets, requests, devices);
     feed = new Feed(rows, archive, stored.feed());
     transfers = new Transfers(number, format, clock, wallets, stored.transfers());
     live = LiveAllowances.load(rows);
@@ -232,7 +234,6 @@ final class Shard {
   }
 
   private void addKeyHandlers() {
-    WalletKeys keys = new WalletKeys(rows, format, clock, wallets, requests, devices);
     handlers.add(ReplaceKey.class, keys::replaceKey);
     handlers.add(ReadFormerKey.class, keys::readFormerKey);
     handlers.add(EnrolKey.class, keys::enrolKey);
@@ -245,10 +246,17 @@ final class Shard {
   private void addReimbursementHandlers() {
     RefundAnswers refunds = new RefundAnswers(rows, clock, devices, reimbursements);
     handlers.add(
-        Refund.class, command -> requests.applyOnce(command, () -> reimbursements.refund(command)));
+        Refund.class,
+        command -> {
+          keys.adoptRepeatedRefund(command.wallet(), command.authorization());
+          return requests.applyOnce(command, () -> reimbursements.refund(command));
+        });
     handlers.add(
         RecordRefusal.OfRefund.class,
-        command -> requests.refuse(command, command.wallet(), command.authorization()));
+        command -> {
+          keys.adoptRepeatedRefund(command.wallet(), command.authorization());
+          return requests.refuse(command, command.wallet(), command.authorization());
+        });
     handlers.add(RefundById.class, refunds::refund);
     handlers.add(RecordRefusal.OfRefundById.class, refunds::refuse);
     handlers.add(

@@ -2,6 +2,7 @@ package org.offpay.ledger;
 
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.DeviceRecord;
@@ -12,6 +13,7 @@ import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.command.AddDevice;
 import org.offpay.ledger.api.command.EnrolKey;
 import org.offpay.ledger.api.command.ReplaceKey;
+import org.offpay.ledger.api.command.WalletAuthorization;
 import org.offpay.ledger.api.query.ReadFormerKey;
 import org.offpay.ledger.store.RowStore;
 import org.offpay.protocol.WalletId;
@@ -74,6 +76,21 @@ final class WalletKeys {
             old.status());
     wallets.putProfile(wallet, replaced);
     return replaced;
+  }
+
+  /**
+   * Treats a key's first write as a retry if it has the sequence and digest of a former key's last.
+   * A phone that sends refunds without ids repeats an unanswered one after it enrols again.
+   */
+  void adoptRepeatedRefund(WalletId wallet, WalletAuthorization authorization) {
+    if (requests.getLatest(wallet).sequence() == 0
+        && wallets.getProfile(wallet).keyVersion() == authorization.keyVersion()) {
+      listFormerKeys(wallet)
+          .map(FormerKey::latestRequest)
+          .filter(former -> former.matches(authorization))
+          .reduce((earlier, later) -> later)
+          .ifPresent(former -> requests.resetLatest(wallet, former));
+    }
   }
 
   ReadFormerKey.Result readFormerKey(ReadFormerKey query) {
@@ -151,15 +168,19 @@ final class WalletKeys {
     if (publicKey == null) {
       return null;
     }
-    return Rows.list(
-            rows,
-            Table.FORMER_KEY.createKey(wallet.value(), 0),
-            Table.FORMER_KEY.createKey(wallet.value(), Long.MAX_VALUE),
-            Integer.MAX_VALUE,
-            (key, value) -> Cbor.decode(value, FormerKey.class))
-        .stream()
+    return listFormerKeys(wallet)
         .filter(former -> Arrays.equals(former.publicKey(), publicKey))
         .reduce((earlier, later) -> later)
         .orElse(null);
+  }
+
+  private Stream<FormerKey> listFormerKeys(WalletId wallet) {
+    return Rows.list(
+        rows,
+        Table.FORMER_KEY.createKey(wallet.value(), 0),
+        Table.FORMER_KEY.createKey(wallet.value(), Long.MAX_VALUE),
+        Integer.MAX_VALUE,
+        (key, value) -> Cbor.decode(value, FormerKey.class))
+        .stream();
   }
 }

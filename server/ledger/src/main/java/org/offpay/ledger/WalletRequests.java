@@ -28,7 +28,12 @@ final class WalletRequests {
     this.wallets = wallets;
   }
 
-  record LatestRequest(long sequence, byte[] digest, byte[] reply) {}
+  record LatestRequest(long sequence, byte[] digest, byte[] reply) {
+    boolean matches(WalletAuthorization authorization) {
+      return sequence == authorization.requestSequence()
+          && Arrays.equals(digest, authorization.requestDigest());
+    }
+  }
 
   /** Runs {@code operation} unless the command is a retry, which gets the stored reply. */
   <R> R applyOnce(WalletDebit<R> command, Supplier<R> operation) {
@@ -55,8 +60,7 @@ final class WalletRequests {
     requireKeyVersion(wallets.getProfile(wallet), authorization.keyVersion());
     LatestRequest latest = getLatest(wallet);
     long sequence = authorization.requestSequence();
-    if (sequence == latest.sequence()
-        && Arrays.equals(authorization.requestDigest(), latest.digest())) {
+    if (latest.matches(authorization)) {
       return ShardCodec.decodeReply(command, latest.reply());
     }
     if (sequence <= latest.sequence()) {

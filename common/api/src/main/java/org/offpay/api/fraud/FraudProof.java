@@ -69,7 +69,8 @@ public record FraudProof(
     for (SignedPayment other : otherPayments) {
       remaining = Math.max(0, remaining - other.payment().amount());
     }
-    return rejectedPayment.payment().amount()
-        > Math.min(remaining, allowance.allowance().maxPaymentAmount());
+    Payment rejected = rejectedPayment.payment();
+    return rejected.amount() > remaining
+        || (rejected.amount() > allowance.allowance().maxPaymentAmount() && !rejected.isUnload());
   }
 }

@@ -28,8 +28,6 @@ public record BankInfo(
     this(bankId, keySet, currency, allowanceLimits, null, null);
   }
 
-  
-
   /** Decodes the key set and verifies that it belongs to the bank that the caller has pinned. */
   public BankKeys verifyKeys(CryptoProvider crypto, BankId pinnedBankId) {
     BankKeys keys = BankKeys.decode(crypto, keySet);

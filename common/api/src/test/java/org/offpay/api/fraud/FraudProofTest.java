@@ -90,6 +90,13 @@ class FraudProofTest {
         .contains("not signed by the bank");
   }
 
+  @Test
+  void findDefect_unload_provesFraudOnlyAboveTheCeiling() {
+    assertThat(findDefect(Outcome.OVERSPEND, signPayment(0, 100, terms.wallet())))
+        .contains("within the allowance");
+    assertThat(findDefect(Outcome.OVERSPEND, signPayment(0, 101, terms.wallet()))).isEmpty();
+  }
+
   private String findDefect(Outcome outcome, SignedPayment rejected, SignedPayment... others) {
     return new FraudProof(outcome, 0, allowance, rejected, List.of(others))
         .findDefect(CRYPTO, keys)
@@ -97,12 +104,16 @@ class FraudProofTest {
   }
 
   private SignedPayment signPayment(long serial, long amount) {
+    return signPayment(serial, amount, WalletId.of(0, 2));
+  }
+
+  private SignedPayment signPayment(long serial, long amount, WalletId payee) {
     return new Payment(
             terms.wallet(),
             terms.id(),
             serial,
             terms.payerKey(),
-            new PayeeAddress(WalletId.of(0, 2), 1, 0, 0),
+            new PayeeAddress(payee, 1, 0, 0),
             amount,
             1,
             RequestId.generate(random),

@@ -147,7 +147,9 @@ class FinalAnswersTest {
         () ->
             cluster.refundPayment(
                 newPhone, RefundRequest.of(payment, 21).withId(withId.refundId())));
+    assertThat(cluster.callWallet(newPhone, sequenced)).isEqualTo(second);
     replaceKey(oldPhone, 1);
+    assertThat(cluster.test.getBank().readBalance(oldPhone).requestSequence()).isOne();
     assertThat(cluster.callWallet(oldPhone, sequenced)).isEqualTo(second);
     assertThat(cluster.readBalance(oldPhone)).isEqualTo(75);
   }
