@@ -12,6 +12,7 @@ tests:
       - { series: 'offpay_shard_outbox_age_seconds{shard="2"}', values: 1+0x10 }
       - { series: 'offpay_shard_caught_up{shard="2"}', values: 1+0x10 }
       - { series: 'offpay_gateway_spool_age_seconds', values: 5+0x10 }
+      - { series: 'offpay_shard_expiry_hold_seconds{shard="2"}', values: 1+0x10 }
       - { series: 'offpay_gateway_spool_errors_total', values: 3+0x10 }
       - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="0.25"}', values: 0+100x10 }
       - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="0.5"}', values: 0+100x10 }
@@ -39,6 +40,7 @@ tests:
       - { series: 'offpay_shard_caught_up{shard="2"}', values: 0+0x10 }
       - { series: 'offpay_gateway_spool_age_seconds', values: 0+60x10 }
       - { series: 'offpay_gateway_spool_errors_total', values: 3+1x10 }
+      - { series: 'offpay_shard_expiry_hold_seconds{shard="2"}', values: 0+60x10 }
       - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="0.25"}', values: 0+90x10 }
       - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="0.5"}', values: 0+100x10 }
       - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="+Inf"}', values: 0+100x10 }
@@ -58,6 +60,7 @@ tests:
           - { labels: '{alertname="OffpayReplicaNotCurrent"}', value: 1 }
           - { labels: '{alertname="OffpaySpoolAgeHigh"}', value: 1 }
           - { labels: '{alertname="OffpaySpoolErrors"}', value: 1 }
+          - { labels: '{alertname="OffpayExpiryHeld"}', value: 1 }
           - { labels: '{alertname="OffpayOutboxAgeHigh"}', value: 1 }
           - { labels: '{alertname="OffpayUploadLatencyHigh"}', value: 1 }
           - { labels: '{alertname="OffpayDiskSpaceLow"}', value: 1 }

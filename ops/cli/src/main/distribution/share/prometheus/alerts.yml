@@ -37,6 +37,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write or read its spool."
 
+      - alert: OffpayExpiryHeld
+        expr: offpay_shard_expiry_hold_seconds > 300
+        labels: { severity: warning }
+        annotations:
+          summary: "A gateway has kept shard {{ $labels.shard }} from releasing escrow for {{ $value | humanizeDuration }}."
+
       - alert: OffpayOutboxAgeHigh
         expr: offpay_shard_outbox_age_seconds > 30 and offpay_shard_leader == 1
         for: 30s

@@ -87,6 +87,11 @@ final class NodeMetrics {
             replica -> getExpiryLagSeconds(replica.getState())),
         addGauge(
             shard,
+            "expiry.hold.seconds",
+            "The part of a leader's expiry lag that gateways cause",
+            replica -> replica.getExpiryHoldMillis() / MILLIS_PER_SECOND),
+        addGauge(
+            shard,
             "live.allowances",
             "Allowances that hold escrow",
             replica -> replica.getState().liveAllowanceCount()),

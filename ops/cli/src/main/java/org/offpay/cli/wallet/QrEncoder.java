@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 
 /**
  * Encodes QR codes that ZXing can scan. Its detector fails on about 5% of noise-free dense codes,
- * and another mask pattern avoids that (journal/web-wallet.md).
+ * and another mask pattern avoids that.
  */
 final class QrEncoder {
   /** The detector samples pixel rows, so its result depends on the image's scale. */

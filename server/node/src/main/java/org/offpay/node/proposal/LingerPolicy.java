@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Decides how long a partial log entry collects work. An entry costs far more CPU than an item in
- * it, but a lone payment or request never waits. Not thread-safe. See journal/aligned-dispatch.md.
+ * it, but a lone payment or request never waits. Not thread-safe.
  */
 final class LingerPolicy {
   private static final long MAX_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(25);

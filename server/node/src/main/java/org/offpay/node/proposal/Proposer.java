@@ -47,7 +47,7 @@ public final class Proposer implements AutoCloseable {
       String threadName,
       RaftGroup<ProposedEntry> group,
       IntSupplier formatVersion,
-      Supplier<List<Command<?>>> trailingCommands) {
+      Supplier<List<? extends Command<?>>> trailingCommands) {
     CriticalThreads.startThread(
         threadName, () -> proposeUntilClosed(group, formatVersion, trailingCommands));
   }
@@ -95,7 +95,7 @@ public final class Proposer implements AutoCloseable {
   private void proposeUntilClosed(
       RaftGroup<ProposedEntry> group,
       IntSupplier formatVersion,
-      Supplier<List<Command<?>>> trailingCommands) {
+      Supplier<List<? extends Command<?>>> trailingCommands) {
     try {
       for (SubmissionQueue.Batch batch = queue.takeBatch();
           batch != null;
@@ -109,7 +109,7 @@ public final class Proposer implements AutoCloseable {
 
   private void proposeBatch(
       RaftGroup<ProposedEntry> group,
-      List<Command<?>> trailingCommands,
+      List<? extends Command<?>> trailingCommands,
       int formatVersion,
       SubmissionQueue.Batch batch)
       throws InterruptedException {

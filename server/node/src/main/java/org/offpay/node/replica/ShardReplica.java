@@ -179,6 +179,16 @@ public final class ShardReplica implements AutoCloseable {
     return stateMachine.getState();
   }
 
+  /** Returns how far the gateways' reports, or an unfinished upgrade, hold expiry back. */
+  public long getExpiryHoldMillis() {
+    ShardState state = getState();
+    long limitMillis =
+        createExpiryCommands().stream().mapToLong(AdvanceExpiry::limitMillis).findAny().orElse(0);
+    return group.isLeader()
+        ? Math.max(0, state.timeMillis() - Math.max(limitMillis, state.expiryTimeMillis()))
+        : 0;
+  }
+
   public List<AdmissionLimit> getAdmissionLimits() {
     return List.of(paymentLimit, commandLimit, queryLimit, scanLimit);
   }
@@ -267,7 +277,7 @@ public final class ShardReplica implements AutoCloseable {
   }
 
   /** Until every replica can apply the command, nothing expires. */
-  private List<Command<?>> createExpiryCommands() {
+  private List<AdvanceExpiry> createExpiryCommands() {
     AdvanceExpiry command = backlogs.createCommand(shardClient.getTopology());
     return stateMachine.getLedger().getAppliedFormatVersion() < command.getRequiredFormat()
         ? List.of()
