@@ -8,8 +8,8 @@ import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.Verdict;
 
 /**
- * A fixed-size, set-associative cache of encoded verdicts. Entries are kept outside the heap, so
- * the garbage collector never copies them. A full set drops its oldest entry. Thread-safe.
+ * A fixed-size cache of encoded verdicts. Entries are appended to rings outside the heap, so a
+ * store writes sequentially and the garbage collector never copies them. Thread-safe.
  *
  * <p>An entry is found only under the {@code generation} that stored it, which callers advance when
  * a key is revoked.
@@ -21,22 +21,26 @@ public final class VerdictTable {
   /** A claimant that takes longer has probably failed, and the next caller takes over. */
   static final int CLAIM_LIFETIME_MILLIS = 500;
 
-  private static final int STRIPE_BITS = 5;
+  private static final int STRIPE_BITS = 3;
   private static final int WAY_COUNT = 8;
 
-  // An entry is its digest, its generation and its verdict, whose first byte is 0 in a claim.
+  // An entry is its digest, generation, store time and verdict, whose first byte is 0 in a claim.
   private static final int GENERATION_OFFSET = PacketDigest.LENGTH;
-  private static final int VERDICT_OFFSET = GENERATION_OFFSET + Short.BYTES;
+  private static final int TIME_OFFSET = GENERATION_OFFSET + Short.BYTES;
+  private static final int VERDICT_OFFSET = TIME_OFFSET + Long.BYTES;
   private static final int ENTRY_BYTES = VERDICT_OFFSET + Verdict.LENGTH;
   private static final int ABSENT = -1;
 
   private final Stripe[] stripes = new Stripe[1 << STRIPE_BITS];
+  private final int ringSize;
   private final int setCount;
   private final LongSupplier clockMillis;
 
   public VerdictTable(int capacity, LongSupplier clockMillis) {
     this.clockMillis = clockMillis;
-    setCount = Math.max(1, capacity / stripes.length / WAY_COUNT);
+    ringSize = Math.max(WAY_COUNT, capacity / stripes.length);
+    // Half full, so that a set rarely overflows.
+    setCount = 2 * ringSize / WAY_COUNT;
     Arrays.setAll(stripes, index -> new Stripe());
   }
 
@@ -61,26 +65,27 @@ public final class VerdictTable {
   }
 
   private final class Stripe {
-    /**
-     * 32 bits of digest and 32 of store time for each entry, so that a miss reads one cache line.
-     */
-    private final long[] tags = new long[setCount * WAY_COUNT];
+    /** A set-associative index. A slot is 32 bits of digest and the number of its entry. */
+    private final long[] slots = new long[setCount * WAY_COUNT];
 
     /** Allocated at once, because its page faults would stall an I/O thread under load. */
-    private final ByteBuffer entries = ByteBuffer.allocateDirect(tags.length * ENTRY_BYTES);
+    private final ByteBuffer entries = ByteBuffer.allocateDirect(ringSize * ENTRY_BYTES);
+
+    private final int[] slotsByEntry = new int[ringSize];
+    private int nextEntry;
 
     synchronized byte @Nullable [] findVerdict(ByteBuffer key, int generation) {
-      int slot = findLiveSlot(key, generation);
-      if (slot == ABSENT || isClaim(slot)) {
+      int offset = findEntry(key);
+      if (!isLive(offset, generation) || isClaim(offset)) {
         return null;
       }
       byte[] verdict = new byte[Verdict.LENGTH];
-      entries.get(slot * ENTRY_BYTES + VERDICT_OFFSET, verdict);
+      entries.get(offset + VERDICT_OFFSET, verdict);
       return verdict;
     }
 
     synchronized boolean claimDigest(ByteBuffer key, int generation) {
-      if (findLiveSlot(key, generation) != ABSENT) {
+      if (isLive(findEntry(key), generation)) {
         return false;
       }
       storeEntry(key, generation, new byte[1]);
@@ -88,59 +93,55 @@ public final class VerdictTable {
     }
 
     synchronized void storeEntry(ByteBuffer key, int generation, byte[] verdict) {
-
-      int nowMillis = (int) clockMillis.getAsLong();
-      int existingSlot = findSlot(key);
-      int slot = existingSlot == ABSENT ? findOldestSlot(key, nowMillis) : existingSlot;
-      tags[slot] = ((long) getTag(key) << Integer.SIZE) | Integer.toUnsignedLong(nowMillis);
-      int offset = slot * ENTRY_BYTES;
+      int existingOffset = findEntry(key);
+      int offset = existingOffset == ABSENT ? allocateEntry(key) : existingOffset;
       entries
           .put(offset, key, 0, PacketDigest.LENGTH)
           .putShort(offset + GENERATION_OFFSET, (short) generation)
+          .putLong(offset + TIME_OFFSET, clockMillis.getAsLong())
           .put(offset + VERDICT_OFFSET, verdict);
     }
 
-    private int findLiveSlot(ByteBuffer key, int generation) {
-      int slot = findSlot(key);
-      boolean isLive =
-          slot != ABSENT
-              && entries.getShort(slot * ENTRY_BYTES + GENERATION_OFFSET) == (short) generation
-              && getAgeMillis(slot, (int) clockMillis.getAsLong())
-                  < (isClaim(slot) ? CLAIM_LIFETIME_MILLIS : VERDICT_LIFETIME_MILLIS);
-      return isLive ? slot : ABSENT;
-    }
-
-    private int findSlot(ByteBuffer key) {
+    /** Compares the whole digest, because a slot may refer to an entry that has been reused. */
+    private int findEntry(ByteBuffer key) {
       int firstSlot = getFirstSlot(key);
-      int tag = getTag(key);
       for (int slot = firstSlot; slot < firstSlot + WAY_COUNT; slot++) {
-        if ((int) (tags[slot] >>> Integer.SIZE) == tag
-            && entries.slice(slot * ENTRY_BYTES, PacketDigest.LENGTH).equals(key)) {
-          return slot;
+        int offset = (int) slots[slot] * ENTRY_BYTES;
+        if ((int) (slots[slot] >>> Integer.SIZE) == getTag(key)
+            && entries.slice(offset, PacketDigest.LENGTH).equals(key)) {
+          return offset;
         }
       }
       return ABSENT;
     }
 
-    private int findOldestSlot(ByteBuffer key, int nowMillis) {
-      int firstSlot = getFirstSlot(key);
-      int oldestSlot = firstSlot;
-      for (int slot = firstSlot + 1; slot < firstSlot + WAY_COUNT; slot++) {
-        if (getAgeMillis(slot, nowMillis) > getAgeMillis(oldestSlot, nowMillis)) {
-          oldestSlot = slot;
-        }
+    /** Reuses the oldest entry and frees its slot. A full set drops an arbitrary entry. */
+    private int allocateEntry(ByteBuffer key) {
+      int entry = nextEntry;
+      nextEntry = (entry + 1) % ringSize;
+      int previousSlot = slotsByEntry[entry];
+      if ((int) slots[previousSlot] == entry) {
+        slots[previousSlot] = 0;
       }
-      return oldestSlot;
+      int firstSlot = getFirstSlot(key);
+      int selectedSlot = firstSlot + entry % WAY_COUNT;
+      for (int slot = firstSlot; slot < firstSlot + WAY_COUNT; slot++) {
+        selectedSlot = slots[slot] == 0 ? slot : selectedSlot;
+      }
+      slots[selectedSlot] = ((long) getTag(key) << Integer.SIZE) | entry;
+      slotsByEntry[entry] = selectedSlot;
+      return entry * ENTRY_BYTES;
     }
 
-    private long getAgeMillis(int slot, int nowMillis) {
-      return tags[slot] == 0
-          ? Long.MAX_VALUE
-          : Integer.toUnsignedLong(nowMillis - (int) tags[slot]);
+    private boolean isLive(int offset, int generation) {
+      return offset != ABSENT
+          && entries.getShort(offset + GENERATION_OFFSET) == (short) generation
+          && clockMillis.getAsLong() - entries.getLong(offset + TIME_OFFSET)
+              < (isClaim(offset) ? CLAIM_LIFETIME_MILLIS : VERDICT_LIFETIME_MILLIS);
     }
 
-    private boolean isClaim(int slot) {
-      return entries.get(slot * ENTRY_BYTES + VERDICT_OFFSET) == 0;
+    private boolean isClaim(int offset) {
+      return entries.get(offset + VERDICT_OFFSET) == 0;
     }
 
     private int getFirstSlot(ByteBuffer key) {

@@ -32,8 +32,8 @@ class VerdictTableTest {
             .boxed()
             .toList();
     assertThat(found)
-        .hasSize(CAPACITY)
-        .containsAll(IntStream.range(storedCount - CAPACITY / 8, storedCount).boxed().toList())
+        .hasSizeBetween(CAPACITY * 95 / 100, CAPACITY)
+        .allMatch(number -> number > storedCount - 2 * CAPACITY)
         .allMatch(
             number ->
                 Arrays.equals(table.findVerdict(createDigest(number), 0), createVerdict(number)));
