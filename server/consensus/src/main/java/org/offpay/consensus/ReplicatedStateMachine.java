@@ -63,16 +63,6 @@ public interface ReplicatedStateMachine<P extends Proposal> extends SnapshotForm
   void onLeaderStop();
 
   /**
-   * Called periodically while the replica has applied little for seconds and saves no snapshot. It
-   * runs on another thread, and must neither block nor throw.
-   *
-   * @return whether to save a snapshot, because the last one links to files that are now obsolete
-   */
-  default boolean onIdle() {
-    return false;
-  }
-
-  /**
    * Verifies the application's files that are in no snapshot. Called periodically on another
    * thread.
    *

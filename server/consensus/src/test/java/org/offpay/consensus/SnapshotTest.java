@@ -50,18 +50,6 @@ class SnapshotTest extends ClusterTestBase {
   }
 
   @Test
-  void compaction_idleReplica_savesASnapshotOnlyAfterOnIdleReturnsTrue() {
-    cluster.startNodes(1);
-    ValueListStateMachine stateMachine = node1.process.stateMachine();
-    cluster.waitUntil(() -> stateMachine.idleCallCount.get() >= 2);
-    assertThat(node1.getStatus().snapshotIndex()).isZero();
-
-    stateMachine.needsIdleSnapshot.set(true);
-
-    cluster.waitUntil(() -> node1.getStatus().snapshotIndex() > 0);
-  }
-
-  @Test
   void installSnapshot_followerHoldsMostFiles_transfersOnlyTheOthers() {
     cluster.startNodes(3);
     cluster.commitValues(10 * ValueListStateMachine.VALUES_PER_FILE);

@@ -9,8 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.offpay.io.FileIo;
 
 /** Appends the first 8 bytes of each entry to a list. Snapshots hold one file per 100 values. */
@@ -26,8 +24,6 @@ final class ValueListStateMachine implements ReplicatedStateMachine<ValueListSta
 
   final Gate applyGate = new Gate();
   final CompletableFuture<Throwable> failure = new CompletableFuture<>();
-  final AtomicInteger idleCallCount = new AtomicInteger();
-  final AtomicBoolean needsIdleSnapshot = new AtomicBoolean();
 
   /** If set, the first file of every snapshot is a hard link to it, as a sealed segment is. */
   volatile Path linkedFile;
@@ -96,12 +92,6 @@ final class ValueListStateMachine implements ReplicatedStateMachine<ValueListSta
 
   @Override
   public void onLeaderStop() {}
-
-  @Override
-  public boolean onIdle() {
-    idleCallCount.incrementAndGet();
-    return needsIdleSnapshot.getAndSet(false);
-  }
 
   @Override
   public void onFailure(Throwable cause) {

@@ -19,7 +19,6 @@ import org.offpay.storage.engine.DatabaseEnvironment;
 import org.offpay.storage.engine.StorageException;
 import org.offpay.storage.engine.StoreHealth;
 import org.offpay.storage.rows.DiskRowStore;
-import org.offpay.storage.rows.RowCompactor;
 
 /**
  * The rows and the archive of one replica. Its working directory is disposable: a store starts
@@ -35,7 +34,6 @@ public final class ShardStore implements AutoCloseable {
   private final BackgroundWriter writer;
   private final RecordLog records;
   private final IndexSweeper sweeper;
-  private final RowCompactor compactor;
   private final DiskRowStore rows;
   private final DiskArchive archive;
 
@@ -56,7 +54,6 @@ public final class ShardStore implements AutoCloseable {
     writer = new BackgroundWriter("store-writer", health);
     sweeper =
         new IndexSweeper(database, manifest.sweptPosition(), limits.archiveChunkRecords(), health);
-    compactor = new RowCompactor(database, limits.rowGenerationBytes(), health);
     rows = new DiskRowStore(database, writer, limits.rowGenerationBytes(), cutTrigger::recordCut);
     archive = new DiskArchive(records, sweeper, database, writer, limits.indexGenerationEntries());
   }
@@ -94,14 +91,6 @@ public final class ShardStore implements AutoCloseable {
    */
   public void setArchiveCached(boolean isCached) {
     records.setCachePolicy(isCached ? CachePolicy.CACHE : CachePolicy.BYPASS);
-  }
-
-  /**
-   * Starts to merge the table files of the rows if many are new, and returns whether such a merge
-   * has finished since the last call. Thread-safe, and does not block.
-   */
-  public boolean compactRowsIfDue() {
-    return compactor.compactIfDue(rows.getWrittenBytes());
   }
 
   /**
@@ -175,7 +164,6 @@ public final class ShardStore implements AutoCloseable {
       database.close();
       writer.close();
       sweeper.close();
-      compactor.close();
       records.close();
     }
   }

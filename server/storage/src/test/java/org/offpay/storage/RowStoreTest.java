@@ -21,7 +21,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.ledger.store.RowReader;
@@ -102,27 +101,6 @@ class RowStoreTest extends StoreFixture {
 
     assertThat(store.getRows().readCut(7, RowStoreTest::scanAllRows)).isEqualTo(expected);
     assertThat(store.getRows().readCut(8, RowStoreTest::scanAllRows)).isNull();
-  }
-
-  @Test
-  @Timeout(60)
-  void compactRowsIfDue_twoSimilarRuns_mergesThemAndKeepsTheCut() throws Exception {
-    Random random = new Random(5);
-    writeRandomRows(random, 110);
-    store.getRows().cut(7);
-    var expectedCut = copyModel();
-    writeRandomRows(random, 110);
-    saveSnapshot();
-    assertThat(listFiles(getWorkingDirectory(), ".sst")).hasSize(2);
-
-    while (!store.compactRowsIfDue()) {
-      Thread.sleep(10);
-    }
-
-    assertThat(store.compactRowsIfDue()).isFalse();
-    assertThat(listFiles(saveSnapshot(), ".sst")).hasSize(1);
-    assertThat(scanAllRows(store.getRows())).isEqualTo(copyModel());
-    assertThat(store.getRows().readCut(7, RowStoreTest::scanAllRows)).isEqualTo(expectedCut);
   }
 
   @Test

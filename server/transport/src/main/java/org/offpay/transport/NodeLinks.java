@@ -86,7 +86,7 @@ public final class NodeLinks implements NodeCaller {
 
   /**
    * Makes a small call that may overtake others. While large requests are outstanding it uses a
-   * second connection, so that it does not wait for their transmission. See journal/overload.md.
+   * second connection, so that it does not wait for their transmission.
    */
   public CompletableFuture<byte[]> callUnordered(
       int nodeId, Service service, ByteBuf request, long timeoutMillis) {

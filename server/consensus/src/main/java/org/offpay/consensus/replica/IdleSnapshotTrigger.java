@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Asks for a snapshot when a burst of writes has ended. The flushes and compactions that the burst
- * has made necessary then do not fall into the next one. See journal/settlement-tier.md.
+ * has made necessary then do not fall into the next one.
  *
  * <p>A replay cost of 1 is that at which a snapshot is due under load.
  */

@@ -7,7 +7,6 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.offpay.consensus.GroupOptions;
 import org.offpay.consensus.ReplicaUnavailableException;
@@ -20,15 +19,13 @@ final class SnapshotScheduler {
 
   private final ReplicaContext context;
   private final JraftNode node;
-  private final BooleanSupplier idleListener;
   private final Queue<CompletableFuture<Void>> requests = new ArrayBlockingQueue<>(64);
   private final IdleSnapshotTrigger idleTrigger = new IdleSnapshotTrigger();
   private final CompletableFuture<Void> stopFailure = new CompletableFuture<>();
   private volatile boolean isSaving;
   private long lastStartNanos = System.nanoTime();
 
-  SnapshotScheduler(ReplicaContext context, JraftNode node, BooleanSupplier idleListener) {
-    this.idleListener = idleListener;
+  SnapshotScheduler(ReplicaContext context, JraftNode node) {
     this.context = context;
     this.node = node;
   }
@@ -56,12 +53,8 @@ final class SnapshotScheduler {
         replayCost > 0
             && System.nanoTime() - lastStartNanos >= options.snapshotInterval().toNanos();
     boolean isBurstOver = idleTrigger.checkReplayCost(replayCost, System.nanoTime());
-    boolean isIdle = idleTrigger.isIdle(System.nanoTime()) && !isLogNeeded;
     if (!isSaving
-        && (isDue
-            || isIntervalOver
-            || !requests.isEmpty()
-            || (isIdle && (isBurstOver || idleListener.getAsBoolean())))) {
+        && (isDue || isIntervalOver || !requests.isEmpty() || (isBurstOver && !isLogNeeded))) {
       isSaving = true;
       lastStartNanos = System.nanoTime();
       List<CompletableFuture<Void>> served = drainRequests();

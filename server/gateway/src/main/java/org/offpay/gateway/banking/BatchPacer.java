@@ -9,7 +9,7 @@ import java.util.function.Function;
 
 /**
  * Runs a batch in consecutive slices while payments are being settled, because they queue behind a
- * batch on the RPC threads. Otherwise it runs whole, which is faster (journal/import-and-audit.md).
+ * batch on the RPC threads. Otherwise it runs whole, which is faster.
  */
 public record BatchPacer(BooleanSupplier hasRecentPayments, Executor workers) {
   static final int SLICE_SIZE = 500;

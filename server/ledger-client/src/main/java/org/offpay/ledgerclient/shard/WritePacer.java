@@ -10,7 +10,6 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>A busy client dispatches at multiples of its period on the wall clock. The frames of all
  * gateways then reach a leader together and share one entry. A wrong clock costs only that saving.
- * See journal/aligned-dispatch.md.
  */
 final class WritePacer {
   private static final long MIN_WRITE_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);

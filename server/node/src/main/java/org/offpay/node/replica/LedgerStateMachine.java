@@ -5,7 +5,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.ReplicaUnavailableException;
@@ -20,7 +19,6 @@ import org.offpay.storage.ShardStore;
 import org.offpay.storage.SnapshotVerifier;
 import org.offpay.storage.StoreLimits;
 import org.offpay.storage.engine.DatabaseEnvironment;
-import org.offpay.storage.engine.StorageException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -148,16 +146,6 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
   public void onLeaderStop() {
     isLeader = false;
     store.setArchiveCached(false);
-  }
-
-  @Override
-  public boolean onIdle() {
-    try {
-      return store.compactRowsIfDue();
-    } catch (StorageException | RejectedExecutionException e) {
-      LOGGER.debug("The store of shard {} is being replaced, or has failed", shard, e);
-      return false;
-    }
   }
 
   @Override

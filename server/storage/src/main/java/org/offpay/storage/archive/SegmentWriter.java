@@ -19,7 +19,7 @@ final class SegmentWriter implements Closeable {
 
   /**
    * The page cache serves late copies of recent payments, but above about 90,000 records a second
-   * filling it would be the replica's largest cost. See journal/settlement-tier.md.
+   * filling it would be the replica's largest cost.
    */
   private static final double MAX_CACHED_BYTES_PER_SECOND = 15e6;
 

@@ -17,14 +17,12 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.store.RowReader;
 import org.offpay.ledger.store.RowReader.RowVisitor;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.ColumnFamilyMetaData;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.IngestExternalFileOptions;
@@ -152,21 +150,6 @@ public final class Database implements AutoCloseable {
     runNative(
         "compact rows",
         () -> database.compactRange(handles.get(table), null, null, compactionOptions));
-  }
-
-  /** Returns the share of the bytes of {@code table} that are outside its largest sorted run. */
-  public double getUnmergedShare(Table table) {
-    ColumnFamilyMetaData metadata =
-        callNative("list table files", () -> database.getColumnFamilyMetaData(handles.get(table)));
-    long largestRunBytes =
-        metadata.levels().stream()
-            .flatMap(
-                level ->
-                    level.level() == 0
-                        ? level.files().stream().map(SstFileMetaData::size)
-                        : Stream.of(level.size()))
-            .reduce(0L, Math::max);
-    return (metadata.size() - largestRunBytes) / Math.max(1.0, (double) metadata.size());
   }
 
   /** Creates {@code checkpointDirectory} with hard links to the table files. */

@@ -27,7 +27,13 @@ public final class DatabaseEnvironment implements AutoCloseable {
    */
   private static final int MIN_MERGE_WIDTH = 4;
 
-  private static final int SIZE_TOLERANCE_PERCENT = 30;
+  /**
+   * Compares each run with the previous one. The default compares it with their sum, so that the
+   * first small write of a storm can start a cascade that rewrites all rows.
+   */
+  private static final String STOP_STYLE = "kCompactionStopStyleSimilarSize";
+
+  private static final int SIZE_TOLERANCE_PERCENT = 60;
   private static final int MAX_SORTED_RUNS = 16;
 
   static {
@@ -81,8 +87,8 @@ public final class DatabaseEnvironment implements AutoCloseable {
     Properties properties = new Properties();
     properties.setProperty(
         "compaction_options_universal",
-        "{min_merge_width=%s;size_ratio=%s;max_read_amp=%s}"
-            .formatted(MIN_MERGE_WIDTH, SIZE_TOLERANCE_PERCENT, MAX_SORTED_RUNS));
+        "{min_merge_width=%s;size_ratio=%s;max_read_amp=%s;stop_style=%s}"
+            .formatted(MIN_MERGE_WIDTH, SIZE_TOLERANCE_PERCENT, MAX_SORTED_RUNS, STOP_STYLE));
     // Otherwise the blocks of compacted files stay in the cache until it is full.
     properties.setProperty("uncache_aggressiveness", Integer.toString(Integer.MAX_VALUE));
     return ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)

@@ -2,7 +2,6 @@ package org.offpay.storage.rows;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,6 @@ public final class DiskRowStore implements RowStore {
   private final RowReader storedRows;
   private final Generations<RowGeneration> generations;
   private final Cuts cuts = new Cuts();
-  private final AtomicLong writtenBytes = new AtomicLong();
 
   public DiskRowStore(
       Database database,
@@ -34,7 +32,8 @@ public final class DiskRowStore implements RowStore {
     this.writer = writer;
     this.maxGenerationBytes = maxGenerationBytes;
     storedRows = database.createReader(Table.ROWS);
-    generations = new Generations<>(writer, RowGeneration::new, this::writeGeneration);
+    generations =
+        new Generations<>(writer, RowGeneration::new, generation -> generation.writeTo(database));
   }
 
   @Override
@@ -88,17 +87,6 @@ public final class DiskRowStore implements RowStore {
     if (generations.getActive().getSizeBytes() > 0) {
       generations.freezeActive();
     }
-  }
-
-  /** Returns the heap size of all generations that have reached RocksDB. Thread-safe. */
-  public long getWrittenBytes() {
-    return writtenBytes.get();
-  }
-
-  private void writeGeneration(RowGeneration generation) {
-    long sizeBytes = generation.getSizeBytes();
-    generation.writeTo(database);
-    writtenBytes.addAndGet(sizeBytes);
   }
 
   private RowGeneration getWritableGeneration() {
