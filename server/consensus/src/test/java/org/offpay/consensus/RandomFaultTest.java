@@ -3,6 +3,7 @@ package org.offpay.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -33,12 +34,19 @@ class RandomFaultTest extends ClusterTestBase {
     for (TestNode node : cluster.listStartedNodes()) {
       node.saveDiskCopy();
     }
-    Thread load = new Thread(this::generateLoad);
-    load.start();
+    CompletableFuture<Void> load =
+        CompletableFuture.runAsync(this::generateLoad, task -> new Thread(task, "load").start());
     try {
       for (int i = 0; i < FAULT_COUNT; i++) {
         injectFault(random);
       }
+      int acknowledgedCount = cluster.acknowledgedValues.size();
+      long previousReadCount = readCount.get();
+      cluster.waitUntil(
+          () ->
+              load.isDone()
+                  || (cluster.acknowledgedValues.size() > acknowledgedCount
+                      && readCount.get() > previousReadCount));
     } finally {
       isLoadRunning.set(false);
       load.join();

@@ -19,11 +19,15 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.offpay.consensus.network.MessageType;
 
 /** The replicas of one group in one process, with the values that they have acknowledged. */
 final class TestCluster implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(60);
   static final int ENTRY_BYTES = 200;
+
+  /** One candidate sends this many in at least three election timeouts. */
+  private static final int REFUSED_VOTE_REQUEST_COUNT = 24;
 
   final TestNetwork network = new TestNetwork();
   final Path recordDirectory;
@@ -129,11 +133,15 @@ final class TestCluster implements AutoCloseable {
         .isTrue();
   }
 
-  /** Observes the group for three election timeouts. */
+  /** Observes refused candidacies instead of time, in which a stalled host would try none. */
   void assertNoLeaderIsElected() {
-    assertThat(becomesTrue(() -> findLeader().isPresent(), Duration.ofMillis(2400)))
-        .as("a leader was elected")
-        .isFalse();
+    int expectedCount =
+        network.getRequestCount(MessageType.REQUEST_VOTE) + REFUSED_VOTE_REQUEST_COUNT;
+    waitUntil(
+        () -> {
+          assertThat(findLeader().map(leader -> leader.id)).as("elected leader").isEmpty();
+          return network.getRequestCount(MessageType.REQUEST_VOTE) >= expectedCount;
+        });
   }
 
   static boolean becomesTrue(BooleanSupplier condition, Duration timeout) {
