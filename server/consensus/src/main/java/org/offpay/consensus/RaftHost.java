@@ -41,6 +41,7 @@ public final class RaftHost implements AutoCloseable {
             () -> RecoveryRecords.createClusterDirectory(options.clusterId())));
     server.register(Service.RAFT, this::handleCall);
     server.register(Service.RECOVERY, this::handleCall);
+    server.addDisconnectListener(this::handleDisconnect);
   }
 
   RaftHost(HostEnvironment environment) {
@@ -93,6 +94,10 @@ public final class RaftHost implements AutoCloseable {
   @Override
   public synchronized void close() {
     replicas.values().forEach(Replica::close);
+  }
+
+  void handleDisconnect(Identity caller) {
+    replicas.values().forEach(replica -> replica.handleDisconnect(caller));
   }
 
   CompletableFuture<byte[]> handleCall(Identity caller, ByteBuf request) {

@@ -96,6 +96,39 @@ class FailoverTest extends ClusterTestBase {
     assertRefused(node1.readValues(), Reason.NOT_LEADER);
   }
 
+  /** The leader's heartbeats continue, so no election timeout can be what starts the pre-vote. */
+  @Test
+  void handleDisconnect_leaderRefusesConnections_startsPreVoteWithoutTimeout() {
+    long term = node1.getStatus().term();
+    cluster.network.refuseConnections(2, 1);
+    int requestCount = cluster.network.getRequestCount(MessageType.REQUEST_VOTE);
+
+    cluster.waitUntil(
+        () -> {
+          node2.process.host().handleDisconnect(Identity.ofNode(1));
+          return cluster.network.getRequestCount(MessageType.REQUEST_VOTE) > requestCount + 10;
+        });
+
+    cluster.commitValues(1);
+    assertThat(node1.getStatus().term()).as("term after one follower's suspicion").isEqualTo(term);
+  }
+
+  @Test
+  void handleDisconnect_leaderAnswersTheProbe_startsNoElection() {
+    long term = node1.getStatus().term();
+    int probeCount = cluster.network.getRequestCount(MessageType.REPORT_STATE);
+
+    cluster.waitUntil(
+        () -> {
+          List.of(node2, node3)
+              .forEach(node -> node.process.host().handleDisconnect(Identity.ofNode(1)));
+          return cluster.network.getRequestCount(MessageType.REPORT_STATE) > probeCount + 100;
+        });
+
+    cluster.commitValues(1);
+    assertThat(node1.getStatus().term()).isEqualTo(term);
+  }
+
   @Test
   void follower_diskFull_stopsAndAcknowledgesNothing() {
     node3.kill();

@@ -21,6 +21,7 @@ final class TestNetwork implements AutoCloseable {
 
   private final Map<Integer, RaftHost> hosts = new ConcurrentHashMap<>();
   private final Set<Link> cutLinks = ConcurrentHashMap.newKeySet();
+  private final Set<Link> refusedLinks = ConcurrentHashMap.newKeySet();
   private final Map<MessageType, Integer> requestCounts = new ConcurrentHashMap<>();
   private final ExecutorService eventLoop = Executors.newSingleThreadExecutor();
   private volatile Predicate<MessageType> dropRule = type -> false;
@@ -35,6 +36,10 @@ final class TestNetwork implements AutoCloseable {
 
   void cutLink(int sourceId, int targetId) {
     cutLinks.add(new Link(sourceId, targetId));
+  }
+
+  void refuseConnections(int sourceId, int targetId) {
+    refusedLinks.add(new Link(sourceId, targetId));
   }
 
   void dropRequests(Predicate<MessageType> rule) {
@@ -63,6 +68,9 @@ final class TestNetwork implements AutoCloseable {
     try {
       MessageType type = RequestHeader.readFrom(request.duplicate()).type();
       RaftHost target = hosts.get(targetId);
+      if (refusedLinks.contains(new Link(sourceId, targetId))) {
+        throw new RpcException(RpcException.Reason.UNREACHABLE, "connection refused");
+      }
       if (target == null || !isConnected(sourceId, targetId) || dropRule.test(type)) {
         dropCall(response);
         return;

@@ -6,9 +6,13 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.offpay.cluster.config.Address;
+import org.offpay.cluster.tls.Identity;
 
 /** A node's mutual TLS port. Services may be registered at any time. */
 public final class RpcServer implements AutoCloseable {
@@ -16,6 +20,7 @@ public final class RpcServer implements AutoCloseable {
 
   private final Map<Integer, Registration> registrations = new ConcurrentHashMap<>();
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
+  private final List<Consumer<Identity>> disconnectListeners = new CopyOnWriteArrayList<>();
   private final Address address;
 
   RpcServer(Transport transport, Address listenAddress) throws IOException {
@@ -27,6 +32,7 @@ public final class RpcServer implements AutoCloseable {
                     new ServerConnection(
                         transport.getCredentials(),
                         registrations,
+                        caller -> disconnectListeners.forEach(listener -> listener.accept(caller)),
                         channels,
                         transport.selectEventLoop()))
             .awaitUninterruptibly();
@@ -46,6 +52,11 @@ public final class RpcServer implements AutoCloseable {
         != null) {
       throw new IllegalStateException("service " + service + " is already registered");
     }
+  }
+
+  /** Calls {@code listener} on an I/O thread whenever an authenticated connection closes. */
+  public void addDisconnectListener(Consumer<Identity> listener) {
+    disconnectListeners.add(listener);
   }
 
   /** Returns the bound address, with the actual port if port 0 was requested. */

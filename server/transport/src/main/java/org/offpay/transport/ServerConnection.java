@@ -11,6 +11,7 @@ import io.netty.channel.group.ChannelGroup;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.offpay.cluster.tls.Identity;
 import org.offpay.cluster.tls.Role;
@@ -28,6 +29,7 @@ final class ServerConnection extends Connection {
   private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final Map<Integer, Registration> registrations;
+  private final Consumer<Identity> disconnectListener;
   private final ChannelGroup serverChannels;
   private final EventLoop nodeEventLoop;
   private @Nullable Channel channel;
@@ -39,10 +41,12 @@ final class ServerConnection extends Connection {
   ServerConnection(
       TlsCredentials credentials,
       Map<Integer, Registration> registrations,
+      Consumer<Identity> disconnectListener,
       ChannelGroup serverChannels,
       EventLoop nodeEventLoop) {
     super(credentials);
     this.registrations = registrations;
+    this.disconnectListener = disconnectListener;
     this.serverChannels = serverChannels;
     this.nodeEventLoop = nodeEventLoop;
   }
@@ -84,6 +88,7 @@ final class ServerConnection extends Connection {
       logger.info("Closed an unauthenticated connection {}: {}", channel, cause);
     } else {
       logger.debug("Closed the connection from {}: {}", caller, cause);
+      disconnectListener.accept(caller);
     }
   }
 

@@ -2,20 +2,16 @@ package org.offpay.consensus.jraft;
 
 import static java.util.Objects.requireNonNull;
 
-import com.alipay.sofa.jraft.FSMCaller;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
-import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
-import com.alipay.sofa.jraft.storage.LogManager;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import java.io.IOException;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicLong;
-import org.apache.commons.lang3.reflect.FieldUtils;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.format.EntryId;
 import org.offpay.consensus.format.Members;
@@ -27,9 +23,7 @@ import org.offpay.consensus.format.Members;
 public final class JraftNode extends NodeImpl {
   private static final AtomicLong INSTANCE_COUNTER = new AtomicLong();
 
-  private record Components(LogManager log, BallotBox ballotBox, FSMCaller applier) {}
-
-  private volatile @Nullable Components components;
+  private volatile @Nullable JraftInternals internals;
   private volatile OptionalInt lastKnownLeaderId = OptionalInt.empty();
 
   public JraftNode(int groupId, int nodeId) {
@@ -44,11 +38,7 @@ public final class JraftNode extends NodeImpl {
     if (!init(options)) {
       throw new IOException("cannot start " + getNodeId() + "; the log names the cause");
     }
-    components =
-        new Components(
-            (LogManager) readField("logManager"),
-            (BallotBox) readField("ballotBox"),
-            (FSMCaller) readField("fsmCaller"));
+    internals = JraftInternals.readFrom(this);
   }
 
   /** Returns once the state machine receives no further call. */
@@ -59,26 +49,26 @@ public final class JraftNode extends NodeImpl {
 
   /** Waits until every entry received so far is durable, and returns the last one. */
   public EntryId flushLog() {
-    return EntryId.from(getComponents().log().getLastLogId(true));
+    return EntryId.from(getInternals().log().getLastLogId(true));
   }
 
   /** Returns the last index of the log, including entries that are not yet durable. */
   public long getLastIndex() {
-    return getComponents().log().getLastLogIndex();
+    return getInternals().log().getLastLogIndex();
   }
 
   public long getCommitIndex() {
-    return Math.max(getComponents().ballotBox().getLastCommittedIndex(), getAppliedIndex());
+    return Math.max(getInternals().ballotBox().getLastCommittedIndex(), getAppliedIndex());
   }
 
   /** Returns the last index of the last batch that was applied completely. */
   public long getAppliedIndex() {
-    return getComponents().applier().getLastAppliedIndex();
+    return getInternals().applier().getLastAppliedIndex();
   }
 
   /** Returns the latest configuration in the log, which is empty if the log is. */
   public ConfigurationEntry getLatestConfiguration() {
-    return getComponents().log().checkAndSetConfiguration(new ConfigurationEntry());
+    return getInternals().log().checkAndSetConfiguration(new ConfigurationEntry());
   }
 
   public OptionalInt findLeaderId() {
@@ -110,22 +100,23 @@ public final class JraftNode extends NodeImpl {
     }
   }
 
+  /** Lets a follower grant pre-votes and start its own, until its leader sends another message. */
+  public void expireLeaderLease() {
+    getInternals().expireLeaderLease();
+  }
+
+  /** Starts a pre-vote now if the election timer would start one. May block on the disk. */
+  public void runElectionTimer() {
+    getInternals().runElectionTimer();
+  }
+
   /** Ends {@code term}, which discards the acknowledgements counted for uncommitted entries. */
   public void endTerm(long term) {
     // The only public path to a step-down is a request from a later term.
     handleTimeoutNowRequest(TimeoutNowRequest.newBuilder().setTerm(term + 1).buildPartial(), null);
   }
 
-  private Components getComponents() {
-    return requireNonNull(components);
-  }
-
-  /** The library has no accessor for these components, and no public way to flush its log. */
-  private Object readField(String name) {
-    try {
-      return FieldUtils.readField(this, name, true);
-    } catch (IllegalAccessException e) {
-      throw new LinkageError("cannot read NodeImpl." + name, e);
-    }
+  private JraftInternals getInternals() {
+    return requireNonNull(internals);
   }
 }

@@ -25,7 +25,7 @@ final class JraftThreads {
          */
         @Override
         public void execute(Runnable task) {
-          if (Thread.currentThread().getName().startsWith("JRaft-NodeImpl-Disruptor")) {
+          if (JraftInternals.isProposalThread(Thread.currentThread())) {
             task.run();
           } else {
             super.execute(task);

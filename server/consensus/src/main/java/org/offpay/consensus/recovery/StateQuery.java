@@ -12,6 +12,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.offpay.consensus.format.Encoding;
 import org.offpay.consensus.network.GroupChannel;
 import org.offpay.consensus.network.MessageType;
+import org.offpay.transport.RpcException;
 
 /**
  * Asks a member for its {@link MemberReport}. The response is the nonce and the report.
@@ -41,6 +42,17 @@ public record StateQuery(long nonce, long lastIndex) {
                         .thenAccept(body -> reports.put(nodeId, query.decodeResponse(body))))
             .toArray(CompletableFuture<?>[]::new);
     return CompletableFuture.allOf(calls).handle((unused, error) -> reports);
+  }
+
+  /** Completes with whether {@code nodeId} refuses the connection or runs no such replica. */
+  public static CompletableFuture<Boolean> probeUnreachable(GroupChannel channel, int nodeId) {
+    StateQuery query = new StateQuery(/* nonce= */ 0, Long.MAX_VALUE);
+    return channel
+        .sendRequest(nodeId, MessageType.REPORT_STATE, query::writeTo, TIMEOUT_MILLIS)
+        .handle(
+            (response, error) ->
+                error != null
+                    && RpcException.from(error).getReason() == RpcException.Reason.UNREACHABLE);
   }
 
   public ByteBuffer encodeResponse(MemberReport report) {

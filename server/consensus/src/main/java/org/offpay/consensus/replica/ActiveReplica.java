@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import org.offpay.cluster.tls.Identity;
 import org.offpay.consensus.GroupStatus;
 import org.offpay.consensus.Membership;
 import org.offpay.consensus.Proposal;
@@ -39,6 +40,7 @@ final class ActiveReplica<P extends Proposal> {
   private final ReadIndexBatcher reads;
   private final StateMachineDriver<P> driver;
   private final ElectionFilter electionFilter;
+  private final LeaderCrashDetector crashDetector;
   private final InboundMessages inbound;
   private final LeadershipBalancer balancer;
   private final MembershipReconciler reconciler;
@@ -59,6 +61,7 @@ final class ActiveReplica<P extends Proposal> {
     reads = new ReadIndexBatcher(node);
     driver = new StateMachineDriver<>(context, stateMachine, proposals);
     electionFilter = new ElectionFilter(context.host().nodeId(), node, storage.getVotes());
+    crashDetector = new LeaderCrashDetector(context, node, this::getMembers);
     inbound = new InboundMessages(context, node, storage, electionFilter, catchUp);
     balancer = new LeadershipBalancer(groupId, node, followers);
     reconciler = new MembershipReconciler(groupId, node, followers, balancer);
@@ -148,6 +151,10 @@ final class ActiveReplica<P extends Proposal> {
 
   CompletableFuture<Void> takeSnapshot() {
     return snapshots.requestSnapshot();
+  }
+
+  void handleDisconnect(Identity caller) {
+    crashDetector.handleDisconnect(caller);
   }
 
   void resignLeadership() {

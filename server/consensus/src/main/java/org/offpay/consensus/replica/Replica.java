@@ -15,6 +15,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.jspecify.annotations.Nullable;
+import org.offpay.cluster.tls.Identity;
 import org.offpay.consensus.GroupOptions;
 import org.offpay.consensus.GroupStatus;
 import org.offpay.consensus.Membership;
@@ -102,6 +103,11 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
               checkNotStopped();
               return context.channel().encodeResponse(response);
             });
+  }
+
+  /** A connection from {@code caller} has closed. Does not block. */
+  public void handleDisconnect(Identity caller) {
+    findRunning().ifPresent(replica -> replica.handleDisconnect(caller));
   }
 
   public boolean isTerminated() {
