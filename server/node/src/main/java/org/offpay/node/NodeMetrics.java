@@ -105,6 +105,31 @@ final class NodeMetrics {
             "overload.refusals",
             "Calls refused as overload",
             replica -> sumLimits(replica, AdmissionLimit::getRefusalCount)),
+        addGauge(
+            shard,
+            "damaged.files",
+            "Snapshot files that await repair",
+            replica -> replica.getRepairCounters().getDamagedFileCount()),
+        addCounter(
+            shard,
+            "repairs",
+            "Repairs of damaged files",
+            replica -> replica.getRepairCounters().getRepairCount()),
+        addCounter(
+            shard,
+            "scrubbed.bytes",
+            "Bytes that the scrubber has read",
+            replica -> replica.getRepairCounters().getScrubbedBytes()),
+        addCounter(
+            shard,
+            "scrub.passes",
+            "Completed checks of all files",
+            replica -> replica.getRepairCounters().getPassCount()),
+        addCounter(
+            shard,
+            "transfer.failures",
+            "Failed attempts to deliver credits to a shard",
+            ShardReplica::getTransferFailureCount),
         addCounter(
             shard, "payments", "Settled payments", replica -> replica.getState().paymentCount()),
         addCounter(

@@ -115,6 +115,7 @@ public final class NodeServer implements AutoCloseable {
 
     PrometheusMeterRegistry registry = MonitoringServer.createRegistry();
     CertificateMetrics.registerGauge(registry, transport.getCredentials());
+    client.getDocuments().registerMetrics(registry);
     NodeMetrics metrics = new NodeMetrics(registry, replicas, dataPath);
     topology.addListener(current -> metrics.updateShards(current.getShardsOn(nodeId)));
     addComponent(

@@ -20,6 +20,7 @@ import org.offpay.consensus.GroupStatus;
 import org.offpay.consensus.Membership;
 import org.offpay.consensus.RaftGroup;
 import org.offpay.consensus.RaftHost;
+import org.offpay.consensus.RepairCounters;
 import org.offpay.consensus.ReplicaUnavailableException;
 import org.offpay.io.CriticalThreads;
 import org.offpay.ledger.Ledger;
@@ -74,6 +75,7 @@ public final class ShardReplica implements AutoCloseable {
   private final RaftGroup<ProposedEntry> group;
   private final ScheduledExecutorService scheduler;
   private final TransferSender transferSender;
+  private final RepairCounters repairCounters;
   private final ReplicaBackup backup;
 
   /** Starts the replica. Its recovery and the load of its snapshot continue in the background. */
@@ -88,6 +90,7 @@ public final class ShardReplica implements AutoCloseable {
     this.shard = shard;
     this.resources = resources;
     this.shardClient = shardClient;
+    repairCounters = host.getRepairCounters(shard);
     paymentLimit = new AdmissionLimit("the unanswered payments of shard " + shard, 32 << 20);
     commandLimit = new AdmissionLimit("the unanswered commands of shard " + shard, 32 << 20);
     queryLimit = new AdmissionLimit("the unanswered queries of shard " + shard, 16 << 20);
@@ -173,6 +176,14 @@ public final class ShardReplica implements AutoCloseable {
 
   public ReplicaBackup getBackup() {
     return backup;
+  }
+
+  public RepairCounters getRepairCounters() {
+    return repairCounters;
+  }
+
+  public long getTransferFailureCount() {
+    return transferSender.getFailureCount();
   }
 
   public ShardState getState() {
