@@ -29,6 +29,7 @@ public final class RaftHost implements AutoCloseable {
   private final Map<Integer, Replica<?>> replicas = new ConcurrentHashMap<>();
   private final Map<Integer, RepairCounters> repairCounters = new ConcurrentHashMap<>();
   private final ScrubRateLimiter scrubRateLimiter = new ScrubRateLimiter(System.nanoTime());
+  private volatile CompletableFuture<?> readiness = CompletableFuture.completedFuture(null);
 
   /** Registers the Raft and recovery services, which only nodes may call, on {@code server}. */
   public RaftHost(HostOptions options, RpcServer server, NodeLinks links) {
@@ -80,7 +81,8 @@ public final class RaftHost implements AutoCloseable {
             options,
             stateMachine,
             scrubRateLimiter,
-            getRepairCounters(options.groupId()));
+            getRepairCounters(options.groupId()),
+            () -> readiness.isDone());
     replicas.put(options.groupId(), replica);
     replica.start();
     return replica;
@@ -88,6 +90,11 @@ public final class RaftHost implements AutoCloseable {
 
   public RepairCounters getRepairCounters(int groupId) {
     return repairCounters.computeIfAbsent(groupId, unused -> new RepairCounters());
+  }
+
+  /** Until then the replicas lead only if they win an election, not by a transfer. */
+  public void declineLeadershipUntil(CompletableFuture<?> readiness) {
+    this.readiness = readiness;
   }
 
   /** Closes every replica. */

@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -168,6 +169,18 @@ class FailoverTest extends ClusterTestBase {
     assertThat(node3.getStatus().lastLogIndex()).isLessThan(node1.getStatus().lastLogIndex() - 20);
     node3.diskGate.open();
     cluster.waitUntilConverged();
+  }
+
+  @Test
+  void transferLeadership_oneFollowerIsNotReady_choosesTheOther() {
+    node2.process.host().declineLeadershipUntil(new CompletableFuture<>());
+    cluster.commitValues(1);
+    cluster.waitUntilConverged();
+
+    node1.getGroup().transferLeadership().join();
+
+    cluster.commitValues(1);
+    assertThat(cluster.findLeader()).contains(node3);
   }
 
   @Test

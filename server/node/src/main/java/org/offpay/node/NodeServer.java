@@ -99,6 +99,7 @@ public final class NodeServer implements AutoCloseable {
     RaftHost host =
         addComponent(new RaftHost(new HostOptions(config.clusterId(), nodeId), server, raftLinks));
 
+    host.declineLeadershipUntil(warmUp);
     HostedReplicas.ReplicaFactory replicaFactory =
         (shard, current, replicaDirectory) ->
             new ShardReplica(

@@ -170,6 +170,7 @@ final class ActiveReplica<P extends Proposal> {
               boolean acceptsLeadership =
                   isCaughtUp()
                       && balancer.acceptsLeadership()
+                      && context.isHostReady().getAsBoolean()
                       && !storage.getIntegrity().hasDamage();
               return new RaftResponse(
                       getAppliedIndex(), acceptsLeadership, latestEntryFormat, message)

@@ -13,6 +13,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.jspecify.annotations.Nullable;
 import org.offpay.cluster.tls.Identity;
@@ -67,13 +68,20 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
       GroupOptions options,
       ReplicatedStateMachine<P> stateMachine,
       ScrubRateLimiter scrubRateLimiter,
-      RepairCounters repairCounters) {
+      RepairCounters repairCounters,
+      BooleanSupplier isHostReady) {
     this.scrubRateLimiter = scrubRateLimiter;
     this.stateMachine = stateMachine;
     desiredMembership = options.membership();
     context =
         ReplicaContext.create(
-            host, options, this::failReplica, stopRequest, stateMachine, repairCounters);
+            host,
+            options,
+            this::failReplica,
+            stopRequest,
+            stateMachine,
+            repairCounters,
+            isHostReady);
     controlThread = CriticalThreads.createScheduler("raft-" + options.groupId() + "-control");
     startup = new ReplicaStartup(context, () -> desiredMembership);
     router = new RequestRouter(context, startup);

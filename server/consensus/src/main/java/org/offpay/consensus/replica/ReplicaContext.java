@@ -7,6 +7,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.offpay.consensus.GroupOptions;
 import org.offpay.consensus.RepairCounters;
 import org.offpay.consensus.SnapshotFormat;
@@ -28,7 +29,8 @@ record ReplicaContext(
     FailureHandler failureHandler,
     CompletableFuture<?> stopRequest,
     SnapshotFormat snapshotFormat,
-    RepairCounters repairCounters) {
+    RepairCounters repairCounters,
+    BooleanSupplier isHostReady) {
 
   /** {@link RequestRouter} and the library's in-flight limit bound the work of both executors. */
   static ReplicaContext create(
@@ -37,7 +39,8 @@ record ReplicaContext(
       FailureHandler failureHandler,
       CompletableFuture<?> stopRequest,
       SnapshotFormat snapshotFormat,
-      RepairCounters repairCounters) {
+      RepairCounters repairCounters,
+      BooleanSupplier isHostReady) {
     return new ReplicaContext(
         host,
         options,
@@ -47,7 +50,8 @@ record ReplicaContext(
         failureHandler,
         stopRequest,
         snapshotFormat,
-        repairCounters);
+        repairCounters,
+        isHostReady);
   }
 
   static ThreadFactory createThreadFactory(GroupOptions options, String purpose) {
