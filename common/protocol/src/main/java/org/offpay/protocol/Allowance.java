@@ -1,5 +1,8 @@
 package org.offpay.protocol;
 
+import org.offpay.protocol.encoding.ByteReader;
+import org.offpay.protocol.encoding.ByteWriter;
+
 /**
  * The terms under which a wallet may pay offline from escrow. Amounts are minor units.
  *
@@ -19,12 +22,41 @@ public record Allowance(
     long uploadDeadlineMillis) {
   public static final int MAX_SERIAL_COUNT = 4096;
 
+  private static final int LIMITS_LENGTH = 5 * Long.BYTES + Short.BYTES;
+
   public Allowance {
     Protocol.requirePositive("ceiling", ceiling);
     Protocol.requirePositive("max_payment_amount", maxPaymentAmount);
     Protocol.requireRange("serial_count", serialCount, 1, MAX_SERIAL_COUNT);
     Protocol.requireRange("first_serial", firstSerial, 0, Long.MAX_VALUE - serialCount);
     Protocol.requireRange("expires_at", expiresAtMillis, 0, uploadDeadlineMillis);
+  }
+
+  /** Returns the allowance whose remaining fields {@link #encodeLimits} wrote. */
+  public static Allowance readLimits(
+      WalletId wallet, AllowanceId id, WalletKey payerKey, ByteReader reader) {
+    return new Allowance(
+        wallet,
+        id,
+        payerKey,
+        reader.readInt64(),
+        reader.readInt64(),
+        reader.readInt64(),
+        reader.readUint16(),
+        reader.readInt64(),
+        reader.readInt64());
+  }
+
+  /** Encodes the fields after {@code payerKey}: those that a payment does not repeat. */
+  public byte[] encodeLimits() {
+    return new ByteWriter(LIMITS_LENGTH)
+        .writeInt64(ceiling)
+        .writeInt64(maxPaymentAmount)
+        .writeInt64(firstSerial)
+        .writeUint16(serialCount)
+        .writeInt64(expiresAtMillis)
+        .writeInt64(uploadDeadlineMillis)
+        .toBytes();
   }
 
   /** Returns whether {@code payment}, taken alone and apart from time, is within these terms. */

@@ -14,16 +14,11 @@ public record SignedAllowance(Allowance allowance, int signingKeyId, Signature s
   public static SignedAllowance readFrom(ByteReader reader) {
     reader.requireVersion(Protocol.VERSION);
     Allowance allowance =
-        new Allowance(
+        Allowance.readLimits(
             new WalletId(reader.readInt64()),
             AllowanceId.readFrom(reader),
             WalletKey.readFrom(reader),
-            reader.readInt64(),
-            reader.readInt64(),
-            reader.readInt64(),
-            reader.readUint16(),
-            reader.readInt64(),
-            reader.readInt64());
+            reader);
     return new SignedAllowance(allowance, reader.readUint16(), Signature.readFrom(reader));
   }
 
@@ -42,12 +37,7 @@ public record SignedAllowance(Allowance allowance, int signingKeyId, Signature s
         .writeInt64(allowance.wallet().value())
         .writeBytes(allowance.id().toBytes())
         .writeBytes(allowance.payerKey())
-        .writeInt64(allowance.ceiling())
-        .writeInt64(allowance.maxPaymentAmount())
-        .writeInt64(allowance.firstSerial())
-        .writeUint16(allowance.serialCount())
-        .writeInt64(allowance.expiresAtMillis())
-        .writeInt64(allowance.uploadDeadlineMillis())
+        .writeBytes(allowance.encodeLimits())
         .writeUint16(signingKeyId)
         .toBytes();
   }

@@ -20,11 +20,12 @@ import org.offpay.protocol.keys.KeyRevocation;
 import org.offpay.protocol.keys.RootSigner;
 import org.offpay.protocol.peer.AcceptanceStatus;
 import org.offpay.protocol.peer.Acknowledgement;
-import org.offpay.protocol.peer.PaymentProof;
+import org.offpay.protocol.peer.HpkeProof;
 import org.offpay.protocol.peer.PaymentReply;
 import org.offpay.protocol.peer.PaymentRequest;
 import org.offpay.protocol.peer.RelayBundle;
 import org.offpay.protocol.peer.RequestTerms;
+import org.offpay.protocol.peer.TicketProof;
 import org.offpay.protocol.request.HttpCall;
 import org.offpay.protocol.request.WalletAuthorization;
 import org.offpay.protocol.ticket.TicketBook;
@@ -83,13 +84,19 @@ public final class Examples {
       new RequestId(HexFormat.of().parseHex("b0b1b2b3b4b5b6b7b8b9babbbcbdbebf"));
   public static final SignedPayment PAYMENT = createPayment(PAYEE_ADDRESS).sign(BANK_ID, PAYER_KEY);
   public static final PaymentId PAYMENT_ID = PAYMENT.payment().computeId();
-  public static final PaymentProof PROOF =
-      new PaymentProof(PAYMENT, ALLOWANCE, SEAL_SEED, SIGNING_CERTIFICATE, SEALING_CERTIFICATE);
+  public static final HpkeProof PROOF =
+      new HpkeProof(PAYMENT, ALLOWANCE, SEAL_SEED, SIGNING_CERTIFICATE, SEALING_CERTIFICATE);
   public static final TicketKeys TICKET_KEYS =
       new TicketKeys(CRYPTO, BANK_ID, SEALING_CERTIFICATE.keyId(), createSecret(3));
   public static final TicketBook TICKET_BOOK = TICKET_KEYS.issueBook(ALLOWANCE.allowance(), SIGNER);
   public static final TicketNonce TICKET_NONCE =
       new TicketNonce(HexFormat.of().parseHex("d0d1d2d3d4d5d6d7d8d9dadb"));
+  public static final TicketProof TICKET_PROOF =
+      TicketProof.create(
+          BANK_ID, PAYMENT, ALLOWANCE.allowance(), TICKET_BOOK, SIGNING_CERTIFICATE, TICKET_NONCE);
+  public static final DenyList DENY_LIST =
+      SIGNER.signDenyList(
+          NOW_MILLIS + 120_000, List.of(ALLOWANCE.allowance().id(), new AllowanceId(0, 0)));
   public static final Verdict RECEIPT =
       SIGNER.signVerdict(PAYMENT_ID, Outcome.SETTLED, NOW_MILLIS + 60_000);
 

@@ -50,6 +50,12 @@ class TestVectorsTest {
                 .encode()));
     vectors.put("acknowledgement_text", PeerText.formatMessage(Examples.ACKNOWLEDGEMENT));
     vectors.put("authorization_header", Examples.AUTHORIZATION.formatHeader());
+    vectors.put(
+        "ticket_root",
+        Examples.TICKET_BOOK.computeCertificate(Examples.ALLOWANCE.allowance()).root().toString());
+    vectors.put(
+        "ticket_packet",
+        ByteText.encodeHex(Examples.TICKET_PROOF.sealPacket(Examples.CRYPTO, Examples.BANK_ID)));
     return vectors;
   }
 }

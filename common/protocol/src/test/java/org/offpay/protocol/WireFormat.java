@@ -8,8 +8,11 @@ import org.offpay.protocol.encoding.MalformedMessageException;
 import org.offpay.protocol.keys.BankKeys;
 import org.offpay.protocol.keys.KeyCertificate;
 import org.offpay.protocol.keys.KeyRevocation;
-import org.offpay.protocol.peer.PaymentProof;
+import org.offpay.protocol.peer.HpkeProof;
+import org.offpay.protocol.peer.PaymentReply;
 import org.offpay.protocol.peer.PeerMessage;
+import org.offpay.protocol.peer.TicketProof;
+import org.offpay.protocol.ticket.TicketBook;
 import org.offpay.protocol.upload.UploadCodec;
 import org.offpay.protocol.upload.UploadResult;
 
@@ -47,8 +50,7 @@ record WireFormat<T>(
           new WireFormat<>(
               "payment", Examples.PAYMENT, SignedPayment::encode, SignedPayment::decode),
           new WireFormat<>("receipt", Examples.RECEIPT, Verdict::encode, Verdict::decode),
-          new WireFormat<>(
-              "payment_proof", Examples.PROOF, PaymentProof::encode, PaymentProof::decode),
+          new WireFormat<>("payment_proof", Examples.PROOF, HpkeProof::encode, HpkeProof::decode),
           createPeerFormat("payment_request", Examples.REQUEST),
           createPeerFormat("payment_reply", Examples.REPLY),
           createPeerFormat("acknowledgement", Examples.ACKNOWLEDGEMENT),
@@ -65,7 +67,19 @@ record WireFormat<T>(
                   UploadResult.Undecided.PENDING,
                   UploadResult.Undecided.RETRY),
               UploadCodec::encodeResponse,
-              UploadCodec::decodeResponse));
+              UploadCodec::decodeResponse),
+          new WireFormat<>(
+              "ticket_book", Examples.TICKET_BOOK, TicketBook::encode, TicketBook::decode),
+          new WireFormat<>(
+              "ticket_proof", Examples.TICKET_PROOF, TicketProof::encode, TicketProof::decode),
+          createPeerFormat(
+              "ticket_reply",
+              PaymentReply.encryptProof(
+                  Examples.CRYPTO,
+                  Examples.REQUEST.terms(),
+                  Examples.TICKET_PROOF,
+                  Examples.createSecret(10))),
+          new WireFormat<>("deny_list", Examples.DENY_LIST, DenyList::encode, DenyList::decode));
 
   byte[] encodeExample() {
     return encoder.apply(example);

@@ -3,6 +3,7 @@ package org.offpay.wallet;
 import static java.util.stream.Collectors.toList;
 
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -32,6 +33,7 @@ import org.offpay.client.WalletCalls;
 import org.offpay.client.WalletClient;
 import org.offpay.protocol.Allowance;
 import org.offpay.protocol.BankId;
+import org.offpay.protocol.DenyList;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.keys.BankKeys;
@@ -156,7 +158,8 @@ public final class OnlineWallet {
   /**
    * Uploads the pending payments, finishes an interrupted load or refund, reconciles the payments
    * with the statement, and refunds the declined ones that settled. It also refreshes the bank's
-   * keys, terms and time, the payee certificate and the allowances.
+   * keys, terms and time, the payee certificate, the allowances with their tickets, and the deny
+   * list.
    */
   public SyncResult synchronize() throws IOException {
     // First, because it needs no credential: it works even if the wallet's key has been replaced.
@@ -170,6 +173,8 @@ public final class OnlineWallet {
     PayeeIdentity identity = client.execute(WalletCalls::getPayeeCertificate);
     device.updateStore(rows -> new Account(device, rows).storeIdentity(identity));
     refreshAllowances();
+    refreshTickets(bank);
+    refreshDenyList();
     changed.addAll(reconcileStatement(bank));
     List<Problem> refundRefusals = mayRefund() ? sendDueRefunds(bank, changed::add) : List.of();
     return new SyncResult(changed, resumedWrite, refundRefusals);
@@ -191,6 +196,18 @@ public final class OnlineWallet {
           new Account(device, rows).storeBankTerms(bank);
         });
     return bank;
+  }
+
+  /** Reads and stores the bank's deny list if it has changed. It needs no credential. */
+  public void refreshDenyList() throws IOException {
+    long checksum =
+        wallet.findDenyList().map(DenyList::getChecksum).orElse(DenyList.EMPTY_CHECKSUM);
+    try {
+      Optional.ofNullable(gateways.execute(PublicCalls.getDenyList(checksum)).denyList())
+          .ifPresent(wallet::addDenyList);
+    } catch (ApiException e) {
+      rethrowUnlessNotFound(e);
+    }
   }
 
   /** Reads the balance, and measures the error of the device's clock against the bank's time. */
@@ -299,6 +316,30 @@ public final class OnlineWallet {
       device.updateStore(
           rows -> page.allowances().forEach(new Account(device, rows)::storeListedAllowance));
       nextSerial = page.nextSerial();
+    }
+  }
+
+  private void refreshTickets(BankInfo bank) throws IOException {
+    boolean isEnabled = Boolean.TRUE.equals(bank.sealingTickets());
+    for (Allowance terms :
+        device
+            .store()
+            .runTransaction(rows -> new TicketBooks(device, rows).planRefresh(isEnabled))) {
+      try {
+        IssuedAllowance issued = client.execute(calls -> calls.getAllowance(terms.firstSerial()));
+        device.updateStore(rows -> new TicketBooks(device, rows).storeBook(issued));
+      } catch (ApiException e) {
+        rethrowUnlessNotFound(e);
+      }
+    }
+  }
+
+  /**
+   * A gateway before release 0.5.0 has neither tickets nor a deny list, and a wallet works without.
+   */
+  private static void rethrowUnlessNotFound(ApiException error) {
+    if (error.getProblem().status() != HttpURLConnection.HTTP_NOT_FOUND) {
+      throw error;
     }
   }
 }

@@ -108,7 +108,7 @@ final class Payee {
     }
     // The bank has paid, so no offline check can decline it. A valid proof gets her the receipt.
     if (proof.verifyChain(device.crypto(), keys)
-        && proof.allowance().allowance().coversPayment(record.getPayment())) {
+        && proof.terms().coversPayment(record.getPayment())) {
       storeAcceptance(record, proof);
     } else {
       history.putPayment(record.withAcceptanceStatus(AcceptanceStatus.ACCEPTED));
@@ -135,7 +135,7 @@ final class Payee {
   /** The table "The payee accepts" of docs/integration/protocol.md, after its first row. */
   private AcceptanceStatus checkPayment(PaymentProof proof) {
     Payment payment = proof.payment().payment();
-    Allowance allowance = proof.allowance().allowance();
+    Allowance allowance = proof.terms();
     if (requests.isCancelled(payment.requestId())) {
       return AcceptanceStatus.REQUEST_CANCELLED;
     }
@@ -153,6 +153,9 @@ final class Payee {
     }
     if (getUsage(allowance).conflictsWith(allowance, payment)) {
       return AcceptanceStatus.DOUBLE_SPEND;
+    }
+    if (new DenyListStore(device, rows).isDenied(allowance.id())) {
+      return AcceptanceStatus.ALLOWANCE_DENIED;
     }
     if (payment.amount() > getPayerLimit(rows) - history.getUnsettledAmount(payment.payer())) {
       return AcceptanceStatus.PAYER_LIMIT_EXCEEDED;
@@ -189,7 +192,7 @@ final class Payee {
   }
 
   private void storeAcceptance(PaymentRecord record, PaymentProof proof) {
-    Allowance allowance = proof.allowance().allowance();
+    Allowance allowance = proof.terms();
     Schema.RECEIVED_USAGE.put(
         rows,
         allowance.id(),

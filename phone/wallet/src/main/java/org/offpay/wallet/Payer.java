@@ -14,7 +14,6 @@ import org.offpay.protocol.PayeeAddress;
 import org.offpay.protocol.PayeeCertificate;
 import org.offpay.protocol.Payment;
 import org.offpay.protocol.RequestId;
-import org.offpay.protocol.SignedAllowance;
 import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.keys.BankKeys;
@@ -22,6 +21,7 @@ import org.offpay.protocol.keys.KeyCertificate;
 import org.offpay.protocol.keys.KeyPurpose;
 import org.offpay.protocol.keys.PacketSealer;
 import org.offpay.protocol.peer.Acknowledgement;
+import org.offpay.protocol.peer.HpkeProof;
 import org.offpay.protocol.peer.PaymentProof;
 import org.offpay.protocol.peer.PaymentReply;
 import org.offpay.protocol.peer.PaymentRequest;
@@ -163,18 +163,13 @@ final class Payer {
     long nowMillis = new BankClock(device.clock(), rows).estimateTimeMillis();
     AllowanceRecord allowance =
         selectAllowance(terms.amount(), Math.max(nowMillis, terms.createdAtMillis()));
-    SignedAllowance signedAllowance = allowance.signedAllowance();
-    KeyCertificate signingKey = requireKey(findSigningKey(allowance), allowance);
-    KeyCertificate sealingKey =
-        requireKey(keys.findCurrentKey(KeyPurpose.SEALING, nowMillis), allowance);
+    SignedPayment payment =
+        signPayment(
+            allowance, terms.payee().address(), terms.amount(), nowMillis, terms.requestId());
     PaymentProof proof =
-        new PaymentProof(
-            signPayment(
-                allowance, terms.payee().address(), terms.amount(), nowMillis, terms.requestId()),
-            signedAllowance,
-            SecretBytes.generate(device.random()),
-            signingKey,
-            sealingKey);
+        new TicketBooks(device, rows)
+            .createProof(payment, allowance.getTerms())
+            .orElseGet(() -> createHpkeProof(payment, allowance, nowMillis));
     PaymentReply reply =
         PaymentReply.encryptProof(
             device.crypto(), terms, proof, SecretBytes.generate(device.random()));
@@ -190,6 +185,16 @@ final class Payer {
     // The receipt will probably be signed by the payee's newer key.
     new Settlement(device, rows).addKeys(List.of(terms.signingKey()), List.of());
     return reply;
+  }
+
+  private HpkeProof createHpkeProof(
+      SignedPayment payment, AllowanceRecord allowance, long nowMillis) {
+    return new HpkeProof(
+        payment,
+        allowance.signedAllowance(),
+        SecretBytes.generate(device.random()),
+        requireKey(findSigningKey(allowance), allowance),
+        requireKey(keys.findCurrentKey(KeyPurpose.SEALING, nowMillis), allowance));
   }
 
   /** Uses up the allowance's next serial. */

@@ -30,6 +30,12 @@ final class PaymentUploader {
           List<UploadResult> results = gateways.execute(PublicCalls.uploadPackets(packets));
           decided.addAll(wallet.applyVerdicts(UploadResult.decodeVerdicts(results)));
         });
+    // A payment whose ticket the bank refused now has an HPKE packet.
+    List<PaymentRecord> resealed =
+        decided.stream().filter(PaymentRecord::awaitsVerdict).collect(toList());
+    if (decided.removeIf(PaymentRecord::awaitsVerdict)) {
+      decided.addAll(uploadPayments(resealed));
+    }
     return decided;
   }
 

@@ -10,6 +10,7 @@ import org.offpay.api.wallet.RefundId;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.api.wallet.WalletDevice;
 import org.offpay.protocol.AllowanceId;
+import org.offpay.protocol.DenyList;
 import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.PayeeAddress;
 import org.offpay.protocol.PayeeCertificate;
@@ -82,6 +83,14 @@ final class Schema {
           reader -> readJson(reader, RefundRequest.class));
   static final Table<String, Long> STATEMENT_REFUNDS = createSums(24, key -> key.getBytes(UTF_8));
   static final Table<PaymentId, Long> STATEMENT_REFUND_TOTALS = createSums(25, PaymentId::toBytes);
+
+  static final Table<AllowanceId, TicketBooks.StoredBook> TICKET_BOOKS =
+      new Table<>(
+          64,
+          AllowanceId::toBytes,
+          TicketBooks.StoredBook::encode,
+          TicketBooks.StoredBook::readFrom);
+  static final Cell<DenyList> DENY_LIST = new Cell<>(65, DenyList::encode, DenyList::readFrom);
 
   // Only PaymentHistory writes the tables below.
   static final Table<PaymentId, PaymentRecord> PAYMENTS =

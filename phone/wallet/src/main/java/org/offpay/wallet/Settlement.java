@@ -3,6 +3,8 @@ package org.offpay.wallet;
 import java.util.Collection;
 import java.util.Optional;
 import org.offpay.protocol.AllowanceId;
+import org.offpay.protocol.Outcome;
+import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.keys.BankKeys;
@@ -23,7 +25,11 @@ record Settlement(Device device, StoreTransaction rows) {
         .findBySubject(verdict.subject())
         .filter(record -> acceptsVerdict(record, verdict))
         .filter(record -> Schema.BANK_KEYS.get(rows).verifySignature(device.crypto(), verdict))
-        .map(record -> storeVerdict(record, verdict));
+        .map(
+            record ->
+                isRefusedTicket(record, verdict)
+                    ? replacePacket(record)
+                    : storeVerdict(record, verdict));
   }
 
   void addKeys(Collection<KeyCertificate> certificates, Collection<KeyRevocation> revocations) {
@@ -44,7 +50,7 @@ record Settlement(Device device, StoreTransaction rows) {
     BankKeys keys = Schema.BANK_KEYS.get(rows);
     if (!keys.getRevocations().isEmpty()) {
       discardRevokedVerdicts(keys);
-      sealMissingPackets(keys);
+      sealMissingPackets();
     }
   }
 
@@ -57,6 +63,11 @@ record Settlement(Device device, StoreTransaction rows) {
 
   private static boolean isFinal(Verdict verdict) {
     return PaymentState.fromVerdict(verdict).isFinal();
+  }
+
+  private static boolean isRefusedTicket(PaymentRecord record, Verdict verdict) {
+    PacketHeader header = PacketHeader.tryParse(record.packet());
+    return verdict.outcome() == Outcome.TAMPERED && header != null && header.hasTicket();
   }
 
   private PaymentRecord storeVerdict(PaymentRecord record, Verdict verdict) {
@@ -83,25 +94,30 @@ record Settlement(Device device, StoreTransaction rows) {
   }
 
   /** Seals the payments that have lost their verdict again, if a sealing key is available. */
-  private void sealMissingPackets(BankKeys keys) {
+  private void sealMissingPackets() {
     long nowMillis = new BankClock(device.clock(), rows).estimateTimeMillis();
-    Optional<KeyCertificate> sealingKey = keys.findCurrentKey(KeyPurpose.SEALING, nowMillis);
-    if (!sealingKey.isPresent()) {
-      return;
-    }
-    PacketSealer sealer = new PacketSealer(device.crypto(), keys.getBankId(), sealingKey.get());
     Schema.PAYMENTS
         .scanAll(rows)
         .filter(record -> needsPacket(record, nowMillis))
-        .forEach(record -> sealPayment(record, sealer));
+        .forEach(this::replacePacket);
   }
 
-  private void sealPayment(PaymentRecord record, PacketSealer sealer) {
+  /** Seals the payment with HPKE. Without a sealing key, it has no packet until one arrives. */
+  private PaymentRecord replacePacket(PaymentRecord record) {
+    BankKeys keys = Schema.BANK_KEYS.get(rows);
     long deadlineMillis = record.uploadDeadlineMillis();
     byte[] packet =
-        sealer.sealPayment(
-            record.signedPayment(), deadlineMillis, SecretBytes.generate(device.random()));
-    new PaymentHistory(rows).putPayment(record.withPacket(packet, deadlineMillis));
+        keys.findCurrentKey(
+                KeyPurpose.SEALING, new BankClock(device.clock(), rows).estimateTimeMillis())
+            .map(key -> new PacketSealer(device.crypto(), keys.getBankId(), key))
+            .map(
+                sealer ->
+                    sealer.sealPayment(
+                        record.signedPayment(),
+                        deadlineMillis,
+                        SecretBytes.generate(device.random())))
+            .orElse(new byte[0]);
+    return new PaymentHistory(rows).putPayment(record.withPacket(packet, deadlineMillis));
   }
 
   /**

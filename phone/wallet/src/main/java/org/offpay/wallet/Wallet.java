@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.offpay.api.Currency;
 import org.offpay.api.wallet.WalletDevice;
+import org.offpay.protocol.DenyList;
 import org.offpay.protocol.PayeeCertificate;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.Protocol;
@@ -205,6 +206,18 @@ public final class Wallet {
 
   public Currency getCurrency() {
     return runTransaction(Schema.CURRENCY::get);
+  }
+
+  /**
+   * Declines the allowances on {@code list}, if the bank signed it and it supersedes the stored
+   * one.
+   */
+  public void addDenyList(DenyList list) {
+    device.updateStore(rows -> new DenyListStore(device, rows).addList(list));
+  }
+
+  public Optional<DenyList> findDenyList() {
+    return device.store().runTransaction(rows -> new DenyListStore(device, rows).findList());
   }
 
   public BankKeys getBankKeys() {

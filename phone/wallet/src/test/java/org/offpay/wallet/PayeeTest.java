@@ -37,7 +37,7 @@ import org.offpay.protocol.crypto.SigningKey;
 import org.offpay.protocol.keys.KeyPurpose;
 import org.offpay.protocol.keys.RootSigner;
 import org.offpay.protocol.peer.AcceptanceStatus;
-import org.offpay.protocol.peer.PaymentProof;
+import org.offpay.protocol.peer.HpkeProof;
 import org.offpay.protocol.peer.PaymentReply;
 import org.offpay.protocol.peer.PaymentRequest;
 import org.offpay.protocol.peer.RequestTerms;
@@ -75,8 +75,8 @@ class PayeeTest extends TwoPhoneFixture {
               .sign(bank.bankId, paymentSigner);
       byte[] sealingKey =
           bank.keys.findKey(KeyPurpose.SEALING, 1).orElseThrow().publicKey().toBytes();
-      PaymentProof proof =
-          new PaymentProof(
+      HpkeProof proof =
+          new HpkeProof(
               payment,
               new BankSigner(bank.bankId, 1, allowanceSigner).signAllowance(allowance),
               SecretBytes.generate(bank.random),

@@ -26,6 +26,7 @@ import org.offpay.api.wallet.AllowancePage.AllowanceUsage;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.Balance;
 import org.offpay.api.wallet.BankInfo;
+import org.offpay.api.wallet.DenyListUpdate;
 import org.offpay.api.wallet.EnrolmentRequest;
 import org.offpay.api.wallet.IssuedAllowance;
 import org.offpay.api.wallet.PayeeIdentity;
@@ -39,6 +40,8 @@ import org.offpay.protocol.AllowanceId;
 import org.offpay.protocol.BankId;
 import org.offpay.protocol.BankSigner;
 import org.offpay.protocol.Outcome;
+import org.offpay.protocol.PacketDigest;
+import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.WalletId;
@@ -51,6 +54,7 @@ import org.offpay.protocol.keys.BankKeys;
 import org.offpay.protocol.keys.KeyPurpose;
 import org.offpay.protocol.keys.RootSigner;
 import org.offpay.protocol.request.WalletAuthorization;
+import org.offpay.protocol.ticket.TicketKeys;
 import org.offpay.protocol.upload.PacketCheck;
 import org.offpay.protocol.upload.PacketVerifier;
 import org.offpay.protocol.upload.UploadCodec;
@@ -79,6 +83,10 @@ final class TestBank implements AutoCloseable {
 
   /** Whether POST requests take effect and then get no answer. */
   volatile boolean dropsAnswers;
+
+  volatile boolean issuesTickets = true;
+  volatile boolean opensTickets = true;
+  volatile List<AllowanceId> deniedIds = List.of();
 
   private final HttpServer server;
   private final Map<Integer, SecretBytes> sealingKeys = new HashMap<>();
@@ -153,7 +161,7 @@ final class TestBank implements AutoCloseable {
   }
 
   synchronized BankInfo getInfo() {
-    return new BankInfo(bankId, keys.encode(), currency, limits, true, null);
+    return new BankInfo(bankId, keys.encode(), currency, limits, true, issuesTickets);
   }
 
   synchronized void resetSequence(WalletId wallet) {
@@ -164,9 +172,15 @@ final class TestBank implements AutoCloseable {
     return ledger.getBalanceChange(wallet);
   }
 
+  synchronized PacketVerifier createVerifier() {
+    return new PacketVerifier(CRYPTO, bankId, sealingKeys, Map.of(1, addressKey));
+  }
+
   synchronized Verdict decidePacket(byte[] packet) {
-    PacketCheck check =
-        new PacketVerifier(CRYPTO, bankId, sealingKeys, Map.of(1, addressKey)).verifyPacket(packet);
+    if (!opensTickets && PacketHeader.tryParse(packet).hasTicket()) {
+      return signer.signVerdict(PacketDigest.compute(packet), Outcome.TAMPERED, 0);
+    }
+    PacketCheck check = createVerifier().verifyPacket(packet);
     SignedPayment signed = SignedPayment.decode(((PacketCheck.Verified) check).signedPayment());
     Outcome outcome = ledger.decidePayment(signed);
     return signer.signVerdict(
@@ -217,6 +231,7 @@ final class TestBank implements AutoCloseable {
       String call, HttpUrl url, String authorization, byte[] body) {
     return switch (call) {
       case "GET keys" -> getInfo();
+      case "GET deny-list" -> new DenyListUpdate(signer.signDenyList(timeMillis, deniedIds));
       case "POST packets" ->
           UploadCodec.encodeResponse(
               UploadCodec.decodeRequest(body).stream()
@@ -267,7 +282,12 @@ final class TestBank implements AutoCloseable {
             Objects.requireNonNull(request.refundId()),
             id -> ledger.refundPayment(wallet, request));
       }
-      default -> throw new ApiException(ErrorCode.NOT_FOUND, call);
+      default ->
+          ledger.listAllowances().stream()
+              .filter(allowance -> call.equals("GET " + allowance.firstSerial()))
+              .map(this::signWithTickets)
+              .findFirst()
+              .orElseThrow(() -> new ApiException(ErrorCode.NOT_FOUND, call));
     };
   }
 
@@ -302,7 +322,15 @@ final class TestBank implements AutoCloseable {
             expiresAtMillis,
             expiresAtMillis + Objects.requireNonNullElse(request.graceMillis(), 7 * DAY_MILLIS));
     ledger.addAllowance(allowance);
-    return IssuedAllowance.of(signer.signAllowance(allowance));
+    return signWithTickets(allowance);
+  }
+
+  private IssuedAllowance signWithTickets(Allowance allowance) {
+    TicketKeys ticketKeys =
+        new TicketKeys(CRYPTO, bankId, signer.keyId(), sealingKeys.get(signer.keyId()));
+    return IssuedAllowance.of(
+        signer.signAllowance(allowance),
+        issuesTickets ? ticketKeys.issueBook(allowance, signer) : null);
   }
 
   private AllowanceUsage computeUsage(Allowance allowance) {

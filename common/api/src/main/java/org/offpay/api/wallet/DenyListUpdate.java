@@ -8,7 +8,7 @@ import org.offpay.protocol.DenyList;
 /** The answer to a phone that asks for the deny list. */
 public record DenyListUpdate(
     @JsonPropertyDescription(
-            "The signed list, in base64url. Absent if its checksum is known_checksum.")
+            "The signed list, in base64url. Absent if unchanged or not yet available.")
         @Nullable DenyList denyList) {
   @JsonCreator(mode = JsonCreator.Mode.PROPERTIES)
   public DenyListUpdate {}

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.offpay.protocol.Allowance;
 import org.offpay.protocol.BankId;
 import org.offpay.protocol.BankSigned;
 import org.offpay.protocol.Domain;
@@ -164,6 +165,15 @@ public final class BankKeys {
             key.get().publicKey().toBytes(),
             message.getDomain().bindMessage(bankId, message.encodeBody()),
             message.signature().toBytes());
+  }
+
+  /** As {@link #verifySignature}, and the key must be certified until the upload deadline. */
+  public boolean verifyAllowanceSignature(
+      CryptoProvider crypto, BankSigned message, Allowance allowance) {
+    return findKey(KeyPurpose.SIGNING, message.signingKeyId())
+            .filter(key -> key.coversAllowance(allowance))
+            .isPresent()
+        && verifySignature(crypto, message);
   }
 
   private Stream<KeyCertificate> streamTrustedKeys(KeyPurpose purpose) {

@@ -11,7 +11,8 @@ public enum AcceptanceStatus {
   EXPIRED(7, "the allowance has expired"),
   DOUBLE_SPEND(8, "the payer has reused a serial or exceeded the allowance"),
   PAYER_LIMIT_EXCEEDED(9, "the unsettled amount from this payer would exceed the payee's limit"),
-  REQUEST_CANCELLED(10, "the payee has cancelled the request");
+  REQUEST_CANCELLED(10, "the payee has cancelled the request"),
+  ALLOWANCE_DENIED(11, "the bank has put the allowance on its deny list");
 
   private final int code;
   private final String description;

@@ -27,7 +27,8 @@ public sealed interface PeerMessage
     int type = reader.requireVersion(Protocol.VERSION).readUint8();
     return switch (type) {
       case PaymentRequest.TYPE -> PaymentRequest.readFields(reader);
-      case PaymentReply.TYPE -> PaymentReply.readFields(reader);
+      case PaymentReply.HPKE_TYPE, PaymentReply.TICKET_TYPE ->
+          PaymentReply.readFields(type, reader);
       case Acknowledgement.TYPE -> Acknowledgement.readFields(reader);
       case RelayBundle.TYPE -> RelayBundle.readFields(reader);
       default -> throw new MalformedMessageException("message has unknown type " + type);

@@ -48,7 +48,7 @@ class PeerMessageTest {
   @Test
   void decryptProof_anyByteChanged_isRefused() {
     assertThat(REPLY.decryptProof(BANK_ID, Examples.REPLY_KEY)).isEqualTo(Examples.PROOF);
-    for (int index = 0; index < PaymentReply.LENGTH; index++) {
+    for (int index = 0; index < PaymentReply.MAX_LENGTH; index++) {
       byte[] changed = Examples.flipBit(REPLY.encode(), index);
       assertThatThrownBy(
               () ->

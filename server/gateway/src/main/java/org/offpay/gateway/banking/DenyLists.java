@@ -10,8 +10,6 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.offpay.api.ApiException;
-import org.offpay.api.ErrorCode;
 import org.offpay.api.wallet.DenyListUpdate;
 import org.offpay.ledger.api.query.ListDeniedAllowances;
 import org.offpay.protocol.AllowanceId;
@@ -63,20 +61,17 @@ public final class DenyLists {
 
   /**
    * Returns the list unless it has {@code knownChecksum}. While a shard is down, it is the last
-   * complete one.
+   * complete one, or none: advice must not fail a synchronization.
    */
   public CompletableFuture<DenyListUpdate> readUpdate(Optional<Long> knownChecksum) {
     return refreshIfExpired()
         .thenApply(
             unused -> {
               DenyList list = latest;
-              if (list == null) {
-                throw new ApiException(
-                    ErrorCode.UNAVAILABLE,
-                    "this gateway has not read the deny list from every shard yet");
-              }
               return new DenyListUpdate(
-                  knownChecksum.equals(Optional.of(list.getChecksum())) ? null : list);
+                  list == null || knownChecksum.equals(Optional.of(list.getChecksum()))
+                      ? null
+                      : list);
             });
   }
 

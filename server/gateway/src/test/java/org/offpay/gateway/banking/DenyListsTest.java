@@ -2,7 +2,6 @@ package org.offpay.gateway.banking;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -40,12 +39,12 @@ class DenyListsTest {
   }
 
   @Test
-  void readUpdate_shardDown_returnsLastCompleteListOrUnavailable() {
+  void readUpdate_shardDown_returnsLastCompleteListOrNone() {
     shardReads.add(CompletableFuture.failedFuture(new IOException("shard 1 is down")));
     queueShardRead(List.of());
     shardReads.add(shardReads.element());
 
-    assertThatThrownBy(this::readList).hasMessageContaining("unavailable");
+    assertThat(readList()).isNull();
     nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
     DenyList complete = readList();
     nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));

@@ -1,0 +1,57 @@
+package org.offpay.wallet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.offpay.protocol.AllowanceId;
+import org.offpay.protocol.BankSigner;
+import org.offpay.protocol.DenyList;
+import org.offpay.protocol.crypto.SecretBytes;
+import org.offpay.protocol.peer.AcceptanceStatus;
+
+class DenyListStoreTest extends TwoPhoneFixture {
+  @Test
+  void acceptPayment_listedThenCleared_declinesOnlyMeanwhileDespiteReplayedList()
+      throws IOException {
+    bank.deniedIds = List.of(allowance.id());
+    payee.online.synchronize();
+    DenyList earlier = payee.wallet.findDenyList().orElseThrow();
+    assertThat(payAndGetStatus()).isEqualTo(AcceptanceStatus.ALLOWANCE_DENIED);
+
+    bank.deniedIds = List.of(new AllowanceId(1, 1));
+    bank.advanceTime(1);
+    payee.online.synchronize();
+    payee.wallet.addDenyList(earlier);
+    assertThat(payAndGetStatus()).isEqualTo(AcceptanceStatus.ACCEPTED);
+  }
+
+  @Test
+  void addDenyList_notSignedByBank_isIgnored() {
+    BankSigner forger =
+        new BankSigner(
+            bank.bankId,
+            bank.signer.keyId(),
+            TestBank.CRYPTO.importEd25519Key(SecretBytes.generate(bank.random)));
+
+    payee.wallet.addDenyList(forger.signDenyList(1, List.of(allowance.id())));
+
+    assertThat(payAndGetStatus()).isEqualTo(AcceptanceStatus.ACCEPTED);
+  }
+
+  @Test
+  void acceptPayment_listSignedByRevokedKey_accepts() throws IOException {
+    payee.wallet.addDenyList(bank.signer.signDenyList(Long.MAX_VALUE, List.of(allowance.id())));
+
+    bank.revokeSigningKey();
+    payer.online.synchronize();
+    payee.online.synchronize();
+
+    assertThat(payAndGetStatus()).isEqualTo(AcceptanceStatus.ACCEPTED);
+  }
+
+  private AcceptanceStatus payAndGetStatus() {
+    return payer.payAmount(payee, 1).getStatus();
+  }
+}
