@@ -5,6 +5,11 @@ export interface BankInfo {
   currency: { code: string; minor_unit_digits: number };
   allowance_limits: { max_ceiling: number; max_payment_amount: number; max_escrow?: number };
   refund_ids?: boolean;
+  sealing_tickets?: boolean;
+}
+
+export interface DenyListUpdate {
+  deny_list?: string;
 }
 
 export interface PayeeIdentity {
@@ -24,6 +29,7 @@ export interface Balance {
 
 export interface IssuedAllowance {
   signed_allowance: string;
+  ticket_book?: string;
 }
 
 export interface AllowancePage {

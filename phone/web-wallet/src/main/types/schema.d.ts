@@ -4,6 +4,7 @@ import type { DBSchema } from "idb";
 import type { BankKeys } from "../resources/web-wallet/protocol/bank-keys.js";
 import type { Bytes } from "../resources/web-wallet/protocol/bytes.js";
 import type * as messages from "../resources/web-wallet/protocol/messages.js";
+import type { TicketBook } from "../resources/web-wallet/protocol/tickets.js";
 import type { Clock } from "../resources/web-wallet/wallet/clock.js";
 import type { Currency } from "../resources/web-wallet/wallet/money.js";
 
@@ -17,7 +18,9 @@ export interface Settings {
     maxEscrow?: number;
     /** Whether the gateway has refund ids, and signed payments in statements. */
     hasRefundIds?: boolean;
+    hasSealingTickets?: boolean;
   };
+  denyList: messages.DenyList;
   walletKey: { privateKey: CryptoKey; publicKey: string };
   /** The key of an enrolment, until that succeeds. */
   enrolmentKey: Settings["walletKey"];
@@ -55,6 +58,7 @@ export interface AllowanceRecord {
   spentAmount: number;
   /** False if another copy of the wallet may have used its serials. */
   isSpendable: boolean;
+  ticketBook?: TicketBook;
 }
 
 export interface RequestRecord {

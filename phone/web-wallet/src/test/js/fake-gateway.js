@@ -12,8 +12,10 @@ import { derivePublicKey, openCiphertext } from "#web-wallet/protocol/hpke.js";
 import * as messages from "#web-wallet/protocol/messages.js";
 import { computeDeviceId } from "#web-wallet/protocol/request-id.js";
 import { decodePacketHeader } from "#web-wallet/protocol/sealing.js";
-import { encodeDomain } from "#web-wallet/protocol/signatures.js";
+import { computeDigest, encodeDomain } from "#web-wallet/protocol/signatures.js";
+import { TICKET_FLAG } from "#web-wallet/protocol/tickets.js";
 import { FakeLedger, MAX_PAYMENT_AMOUNT, Refusal } from "./fake-ledger.js";
+import { issueTicketBook, openTicketPacket } from "./fake-tickets.js";
 import { createSecret, KEYS, NOW_MILLIS, signAsBank } from "./fixtures.js";
 
 /** @import { Bytes } from "#web-wallet/protocol/bytes.js" */
@@ -32,6 +34,10 @@ export class FakeGateway {
   currency = { code: "EUR", minor_unit_digits: 2 };
   /** @type {number | undefined} */
   maxEscrow;
+  issuesTickets = true;
+  opensTickets = true;
+  /** @type {Bytes | undefined} */
+  denyList;
   /** @type {KeyCertificate[]} */
   certificates = [];
   /** @type {KeyRevocation[]} */
@@ -71,6 +77,16 @@ export class FakeGateway {
 
   /** @param {Bytes} packet */
   async decidePacket(packet) {
+    const hasTicket = decodePacketHeader(packet).sealingKeyId >= TICKET_FLAG;
+    if (hasTicket && !this.opensTickets) {
+      return signAsBank(messages.VERDICT, {
+        subjectType: "packet",
+        subject: await computeDigest(packet),
+        outcome: "tampered",
+        decidedAtMillis: 0,
+        signingKeyId: this.#keyIds.signing,
+      });
+    }
     const aad = packet.slice(0, messages.PACKET_HEADER_LENGTH);
     const parameters = {
       privateKey: SEALING_SECRET,
@@ -79,7 +95,9 @@ export class FakeGateway {
     };
     const payment = decodeValue(
       messages.PAYMENT,
-      await openCiphertext(parameters, packet.slice(aad.length)),
+      hasTicket
+        ? openTicketPacket(packet)
+        : await openCiphertext(parameters, packet.slice(aad.length)),
     );
     const subject = decodePacketHeader(packet).paymentId;
     const { outcome, decidedAtMillis } = this.ledger.decidePayment(subject, payment);
@@ -116,6 +134,8 @@ export class FakeGateway {
     const url = new URL(request.url);
     const route = `${request.method} ${url.pathname.split("/").at(-1)}`;
     if (route === "GET keys") return this.#describeBank();
+    if (route === "GET deny-list")
+      return { deny_list: this.denyList && encodeBase64Url(this.denyList) };
     if (route === "POST packets")
       return this.#uploadPackets(new Uint8Array(await request.arrayBuffer()));
     if (route === "POST enrolments") return this.#enrolKey(await request.json());
@@ -137,6 +157,10 @@ export class FakeGateway {
     if (route === "GET allowances") return this.#listAllowances(caller);
     if (route === "GET statement") return this.#readStatement(caller, url.searchParams);
     if (route === "POST refunds") return this.#refundPayment(caller, await request.json());
+    const escrow = this.ledger
+      .getAccount(caller.walletId)
+      .escrows.find(({ terms }) => route === `GET ${terms.firstSerial}`);
+    if (escrow) return this.#signWithTickets(escrow.terms);
     return this.#issueAllowance(caller, claims.requestSequence, (await request.json()).ceiling);
   }
 
@@ -153,6 +177,7 @@ export class FakeGateway {
         max_escrow: this.maxEscrow,
       },
       refund_ids: true,
+      sealing_tickets: this.issuesTickets,
     };
   }
 
@@ -257,8 +282,20 @@ export class FakeGateway {
         throw new Refusal(422, "limit_exceeded");
       }
       const terms = this.ledger.issueAllowance(walletId, publicKey, ceiling);
-      return { signed_allowance: await this.#signAsHex(messages.ALLOWANCE, terms) };
+      return this.#signWithTickets(terms);
     });
+  }
+
+  /** @param {Omit<messages.Allowance, "signingKeyId" | "signature">} terms */
+  async #signWithTickets(terms) {
+    const book = await issueTicketBook(
+      { ...terms, signingKeyId: this.#keyIds.signing },
+      this.#keyIds.sealing,
+    );
+    return {
+      signed_allowance: await this.#signAsHex(messages.ALLOWANCE, terms),
+      ticket_book: this.issuesTickets ? encodeBase64Url(book) : undefined,
+    };
   }
 
   /**

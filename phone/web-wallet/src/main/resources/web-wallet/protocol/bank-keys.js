@@ -16,6 +16,9 @@ import { computeDigest, createBankVerifier, verifyMessage } from "./signatures.j
 const findByName = (items, { purpose, keyId }) =>
   items.find((item) => item.purpose === purpose && item.keyId === keyId);
 
+/** @type {(keys: KeyLists, name: KeyName) => boolean} */
+export const isRevoked = (keys, name) => findByName(keys.revocations, name) !== undefined;
+
 /** @param {Bytes} encodedKeySet */
 export async function decodeBankKeys(encodedKeySet) {
   const keySet = decodeValue(KEY_SET, encodedKeySet);
@@ -69,7 +72,7 @@ export function verifyCertificate(keys, certificate) {
 export function findSigningKey(keys, keyId) {
   /** @type {KeyName} */
   const name = { purpose: "signing", keyId };
-  return findByName(keys.revocations, name) ? undefined : findByName(keys.certificates, name);
+  return isRevoked(keys, name) ? undefined : findByName(keys.certificates, name);
 }
 
 /**
@@ -78,7 +81,7 @@ export function findSigningKey(keys, keyId) {
  */
 export function findCurrentSealingKey(keys, nowMillis) {
   const unrevoked = keys.certificates.filter(
-    (key) => key.purpose === "sealing" && !findByName(keys.revocations, key),
+    (key) => key.purpose === "sealing" && !isRevoked(keys, key),
   );
   const active = unrevoked.filter((key) => key.notBeforeMillis <= nowMillis);
   return (

@@ -14,6 +14,7 @@ import {
   TEXT,
   U16,
   U32,
+  U8,
   VERSION,
 } from "./codec.js";
 import { concatBytes, encodeUtf8 } from "./bytes.js";
@@ -27,7 +28,9 @@ import { concatBytes, encodeUtf8 } from "./bytes.js";
 /** @typedef {Decoded<typeof VERDICT>} Verdict */
 /** @typedef {Decoded<typeof PAYMENT>} Payment */
 /** @typedef {Decoded<typeof PAYMENT_REQUEST>} PaymentRequest */
-/** @typedef {Decoded<typeof PAYMENT_PROOF>} PaymentProof */
+/** @typedef {Decoded<typeof HPKE_PROOF>} HpkeProof */
+/** @typedef {HpkeProof | import("./tickets.js").TicketProof} PaymentProof */
+/** @typedef {Decoded<typeof DENY_LIST>} DenyList */
 /** @typedef {Decoded<typeof PAYMENT_REPLY>} PaymentReply */
 /** @typedef {Decoded<typeof ACKNOWLEDGEMENT>} Acknowledgement */
 /** @typedef {Decoded<typeof RELAY_BUNDLE>} RelayBundle */
@@ -84,6 +87,16 @@ export const PAYEE_CERTIFICATE = defineSigned(
   }),
 );
 
+/** The fields of an allowance that a payment does not repeat. */
+export const ALLOWANCE_LIMITS = {
+  ceiling: AMOUNT,
+  maxPaymentAmount: AMOUNT,
+  firstSerial: SERIAL,
+  serialCount: restrictRange(U16, 1, 4096),
+  expiresAtMillis: I64,
+  uploadDeadlineMillis: I64,
+};
+
 export const ALLOWANCE = defineSigned(
   "allowance",
   restrictCodec(
@@ -91,12 +104,7 @@ export const ALLOWANCE = defineSigned(
       walletId: WALLET_ID,
       allowanceId: RANDOM_ID,
       payerKey: WALLET_KEY,
-      ceiling: AMOUNT,
-      maxPaymentAmount: AMOUNT,
-      firstSerial: SERIAL,
-      serialCount: restrictRange(U16, 1, 4096),
-      expiresAtMillis: I64,
-      uploadDeadlineMillis: I64,
+      ...ALLOWANCE_LIMITS,
       signingKeyId: U16,
     }),
     "an expiry from 0 to the upload deadline",
@@ -120,6 +128,15 @@ export const VERDICT = defineSigned(
       "overspend",
     ]),
     decidedAtMillis: I64,
+    signingKeyId: U16,
+  }),
+);
+
+export const DENY_LIST = defineSigned(
+  "deny-list",
+  defineMessage([VERSION], {
+    issuedAtMillis: I64,
+    fingerprints: defineList(defineHex(5), 12_000),
     signingKeyId: U16,
   }),
 );
@@ -158,7 +175,7 @@ export const PAYMENT_REQUEST = defineSigned(
   }),
 );
 
-export const PAYMENT_PROOF = defineMessage([], {
+export const HPKE_PROOF = defineMessage([], {
   payment: PAYMENT,
   allowance: ALLOWANCE,
   sealSeed: KEY,
@@ -166,12 +183,35 @@ export const PAYMENT_PROOF = defineMessage([], {
   sealingKey: restrictCodec(KEY_CERTIFICATE, "a sealing key", (key) => key.purpose === "sealing"),
 });
 
-export const REPLY_HEADER = defineMessage([VERSION, 2], { requestId: RANDOM_ID });
+export const HPKE_REPLY_TYPE = 2;
+export const TICKET_REPLY_TYPE = 5;
 
-export const PAYMENT_REPLY = defineMessage([VERSION, 2], {
+const PATH_LENGTH = restrictRange(U8, 0, 12);
+const REPLY_START = defineMessage([VERSION], {
+  type: restrictCodec(U8, "a reply", (type) => [HPKE_REPLY_TYPE, TICKET_REPLY_TYPE].includes(type)),
   requestId: RANDOM_ID,
-  sealedProof: defineBytes(746),
 });
+
+/**
+ * Only a reply with a ticket has a `pathLength`.
+ * @type {Codec<{ requestId: string, pathLength?: number, sealedProof: import("./bytes.js").Bytes }>}
+ */
+export const PAYMENT_REPLY = {
+  read(takeBytes) {
+    const { type, requestId } = REPLY_START.read(takeBytes);
+    if (type === HPKE_REPLY_TYPE) return { requestId, sealedProof: takeBytes(746) };
+    const pathLength = PATH_LENGTH.read(takeBytes);
+    return { requestId, pathLength, sealedProof: takeBytes(553 + 16 * pathLength) };
+  },
+  encode: ({ requestId, pathLength, sealedProof }) =>
+    pathLength === undefined
+      ? concatBytes(REPLY_START.encode({ type: HPKE_REPLY_TYPE, requestId }), sealedProof)
+      : concatBytes(
+          REPLY_START.encode({ type: TICKET_REPLY_TYPE, requestId }),
+          [pathLength],
+          sealedProof,
+        ),
+};
 
 export const ACKNOWLEDGEMENT = defineSigned(
   "acknowledgement",
@@ -188,6 +228,7 @@ export const ACKNOWLEDGEMENT = defineSigned(
       "double_spend",
       "payer_limit_exceeded",
       "request_cancelled",
+      "allowance_denied",
     ]),
   }),
 );

@@ -2,7 +2,14 @@
 
 import { decodeBase32, encodeBase32, FormatError } from "./bytes.js";
 import { decodeValue } from "./codec.js";
-import { ACKNOWLEDGEMENT, PAYMENT_REPLY, PAYMENT_REQUEST, RELAY_BUNDLE } from "./messages.js";
+import {
+  ACKNOWLEDGEMENT,
+  HPKE_REPLY_TYPE,
+  PAYMENT_REPLY,
+  PAYMENT_REQUEST,
+  RELAY_BUNDLE,
+  TICKET_REPLY_TYPE,
+} from "./messages.js";
 
 const PREFIX = "OFFPAY:";
 
@@ -23,7 +30,8 @@ export function parseMessage(text) {
   switch (bytes[1]) {
     case 1:
       return { request: decodeValue(PAYMENT_REQUEST, bytes) };
-    case 2:
+    case HPKE_REPLY_TYPE:
+    case TICKET_REPLY_TYPE:
       return { reply: decodeValue(PAYMENT_REPLY, bytes) };
     case 3:
       return { acknowledgement: decodeValue(ACKNOWLEDGEMENT, bytes) };

@@ -78,6 +78,7 @@ export const STATUS_TEXTS = {
   expired: "The customer's money has expired, or the date on a phone is wrong.",
   double_spend: "The customer's phone has spent this money before.",
   payer_limit_exceeded: "It is over the seller's limit for one customer.",
+  allowance_denied: "The bank has stopped this money. The customer must contact the bank.",
   request_cancelled: "This sale was cancelled.",
 };
 

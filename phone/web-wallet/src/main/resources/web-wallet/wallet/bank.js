@@ -49,6 +49,7 @@ export async function refreshBank(store) {
       maxPaymentAmount: info.allowance_limits.max_payment_amount,
       maxEscrow: info.allowance_limits.max_escrow,
       hasRefundIds: info.refund_ids,
+      hasSealingTickets: info.sealing_tickets,
     };
     if (!known || isSameCurrency(known.currency, bank.currency))
       await store.commitChanges({ bank });

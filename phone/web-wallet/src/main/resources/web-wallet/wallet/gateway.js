@@ -169,3 +169,12 @@ async function sendRequest(target, options, parseBody) {
     throw new GatewayError(0, { code: INTERCEPTED });
   }
 }
+
+/**
+ * Handles the rejection of an optional call, which a gateway of an earlier release does not have.
+ * @param {unknown} error
+ */
+export function ignoreNotFound(error) {
+  if (error instanceof GatewayError && error.status === 404) return undefined;
+  throw error;
+}

@@ -8,6 +8,7 @@ import { callWallet, GatewayError } from "./gateway.js";
 import { formatAmount } from "./money.js";
 import { writeCounter } from "./serial-counter.js";
 import { commitSpendings } from "./spending.js";
+import { replaceTicketBook } from "./ticket-books.js";
 import { canUnload, listPendingUnloads, signUnloads } from "./unloading.js";
 import { uploadAllPackets } from "./upload.js";
 import { WalletError } from "./wallet-error.js";
@@ -133,8 +134,8 @@ async function prepareLoad(store) {
  */
 async function storeAllowance(store, { amount, mergedIds }, issued) {
   const allowance = await decodeFromBank(store, ALLOWANCE, issued.signed_allowance);
-  /** @type {AllowanceRecord} */
-  const record = { allowance, usedSerialCount: 0, spentAmount: 0, isSpendable: true };
+  const unused = { allowance, usedSerialCount: 0, spentAmount: 0, isSpendable: true };
+  const record = await replaceTicketBook(store, unused, issued);
   await store.runExclusive(async () => {
     const context = await store.readContext();
     const merged = (await store.database.getAll("allowances")).filter((held) =>

@@ -2,11 +2,13 @@
 
 import { refreshAllowances } from "./allowance-refresh.js";
 import { refreshBalance, refreshBank, refreshCertificate, runOnline } from "./bank.js";
+import { refreshDenyList } from "./deny-list.js";
 import { GatewayError } from "./gateway.js";
 import { finishLoad, isLoadUnfinished } from "./loads.js";
 import { queueDueRefunds, sendQueuedRefunds } from "./refunds.js";
 import { commitSpendings } from "./spending.js";
 import { reconcileStatement } from "./statement.js";
+import { refreshTicketBooks } from "./ticket-books.js";
 import { listPendingUnloads, signUnloads } from "./unloading.js";
 import { uploadAllPackets } from "./upload.js";
 import { WalletError } from "./wallet-error.js";
@@ -66,7 +68,9 @@ async function synchronizeAccount(store, onProgress) {
   await finishLoad(store);
   if ((await listPendingUnloads(store)).length > 0) await uploadAllPackets(store, onProgress);
   await refreshAllowances(store);
+  await refreshTicketBooks(store);
   await refreshCertificate(store);
+  await refreshDenyList(store);
   try {
     if (!(await store.requireSetting("bank")).hasRefundIds) return;
     await reconcileStatement(store, onProgress);

@@ -9,7 +9,9 @@ import {
 import { ACKNOWLEDGEMENT, ALLOWANCE, PAYMENT } from "../protocol/messages.js";
 import { computePaymentId, openReply } from "../protocol/sealing.js";
 import { createWalletVerifier, signMessage, verifyMessage } from "../protocol/signatures.js";
+import { verifyTicket } from "../protocol/tickets.js";
 import { CLOCK_TOLERANCE_MILLIS } from "./clock.js";
+import { isDenied } from "./deny-list.js";
 import { sumPayments } from "./money.js";
 import {
   applyVerdict,
@@ -54,7 +56,8 @@ export function acceptPayment(store, reply, saleId) {
         throw new WalletError("This payment code is damaged. You have not been paid.", { cause });
       },
     );
-    const certificates = [proof.signingKey, proof.sealingKey];
+    const certificates =
+      "ticket" in proof ? [proof.signingKey] : [proof.signingKey, proof.sealingKey];
     const keys = await mergeKeys(known.bank.keys, { certificates });
     const context = { ...known, bank: { ...known.bank, keys } };
     const paymentId = await computePaymentId(proof.payment);
@@ -132,6 +135,7 @@ async function decideNewPayment(store, { account, bank, nowMillis }, addressed, 
   if (!isWithinAllowance(proof)) return "outside_allowance";
   if (isExpired(proof, nowMillis)) return "expired";
   if (await isDoubleSpend(store, proof)) return "double_spend";
+  if (await isDenied(store, bank.keys.bankId, proof.payment.allowanceId)) return "allowance_denied";
   if (await exceedsPayerLimit(store, proof, account.payerLimit)) return "payer_limit_exceeded";
   return "accepted";
 }
@@ -174,16 +178,22 @@ function matchesRequest({ payment }, request) {
  * @param {BankKeys} keys
  * @param {PaymentProof} proof
  */
-async function verifyProof(keys, { payment, allowance, signingKey, sealingKey }) {
+async function verifyProof(keys, proof) {
+  const { payment, allowance, signingKey } = proof;
+  /** @type {(key: { notAfterMillis: number } | undefined) => boolean} */
+  const coversAllowance = (key) => !!key && key.notAfterMillis >= allowance.uploadDeadlineMillis;
+  const isIssuedByBank =
+    "ticket" in proof
+      ? await verifyTicket(keys, proof)
+      : coversAllowance(proof.sealingKey) &&
+        (await verifyCertificate(keys, proof.sealingKey)) &&
+        (await verifyBankSignature(keys, ALLOWANCE, proof.allowance));
   return (
+    isIssuedByBank &&
     (await verifyCertificate(keys, signingKey)) &&
-    (await verifyCertificate(keys, sealingKey)) &&
-    (await verifyBankSignature(keys, ALLOWANCE, allowance)) &&
     (await verifyMessage(createWalletVerifier(keys.bankId, payment.payerKey), PAYMENT, payment)) &&
     // The proof's signingKey is the payer's choice, so the allowance's key is looked up by id.
-    [findSigningKey(keys, allowance.signingKeyId), sealingKey].every(
-      (key) => key && key.notAfterMillis >= allowance.uploadDeadlineMillis,
-    )
+    coversAllowance(findSigningKey(keys, allowance.signingKeyId))
   );
 }
 

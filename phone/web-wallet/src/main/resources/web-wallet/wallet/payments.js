@@ -1,12 +1,15 @@
 /** The wallet's own payments in the store. */
 
-import { computePaymentId, sealPacket } from "../protocol/sealing.js";
+import { findCurrentSealingKey } from "../protocol/bank-keys.js";
+import { generateBytes } from "../protocol/bytes.js";
+import { computePaymentId, decodePacketHeader, sealPacket } from "../protocol/sealing.js";
 import { computeDigest } from "../protocol/signatures.js";
+import { TICKET_FLAG } from "../protocol/tickets.js";
 import { estimateBankTime } from "./clock.js";
 import { deriveRecord } from "./payment-record.js";
 
 /** @import { PaymentFacts, PaymentRecord, Settings } from "../../../types/schema.js" */
-/** @import { Payment, PaymentProof } from "../protocol/messages.js" */
+/** @import { Payment, Verdict } from "../protocol/messages.js" */
 /** @import { Store } from "./store.js" */
 
 /**
@@ -23,12 +26,32 @@ export async function createPaymentFacts(direction, payment, soldAtMillis) {
 /**
  * Returns what a phone needs to upload the payment.
  * @param {string} bankId
- * @param {PaymentProof} proof
+ * @param {import("../protocol/sealing.js").PacketSource} proof
  */
 export async function createPacketFacts(bankId, proof) {
   const packet = await sealPacket(bankId, proof);
   const { uploadDeadlineMillis } = proof.allowance;
   return { packet, packetDigest: await computeDigest(packet), uploadDeadlineMillis };
+}
+
+/**
+ * Returns the payment with a new HPKE packet if `verdict` says that the bank cannot open its ticket.
+ * @param {Settings["bank"]} bank
+ * @param {PaymentRecord} record
+ * @param {Verdict} verdict verified, and about the record's payment or packet
+ */
+export async function replaceRefusedTicket(bank, record, verdict) {
+  const { payment, packet, uploadDeadlineMillis = 0 } = record;
+  if (verdict.outcome !== "tampered" || !packet) return undefined;
+  const sealingKey = findCurrentSealingKey(bank.keys, estimateBankTime(bank));
+  if (!sealingKey || decodePacketHeader(packet).sealingKeyId < TICKET_FLAG) return undefined;
+  const source = {
+    payment,
+    allowance: { uploadDeadlineMillis },
+    sealSeed: generateBytes(32),
+    sealingKey,
+  };
+  return deriveRecord({ ...record, ...(await createPacketFacts(bank.keys.bankId, source)) });
 }
 
 /**

@@ -7,7 +7,7 @@ import { DAY_MILLIS, decodePacketHeader } from "../protocol/sealing.js";
 import { computeDigest } from "../protocol/signatures.js";
 import { estimateBankTime } from "./clock.js";
 import { applyVerdict, isFinal } from "./payment-record.js";
-import { discardRevokedVerdicts } from "./payments.js";
+import { discardRevokedVerdicts, replaceRefusedTicket } from "./payments.js";
 
 /** @import { PacketRecord } from "../../../types/schema.js" */
 /** @import { Bytes } from "../protocol/bytes.js" */
@@ -97,7 +97,7 @@ async function selectNewVerdicts({ database }, verdicts) {
  * @param {Verdict[]} verdicts verified
  */
 async function storeVerdicts(store, verdicts) {
-  if (verdicts.length === 0) return { verdictCount: 0, settledCount: 0, rejectedCount: 0 };
+  if (verdicts.length === 0) return { verdictCount: 0, settledCount: 0, rejectedCount: 0, resealedPackets: [] };
   const { database } = store;
   const payments = await decidePayments(store, verdicts);
   const decidedPackets = (await database.getAll("packets")).filter((record) =>
@@ -126,6 +126,7 @@ async function storeVerdicts(store, verdicts) {
     verdictCount: newVerdicts.length,
     settledCount: payments.filter((record) => record.state === "settled").length,
     rejectedCount: payments.filter((record) => record.state === "rejected").length,
+    resealedPackets: payments.flatMap(({ packet, indexKeys }) => (packet && "upload" in indexKeys ? [packet] : [])),
   };
 }
 
@@ -134,7 +135,9 @@ async function storeVerdicts(store, verdicts) {
  * @param {Store} store
  * @param {Verdict[]} verdicts
  */
-async function decidePayments({ database }, verdicts) {
+async function decidePayments(store, verdicts) {
+  const { database } = store;
+  const bank = await store.requireSetting("bank");
   /** @type {Map<string, import("../../../types/schema.js").PaymentRecord>} */
   const changed = new Map();
   for (const verdict of verdicts) {
@@ -142,7 +145,9 @@ async function decidePayments({ database }, verdicts) {
       ? database.get("payments", verdict.subject)
       : database.getFromIndex("payments", "packetDigest", verdict.subject));
     if (!stored) continue;
-    const record = applyVerdict(changed.get(stored.paymentId) ?? stored, verdict);
+    const current = changed.get(stored.paymentId) ?? stored;
+    const record =
+      (await replaceRefusedTicket(bank, current, verdict)) ?? applyVerdict(current, verdict);
     if (record !== stored) changed.set(record.paymentId, record);
   }
   return [...changed.values()];

@@ -4,9 +4,11 @@ import { findCurrentSealingKey, findSigningKey } from "../protocol/bank-keys.js"
 import { generateBytes } from "../protocol/bytes.js";
 import { PAYMENT } from "../protocol/messages.js";
 import { signMessage } from "../protocol/signatures.js";
+import { createTicketProof } from "../protocol/tickets.js";
 import { deriveRecord } from "./payment-record.js";
 import { createPacketFacts, createPaymentFacts } from "./payments.js";
 import { deleteCounter, matchesCounter, writeCounter } from "./serial-counter.js";
+import { findUsableBook } from "./ticket-books.js";
 import { WalletError } from "./wallet-error.js";
 
 /** @import { AllowanceRecord, PaymentFacts, Settings } from "../../../types/schema.js" */
@@ -45,12 +47,15 @@ export async function signPayment(context, source, direction, terms) {
     nonce: generateBytes(16),
     ...terms,
   });
-  const proof = {
-    payment,
-    allowance,
-    sealSeed: generateBytes(32),
-    ...requireProofKeys(context, source),
-  };
+  const tickets = findUsableBook(context.bank.keys, source);
+  const proof = tickets
+    ? await createTicketProof(signer.bankId, tickets.book, {
+        payment,
+        allowance,
+        signingKey: tickets.signingKey,
+        nonce: generateBytes(12),
+      })
+    : { payment, allowance, sealSeed: generateBytes(32), ...requireProofKeys(context, source) };
   const facts = {
     ...(await createPaymentFacts(direction, payment, nowMillis)),
     ...(await createPacketFacts(signer.bankId, proof)),

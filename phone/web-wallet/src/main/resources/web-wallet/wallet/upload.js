@@ -12,7 +12,8 @@ export async function uploadAllPackets(store, onProgress = () => {}) {
   for (const size of generateBatchSizes()) {
     if (packets.length === 0) return;
     const verdicts = await uploadPackets(packets.splice(0, size));
-    const { verdictCount } = await importBundle(store, { ...EMPTY_BUNDLE, verdicts });
+    const { verdictCount, resealedPackets } = await importBundle(store, { ...EMPTY_BUNDLE, verdicts });
+    packets.push(...resealedPackets);
     if (verdictCount > 0) onProgress();
   }
 }

@@ -7,8 +7,10 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.Supplier;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.protocol.PayeeCertificate;
 import org.offpay.protocol.peer.AcceptanceStatus;
 import org.offpay.protocol.peer.Acknowledgement;
@@ -20,8 +22,12 @@ import org.offpay.wallet.store.SqliteWalletStore;
 class ExchangeCostTest extends TwoPhoneFixture {
   private static final int EXCHANGE_COUNT = 200;
 
-  @Test
-  void exchange_longestPayeeName_takesUnder1500Bytes(@TempDir Path directory) throws IOException {
+  @ParameterizedTest
+  @CsvSource({"true, 200, 1333", "true, 4096, 1397", "false, 200, 1397"})
+  void exchange_longestPayeeName_takesUnder1500Bytes(
+      boolean hasTickets, int serialCount, int expectedLength, @TempDir Path directory)
+      throws IOException {
+    bank.issuesTickets = hasTickets;
     long[] payerNanos = new long[EXCHANGE_COUNT];
     long[] payeeNanos = new long[EXCHANGE_COUNT];
     try (SqliteWalletStore buyerStore = new SqliteWalletStore(directory.resolve("buyer.db"));
@@ -29,7 +35,8 @@ class ExchangeCostTest extends TwoPhoneFixture {
       TestPhone buyer = new TestPhone(bank, "Buyer", buyerStore);
       Wallet seller =
           new TestPhone(bank, "n".repeat(PayeeCertificate.MAX_NAME_LENGTH), sellerStore).wallet;
-      buyer.loadAmount(EXCHANGE_COUNT);
+      buyer.online.loadAllowance(
+          new AllowanceRequest(EXCHANGE_COUNT, serialCount, null, null, null));
       for (int index = 0; index < EXCHANGE_COUNT; index++) {
         PaymentRequest request = measureCpu(payeeNanos, index, () -> seller.requestPayment(1));
         measureCpu(payerNanos, index, () -> buyer.wallet.verifyRequest(request));
