@@ -5,10 +5,10 @@ import {
   ALLOWANCE,
   KEY_CERTIFICATE,
   PAYMENT,
-  PAYMENT_REPLY,
+  HPKE_PROOF,
   VERDICT,
 } from "#web-wallet/protocol/messages.js";
-import { openReply, sealReply } from "#web-wallet/protocol/sealing.js";
+import { sealReply } from "#web-wallet/protocol/sealing.js";
 import { signMessage } from "#web-wallet/protocol/signatures.js";
 import { acceptPayment } from "#web-wallet/wallet/payee.js";
 import { requestPayment } from "#web-wallet/wallet/requests.js";
@@ -24,17 +24,13 @@ import {
   signAsBank,
 } from "./fixtures.js";
 
-/** @import { Allowance, Payment, PaymentProof, PaymentRequest } from "#web-wallet/protocol/messages.js" */
+/** @import { Allowance, Payment, HpkeProof, PaymentRequest } from "#web-wallet/protocol/messages.js" */
 
-/** @typedef {{ payment?: Partial<Payment>, allowance?: Partial<Allowance>, proof?: Partial<PaymentProof>, paymentKey?: CryptoKey }} Changes */
+/** @typedef {{ payment?: Partial<Payment>, allowance?: Partial<Allowance>, proof?: Partial<HpkeProof>, paymentKey?: CryptoKey }} Changes */
 
 const AMOUNT = 1250;
 const MINUTE_MILLIS = 60_000;
-const validProof = await openReply(
-  KEYS.bankId,
-  createSecret(7),
-  decodeVector(PAYMENT_REPLY, "payment_reply"),
-);
+const validProof = decodeVector(HPKE_PROOF, "payment_proof");
 const { signingKey, sealingKey } = validProof;
 
 /**

@@ -16,7 +16,9 @@ const payer = createWalletVerifier(KEYS.bankId, PAYER_KEY.publicKey);
 const payee = createWalletVerifier(KEYS.bankId, PAYEE_KEY.publicKey);
 const request = decodeVector(PAYMENT_REQUEST, "payment_request");
 const reply = decodeVector(PAYMENT_REPLY, "payment_reply");
-const proof = await openReply(KEYS.bankId, createSecret(7), reply);
+const proof = /** @type {messages.HpkeProof} */ (
+  await openReply(KEYS.bankId, createSecret(7), reply)
+);
 const acknowledgement = decodeVector(ACKNOWLEDGEMENT, "acknowledgement");
 const receipt = decodeVector(VERDICT, "receipt");
 

@@ -97,7 +97,8 @@ async function selectNewVerdicts({ database }, verdicts) {
  * @param {Verdict[]} verdicts verified
  */
 async function storeVerdicts(store, verdicts) {
-  if (verdicts.length === 0) return { verdictCount: 0, settledCount: 0, rejectedCount: 0, resealedPackets: [] };
+  if (verdicts.length === 0)
+    return { verdictCount: 0, settledCount: 0, rejectedCount: 0, resealedCount: 0 };
   const { database } = store;
   const payments = await decidePayments(store, verdicts);
   const decidedPackets = (await database.getAll("packets")).filter((record) =>
@@ -126,7 +127,7 @@ async function storeVerdicts(store, verdicts) {
     verdictCount: newVerdicts.length,
     settledCount: payments.filter((record) => record.state === "settled").length,
     rejectedCount: payments.filter((record) => record.state === "rejected").length,
-    resealedPackets: payments.flatMap(({ packet, indexKeys }) => (packet && "upload" in indexKeys ? [packet] : [])),
+    resealedCount: payments.filter((record) => !record.verdict).length,
   };
 }
 

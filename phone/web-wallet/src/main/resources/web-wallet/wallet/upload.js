@@ -9,11 +9,13 @@ import { EMPTY_BUNDLE, importBundle, listPackets } from "./relay.js";
  */
 export async function uploadAllPackets(store, onProgress = () => {}) {
   const packets = await listPackets(store);
+  let hasNewPackets = false;
   for (const size of generateBatchSizes()) {
-    if (packets.length === 0) return;
+    if (packets.length === 0) break;
     const verdicts = await uploadPackets(packets.splice(0, size));
-    const { verdictCount, resealedPackets } = await importBundle(store, { ...EMPTY_BUNDLE, verdicts });
-    packets.push(...resealedPackets);
-    if (verdictCount > 0) onProgress();
+    const counts = await importBundle(store, { ...EMPTY_BUNDLE, verdicts });
+    hasNewPackets ||= counts.resealedCount > 0;
+    if (counts.verdictCount > 0) onProgress();
   }
+  if (hasNewPackets) await uploadAllPackets(store, onProgress);
 }

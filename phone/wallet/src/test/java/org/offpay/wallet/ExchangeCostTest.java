@@ -23,9 +23,9 @@ class ExchangeCostTest extends TwoPhoneFixture {
   private static final int EXCHANGE_COUNT = 200;
 
   @ParameterizedTest
-  @CsvSource({"true, 200, 1333", "true, 4096, 1397", "false, 200, 1397"})
+  @CsvSource({"true, 200, 1205", "true, 4096, 1269", "false, 200, 1269"})
   void exchange_longestPayeeName_takesUnder1500Bytes(
-      boolean hasTickets, int serialCount, int expectedLength, @TempDir Path directory)
+      boolean hasTickets, int serialCount, int lengthWithoutName, @TempDir Path directory)
       throws IOException {
     bank.issuesTickets = hasTickets;
     long[] payerNanos = new long[EXCHANGE_COUNT];
@@ -48,7 +48,8 @@ class ExchangeCostTest extends TwoPhoneFixture {
         assertThat(acknowledgement.status()).isEqualTo(AcceptanceStatus.ACCEPTED);
         assertThat(
                 request.encode().length + reply.encode().length + acknowledgement.encode().length)
-            .isEqualTo(1_333);
+            .isEqualTo(lengthWithoutName + PayeeCertificate.MAX_NAME_LENGTH)
+            .isLessThan(1_500);
       }
     }
     printCpuTime("payer", payerNanos);

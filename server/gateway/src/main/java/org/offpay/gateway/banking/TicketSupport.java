@@ -60,7 +60,15 @@ public final class TicketSupport {
     if (ring.requiresTicketSupport()) {
       return completedFuture(ring);
     }
-    List<Integer> ids = ledger.getTopology().gateways().stream().map(Topology.Gateway::id).toList();
+    return ledger
+        .getTopologyWatcher()
+        .refresh()
+        .thenCompose(latest -> requireAnnouncements(ledger, latest.value()));
+  }
+
+  private static CompletableFuture<Void> requireAnnouncements(
+      LedgerClient ledger, Topology topology) {
+    List<Integer> ids = topology.gateways().stream().map(Topology.Gateway::id).toList();
     return Futures.collectResults(ids.stream().map(id -> hasAnnounced(ledger, id)).toList())
         .thenAccept(
             results -> {

@@ -1,21 +1,35 @@
 package org.offpay.systemtests.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.offpay.systemtests.support.TestCluster.waitUntilAsserted;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.offpay.admin.GatewayClients;
+import org.offpay.admin.KeyOperations;
+import org.offpay.admin.ServerId;
+import org.offpay.admin.ShardMover;
+import org.offpay.admin.TopologyEditor;
+import org.offpay.admin.provision.ClusterLayout;
+import org.offpay.api.policy.VersionedPolicy;
 import org.offpay.api.wallet.Consistency;
+import org.offpay.client.ApiCall;
+import org.offpay.client.ApiClient;
 import org.offpay.client.BankCalls;
 import org.offpay.localcluster.LocalCluster;
+import org.offpay.localcluster.network.PortAllocator;
 import org.offpay.localcluster.sample.SampleBank;
 import org.offpay.protocol.WalletId;
+import org.offpay.protocol.peer.PaymentReply;
+import org.offpay.protocol.peer.PeerText;
 import org.offpay.systemtests.support.CommandResult;
 import org.offpay.systemtests.support.Restores;
 
@@ -44,6 +58,7 @@ class CompatibilityTest {
                   .isEqualTo(expected.spooled().amount()));
       expected.atShutdown().assertRepeated(bank);
       checkWallets(fixture, bank, expected.carried());
+      checkTicketActivation(fixture, cluster, bank, expected.carried().payee());
       assertAuditPasses(cluster);
     }
   }
@@ -85,6 +100,47 @@ class CompatibilityTest {
         "buyer", "pay", "--yes", fixture.runWalletCommand("seller", "request", "0.01"));
     fixture.runWalletCommand("buyer", "sync");
     assertThat(readBalance(bank, carried.payee())).isEqualTo(carried.amount() + 1);
+  }
+
+  private static void checkTicketActivation(
+      Fixture fixture, LocalCluster cluster, SampleBank bank, WalletId seller) throws IOException {
+    if (new KeyOperations(cluster.getAdmin()).fetchRing().requiresTicketSupport()) {
+      return;
+    }
+    VersionedPolicy current = bank.getBankApi().execute(BankCalls.getPolicy());
+    ApiCall<?> activation =
+        BankCalls.updatePolicy(current.version(), current.policy().withSealingTickets(true));
+    assertThat(current.policy().hasSealingTickets()).isFalse();
+
+    // A gateway that never starts announces nothing, like one of an earlier release.
+    TopologyEditor topology = new TopologyEditor(cluster.getAdmin());
+    GatewayClients firstGateway =
+        GatewayClients.load(cluster.getDirectory().configFile()).selectGateway(0);
+    try (PortAllocator ports = new PortAllocator();
+        ApiClient client = firstGateway.createBankClient()) {
+      ServerId added =
+          topology.addGateway(ports.allocatePorts(ClusterLayout.GATEWAY_PORT_COUNT).toString());
+      assertThatThrownBy(() -> client.execute(activation))
+          .hasMessageContaining("gateways [" + added.index() + "]");
+      topology.removeServer(added, new ShardMover(cluster.getAdmin(), line -> {}));
+    }
+    bank.getBankApi().execute(activation);
+
+    // The allowance that the earlier release issued gets tickets.
+    long balance = readBalance(bank, seller);
+    AtomicInteger saleCount = new AtomicInteger();
+    waitUntilAsserted(
+        () -> {
+          fixture.runWalletCommand("buyer", "sync");
+          String reply =
+              fixture.runWalletCommand(
+                  "buyer", "pay", "--yes", fixture.runWalletCommand("seller", "request", "0.01"));
+          saleCount.incrementAndGet();
+          assertThat(PeerText.parseMessage(reply).encode())
+              .hasSizeLessThan(PaymentReply.MAX_LENGTH);
+        });
+    fixture.runWalletCommand("buyer", "sync");
+    assertThat(readBalance(bank, seller)).isEqualTo(balance + saleCount.get());
   }
 
   private static long readBalance(SampleBank bank, WalletId wallet) throws IOException {
