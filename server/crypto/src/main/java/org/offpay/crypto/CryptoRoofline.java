@@ -2,13 +2,18 @@ package org.offpay.crypto;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
+import org.offpay.crypto.batch.BatchVerifier;
+import org.offpay.crypto.batch.SignatureBatch;
 import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.protocol.BankSigner;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.upload.PacketCheck;
+import org.offpay.protocol.upload.PacketOpening;
 import org.offpay.protocol.upload.PacketVerifier;
 
 /**
@@ -18,10 +23,13 @@ import org.offpay.protocol.upload.PacketVerifier;
 public final class CryptoRoofline {
   private static final int PACKETS_PER_ROUND = 500;
   private static final int ROUND_COUNT = 50;
+  private static final Duration WARM_UP_TIMEOUT = Duration.ofMinutes(1);
 
   private final PacketVerifier verifier;
   private final BankSigner signer;
   private final List<byte[]> packets;
+  private final BatchVerifier batchVerifier = BatchVerifier.start(NativeCryptoProvider.INSTANCE);
+  private final SignatureBatch batch = batchVerifier.createBatch();
 
   public CryptoRoofline() {
     OnlineKeys keys = OnlineKeys.generateThrowaway(NativeCryptoProvider.INSTANCE);
@@ -32,28 +40,45 @@ public final class CryptoRoofline {
   }
 
   /**
-   * Returns the fastest of about 3 s of rounds. That excludes garbage collection, compilation and
-   * contention for the core, so a ratio of server CPU to it is never understated.
+   * Returns the fastest of 50 rounds. That excludes garbage collection, compilation and contention
+   * for the core, so a ratio of server CPU to it is never understated.
    */
   public double measureFastestRound() {
+    batchVerifier.awaitWarmUp(WARM_UP_TIMEOUT);
     return DoubleStream.generate(this::measureRound).limit(ROUND_COUNT).min().orElseThrow();
   }
 
-  /** Returns the mean cost of a payment over about 60 ms. */
-  public double measureRound() {
+  /** Returns the mean cost of a payment in one batch. */
+  public synchronized double measureRound() {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     // Creates this thread's engines.
-    processPacket(packets.get(0));
+    processPackets(packets.subList(0, 1));
     long startNanos = threads.getCurrentThreadCpuTime();
-    packets.forEach(this::processPacket);
+    processPackets(packets);
     return (threads.getCurrentThreadCpuTime() - startNanos) / 1e3 / PACKETS_PER_ROUND;
   }
 
-  private void processPacket(byte[] packet) {
-    PacketCheck check = verifier.verifyPacket(packet);
-    if (!(check instanceof PacketCheck.Verified verified)) {
-      throw new IllegalStateException("a valid packet was rejected: " + check);
+  private void processPackets(List<byte[]> validPackets) {
+    List<PacketOpening.Opened> payments = new ArrayList<>();
+    batch.clear();
+    for (byte[] packet : validPackets) {
+      var opened = (PacketOpening.Opened) verifier.openPacket(packet, 0, packet.length);
+      batch.add(
+          opened.getPayerKey(),
+          verifier.encodeSignedMessage(opened),
+          opened.getSignature(),
+          opened.hint());
+      payments.add(opened);
     }
-    signer.signVerdict(verified.paymentId(), Outcome.SETTLED, 1);
+    batch.verify();
+    for (int index = 0; index < payments.size(); index++) {
+      PacketOpening.Opened payment = payments.get(index);
+      if (!batch.isValid(index)
+          || !(verifier.checkPayee(payment) instanceof PacketCheck.Verified)) {
+        throw new IllegalStateException(
+            "the valid payment " + payment.paymentId() + " was rejected");
+      }
+      signer.signVerdict(payment.paymentId(), Outcome.SETTLED, 1);
+    }
   }
 }
