@@ -79,7 +79,7 @@ abstract class ImportCommand<T> extends BankApiCommand {
     }
     if (check.getErrorCount() > 0) {
       throw new IllegalArgumentException(
-          "nothing was imported; errors in " + file + ": " + check.getErrorCount());
+          "nothing was imported, because of the errors above (%d in %s)".formatted(check.getErrorCount(), file));
     }
     if (!isDryRun) {
       importRows(importFile, format, progress);

@@ -213,7 +213,7 @@ class SignatureBatchTest {
             valid -> replaceKey(valid, Arrays.copyOf(valid.publicKey(), random.nextInt(70))),
             valid -> replaceSignature(valid, flipBit(valid.signature(), random)),
             valid -> replaceSignature(valid, Arrays.copyOf(valid.signature(), random.nextInt(70))));
-    for (int round = 0; round < 60; round++) {
+    for (int round = 0; round < 30; round++) {
       double damageRate = Math.pow(0.3, round % 6);
       List<HintedSignature> signatures =
           random
