@@ -9,6 +9,8 @@ import org.offpay.api.bank.DeviceRevocation;
 import org.offpay.api.bank.EnrolmentCode;
 import org.offpay.api.bank.EnrolmentCodeRequest;
 import org.offpay.api.bank.KeyReplacement;
+import org.offpay.api.bank.LookupBatch;
+import org.offpay.api.bank.LookupResults;
 import org.offpay.api.bank.RegisteredWallet;
 import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.RegistrationBatch;
@@ -147,6 +149,14 @@ public final class BankEndpoints {
           DepositBatch.class,
           DepositResults.class,
           "Make up to 10000 deposits, each independently");
+  public static final Endpoint<LookupBatch, LookupResults> LOOKUP_BATCH =
+      TABLE.addWrite(
+          "lookUpBatch",
+          Access.AUDITOR,
+          "POST /v1/bank/lookup-batches",
+          LookupBatch.class,
+          LookupResults.class,
+          "Read up to 10000 wallets and a transaction of each, changing nothing");
   public static final Endpoint<TransactionRequest, Transaction> WITHDRAW =
       TABLE.addWrite(
           "withdraw",

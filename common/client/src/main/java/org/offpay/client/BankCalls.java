@@ -14,6 +14,10 @@ import org.offpay.api.bank.DeviceRevocation;
 import org.offpay.api.bank.EnrolmentCode;
 import org.offpay.api.bank.EnrolmentCodeRequest;
 import org.offpay.api.bank.KeyReplacement;
+import org.offpay.api.bank.Lookup;
+import org.offpay.api.bank.LookupBatch;
+import org.offpay.api.bank.LookupResult;
+import org.offpay.api.bank.LookupResults;
 import org.offpay.api.bank.RegisteredWallet;
 import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.RegistrationBatch;
@@ -123,6 +127,12 @@ public final class BankCalls {
     return CallBuilder.of(BankEndpoints.DEPOSIT_BATCH)
         .build(new DepositBatch(deposits))
         .map(DepositResults::items);
+  }
+
+  public static ApiCall<List<BatchItem<LookupResult>>> lookUpBatch(List<Lookup> lookups) {
+    return CallBuilder.of(BankEndpoints.LOOKUP_BATCH)
+        .build(new LookupBatch(lookups))
+        .map(LookupResults::items);
   }
 
   public static ApiCall<Transaction> withdrawFunds(TransactionRequest request) {

@@ -5,19 +5,21 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.offpay.api.ApiJson;
 import org.offpay.api.ErrorCode;
+import org.offpay.api.bank.BatchItem;
+import org.offpay.api.bank.Lookup;
+import org.offpay.api.bank.LookupResult;
+import org.offpay.api.bank.Transaction;
 import org.offpay.api.bank.TransactionRequest;
-import org.offpay.api.bank.WalletDetails;
 import org.offpay.cli.bank.csv.Column;
 import org.offpay.cli.bank.csv.CsvRow;
 import org.offpay.client.BankCalls;
 
 /** Rows that each make one deposit to a registered wallet. */
-record DepositImportFormat(BankSession bank, LedgerLookups lookups)
-    implements ImportFormat<TransactionRequest> {
+record DepositImportFormat(BankSession bank) implements ImportFormat<TransactionRequest> {
   private static final Column WALLET_REFERENCE = Column.required("wallet_reference");
   private static final Column AMOUNT = Column.required("amount");
   private static final Column DEPOSIT_REFERENCE =
@@ -47,16 +49,39 @@ record DepositImportFormat(BankSession bank, LedgerLookups lookups)
   /** Sends no deposit to an unknown wallet, because the bank's refusal would be final. */
   @Override
   public List<RowOutcome> importRows(List<TransactionRequest> rows) throws IOException {
-    List<RowOutcome> plan =
-        LedgerLookups.awaitOutcomes(
-            rows.stream().map(row -> lookups.submitPrediction(() -> planDeposit(row))).toList());
-    return makePlannedDeposits(bank, plan, rows::get);
+    return makePlannedDeposits(bank, predictOutcomes(rows), rows::get);
   }
 
   @Override
-  public List<RowOutcome> predictOutcomes(List<TransactionRequest> rows) {
-    return LedgerLookups.awaitOutcomes(
-        rows.stream().map(row -> lookups.submitPrediction(() -> predictOutcome(row))).toList());
+  public List<RowOutcome> predictOutcomes(List<TransactionRequest> rows) throws IOException {
+    List<Lookup> lookups =
+        rows.stream()
+            .map(row -> new Lookup(requireNonNull(row.walletReference()), row.externalReference()))
+            .toList();
+    List<BatchItem<LookupResult>> wallets = bank.executeBatch(BankCalls.lookUpBatch(lookups));
+    return IntStream.range(0, rows.size())
+        .mapToObj(index -> predictDeposit(bank, wallets.get(index), rows.get(index).amount()))
+        .toList();
+  }
+
+  static RowOutcome predictDeposit(BankSession bank, BatchItem<LookupResult> lookup, long amount) {
+    if (lookup.problem() != null) {
+      return new RowOutcome(false, 0, lookup.problem());
+    }
+    Transaction stored = lookup.requireResult().transaction();
+    if (stored == null) {
+      return RowOutcome.ofNewDeposit(amount);
+    }
+    if (stored.type() == Transaction.TransactionType.DEPOSIT && stored.amount() == amount) {
+      return RowOutcome.UNCHANGED;
+    }
+    return RowOutcome.ofRefusal(
+        ErrorCode.REFERENCE_CONFLICT,
+        "the reference '%s' was already used for a %s of %s"
+            .formatted(
+                stored.externalReference(),
+                ApiJson.formatEnum(stored.type()),
+                bank.formatAmount(stored.amount())));
   }
 
   /** Sends a request for each new deposit in {@code plan}, and returns the actual outcomes. */
@@ -78,27 +103,5 @@ record DepositImportFormat(BankSession bank, LedgerLookups lookups)
       outcomes.set(index, plan.get(index).withDeposit(answers.next()));
     }
     return outcomes;
-  }
-
-  private RowOutcome planDeposit(TransactionRequest row) throws IOException {
-    return findWallet(row).isEmpty()
-        ? refuseUnknownWallet(row)
-        : RowOutcome.ofNewDeposit(row.amount());
-  }
-
-  private RowOutcome predictOutcome(TransactionRequest row) throws IOException {
-    Optional<WalletDetails> wallet = findWallet(row);
-    return wallet.isEmpty()
-        ? refuseUnknownWallet(row)
-        : lookups.predictDeposit(wallet.get().wallet(), row.amount(), row.externalReference());
-  }
-
-  private Optional<WalletDetails> findWallet(TransactionRequest row) throws IOException {
-    return lookups.findWallet(requireNonNull(row.walletReference()));
-  }
-
-  private static RowOutcome refuseUnknownWallet(TransactionRequest row) {
-    return RowOutcome.ofRefusal(
-        ErrorCode.NOT_FOUND, "no wallet has external_reference " + row.walletReference());
   }
 }

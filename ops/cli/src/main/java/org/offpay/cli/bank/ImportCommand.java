@@ -54,16 +54,12 @@ abstract class ImportCommand<T> extends BankApiCommand {
 
   @Mixin private OutputOption output;
 
-  abstract ImportFormat<T> createFormat(BankSession bank, LedgerLookups lookups);
+  abstract ImportFormat<T> createFormat(BankSession bank);
 
   @Override
   protected final void runCommand(BankSession bank) throws IOException {
-    try (LedgerLookups lookups = new LedgerLookups(bank)) {
-      importFile(createFormat(bank, lookups), bank.getCurrency());
-    }
-  }
-
-  private void importFile(ImportFormat<T> format, Currency currency) throws IOException {
+    ImportFormat<T> format = createFormat(bank);
+    Currency currency = bank.getCurrency();
     ToLongFunction<String> amountParser = createAmountParser(currency);
     Long controlTotal = expectedTotal == null ? null : amountParser.applyAsLong(expectedTotal);
     ImportFile<T> importFile = new ImportFile<>(file, format, currency, amountParser);
@@ -79,7 +75,8 @@ abstract class ImportCommand<T> extends BankApiCommand {
     }
     if (check.getErrorCount() > 0) {
       throw new IllegalArgumentException(
-          "nothing was imported, because of the errors above (%d in %s)".formatted(check.getErrorCount(), file));
+          "nothing was imported, because of the errors above (%d in %s)"
+              .formatted(check.getErrorCount(), file));
     }
     if (!isDryRun) {
       importRows(importFile, format, progress);

@@ -10,7 +10,7 @@ import picocli.CommandLine.Command;
     footer = "%nColumns: wallet_reference, amount, deposit_reference, and optionally currency.")
 final class ImportDepositsCommand extends ImportCommand<TransactionRequest> {
   @Override
-  ImportFormat<TransactionRequest> createFormat(BankSession bank, LedgerLookups lookups) {
-    return new DepositImportFormat(bank, lookups);
+  ImportFormat<TransactionRequest> createFormat(BankSession bank) {
+    return new DepositImportFormat(bank);
   }
 }

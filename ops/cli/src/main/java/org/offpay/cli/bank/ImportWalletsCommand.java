@@ -10,7 +10,7 @@ import picocli.CommandLine.Command;
         "%nColumns: external_reference, and optionally display_name, opening_balance and currency.")
 final class ImportWalletsCommand extends ImportCommand<WalletImportFormat.NewWallet> {
   @Override
-  ImportFormat<WalletImportFormat.NewWallet> createFormat(BankSession bank, LedgerLookups lookups) {
-    return new WalletImportFormat(bank, lookups);
+  ImportFormat<WalletImportFormat.NewWallet> createFormat(BankSession bank) {
+    return new WalletImportFormat(bank);
   }
 }

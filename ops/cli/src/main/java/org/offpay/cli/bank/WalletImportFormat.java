@@ -1,25 +1,22 @@
 package org.offpay.cli.bank;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.bank.BatchItem;
+import org.offpay.api.bank.Lookup;
+import org.offpay.api.bank.LookupResult;
 import org.offpay.api.bank.RegisteredWallet;
 import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.TransactionRequest;
-import org.offpay.api.bank.WalletDetails;
-import org.offpay.api.wallet.Balance;
-import org.offpay.api.wallet.Consistency;
 import org.offpay.cli.bank.csv.Column;
 import org.offpay.cli.bank.csv.CsvRow;
 import org.offpay.client.BankCalls;
-import org.offpay.protocol.WalletId;
 
 /** Rows that each register a wallet and deposit its opening balance. */
-record WalletImportFormat(BankSession bank, LedgerLookups lookups)
-    implements ImportFormat<WalletImportFormat.NewWallet> {
+record WalletImportFormat(BankSession bank) implements ImportFormat<WalletImportFormat.NewWallet> {
   private static final String OPENING_BALANCE_REFERENCE = "opening-balance";
   private static final Column REFERENCE =
       Column.required("external_reference", "reference", "wallet_reference");
@@ -54,11 +51,23 @@ record WalletImportFormat(BankSession bank, LedgerLookups lookups)
     List<BatchItem<RegisteredWallet>> wallets =
         bank.executeBatch(
             BankCalls.registerWallets(rows.stream().map(NewWallet::registration).toList()));
-    List<RowOutcome> plan =
-        LedgerLookups.awaitOutcomes(
-            IntStream.range(0, rows.size())
-                .mapToObj(index -> planOpeningBalance(rows.get(index), wallets.get(index)))
-                .toList());
+    List<RowOutcome> plan = new ArrayList<>();
+    List<Integer> existingIndexes = new ArrayList<>();
+    for (int index = 0; index < rows.size(); index++) {
+      RegisteredWallet wallet = wallets.get(index).result();
+      plan.add(
+          wallet == null
+              ? new RowOutcome(false, 0, wallets.get(index).problem())
+              : planNewWallet(rows.get(index)));
+      if (wallet != null && wallet.repeated()) {
+        existingIndexes.add(index);
+      }
+    }
+    if (!existingIndexes.isEmpty()) {
+      var lookups = lookUpWallets(existingIndexes.stream().map(rows::get).toList()).iterator();
+      existingIndexes.forEach(
+          index -> plan.set(index, planExistingWallet(rows.get(index), lookups.next())));
+    }
     return DepositImportFormat.makePlannedDeposits(
         bank,
         plan,
@@ -70,26 +79,28 @@ record WalletImportFormat(BankSession bank, LedgerLookups lookups)
   }
 
   @Override
-  public List<RowOutcome> predictOutcomes(List<NewWallet> rows) {
-    return LedgerLookups.awaitOutcomes(
-        rows.stream().map(row -> lookups.submitPrediction(() -> predictOutcome(row))).toList());
+  public List<RowOutcome> predictOutcomes(List<NewWallet> rows) throws IOException {
+    List<BatchItem<LookupResult>> lookups = lookUpWallets(rows);
+    return IntStream.range(0, rows.size())
+        .mapToObj(index -> predictOutcome(rows.get(index), lookups.get(index)))
+        .toList();
   }
 
-  private CompletableFuture<RowOutcome> planOpeningBalance(
-      NewWallet row, BatchItem<RegisteredWallet> answer) {
-    RegisteredWallet wallet = answer.result();
-    if (wallet == null) {
-      return CompletableFuture.completedFuture(new RowOutcome(false, 0, answer.problem()));
-    }
-    return wallet.repeated()
-        ? lookups.submitPrediction(() -> predictForExistingWallet(row, wallet.wallet()))
-        : CompletableFuture.completedFuture(new RowOutcome(true, row.openingBalance(), null));
+  private List<BatchItem<LookupResult>> lookUpWallets(List<NewWallet> rows) throws IOException {
+    return bank.executeBatch(
+        BankCalls.lookUpBatch(
+            rows.stream()
+                .map(
+                    row ->
+                        new Lookup(
+                            row.registration().externalReference(), OPENING_BALANCE_REFERENCE))
+                .toList()));
   }
 
-  private RowOutcome predictOutcome(NewWallet row) throws IOException {
-    WalletDetails wallet = lookups.findWallet(row.registration().externalReference()).orElse(null);
+  private RowOutcome predictOutcome(NewWallet row, BatchItem<LookupResult> lookup) {
+    LookupResult wallet = lookup.result();
     if (wallet == null) {
-      return new RowOutcome(true, row.openingBalance(), null);
+      return planNewWallet(row);
     }
     boolean wasRegisteredWithKey = wallet.keyVersion() == 0 && wallet.publicKey() != null;
     if (wasRegisteredWithKey || !wallet.displayName().equals(row.registration().displayName())) {
@@ -97,32 +108,29 @@ record WalletImportFormat(BankSession bank, LedgerLookups lookups)
           ErrorCode.REFERENCE_CONFLICT,
           describeKey(row) + " is registered with another name or key");
     }
-    return predictForExistingWallet(row, wallet.wallet());
+    return planExistingWallet(row, lookup);
+  }
+
+  private static RowOutcome planNewWallet(NewWallet row) {
+    return new RowOutcome(true, row.openingBalance(), null);
   }
 
   /**
-   * An interrupted import leaves wallets without their opening balance. In a wallet that has been
-   * used, however, the amount is likely to be money that the ledger already holds.
+   * An interrupted import leaves wallets without their opening balance. In a wallet that is in use,
+   * however, the amount is likely to be money that the ledger has already credited.
    */
-  private RowOutcome predictForExistingWallet(NewWallet row, WalletId wallet) throws IOException {
+  private RowOutcome planExistingWallet(NewWallet row, BatchItem<LookupResult> lookup) {
     if (row.openingBalance() == 0) {
       return RowOutcome.UNCHANGED;
     }
-    RowOutcome outcome =
-        lookups.predictDeposit(wallet, row.openingBalance(), OPENING_BALANCE_REFERENCE);
-    if (outcome.newDepositAmount() > 0 && hasHeldMoney(wallet)) {
+    RowOutcome outcome = DepositImportFormat.predictDeposit(bank, lookup, row.openingBalance());
+    LookupResult wallet = lookup.requireResult();
+    if (outcome.newDepositAmount() > 0 && (wallet.holdsMoney() || wallet.keyVersion() > 0)) {
       return RowOutcome.ofRefusal(
           ErrorCode.REFERENCE_CONFLICT,
           describeKey(row)
               + " is already in use and cannot get an opening_balance; to add money, use import-deposits");
     }
     return outcome;
-  }
-
-  private boolean hasHeldMoney(WalletId wallet) throws IOException {
-    Balance funds = bank.executeBatch(BankCalls.getWallet(wallet, Consistency.STRONG)).funds();
-    return funds.balance() > 0
-        || funds.escrow() > 0
-        || !bank.executeBatch(BankCalls.getStatement(wallet, null, null, 1)).entries().isEmpty();
   }
 }

@@ -2,14 +2,19 @@ package org.offpay.gateway.banking;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.offpay.api.bank.Lookup;
+import org.offpay.api.bank.LookupResult;
 import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.Transaction;
 import org.offpay.api.bank.Transaction.TransactionType;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.ledger.api.ExternalTransaction;
 import org.offpay.ledger.api.ExternalTransaction.Kind;
+import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.WalletStatus;
 import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.RecordRefusal;
@@ -17,8 +22,12 @@ import org.offpay.ledger.api.command.ResolveWalletReference;
 import org.offpay.ledger.api.command.SetWalletStatus;
 import org.offpay.ledger.api.command.Withdraw;
 import org.offpay.ledger.api.query.FindExternalTransaction;
+import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledgerclient.LedgerClient;
+import org.offpay.protocol.DisplayNames;
 import org.offpay.protocol.WalletId;
+import org.offpay.protocol.WalletKey;
+import org.offpay.transport.Futures;
 
 /** The bank's operations on a wallet, each decided once per external reference. */
 public final class Transactions {
@@ -68,6 +77,35 @@ public final class Transactions {
     return ledger
         .callHomeShard(wallet, new FindExternalTransaction(wallet, reference))
         .thenApply(applied -> describeTransaction(wallet, reference, applied));
+  }
+
+  public CompletableFuture<LookupResult> lookUpWallet(Lookup lookup) {
+    return ledger
+        .findRegistration(lookup.walletReference())
+        .thenCompose(wallet -> lookUpWallet(wallet, lookup.transactionReference()));
+  }
+
+  private CompletableFuture<LookupResult> lookUpWallet(WalletId wallet, String reference) {
+    CompletableFuture<Optional<Transaction>> transaction =
+        Futures.recoverRefusal(
+            findTransaction(wallet, reference).thenApply(Optional::of),
+            RefusalCode.NOT_FOUND,
+            () -> completedFuture(Optional.empty()));
+    return ledger
+        .callHomeShard(wallet, new ReadWallet(wallet))
+        .thenCombine(
+            transaction,
+            (state, found) -> {
+              WalletProfile profile = state.profile();
+              byte[] publicKey = profile.publicKey();
+              return new LookupResult(
+                  wallet,
+                  DisplayNames.sanitize(profile.displayName()),
+                  publicKey == null ? null : new WalletKey(publicKey),
+                  profile.keyVersion(),
+                  state.homeBalance() != 0 || state.escrow() != 0,
+                  found.orElse(null));
+            });
   }
 
   private CompletableFuture<WalletId> resolveWallet(TransactionRequest request) {

@@ -5,6 +5,7 @@ import java.util.function.Function;
 import org.offpay.api.BankEndpoints;
 import org.offpay.api.Parameter;
 import org.offpay.api.bank.DepositResults;
+import org.offpay.api.bank.LookupResults;
 import org.offpay.api.bank.RegistrationResults;
 import org.offpay.api.history.StatementPage;
 import org.offpay.gateway.banking.BankOperations;
@@ -97,6 +98,12 @@ final class BankRoutes {
             ErrorMapping.executeBatch(
                     pacer, request.parseBody().deposits(), transactions::depositFunds)
                 .thenApply(DepositResults::new));
+    routes.addRoute(
+        BankEndpoints.LOOKUP_BATCH,
+        request ->
+            ErrorMapping.executeBatch(
+                    pacer, request.parseBody().lookups(), transactions::lookUpWallet)
+                .thenApply(LookupResults::new));
     routes.addRoute(
         BankEndpoints.WITHDRAW, request -> transactions.withdrawFunds(request.parseBody()));
     routes.addRoute(

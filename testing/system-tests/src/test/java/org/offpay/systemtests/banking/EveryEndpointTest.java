@@ -39,6 +39,7 @@ import org.offpay.api.Validation;
 import org.offpay.api.bank.AccountStatus;
 import org.offpay.api.bank.DeviceRegistration;
 import org.offpay.api.bank.KeyReplacement;
+import org.offpay.api.bank.Lookup;
 import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.TransactionRequest;
@@ -310,6 +311,9 @@ class EveryEndpointTest {
       case "depositBatch" ->
           BankCalls.depositBatch(
               List.of(transaction, new TransactionRequest(null, "absent", 1, "example")));
+      case "lookUpBatch" ->
+          BankCalls.lookUpBatch(
+              List.of(new Lookup(payee.name(), "funding"), new Lookup("absent", "funding")));
       case "withdraw" -> BankCalls.withdrawFunds(transaction);
       case "findTransaction" -> BankCalls.findTransaction(wallet, "funding");
       case "listAllowances" -> BankCalls.listAllowances(payment.payer(), 0);
