@@ -1,6 +1,7 @@
 package org.offpay.api;
 
 import java.util.List;
+import org.offpay.api.bank.LookupBatch;
 
 /**
  * One operation of an API. Clients, the gateway's routes and the OpenAPI document all derive from
@@ -21,7 +22,7 @@ public record Endpoint<Q, R>(
     String summary,
     List<Parameter<?>> parameters) {
   private static final int MAX_BODY_BYTES = 16 << 10;
-  private static final int MAX_OPERATOR_BODY_BYTES = 8 << 20;
+  private static final int MAX_LARGE_BODY_BYTES = 8 << 20;
 
   /** Returns whether {@code parameter} is a segment of the path. */
   public boolean isInPath(Parameter<?> parameter) {
@@ -38,7 +39,8 @@ public record Endpoint<Q, R>(
 
   /** Returns the size above which a request body is refused. */
   public int getMaxBodyBytes() {
-    return access == Access.OPERATOR ? MAX_OPERATOR_BODY_BYTES : MAX_BODY_BYTES;
+    boolean mayBeLarge = access == Access.OPERATOR || requestType == LookupBatch.class;
+    return mayBeLarge ? MAX_LARGE_BODY_BYTES : MAX_BODY_BYTES;
   }
 
   @Override
