@@ -44,7 +44,11 @@ public final class CryptoRoofline {
    * for the core, so a ratio of server CPU to it is never understated.
    */
   public double measureFastestRound() {
-    batchVerifier.awaitWarmUp(WARM_UP_TIMEOUT);
+    try {
+      batchVerifier.awaitWarmUp(WARM_UP_TIMEOUT);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
     return DoubleStream.generate(this::measureRound).limit(ROUND_COUNT).min().orElseThrow();
   }
 

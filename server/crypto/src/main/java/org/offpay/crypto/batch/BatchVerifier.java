@@ -74,13 +74,9 @@ public final class BatchVerifier implements AutoCloseable {
     return state;
   }
 
-  /** Waits until the warm-up has ended, {@code timeout} has passed or the caller is interrupted. */
-  public void awaitWarmUp(Duration timeout) {
-    try {
-      TimeUnit.NANOSECONDS.timedJoin(warmUpThread, timeout.toNanos());
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+  /** Waits until the state is no longer {@code WARMING_UP}, for at most {@code timeout}. */
+  public void awaitWarmUp(Duration timeout) throws InterruptedException {
+    TimeUnit.NANOSECONDS.timedJoin(warmUpThread, timeout.toNanos());
   }
 
   /** Returns how many signatures the batch equation has accepted. */

@@ -127,7 +127,7 @@ class BatchVerifierTest {
   }
 
   @Test
-  void start_onThisPlatform_isActiveIfSupported() {
+  void start_onThisPlatform_isActiveIfSupported() throws InterruptedException {
     try (BatchVerifier started = BatchVerifier.start(LIBRARY)) {
       started.awaitWarmUp(Duration.ofMinutes(10));
       boolean isSupported = BatchWarmUp.findMissingRequirement() == null;
@@ -160,7 +160,7 @@ class BatchVerifierTest {
   static final class VerifierProcess {
     private VerifierProcess() {}
 
-    public static void main(String[] arguments) {
+    public static void main(String[] arguments) throws InterruptedException {
       CryptoProvider library = NativeCryptoProvider.INSTANCE;
       BatchVerifier started = BatchVerifier.start(library);
       started.awaitWarmUp(Duration.ofMinutes(1));
