@@ -91,11 +91,23 @@ export async function renderResult(app, acceptance) {
     acceptance.result === "declined"
       ? "Let the customer scan this."
       : "Confirmation, if the customer wants it";
+  const { paymentId, result } = acceptance;
+  // A seller who has typed the price again would otherwise charge this customer twice.
+  const links =
+    result === "other_request" || result === "amount_mismatch"
+      ? [
+          renderButton(
+            "Refund this payment",
+            () => app.openRoute({ screen: "refund", paymentId }),
+            "link",
+          ),
+        ]
+      : [];
   const content = html`
     ${await renderStatus(app, acceptance, openSale)}
     <section class="centered compact">
       <p class="hint">${hint}</p>
-      ${renderQrCode([formatMessage(ACKNOWLEDGEMENT, acceptance.acknowledgement)])}
+      ${renderQrCode([formatMessage(ACKNOWLEDGEMENT, acceptance.acknowledgement)], { links })}
     </section>
   `;
   const actions = openSale

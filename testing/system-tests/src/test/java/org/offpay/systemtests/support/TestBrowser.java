@@ -1,6 +1,7 @@
 package org.offpay.systemtests.support;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.microsoft.playwright.Browser;
 import com.microsoft.playwright.Browser.NewContextOptions;
@@ -37,6 +38,9 @@ import org.junit.jupiter.api.extension.ExtensionContext;
  */
 public final class TestBrowser
     implements ExecutionCondition, BeforeEachCallback, AfterEachCallback {
+  private static final boolean IS_REQUIRED =
+      Boolean.parseBoolean(System.getenv("OFFPAY_REQUIRE_BROWSER"));
+
   private final List<String> pageErrors = new ArrayList<>();
   private Playwright playwright;
   private Browser browser;
@@ -49,10 +53,15 @@ public final class TestBrowser
             .setPath(Path.of("target", "screenshots", name + ".png")));
   }
 
+  /** Returns a program on PATH. Without it the test is skipped, unless browsers are required. */
+  public static Path assumeProgram(String name) {
+    assumeTrue(IS_REQUIRED || findProgram(name).isPresent(), name + " is not on PATH");
+    return requireProgram(name);
+  }
+
   @Override
   public ConditionEvaluationResult evaluateExecutionCondition(ExtensionContext context) {
-    if (Boolean.parseBoolean(System.getenv("OFFPAY_REQUIRE_BROWSER"))
-        || (findProgram("chromium").isPresent() && findProgram("node").isPresent())) {
+    if (IS_REQUIRED || (findProgram("chromium").isPresent() && findProgram("node").isPresent())) {
       return ConditionEvaluationResult.enabled("a browser is required or present");
     }
     String reason = "browser tests need chromium and node on PATH";

@@ -32,11 +32,11 @@ final class Phones implements AfterEachCallback {
   }
 
   WalletTab openWithoutWallet() throws IOException {
-    return WalletTab.openLink(browser, startTunnel(ports.allocatePorts(1).port()));
+    return WalletTab.openLink(browser, startTunnel());
   }
 
   WalletTab enrolWallet(String name, long balance) throws IOException {
-    URI origin = startTunnel(ports.allocatePorts(1).port());
+    URI origin = startTunnel();
     WalletTab tab =
         WalletTab.openLink(
             browser, WebWalletLinks.createEnrolmentLink(origin, createCode(name, balance)));
@@ -58,7 +58,7 @@ final class Phones implements AfterEachCallback {
 
   /** Turns on airplane mode and reloads the page. Not even the service worker can connect. */
   void disconnectAndReload(WalletTab tab) throws IOException {
-    tunnelsByPort.remove(getPort(tab)).close();
+    closeTunnel(getPort(tab));
     tab.page().context().setOffline(true);
     tab.page().reload();
   }
@@ -84,7 +84,11 @@ final class Phones implements AfterEachCallback {
     }
   }
 
-  private URI startTunnel(int port) throws IOException {
+  URI startTunnel() throws IOException {
+    return startTunnel(ports.allocatePorts(1).port());
+  }
+
+  URI startTunnel(int port) throws IOException {
     GatewayClients clients = GatewayClients.load(test.getCluster().getDirectory().configFile());
     int gatewayIndex = tunnelsByPort.size() % clients.gateways().size();
     TlsTunnel tunnel =
@@ -92,6 +96,10 @@ final class Phones implements AfterEachCallback {
             port, clients.gateways().get(gatewayIndex).publicAddress(), clients.publicTls());
     tunnelsByPort.put(port, tunnel);
     return tunnel.getOrigin();
+  }
+
+  void closeTunnel(int port) throws IOException {
+    tunnelsByPort.remove(port).close();
   }
 
   private static int getPort(WalletTab tab) {

@@ -13,6 +13,7 @@ import com.microsoft.playwright.options.AriaRole;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.Base64;
@@ -37,12 +38,16 @@ record WalletTab(Page page) {
                 .setIsMobile(true)
                 .setHasTouch(true)
                 .setPermissions(List.of("clipboard-read", "clipboard-write")));
-    try (InputStream script = WalletTab.class.getResourceAsStream("camera.js")) {
-      context.addInitScript(new String(script.readAllBytes(), UTF_8));
-    }
+    context.addInitScript(readCameraScript());
     Page page = context.newPage();
     page.navigate(link.toString());
     return new WalletTab(page);
+  }
+
+  static String readCameraScript() throws IOException {
+    try (InputStream script = WalletTab.class.getResourceAsStream("camera.js")) {
+      return new String(script.readAllBytes(), UTF_8);
+    }
   }
 
   WalletTab duplicateTab() {
@@ -67,11 +72,49 @@ record WalletTab(Page page) {
     }
   }
 
+  void assertLacks(String text) {
+    assertThat(page.locator("body")).not().containsText(text);
+  }
+
+  void openFragment(String fragment) {
+    page.evaluate("fragment => { location.hash = fragment; }", fragment);
+  }
+
+  void openLatestPayment() {
+    page.locator(".payments button").first().tap();
+  }
+
+  void synchronize() {
+    page.locator(".connectivity").tap();
+  }
+
+  void setClockError(Duration error) {
+    page.clock().setSystemTime(System.currentTimeMillis() + error.toMillis());
+  }
+
+  /** Lets each load reach the bank, and loses its answer. */
+  void dropLoadAnswers() {
+    page.context()
+        .route(
+            "**/allowances",
+            route -> {
+              route.fetch();
+              route.abort();
+            });
+  }
+
+  /** Evaluates {@code expression} with {@code database} bound to the wallet's IndexedDB. */
+  Object queryDatabase(String expression) {
+    return page.evaluate(
+        "import('/wallet/lib/idb/build/index.js').then(idb => idb.openDB('offpay-wallet'))"
+            + (".then(async database => " + expression + ")"));
+  }
+
   /** Confirms the enrolment, and waits until the app can work offline. */
   void completeEnrolment() {
     tapButtons("Set up my wallet");
     assertShows("Your bank balance is €");
-    assertThat(page.locator("body")).not().containsText("Not ready for offline use");
+    assertLacks("Not ready for offline use");
   }
 
   void typeAmount(String amount) {

@@ -3,7 +3,6 @@ package org.offpay.systemtests.webwallet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.microsoft.playwright.Dialog;
-import com.microsoft.playwright.Route;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -44,13 +43,12 @@ class WebWalletFaultTest {
 
     assertThat(sharedReplies.get(1)).isEqualTo(sharedReplies.get(0));
     assertThat(
-            queryDatabase(
-                firstTab,
+            firstTab.queryDatabase(
                 "(await database.getAll('payments')).map(record => record.payment.serial).sort()"))
         .isEqualTo(List.of(0, 1, 2));
     assertThat(
-            queryDatabase(
-                firstTab, "(await database.get('settings', 'walletKey')).privateKey.extractable"))
+            firstTab.queryDatabase(
+                "(await database.get('settings', 'walletKey')).privateKey.extractable"))
         .isEqualTo(false);
     tabs.forEach(tab -> tab.assertShows("Ready to spend €44.00"));
     firstTab.tapButtons("Carry", "Show payments");
@@ -67,16 +65,13 @@ class WebWalletFaultTest {
   @Test
   void load_withWrongClockAndLostAnswer_movesTheMoneyOnce() throws IOException {
     WalletTab customer = phones.enrolWallet("Customer", 100_00);
-    customer
-        .page()
-        .clock()
-        .setSystemTime(System.currentTimeMillis() + Duration.ofDays(400).toMillis());
+    customer.setClockError(Duration.ofDays(400));
     customer.submitLoad("101");
     customer.assertShows("Your bank balance does not cover that amount");
     customer.saveScreenshot("error");
     customer.tapButtons("Done");
 
-    customer.page().context().route("**/allowances", WebWalletFaultTest::dropAnswer);
+    customer.dropLoadAnswers();
     customer.submitLoad("30");
     customer.assertShows("Waiting for signal");
     phones.assertLedger("Customer", 70_00, 30_00);
@@ -135,10 +130,10 @@ class WebWalletFaultTest {
     test.runCommand("keys", "revoke", "sealing", "1");
     TestCluster.waitUntilAsserted(
         () -> {
-          customer.page().locator(".connectivity").tap();
-          seller.page().locator(".connectivity").tap();
+          customer.synchronize();
+          seller.synchronize();
           String keyId = "(await database.get('settings', 'account')).certificate.signingKeyId";
-          assertThat(List.of(queryDatabase(customer, keyId), queryDatabase(seller, keyId)))
+          assertThat(List.of(customer.queryDatabase(keyId), seller.queryDatabase(keyId)))
               .containsOnly(2);
         });
 
@@ -167,17 +162,5 @@ class WebWalletFaultTest {
     List<String> replies = tabs.stream().map(WalletTab::copyCode).toList();
     tabs.forEach(tab -> tab.tapButtons("Done"));
     return replies;
-  }
-
-  private static Object queryDatabase(WalletTab tab, String expression) {
-    return tab.page()
-        .evaluate(
-            "import('/wallet/lib/idb/build/index.js').then(idb => idb.openDB('offpay-wallet'))"
-                + (".then(async database => " + expression + ")"));
-  }
-
-  private static void dropAnswer(Route route) {
-    route.fetch();
-    route.abort();
   }
 }

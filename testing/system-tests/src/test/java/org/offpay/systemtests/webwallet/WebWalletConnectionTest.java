@@ -1,0 +1,149 @@
+package org.offpay.systemtests.webwallet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.microsoft.playwright.Page;
+import com.microsoft.playwright.Route;
+import com.microsoft.playwright.Route.FulfillOptions;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.offpay.api.wallet.WebWalletLinks;
+import org.offpay.systemtests.support.TestBrowser;
+import org.offpay.systemtests.support.TestCluster;
+
+/** The web wallet on bad networks, and its download and updates. */
+class WebWalletConnectionTest {
+  private static final String RECORD_DATABASES =
+      """
+      window.databases = new Set();
+      const { transaction } = IDBDatabase.prototype;
+      IDBDatabase.prototype.transaction = function (...parameters) {
+        databases.add(this);
+        return transaction.apply(this, parameters);
+      };
+      """;
+
+  @RegisterExtension static final ClassScopedCluster cluster = new ClassScopedCluster();
+  @RegisterExtension final TestBrowser browser = new TestBrowser();
+  @RegisterExtension final Phones phones = new Phones(cluster.test, browser);
+
+  @Test
+  void load_lostAnswer_showsTheResultOfTheBackgroundRetry() throws IOException {
+    WalletTab customer = phones.enrolWallet("Lost answer", 100_00);
+    customer.dropLoadAnswers();
+    customer.submitLoad("30");
+    customer.assertShows("Loading €30.00", "It finishes by itself");
+    customer.saveScreenshot("loading");
+
+    customer.page().context().unrouteAll();
+
+    customer.assertShows("Loaded €30.00");
+    phones.assertLedger("Lost answer", 70_00, 30_00);
+  }
+
+  @Test
+  void pay_whileALoadHangsAndAfterTheDatabaseCloses_succeeds() throws IOException {
+    WalletTab customer = phones.enrolPayer("Hanging load");
+    WalletTab seller = phones.enrolWallet("Hanging load seller", 0);
+    customer.page().addInitScript(RECORD_DATABASES);
+    customer.page().addInitScript("AbortSignal.timeout = () => new AbortController().signal");
+    customer.page().reload();
+    List<Route> unanswered = new ArrayList<>();
+    customer.page().context().route("**/allowances", unanswered::add);
+    customer.submitLoad("5");
+    customer.page().waitForCondition(() -> !unanswered.isEmpty());
+    customer.tapButtons("Home", "Wallet", "Unload", "Unload €50.00", "Back");
+    customer.page().evaluate("databases.forEach(database => database.close())");
+
+    String reply = customer.payRequest(seller.createRequest("2"), "€2.00");
+
+    seller.submitCode(reply, "Accepted €2.00");
+    assertThat(customer.page().evaluate("databases.size")).isEqualTo(2);
+  }
+
+  @Test
+  void synchronize_behindALoginPage_saysToSignIn() throws IOException {
+    WalletTab tab = phones.enrolWallet("Login page", 0);
+    FulfillOptions loginPage = new FulfillOptions().setContentType("text/html").setBody("<form>");
+    tab.page().context().route("**/v1/**", route -> route.fulfill(loginPage));
+    tab.page().reload();
+
+    tab.tapButtons("Offline");
+
+    tab.assertShows("If it is Wi-Fi, sign in to it first");
+  }
+
+  @Test
+  void firstDownload_interrupted_isContinuedUntilTheAppOpensOffline() throws IOException {
+    WalletTab tab;
+    try (ReleaseProxy proxy = new ReleaseProxy(phones.startTunnel())) {
+      proxy.interruptFile("lib/idb/LICENSE");
+      tab = WalletTab.openLink(browser, proxy.getOrigin().resolve(WebWalletLinks.PATH));
+      tab.page().waitForCondition(() -> proxy.getInterruptionCount() > 0);
+      tab.openFragment("code=" + phones.createCode("First download", 0));
+      tab.tapButtons("Set up my wallet");
+      tab.assertShows("Not ready for offline use");
+      waitUntilTrue(tab.page(), "!(await navigator.serviceWorker.getRegistration())?.installing");
+
+      proxy.serveCurrentRelease();
+      tab.assertLacks("Not ready for offline use");
+    }
+
+    tab.page().reload();
+    tab.assertShows("First download", "Offline");
+  }
+
+  @Test
+  void update_fromRelease040AndToTheNext_keepsTheWallet() throws Exception {
+    try (ReleaseProxy proxy = new ReleaseProxy(phones.startTunnel())) {
+      proxy.serveRelease040();
+      WalletTab seller = phones.enrolWallet("Updated seller", 0);
+      String code = phones.createCode("Early customer", 20_00);
+      WalletTab earlier =
+          WalletTab.openLink(browser, WebWalletLinks.createEnrolmentLink(proxy.getOrigin(), code));
+      earlier.completeEnrolment();
+      earlier.submitLoad("9");
+      seller.submitCode(earlier.payRequest(seller.createRequest("2"), "€2.00"), "Accepted");
+      earlier.assertShows("Settled today €2.00");
+
+      proxy.serveCurrentRelease();
+      earlier.page().reload();
+      waitUntilTrue(earlier.page(), "!!(await navigator.serviceWorker.getRegistration()).waiting");
+      WalletTab current = restartApp(earlier);
+
+      current.assertShows("Ready to spend €7.00", "Today €2.00 Pending €0.00");
+      seller.submitCode(current.payRequest(seller.createRequest("3"), "€3.00"), "Accepted");
+      current.assertShows("Today €5.00 Pending €0.00");
+      phones.assertLedger("Early customer", 11_00, 4_00);
+
+      current.page().clock().install();
+      current.page().reload();
+      current.assertShows("Online");
+      proxy.serveChangedRelease("screens/home.js", "Ready to spend", "Next release");
+      TestCluster.waitUntilAsserted(
+          () -> {
+            current.page().clock().fastForward(Duration.ofMinutes(15).toMillis());
+            assertThat(current.page().locator("body").innerText()).contains("Next release");
+          });
+    }
+  }
+
+  /** Leaves the app until the waiting service worker has taken over. */
+  private static WalletTab restartApp(WalletTab tab) {
+    String url = tab.page().url();
+    tab.page().navigate(url + "../v1/keys");
+    waitUntilTrue(tab.page(), "!(await navigator.serviceWorker.getRegistrations())[0].waiting");
+    tab.page().navigate(url);
+    return tab;
+  }
+
+  private static void waitUntilTrue(Page page, String expression) {
+    TestCluster.waitUntilAsserted(
+        () ->
+            assertThat(page.evaluate("async () => " + expression)).as(expression).isEqualTo(true));
+  }
+}

@@ -1,0 +1,145 @@
+package org.offpay.systemtests.webwallet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.microsoft.playwright.Download;
+import java.io.IOException;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.offpay.systemtests.support.TestBrowser;
+
+/** Declines, refunds, takings, unloading and added devices, checked against the ledger. */
+class WebWalletMerchantTest {
+  @RegisterExtension static final ClassScopedCluster cluster = new ClassScopedCluster();
+  @RegisterExtension final TestBrowser browser = new TestBrowser();
+  @RegisterExtension final Phones phones = new Phones(cluster.test, browser);
+
+  @Test
+  void decline_scannedOrNot_costsTheCustomerNothing() throws IOException {
+    WalletTab customer = phones.enrolPayer("Declined customer");
+    WalletTab seller = phones.enrolWallet("Careful seller", 0);
+    phones.disconnectAndReload(seller);
+    seller.tapButtons("Wallet", "Limit per customer: none", "1");
+    seller.saveScreenshot("limit");
+    seller.tapButtons("Set limit");
+    seller.assertShows("Limit per customer: €1.00");
+    seller.tapButtons("Back");
+    seller.submitCode(customer.payRequest(seller.createRequest("3"), "€3.00"), "Not paid");
+    customer.assertShows("Today €3.00 Pending €0.00");
+
+    phones.disconnectAndReload(customer);
+    String reply = customer.payRequest(seller.createRequest("4"), "€4.00");
+    seller.tapButtons("Scan");
+    seller.pasteCode(reply);
+    seller.assertShows("Not paid", "The customer gets this money back");
+    seller.saveScreenshot("declined");
+    customer.submitCode(seller.copyCode(), "Declined €4.00");
+    seller.tapButtons("Back");
+    phones.reconnectPhone(seller);
+    seller.assertShows("Refunded", "Today €0.00");
+    phones.reconnectPhone(customer);
+
+    customer.assertShows("Refunded", "Today €0.00", "€4.00 was declined. It returns to your bank");
+    customer.saveScreenshot("declined-customer");
+    phones.assertLedger("Declined customer", 53_00, 47_00);
+    phones.assertLedger("Careful seller", 0, 0);
+  }
+
+  @Test
+  void takings_withAnUnscannedSaleAndARefund_equalTheBankAndTheExport() throws IOException {
+    String sellerName = "श्री गणेश चाय एवं नाश्ता भंडार";
+    WalletTab customer = phones.enrolPayer("Refunded customer");
+    WalletTab seller = phones.enrolWallet(sellerName, 0);
+    seller.submitCode(customer.payRequest(seller.createRequest("5"), "€5.00"), "Accepted");
+    seller.requestPayment("8");
+    customer.payRequest(seller.copyCode(), "€8.00");
+    customer.assertShows("Today €13.00 Pending €0.00", sellerName);
+    seller.synchronize();
+    seller.assertShows("Money arrived €8.00");
+    seller.saveScreenshot("money-arrived");
+    seller.tapButtons("Back");
+    seller.assertShows("Today €13.00", "Not scanned");
+    seller.saveScreenshot("hindi-home");
+
+    seller.openLatestPayment();
+    seller.assertShows("you never scanned it");
+    seller.saveScreenshot("unscanned");
+    seller.tapButtons("Refund");
+    seller.assertShows("goes back to");
+    seller.saveScreenshot("refund");
+    seller.tapButtons("Refund a part", "9", "Refund this amount");
+    seller.assertShows("You can refund at most €8.00");
+    seller.saveScreenshot("refund-too-large");
+    seller.tapButtons("Delete", "2", "Refund this amount");
+    seller.assertShows("Partly refunded €8.00", "Refunded €2.00");
+    seller.tapButtons("Done", "Takings");
+
+    seller.assertShows("€11.00 2 sales, after €2.00 refunded");
+    phones.assertLedger(sellerName, 11_00, 0);
+    assertThat(exportCsv(seller))
+        .contains("Settled,EUR,5.00,0.00,5.00,", "Partly refunded,EUR,8.00,2.00,6.00,");
+    customer.synchronize();
+    customer.assertShows("Today €11.00");
+    customer.tapButtons("History");
+    assertThat(exportCsv(customer)).contains("Purchase,\"" + sellerName + "\"", ",2.00,-6.00,");
+    customer.saveScreenshot("history");
+  }
+
+  @Test
+  void load_twiceThenUnload_paysOneSaleAndReturnsTheRest() throws IOException {
+    WalletTab visitor = phones.enrolWallet("Visitor", 5_00);
+    WalletTab seller = phones.enrolWallet("Visitor's seller", 0);
+    visitor.loadMoney("2");
+    visitor.loadMoney("3");
+    seller.submitCode(visitor.payRequest(seller.createRequest("3.5"), "€3.50"), "Accepted €3.50");
+
+    visitor.tapButtons("Wallet", "Unload");
+    visitor.assertShows("goes back to your bank balance now");
+    visitor.saveScreenshot("unload");
+    visitor.tapButtons("Unload €1.50");
+
+    visitor.assertShows("Bank balance €1.50");
+    seller.assertShows("Today €3.50 Pending €0.00");
+    phones.assertLedger("Visitor", 1_50, 0);
+  }
+
+  @Test
+  void addedDevice_sellsForTheOwnerUntilItIsRevoked() throws IOException {
+    WalletTab customer = phones.enrolPayer("Stall customer");
+    WalletTab owner = phones.enrolWallet("Tea stall", 0);
+    String output =
+        cluster.test.runCommand("bank", "device", "add", "Tea stall", "Asha", "--no-refunds");
+    WalletTab staff = phones.openWithoutWallet();
+    staff.openFragment(output.replaceFirst("(?s).*#(code=[\\w-]+).*", "$1"));
+    staff.tapButtons("Set up my wallet");
+    staff.assertShows("Tea stall", "Selling as Asha");
+
+    staff.submitCode(customer.payRequest(staff.createRequest("4"), "€4.00"), "Accepted");
+    owner.submitCode(customer.payRequest(owner.createRequest("1"), "€1.00"), "Accepted");
+    staff.assertShows("Today €4.00 Pending €0.00");
+    staff.saveScreenshot("device");
+    staff.openLatestPayment();
+    staff.assertShows("Settled €4.00");
+    staff.assertLacks("Refund");
+    staff.tapButtons("Done");
+    cluster.test.runCommand("bank", "device", "revoke", "Tea stall", "Asha");
+    staff.synchronize();
+    staff.assertShows("The bank no longer accepts this phone");
+
+    owner.synchronize();
+    owner.tapButtons("Takings");
+    owner.assertShows("€5.00 2 sales Asha €4.00 This phone €1.00");
+    owner.saveScreenshot("takings");
+    owner.tapButtons("Back");
+    owner.page().getByText("+€4.00").tap();
+    owner.tapButtons("Refund", "Refund €4.00");
+    owner.assertShows("Refunded €4.00", "Sold by Asha");
+    phones.assertLedger("Tea stall", 1_00, 0);
+  }
+
+  private static String exportCsv(WalletTab tab) throws IOException {
+    Download download = tab.page().waitForDownload(() -> tab.tapButtons("Export as CSV"));
+    return Files.readString(download.path());
+  }
+}
