@@ -51,8 +51,8 @@ const WALLET_KEY = restrictCodec(defineHex(65), "an uncompressed key", (key) =>
 );
 const DISPLAY_NAME = restrictCodec(
   TEXT,
-  "a name of at most 64 bytes without control characters",
-  (name) => encodeUtf8(name).length <= 64 && !/\p{Cc}/u.test(name),
+  "a name of at most 128 bytes without control characters",
+  (name) => encodeUtf8(name).length <= 128 && !/\p{Cc}/u.test(name),
 );
 
 export const KEY_CERTIFICATE = defineSigned(

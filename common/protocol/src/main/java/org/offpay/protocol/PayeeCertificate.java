@@ -10,7 +10,7 @@ public record PayeeCertificate(
     PayeeAddress address, WalletKey key, String displayName, int signingKeyId, Signature signature)
     implements BankSigned {
   /** The longest display name, in bytes of UTF-8. */
-  public static final int MAX_NAME_LENGTH = 64;
+  public static final int MAX_NAME_LENGTH = 128;
 
   private static final int MAX_BODY_LENGTH =
       1 + PayeeAddress.LENGTH + WalletKey.LENGTH + 2 + MAX_NAME_LENGTH + 2;

@@ -120,8 +120,8 @@ class WireFormatTest {
 
   @Test
   void requireValidName_tooLongOrControlCharacter_namesCause() {
-    assertThatThrownBy(() -> PayeeCertificate.requireValidName("é".repeat(33)))
-        .hasMessageContaining("at most 64, got 66");
+    assertThatThrownBy(() -> PayeeCertificate.requireValidName("é".repeat(65)))
+        .hasMessageContaining("at most 128, got 130");
     assertThatThrownBy(() -> PayeeCertificate.requireValidName("a\nb"))
         .hasMessageContaining("control character at index 1");
   }

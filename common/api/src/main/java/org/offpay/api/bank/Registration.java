@@ -11,7 +11,7 @@ import org.offpay.protocol.WalletKey;
 public record Registration(
     @JsonPropertyDescription("The bank's unique name for the wallet, and the idempotency key.")
         String externalReference,
-    @JsonPropertyDescription("The name that payers see; at most 64 bytes.")
+    @JsonPropertyDescription("The name that payers see; at most 128 bytes.")
         @Nullable String displayName,
     @Nullable WalletKey publicKey) {
   public Registration {
