@@ -3,7 +3,7 @@
 import { formatDecimal } from "../wallet/money.js";
 import { getNetAmount } from "../wallet/payment-record.js";
 import { listPaymentsSince } from "../wallet/payments.js";
-import { describePayment, DIRECTION_TITLES, getCounterpartyName } from "./wording.js";
+import { describePayment, getCounterpartyName, getPaymentTitle } from "./wording.js";
 
 /** @import { Store } from "../wallet/store.js" */
 
@@ -34,7 +34,7 @@ export async function formatCsv(store) {
     const amounts = [record.payment.amount, record.refundedAmount, netAmount];
     return [
       ...formatLocalTime(record.soldAtMillis),
-      DIRECTION_TITLES[record.direction],
+      getPaymentTitle(record),
       quoteText(getCounterpartyName(record)),
       quoteText(record.deviceName ?? account.device?.name ?? ""),
       describePayment(record, nowMillis).label,

@@ -13,6 +13,19 @@ export function formatBalance({ account: { balance }, bank }) {
   return (balance.isLowerBound ? "at least " : "") + formatAmount(bank.currency, balance.amount);
 }
 
+/** @param {Context} context */
+export function describeEmptyWallet(context) {
+  const { balance, load } = context.account;
+  if (load?.state === "sent") {
+    // The ceiling includes the earlier money that the load has absorbed.
+    return `${formatAmount(context.bank.currency, load.ceiling)} will be ready when the load has finished.`;
+  }
+  const nextStep = balance?.amount
+    ? "Load some of it to pay without signal."
+    : "Tap Sell to get paid.";
+  return `Your bank balance is ${formatBalance(context)}. ${nextStep}`;
+}
+
 /**
  * Returns the allowances with unspent money, in the order in which it returns.
  * @param {Store} store

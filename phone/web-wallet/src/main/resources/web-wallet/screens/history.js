@@ -10,8 +10,6 @@ import { describePayment, getCounterpartyName } from "./wording.js";
 /** @import { PaymentRecord } from "../../../types/schema.js" */
 /** @import { App } from "../ui/app.js" */
 
-const SIGNS_BY_DIRECTION = { sent: "−", received: "+", unloaded: "" };
-
 /**
  * @param {App} app
  * @param {number} limit
@@ -42,7 +40,8 @@ export function renderPaymentList(app, { bank, nowMillis }, records) {
   const renderRow = (/** @type {PaymentRecord} */ record) => {
     const { label, severity } = describePayment(record, nowMillis);
     const amount =
-      SIGNS_BY_DIRECTION[record.direction] + formatAmount(bank.currency, record.payment.amount);
+      (record.direction === "received" ? "+" : "−") +
+      formatAmount(bank.currency, record.payment.amount);
     const isVoid = getNetAmount(record) === 0 && record.state !== "unresolved";
     return html`<li>
       <button @click=${() => app.openRoute({ screen: "payment", paymentId: record.paymentId })}>

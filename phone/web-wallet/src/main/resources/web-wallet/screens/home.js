@@ -2,12 +2,12 @@ import { html, nothing } from "lit-html";
 import { sanitizeName } from "../protocol/display-name.js";
 import { renderButton, renderNotice } from "../ui/widgets.js";
 import { isUsable, sumUnspentAmounts } from "../wallet/allowances.js";
-import { findReportableLoad } from "../wallet/loads.js";
+import { findReportableLoad, isLoadUnfinished } from "../wallet/loads.js";
 import { formatAmount } from "../wallet/money.js";
 import { listRecentPayments } from "../wallet/payments.js";
 import { findOpenRequest } from "../wallet/requests.js";
 import { renderUnloadNotice } from "./account.js";
-import { describeUnspentMoney, formatBalance, listUnspentAllowances } from "./funds.js";
+import { describeEmptyWallet, describeUnspentMoney, listUnspentAllowances } from "./funds.js";
 import { renderPaymentList } from "./history.js";
 import { LOAD_STATES } from "./load.js";
 import { renderTotals } from "./totals.js";
@@ -104,16 +104,15 @@ async function renderFunds(app, context, isSeller) {
   const records = await listUnspentAllowances(app.store);
   if (records.length === 0 && isSeller) return nothing;
   const usable = records.filter((record) => isUsable(record, bank, nowMillis));
-  const hasBalance = Boolean(account.balance?.amount);
-  const nextStep = hasBalance ? "Load some of it to pay without signal." : "Tap Sell to get paid.";
+  const canLoad = Boolean(account.balance?.amount) && !isLoadUnfinished(account.load);
   const hints =
     records.length > 0
       ? records.map((record) => describeUnspentMoney(context, record))
-      : [`Your bank balance is ${formatBalance(context)}. ${nextStep}`];
+      : [describeEmptyWallet(context)];
   return html`<section class="card" aria-label="Ready to spend">
     <h2>Ready to spend</h2>
     <p class="amount">${formatAmount(bank.currency, sumUnspentAmounts(usable))}</p>
     ${hints.map((hint) => html`<p class="hint">${hint}</p>`)}
-    ${usable.length > 0 || !hasBalance ? nothing : renderButton("Load money", () => app.openRoute({ screen: "load" }), "secondary")}
+    ${usable.length > 0 || !canLoad ? nothing : renderButton("Load money", () => app.openRoute({ screen: "load" }), "secondary")}
   </section>`;
 }

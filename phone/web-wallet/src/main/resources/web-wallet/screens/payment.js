@@ -16,7 +16,7 @@ import {
   queueRefund,
 } from "../wallet/refunds.js";
 import { WalletError } from "../wallet/wallet-error.js";
-import { describePayment, DIRECTION_TITLES, getCounterpartyName } from "./wording.js";
+import { describePayment, getCounterpartyName, getPaymentTitle } from "./wording.js";
 
 /** @import { PaymentRecord, RefundRecord } from "../../../types/schema.js" */
 /** @import { App } from "../ui/app.js" */
@@ -64,7 +64,7 @@ export async function renderPayment(app, paymentId) {
   const actions = html`<div class="columns">
     ${await renderPaymentAction(app, context, record)} ${renderButton("Done", () => app.openHome())}
   </div>`;
-  return { title: DIRECTION_TITLES[direction], content, actions };
+  return { title: getPaymentTitle(record), content, actions };
 }
 
 /**

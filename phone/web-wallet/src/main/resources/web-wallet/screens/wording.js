@@ -9,9 +9,7 @@ import { isDeclined, isOverdue, isUnscanned } from "../wallet/payment-record.js"
 
 /** @typedef {{ label: string, severity: Severity, text: string }} Description */
 
-export const DIRECTION_TITLES = { sent: "Purchase", received: "Sale", unloaded: "Unload" };
-
-/** @type {Record<PaymentRecord["state"] | "overdue" | "unloading" | "unscanned" | "refundDue" | "refunded" | "partlyRefunded", Description>} */
+/** @type {Record<PaymentRecord["state"] | "overdue" | "unscanned" | "refundDue" | "refunded" | "partlyRefunded", Description>} */
 const DESCRIPTIONS = {
   unconfirmed: {
     label: "Unconfirmed",
@@ -22,11 +20,6 @@ const DESCRIPTIONS = {
     label: "Pending",
     severity: "pending",
     text: "Accepted. It settles when any phone takes it to the bank.",
-  },
-  unloading: {
-    label: "Pending",
-    severity: "pending",
-    text: "It reaches your bank balance when you have signal.",
   },
   overdue: {
     label: "Overdue",
@@ -94,14 +87,18 @@ export const OUTCOME_TEXTS = {
   overspend: "The payer spent more than was loaded.",
 };
 
+/** @param {PaymentRecord} record */
+export function getPaymentTitle({ direction }) {
+  return direction === "received" ? "Sale" : "Purchase";
+}
+
 /** @param {PayeeCertificate} payee */
 export function getPayeeName(payee) {
   return sanitizeName(payee.displayName) || `Wallet ${payee.address.slice(0, 16)}`;
 }
 
 /** @param {PaymentRecord} record */
-export function getCounterpartyName({ direction, payee, payment }) {
-  if (direction === "unloaded") return "Your bank balance";
+export function getCounterpartyName({ payee, payment }) {
   return payee ? getPayeeName(payee) : `Customer ${payment.payer.slice(-4).toUpperCase()}`;
 }
 
@@ -128,9 +125,8 @@ export function describePayment(record, nowMillis) {
  * @param {number} nowMillis
  */
 function classifyPayment(record, nowMillis) {
-  const { direction, state, payment, refundedAmount } = record;
+  const { state, payment, refundedAmount } = record;
   if (isOverdue(record, nowMillis)) return "overdue";
-  if (direction === "unloaded" && state === "unconfirmed") return "unloading";
   if (state !== "settled") return state;
   if (refundedAmount === payment.amount) return "refunded";
   if (isDeclined(record)) return "refundDue";

@@ -75,7 +75,7 @@ export function listPendingPayments(store) {
 }
 
 /**
- * Returns up to `limit` payments, newest first.
+ * Returns up to `limit` sales and purchases, newest first.
  * @param {Store} store
  * @param {number} limit
  */
@@ -85,7 +85,7 @@ export function listRecentPayments(store, limit) {
     const index = database.transaction("payments").store.index("soldAt");
     let cursor = await index.openCursor(null, "prev");
     for (; cursor && records.length < limit; cursor = await cursor.continue()) {
-      records.push(cursor.value);
+      if (cursor.value.direction !== "unloaded") records.push(cursor.value);
     }
     return records;
   });

@@ -107,7 +107,7 @@ final class WebDriverPhone implements Closeable {
         () -> {
           String image =
               source.driver.findElement(By.tagName("qr-code")).getScreenshotAs(OutputType.BASE64);
-          driver.executeScript("return setCameraImage(arguments[0])", image);
+          driver.executeScript("return setCameraImage(arguments[0]).then(restartCamera)", image);
           assertThat(readText()).contains(expectedText);
         });
   }

@@ -34,20 +34,26 @@ class WebWalletConnectionTest {
   @Test
   void load_lostAnswer_showsTheResultOfTheBackgroundRetry() throws IOException {
     WalletTab customer = phones.enrolWallet("Lost answer", 100_00);
+    customer.loadMoney("60");
     customer.dropLoadAnswers();
     customer.submitLoad("30");
     customer.assertShows("Loading €30.00", "It finishes by itself");
     customer.saveScreenshot("loading");
+    customer.tapButtons("Home");
+    customer.assertShows("€90.00 will be ready when the load has finished");
+    customer.saveScreenshot("loading-home");
+    customer.tapButtons("Load");
 
     customer.page().context().unrouteAll();
 
     customer.assertShows("Loaded €30.00");
-    phones.assertLedger("Lost answer", 70_00, 30_00);
+    phones.assertLedger("Lost answer", 10_00, 90_00);
   }
 
   @Test
   void pay_whileALoadHangsAndAfterTheDatabaseCloses_succeeds() throws IOException {
-    WalletTab customer = phones.enrolPayer("Hanging load");
+    WalletTab customer = phones.enrolWallet("Hanging load", 200_00);
+    customer.loadMoney("50");
     WalletTab seller = phones.enrolWallet("Hanging load seller", 0);
     customer.page().addInitScript(RECORD_DATABASES);
     customer.page().addInitScript("AbortSignal.timeout = () => new AbortController().signal");

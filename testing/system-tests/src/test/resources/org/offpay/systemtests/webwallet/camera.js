@@ -20,8 +20,7 @@ if (isSecureContext) {
     context.drawImage(image, -image.width / 2, -image.height / 2);
   };
 
-  navigator.mediaDevices.getUserMedia = async () => {
-    image = undefined;
+  const startStream = () => {
     const canvas = Object.assign(document.createElement("canvas"), { width: 1280, height: 720 });
     const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d"));
     const stream = canvas.captureStream();
@@ -32,7 +31,22 @@ if (isSecureContext) {
     return stream;
   };
 
+  MediaDevices.prototype.getUserMedia = async () => {
+    image = undefined;
+    return startStream();
+  };
+
   Object.assign(window, {
+    /** WebKitGTK repeats the first frame of a canvas stream, so each image needs a new stream. */
+    async restartCamera() {
+      const video = document.querySelector("video");
+      if (!(video?.srcObject instanceof MediaStream)) return;
+      video.srcObject.getTracks().forEach((track) => track.stop());
+      video.srcObject = startStream();
+      await video.play();
+      await new Promise((resolve) => setTimeout(resolve, 1000));
+    },
+
     /** @param {string} base64Png */
     async setCameraImage(base64Png) {
       const bytes = Uint8Array.from(atob(base64Png), (character) => character.charCodeAt(0));
