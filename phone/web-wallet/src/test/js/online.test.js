@@ -60,7 +60,10 @@ test("synchronizeWallet_loginPageInPlaceOfVerdicts_keepsThePackets", async () =>
 for (const byteLimit of [50_000, 15_000]) {
   test(`synchronizeWallet_connectionsCutAfter${byteLimit}Bytes_settles200Sales`, async (context) => {
     const { simulation, payer, payee } = await startMarket();
-    for (let index = 0; index < 200; index++) await runSale(payer, payee, 5);
+    const otherPayer = await simulation.enrolPhone();
+    await loadMoney(otherPayer, 1000);
+    for (let index = 0; index < 200; index++)
+      await runSale(index % 2 ? payer : otherPayer, payee, 5);
     let byteCount = 0;
     simulation.network = async (_, { body }, forward) => {
       byteCount += (await new Response(body).blob()).size;

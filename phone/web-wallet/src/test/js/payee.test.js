@@ -137,7 +137,7 @@ for (const [status, cases] of Object.entries(CASES_BY_STATUS)) {
     test(`acceptPayment_${condition}_${status}`, async () => {
       const payee = await createPayee();
       assert.equal(await runSale(payee, changes), status);
-      const isOwnSale = condition !== "otherPayee" && condition !== "otherRequest";
+      const isOwnSale = status !== "request_mismatch";
       assert.deepEqual(
         await listStates(payee),
         isOwnSale ? [status === "accepted" ? "accepted" : "declined"] : [],

@@ -7,6 +7,7 @@ import { signMessage } from "#web-wallet/protocol/signatures.js";
 import { acceptPayment } from "#web-wallet/wallet/payee.js";
 import { requestPayment } from "#web-wallet/wallet/requests.js";
 import { confirmPayment, payRequest } from "#web-wallet/wallet/payer.js";
+import { writeCounter } from "#web-wallet/wallet/serial-counter.js";
 import { WalletError } from "#web-wallet/wallet/wallet-error.js";
 import {
   ALLOWANCE_TERMS,
@@ -52,6 +53,13 @@ test("payRequest_anyRequestsWithRepeats_paysOnceWithinTheAllowance", async () =>
     assert.equal(sumPayments(await payer.database.getAll("payments")), model.spentAmount);
   });
   await fc.assert(property, { ...PROPERTY_OPTIONS, numRuns: 25 });
+});
+
+test("payRequest_lastSerialOfAnUnloadableAllowance_throws", async () => {
+  const payer = await createPayer([{ allowanceId: "04".repeat(16), serialCount: 2 }]);
+  (await payer.database.getAll("allowances")).forEach(writeCounter);
+  await payRequest(payer, await createRequest());
+  await assert.rejects(payRequest(payer, await createRequest()), /that one load allows/);
 });
 
 test("payRequest_invalidRequest_throwsAndSpendsNothing", async () => {

@@ -41,7 +41,7 @@ export function isUsable({ allowance, isSpendable, usedSerialCount }, bank, time
 export function selectAllowance(usableRecords, currency, amount) {
   const covering = usableRecords.filter((record) => amount <= getMaxPayment(record));
   const [selected] = covering
-    .filter((record) => countFreeSerials(record) > 0 || amount === getUnspentAmount(record))
+    .filter((record) => countFreeSerials(record) > 0)
     .sort((a, b) => a.allowance.expiresAtMillis - b.allowance.expiresAtMillis);
   if (selected) return selected;
   if (covering.length > 0) {
@@ -66,7 +66,7 @@ function getMaxPayment(record) {
 }
 
 /**
- * The last serial is reserved for a payment of the whole remainder, such as unloading.
+ * The last serial is reserved for unloading.
  * @param {AllowanceRecord} record
  */
 export function countFreeSerials(record) {

@@ -52,12 +52,7 @@ export class Connection {
 
   async #openDatabase() {
     try {
-      /** @type {Database} */
-      const database = await openDB(this.#name, SCHEMA_VERSION, {
-        upgrade: upgradeSchema,
-        blocking: () => database.close(),
-      });
-      return database;
+      return await requestConnection(this.#name);
     } catch (cause) {
       this.#opened = undefined;
       if (!(cause instanceof Error && cause.name === "VersionError")) throw cause;
@@ -67,6 +62,23 @@ export class Connection {
       );
     }
   }
+}
+
+/**
+ * @param {string} name
+ * @returns {Promise<Database>}
+ */
+function requestConnection(name) {
+  return new Promise((resolve, reject) => {
+    /** @type {Promise<Database>} */
+    const request = openDB(name, SCHEMA_VERSION, {
+      upgrade: upgradeSchema,
+      blocking: () => void request.then((database) => database.close()),
+      // Tabs of release 0.4.0 keep their connection open when a later release needs to migrate.
+      blocked: () => reject(new WalletError("Close the other tabs of this wallet, then reload.")),
+    });
+    request.then(resolve, reject);
+  });
 }
 
 /** @param {unknown} error */

@@ -156,10 +156,8 @@ async function hasAcceptedPayment(store, requestId) {
  * @param {PaymentProof} proof
  */
 async function isOwnSale({ database }, { account }, { payment }) {
-  return (
-    payment.payee.startsWith(account.walletId) &&
-    (await database.count("requests", payment.requestId)) > 0
-  );
+  const named = await database.get("requests", payment.requestId);
+  return named?.request.amount === payment.amount && payment.payee.startsWith(account.walletId);
 }
 
 /**

@@ -18,6 +18,7 @@ import org.offpay.systemtests.support.TestBrowser;
 import org.openqa.selenium.By;
 import org.openqa.selenium.ImmutableCapabilities;
 import org.openqa.selenium.OutputType;
+import org.openqa.selenium.Rectangle;
 import org.openqa.selenium.remote.RemoteWebDriver;
 
 /** The web wallet in a stock browser. Playwright drives only its own builds of these engines. */
@@ -92,7 +93,7 @@ final class WebDriverPhone implements Closeable {
 
   void tapButtons(String... names) {
     for (String name : names) {
-      By button = By.xpath("//button[normalize-space() = '" + name + "']");
+      By button = By.xpath("//button[normalize-space(translate(., '\u00a0', '')) = '" + name + "']");
       waitUntilAsserted(() -> driver.findElement(button).click());
     }
   }
@@ -105,9 +106,12 @@ final class WebDriverPhone implements Closeable {
   void scanUntilShown(WebDriverPhone source, String expectedText) {
     waitUntilAsserted(
         () -> {
-          String image =
-              source.driver.findElement(By.tagName("qr-code")).getScreenshotAs(OutputType.BASE64);
-          driver.executeScript("return setCameraImage(arguments[0]).then(restartCamera)", image);
+          // WebKit's driver cuts off the bottom of an element's screenshot.
+          Rectangle code = source.driver.findElement(By.tagName("qr-code")).getRect();
+          driver.executeScript(
+              "return setCameraImage(...arguments).then(restartCamera)",
+              source.driver.getScreenshotAs(OutputType.BASE64),
+              List.of(code.x, code.y, code.width, code.height));
           assertThat(readText()).contains(expectedText);
         });
   }

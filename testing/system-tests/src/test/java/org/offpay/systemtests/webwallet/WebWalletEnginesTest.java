@@ -33,6 +33,8 @@ class WebWalletEnginesTest {
       customer.reloadWithSimulatedCamera();
 
       seller.tapButtons("Sell", "3", ".", "5", "Show code");
+      seller.assertShows("Let the customer scan this");
+      seller.saveScreenshot("request");
       customer.tapButtons("Scan");
       customer.scanUntilShown(seller, sellerName);
       customer.tapButtons("Pay €3.50");

@@ -151,6 +151,25 @@ class WebWalletFaultTest {
     customer.assertShows("€45.00 was loaded on another phone", "Ready to spend €0.00");
   }
 
+  @Test
+  void sell_withAnOutdatedCurrency_isNotPaidUntilTheSellerConnects() throws IOException {
+    WalletTab seller = phones.enrolWallet("Seller", 0);
+    phones.disconnectAndReload(seller);
+    test.runCommand("bank", "policy", "--currency=JPY", "--minor-unit-digits=0");
+    WalletTab customer = phones.openWithoutWallet();
+    customer.openFragment("code=" + phones.createCode("Customer", 60_000));
+    customer.tapButtons("Set up my wallet");
+    customer.assertShows("Your bank balance is ¥60,000");
+    customer.loadMoney("60000");
+
+    customer.submitCode(seller.createRequest("500"), "The two phones have different currencies");
+    phones.reconnectPhone(seller);
+    seller.assertShows("Your bank balance is ¥0");
+    seller.assertLacks("Continue the");
+
+    seller.submitCode(customer.payRequest(seller.createRequest("500"), "¥500"), "Accepted ¥500");
+  }
+
   private static List<String> payAtOnce(List<WalletTab> tabs, String... requests) {
     for (int index = 0; index < tabs.size(); index++) {
       WalletTab tab = tabs.get(index);

@@ -47,10 +47,14 @@ if (isSecureContext) {
       await new Promise((resolve) => setTimeout(resolve, 1000));
     },
 
-    /** @param {string} base64Png */
-    async setCameraImage(base64Png) {
+    /**
+     * @param {string} base64Png
+     * @param {[x: number, y: number, width: number, height: number]} [region] all by default
+     */
+    async setCameraImage(base64Png, region) {
       const bytes = Uint8Array.from(atob(base64Png), (character) => character.charCodeAt(0));
-      image = await createImageBitmap(new Blob([bytes]));
+      const file = new Blob([bytes]);
+      image = await (region ? createImageBitmap(file, ...region) : createImageBitmap(file));
     },
   });
 }
