@@ -42,6 +42,8 @@ function openEnrolmentLink(app) {
   // The code is a secret, so it leaves the address bar.
   history.replaceState(null, "", location.pathname);
   app.openRoute({ screen: "enrolment", code });
+  // If the bank has replaced this wallet's key, the link is a new one.
+  app.sync.requestSync();
 }
 
 async function checkBrowser() {

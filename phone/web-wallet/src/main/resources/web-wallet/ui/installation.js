@@ -59,6 +59,7 @@ export class Installation {
       try {
         this.#registration = await navigator.serviceWorker.register(url);
         if (this.#registration.active) await this.#registration.update();
+        this.#registration.installing?.addEventListener("statechange", this.#onChange);
       } catch (error) {
         console.warn(error);
       }

@@ -9,6 +9,7 @@ import java.util.Map;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.offpay.admin.GatewayClients;
+import org.offpay.api.bank.KeyReplacement;
 import org.offpay.api.bank.WalletDetails;
 import org.offpay.api.wallet.Consistency;
 import org.offpay.api.wallet.WebWalletLinks;
@@ -56,6 +57,16 @@ final class Phones implements AfterEachCallback {
     return SampleEnrolments.registerWallet(test.getBank().getBankApi(), name, balance);
   }
 
+  /** Locks out the wallet's phone, and returns a new enrolment code. */
+  String resetKey(String name) throws IOException {
+    WalletDetails wallet = findWallet(name);
+    test.getBank()
+        .getBankApi()
+        .execute(
+            BankCalls.replaceKey(wallet.wallet(), new KeyReplacement(wallet.keyVersion(), null)));
+    return createCode(name, 0);
+  }
+
   /** Turns on airplane mode and reloads the page. Not even the service worker can connect. */
   void disconnectAndReload(WalletTab tab) throws IOException {
     closeTunnel(getPort(tab));
@@ -69,8 +80,7 @@ final class Phones implements AfterEachCallback {
   }
 
   void assertLedger(String name, long balance, long escrow) throws IOException {
-    WalletDetails wallet =
-        test.getBank().getBankApi().execute(BankCalls.findWallet(name, Consistency.STRONG));
+    WalletDetails wallet = findWallet(name);
     assertThat(wallet.funds().balance()).as("balance of %s", name).isEqualTo(balance);
     assertThat(wallet.funds().escrow()).as("escrow of %s", name).isEqualTo(escrow);
   }
@@ -100,6 +110,10 @@ final class Phones implements AfterEachCallback {
 
   void closeTunnel(int port) throws IOException {
     tunnelsByPort.remove(port).close();
+  }
+
+  private WalletDetails findWallet(String name) throws IOException {
+    return test.getBank().getBankApi().execute(BankCalls.findWallet(name, Consistency.STRONG));
   }
 
   private static int getPort(WalletTab tab) {

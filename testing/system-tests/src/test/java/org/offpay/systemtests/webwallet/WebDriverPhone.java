@@ -93,7 +93,8 @@ final class WebDriverPhone implements Closeable {
 
   void tapButtons(String... names) {
     for (String name : names) {
-      By button = By.xpath("//button[normalize-space(translate(., '\u00a0', '')) = '" + name + "']");
+      By button =
+          By.xpath("//button[normalize-space(translate(., '\u00a0', '')) = '" + name + "']");
       waitUntilAsserted(() -> driver.findElement(button).click());
     }
   }

@@ -133,8 +133,10 @@ class WebWalletConnectionTest {
       TestCluster.waitUntilAsserted(
           () -> {
             current.page().clock().fastForward(Duration.ofMinutes(15).toMillis());
-            assertThat(current.page().locator("body").innerText()).contains("Next release");
+            assertThat(current.page().evaluate("caches.has('offpay-wallet/changed')"))
+                .isEqualTo(true);
           });
+      current.assertShows("Next release €4.00");
     }
   }
 

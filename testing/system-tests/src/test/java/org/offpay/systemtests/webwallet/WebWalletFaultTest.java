@@ -141,12 +141,16 @@ class WebWalletFaultTest {
     seller.submitCode(customer.payRequest(seller.createRequest("5"), "€5.00"), "Accepted €5.00");
     customer.assertShows("Today €5.00 Pending €0.00");
 
+    seller.openFragment("code=" + phones.resetKey("Seller"));
+    seller.tapButtons("Set up my wallet");
+    seller.assertShows("Today €5.00", "Online");
+
     customer.page().onceDialog(Dialog::accept);
     customer.tapButtons("Wallet");
     customer.assertShows("€45.00 left", "198 more payments");
     customer.saveScreenshot("account");
     customer.tapButtons("Remove wallet from this phone");
-    customer.page().getByLabel("Paste your enrolment link").fill(phones.createCode("Customer", 0));
+    customer.page().getByLabel("Paste your enrolment link").fill(phones.resetKey("Customer"));
     customer.page().keyboard().press("Enter");
     customer.assertShows("€45.00 was loaded on another phone", "Ready to spend €0.00");
   }

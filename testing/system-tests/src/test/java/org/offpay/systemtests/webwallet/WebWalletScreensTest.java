@@ -51,6 +51,7 @@ class WebWalletScreensTest {
   void sell_wrongPrice_isRefusedChangedOrCancelled() throws IOException {
     WalletTab customer = phones.enrolPayer("Wrong price customer");
     WalletTab seller = phones.enrolWallet("Wrong price seller", 0);
+    phones.disconnectAndReload(seller);
     seller.requestPayment("1001");
     seller.assertShows("The bank allows at most €1,000.00 for one sale");
     seller.saveScreenshot("price-over-limit");
@@ -61,6 +62,8 @@ class WebWalletScreensTest {
     seller.pasteCode(mistypedReply);
     seller.assertShows("Not paid", "This sale was cancelled");
     seller.tapButtons("Back to this sale", "Cancel sale");
+    customer.assertShows("Today €10.00 Pending €0.00");
+    phones.reconnectPhone(seller);
 
     seller.assertShows("Today €0.00", "Refunded");
     seller.assertLacks("Continue the");
