@@ -27,6 +27,8 @@
     <module>server/node</module>
     <module>server/gateway</module>
     <module>ops/admin</module>
+    <module>ops/audit</module>
+    <module>ops/console</module>
     <module>ops/daemon</module>
     <module>ops/cli</module>
     <module>testing/test-support</module>

@@ -14,7 +14,17 @@
   <dependencies>
     <dependency>
       <groupId>org.offpay</groupId>
+      <artifactId>offpay-audit</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.offpay</groupId>
       <artifactId>offpay-bench</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.offpay</groupId>
+      <artifactId>offpay-console</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -30,10 +40,6 @@
     <dependency>
       <groupId>com.google.zxing</groupId>
       <artifactId>core</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>de.siegmar</groupId>
-      <artifactId>fastcsv</artifactId>
     </dependency>
     <dependency>
       <groupId>it.unimi.dsi</groupId>

@@ -52,6 +52,8 @@ class ArchitectureTest {
           entry(
               "admin",
               "protocol crypto ledger io storage cluster transport ledgerclient api client"),
+          entry("audit", "protocol crypto api client admin"),
+          entry("console", "protocol cluster transport ledgerclient api gateway client admin"),
           entry(
               "localcluster",
               "protocol ledger.api cluster transport ledgerclient consensus api client admin"),
@@ -75,7 +77,8 @@ class ArchitectureTest {
     try (JarFile jar = new JarFile(System.getProperty("offpay.home") + "/lib/offpay-daemon.jar")) {
       assertThat(jar.getManifest().getMainAttributes().getValue("Class-Path"))
           .contains("offpay-gateway", "offpay-node")
-          .doesNotContainPattern("offpay-(bench|simulator|local-cluster|admin|cli|wallet)-");
+          .doesNotContainPattern(
+              "offpay-(bench|simulator|local-cluster|admin|audit|console|cli|wallet)-");
     }
   }
 

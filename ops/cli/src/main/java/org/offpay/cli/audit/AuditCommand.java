@@ -3,11 +3,16 @@ package org.offpay.cli.audit;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import org.offpay.admin.bank.BankSession;
+import org.offpay.api.Currency;
 import org.offpay.api.snapshot.AuditResult;
 import org.offpay.api.snapshot.Snapshot;
+import org.offpay.audit.AuditReport;
+import org.offpay.audit.FullAudit;
+import org.offpay.audit.Violations;
 import org.offpay.cli.bank.BankApiCommand;
-import org.offpay.cli.bank.BankSession;
 import org.offpay.cli.common.OutputOption;
+import org.offpay.cli.common.TextTable;
 import org.offpay.client.BankCalls;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -51,7 +56,7 @@ public final class AuditCommand extends BankApiCommand {
             violations.getDescriptions(),
             snapshot,
             fullAudit == null ? null : fullAudit.coverage());
-    output.printResult(report, report.formatText(bank.getCurrency()));
+    output.printResult(report, formatReport(report, bank.getCurrency()));
     bank.execute(
         BankCalls.recordAudit(
             AuditResult.of(
@@ -61,5 +66,26 @@ public final class AuditCommand extends BankApiCommand {
     if (!report.passed()) {
       throw new IllegalStateException("the audit failed; violations: " + report.violationCount());
     }
+  }
+
+  private static String formatReport(AuditReport report, Currency currency) {
+    Snapshot snapshot = report.snapshot();
+    AuditReport.Coverage full = report.full();
+    TextTable table =
+        new TextTable("Snapshot", snapshot.epoch() + ", feed cursor " + snapshot.feedCursor())
+            .addRow("Wallets", snapshot.walletCount())
+            .addRow("Balances", currency.formatAmount(snapshot.balanceTotal()))
+            .addRow("Escrow", currency.formatAmount(snapshot.escrowTotal()))
+            .addRow("Deposits", currency.formatAmount(snapshot.depositTotal()))
+            .addRow("Withdrawals", currency.formatAmount(snapshot.withdrawalTotal()));
+    if (full != null) {
+      table
+          .addRow("Events replayed", full.eventCount())
+          .addRow("Signatures verified", full.signatureCount())
+          .addRow("Replicas compared", full.replicaCount())
+          .addRow("Balances recomputed", "from " + full.balanceOrigin().getDescription());
+    }
+    report.violations().forEach(violation -> table.addRow("Violation", violation));
+    return table.addRow("Result", report.passed() ? "passed" : "FAILED").toString();
   }
 }

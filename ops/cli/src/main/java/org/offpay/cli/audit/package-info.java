@@ -1,2 +1,2 @@
-/** {@code offpay audit}: checks the ledger from outside, through the bank API alone. */
+/** {@code offpay audit}. */
 package org.offpay.cli.audit;

@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.offpay.admin.GatewayClients;
+import org.offpay.admin.bank.BankSession;
+import org.offpay.admin.bank.PolicyReader;
 import org.offpay.api.policy.VersionedPolicy;
 import org.offpay.cli.common.ClusterOption;
 import org.offpay.client.ApiClient;

@@ -3,6 +3,7 @@ package org.offpay.cli.bank;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.offpay.admin.bank.BankSession;
 import org.offpay.api.ApiException;
 import org.offpay.api.claim.Claim;
 import org.offpay.api.claim.ClaimPage;

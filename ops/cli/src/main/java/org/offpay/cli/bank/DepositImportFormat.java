@@ -7,6 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.offpay.admin.bank.BankSession;
+import org.offpay.admin.csv.Column;
+import org.offpay.admin.csv.CsvRow;
 import org.offpay.api.ApiJson;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.bank.BatchItem;
@@ -14,8 +17,6 @@ import org.offpay.api.bank.Lookup;
 import org.offpay.api.bank.LookupResult;
 import org.offpay.api.bank.Transaction;
 import org.offpay.api.bank.TransactionRequest;
-import org.offpay.cli.bank.csv.Column;
-import org.offpay.cli.bank.csv.CsvRow;
 import org.offpay.client.BankCalls;
 
 /** Rows that each make one deposit to a registered wallet. */

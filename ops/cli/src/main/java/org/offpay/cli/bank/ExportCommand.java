@@ -2,6 +2,8 @@ package org.offpay.cli.bank;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.offpay.admin.bank.BankSession;
+import org.offpay.admin.bank.ExportDirectory;
 import org.offpay.api.snapshot.Snapshot;
 import org.offpay.cli.common.OutputOption;
 import picocli.CommandLine.Command;

@@ -2,6 +2,7 @@ package org.offpay.cli.bank;
 
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
+import org.offpay.admin.bank.BankSession;
 import org.offpay.api.Validation;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.EventPage;

@@ -1,5 +1,6 @@
 package org.offpay.cli.bank;
 
+import org.offpay.admin.bank.BankSession;
 import org.offpay.api.bank.TransactionRequest;
 import picocli.CommandLine.Command;
 

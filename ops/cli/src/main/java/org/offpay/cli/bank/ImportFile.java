@@ -8,12 +8,12 @@ import java.util.List;
 import java.util.function.ObjLongConsumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import org.offpay.admin.csv.BatchPipeline;
+import org.offpay.admin.csv.Column;
+import org.offpay.admin.csv.CsvRow;
+import org.offpay.admin.csv.CsvTable;
 import org.offpay.api.Currency;
 import org.offpay.api.Validation;
-import org.offpay.cli.bank.csv.BatchPipeline;
-import org.offpay.cli.bank.csv.Column;
-import org.offpay.cli.bank.csv.CsvRow;
-import org.offpay.cli.bank.csv.CsvTable;
 
 /**
  * Parses the rows of an import file, in concurrent batches.

@@ -12,11 +12,11 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.offpay.admin.csv.BatchPipeline;
+import org.offpay.admin.csv.Column;
+import org.offpay.admin.csv.CsvRow;
+import org.offpay.admin.csv.CsvTable;
 import org.offpay.api.Currency;
-import org.offpay.cli.bank.csv.BatchPipeline;
-import org.offpay.cli.bank.csv.Column;
-import org.offpay.cli.bank.csv.CsvRow;
-import org.offpay.cli.bank.csv.CsvTable;
 import org.offpay.protocol.crypto.Sha256;
 
 /**

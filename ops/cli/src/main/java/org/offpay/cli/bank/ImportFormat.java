@@ -2,8 +2,8 @@ package org.offpay.cli.bank;
 
 import java.io.IOException;
 import java.util.List;
-import org.offpay.cli.bank.csv.Column;
-import org.offpay.cli.bank.csv.CsvRow;
+import org.offpay.admin.csv.Column;
+import org.offpay.admin.csv.CsvRow;
 
 /**
  * One kind of import file: its columns, and what its rows do in the ledger.

@@ -1,5 +1,6 @@
 package org.offpay.cli.bank;
 
+import org.offpay.admin.bank.BankSession;
 import picocli.CommandLine.Command;
 
 /** Registers the wallets of a CSV file and deposits their opening balances. */

@@ -2,6 +2,7 @@ package org.offpay.cli.bank;
 
 import java.io.IOException;
 import java.time.Instant;
+import org.offpay.admin.bank.BankSession;
 import org.offpay.api.ApiJson;
 import org.offpay.api.history.PaymentDetails;
 import org.offpay.cli.common.OutputOption;

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import org.offpay.admin.bank.BankSession;
 import org.offpay.api.Currency;
 import org.offpay.api.Validation;
 import org.offpay.api.policy.AllowanceLimits;

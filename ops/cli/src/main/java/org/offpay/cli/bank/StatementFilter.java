@@ -5,6 +5,7 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
+import org.offpay.admin.bank.BankSession;
 import org.offpay.api.history.StatementOrder;
 import org.offpay.api.history.StatementQuery;
 import org.offpay.api.wallet.WalletDevice;

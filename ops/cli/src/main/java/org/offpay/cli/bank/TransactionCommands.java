@@ -3,6 +3,7 @@ package org.offpay.cli.bank;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.UUID;
+import org.offpay.admin.bank.BankSession;
 import org.offpay.api.ApiJson;
 import org.offpay.api.Currency;
 import org.offpay.api.bank.AccountStatus;

@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.offpay.admin.bank.BankSession;
 import org.offpay.api.ApiJson;
 import org.offpay.api.bank.EnrolmentCode;
 import org.offpay.api.bank.KeyReplacement;

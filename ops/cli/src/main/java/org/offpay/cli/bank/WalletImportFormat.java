@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.offpay.admin.bank.BankSession;
+import org.offpay.admin.csv.Column;
+import org.offpay.admin.csv.CsvRow;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.bank.BatchItem;
 import org.offpay.api.bank.Lookup;
@@ -11,8 +14,6 @@ import org.offpay.api.bank.LookupResult;
 import org.offpay.api.bank.RegisteredWallet;
 import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.TransactionRequest;
-import org.offpay.cli.bank.csv.Column;
-import org.offpay.cli.bank.csv.CsvRow;
 import org.offpay.client.BankCalls;
 
 /** Rows that each register a wallet and deposit its opening balance. */

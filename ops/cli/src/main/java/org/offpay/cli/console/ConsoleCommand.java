@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.offpay.admin.ClusterAdmin;
 import org.offpay.cli.common.ClusterOption;
+import org.offpay.console.ConsoleServer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;

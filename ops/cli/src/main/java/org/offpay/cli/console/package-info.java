@@ -1,2 +1,2 @@
-/** The operator's read-only web console. Its page is in the resource directory {@code console}. */
+/** {@code offpay console}. */
 package org.offpay.cli.console;

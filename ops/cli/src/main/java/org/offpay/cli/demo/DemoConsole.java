@@ -5,9 +5,9 @@ import java.time.Duration;
 import org.offpay.admin.GatewayClients;
 import org.offpay.api.snapshot.AuditResult;
 import org.offpay.api.snapshot.Snapshot;
-import org.offpay.cli.console.ConsoleServer;
 import org.offpay.client.ApiClient;
 import org.offpay.client.BankCalls;
+import org.offpay.console.ConsoleServer;
 import org.offpay.localcluster.LocalCluster;
 
 /** Serves the operator's console until the process exits. */

@@ -1,0 +1,188 @@
+package org.offpay.admin.bank;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.offpay.admin.GatewayClients;
+import org.offpay.api.ApiException;
+import org.offpay.api.Currency;
+import org.offpay.api.ErrorCode;
+import org.offpay.api.Parameter;
+import org.offpay.api.Validation;
+import org.offpay.api.bank.WalletDetails;
+import org.offpay.api.history.Cursor;
+import org.offpay.api.history.EventType;
+import org.offpay.api.history.PaymentDetails;
+import org.offpay.api.history.StatementEntry;
+import org.offpay.api.history.StatementPage;
+import org.offpay.api.history.StatementQuery;
+import org.offpay.api.policy.VersionedPolicy;
+import org.offpay.api.snapshot.SnapshotPage;
+import org.offpay.api.snapshot.SnapshotRow;
+import org.offpay.api.wallet.Consistency;
+import org.offpay.client.ApiCall;
+import org.offpay.client.ApiClient;
+import org.offpay.client.BankCalls;
+import org.offpay.protocol.PaymentId;
+import org.offpay.protocol.WalletId;
+
+/** A command's connection to the bank API, with the policy as it was when the command started. */
+public record BankSession(GatewayClients gateways, ApiClient client, VersionedPolicy policy) {
+  public static final String WALLET_DESCRIPTION = "A wallet's id or external reference.";
+  private static final String ID_PREFIX = "id:";
+  private static final Pattern WALLET_ID = Pattern.compile("(" + ID_PREFIX + ")?(\\p{XDigit}{16})");
+  private static final int PAYMENT_ID_LENGTH = 64;
+  private static final Duration SCAN_TIMEOUT = Duration.ofMinutes(6);
+
+  /** Receives one page of a paginated read. */
+  public interface PageHandler<T> {
+    void handlePage(T page) throws IOException;
+  }
+
+  public <R> R execute(ApiCall<R> call) throws IOException {
+    return client.execute(call);
+  }
+
+  /** Executes one of many concurrent batches, which are spread over the gateways. */
+  public <R> R executeBatch(ApiCall<R> call) throws IOException {
+    return client.withRandomGateway().execute(call);
+  }
+
+  /** Executes a call that makes the nodes read all their rows. */
+  public <R> R executeScan(ApiCall<R> call) throws IOException {
+    return client.withResponseTimeout(SCAN_TIMEOUT).execute(call);
+  }
+
+  public Currency getCurrency() {
+    return policy.policy().currency();
+  }
+
+  public String formatAmount(long amountMinorUnits) {
+    return getCurrency().formatAmount(amountMinorUnits);
+  }
+
+  /** Reads every wallet's row of a snapshot, in order of id. */
+  public void readSnapshotRows(long epoch, PageHandler<List<SnapshotRow>> handler)
+      throws IOException {
+    WalletId nextWallet = null;
+    do {
+      SnapshotPage page =
+          executeScan(BankCalls.exportSnapshot(epoch, nextWallet, Validation.MAX_BATCH_SIZE));
+      handler.handlePage(page.rows());
+      nextWallet = page.nextWallet();
+    } while (nextWallet != null);
+  }
+
+  /** Returns the retained payments and overspends that {@code payer} signed, by payment id. */
+  public Map<String, StatementEntry> readPaymentsById(WalletId payer) throws IOException {
+    Map<String, StatementEntry> payments = new HashMap<>();
+    readStatement(
+        payer,
+        StatementQuery.of(null, Validation.MAX_BATCH_SIZE),
+        page ->
+            page.entries().stream()
+                .filter(BankSession::isOwnPayment)
+                .forEach(entry -> payments.put(entry.reference(), entry)));
+    return payments;
+  }
+
+  /** Reads every page of {@code query}, and returns the cursor after the last. */
+  public Cursor readStatement(
+      WalletId wallet, StatementQuery query, PageHandler<StatementPage> handler)
+      throws IOException {
+    StatementPage page;
+    Cursor cursor = query.cursor();
+    do {
+      page = execute(BankCalls.getStatement(wallet, query.withCursor(cursor)));
+      handler.handlePage(page);
+      cursor = page.nextCursor();
+    } while (page.hasMore());
+    return cursor;
+  }
+
+  /** Returns the wallet with the id or the external reference {@code text}. */
+  public WalletDetails resolveWallet(String text) throws IOException {
+    List<WalletDetails> matches = new ArrayList<>();
+    Matcher id = WALLET_ID.matcher(text);
+    boolean isId = id.matches();
+    if (isId) {
+      findWallet(BankCalls.getWallet(WalletId.parse(id.group(2)), Consistency.AVAILABLE))
+          .ifPresent(matches::add);
+    }
+    if (!isId || id.group(1) == null) {
+      (matches.isEmpty() ? findByReference(text) : findByReferenceIfAvailable(text))
+          .ifPresent(matches::add);
+    }
+    if (matches.isEmpty()) {
+      throw new IllegalArgumentException(
+          "no wallet has the id or external reference '" + text + "'");
+    }
+    WalletId lastMatch = matches.get(matches.size() - 1).wallet();
+    if (!matches.get(0).wallet().equals(lastMatch)) {
+      throw new IllegalArgumentException(
+          "'%s' is the id of one wallet and the external reference of another; write %s or %s"
+              .formatted(text, ID_PREFIX + text, ID_PREFIX + lastMatch));
+    }
+    return matches.get(0);
+  }
+
+  /** Returns the payer's payment with the serial or the payment id {@code paymentText}. */
+  public PaymentDetails resolvePayment(String payerText, String paymentText) throws IOException {
+    WalletId payer = resolveWallet(payerText).wallet();
+    long serial =
+        paymentText.length() == PAYMENT_ID_LENGTH
+            ? findSerial(payer, PaymentId.parse(paymentText))
+            : Parameter.SERIAL.parseValue(paymentText);
+    return execute(BankCalls.getPayment(payer, serial));
+  }
+
+  private long findSerial(WalletId payer, PaymentId paymentId) throws IOException {
+    StatementEntry entry = readPaymentsById(payer).get(paymentId.toString());
+    if (entry == null) {
+      throw new IllegalArgumentException(
+          "wallet " + payer + " has no recorded payment " + paymentId);
+    }
+    return requireNonNull(entry.serial());
+  }
+
+  private static boolean isOwnPayment(StatementEntry entry) {
+    return entry.type() == EventType.OVERSPEND
+        || (entry.type() == EventType.PAYMENT && entry.escrowChange() < 0);
+  }
+
+  private Optional<WalletDetails> findByReference(String reference) throws IOException {
+    return findWallet(BankCalls.findWallet(reference, Consistency.AVAILABLE));
+  }
+
+  /** An id hashes to an unrelated directory shard, whose outage must not block the id's wallet. */
+  private Optional<WalletDetails> findByReferenceIfAvailable(String reference) throws IOException {
+    try {
+      return new BankSession(gateways, client.withRetryTimeout(Duration.ZERO), policy)
+          .findByReference(reference);
+    } catch (ApiException e) {
+      if (e.hasCode(ErrorCode.UNAVAILABLE)) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  private Optional<WalletDetails> findWallet(ApiCall<WalletDetails> call) throws IOException {
+    try {
+      return Optional.of(execute(call));
+    } catch (ApiException e) {
+      if (e.hasCode(ErrorCode.UNKNOWN_WALLET) || e.hasCode(ErrorCode.NOT_FOUND)) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package org.offpay.admin.csv;
+
+import java.text.Normalizer;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.offpay.api.Validation;
+
+/** A non-empty row below the header. */
+public record CsvRow(
+    long lineNumber,
+    List<String> cells,
+    boolean followsEmptyRow,
+    Map<String, Integer> indexesByColumn) {
+  private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
+  private static final Pattern FORMULA_ERROR = Pattern.compile("#(N/A|[A-Z/0]+[!?])");
+
+  /** Returns the trimmed text in NFC; empty if the file or the row lacks the column. */
+  public String getCell(Column column) {
+    Integer index = indexesByColumn.get(column.name());
+    return index == null || index >= cells.size()
+        ? ""
+        : Normalizer.normalize(stripSpaces(cells.get(index)), Normalizer.Form.NFC);
+  }
+
+  /** Returns a cell that identifies something, unless a spreadsheet has evidently generated it. */
+  public String getIdentifier(Column column) {
+    String text = getCell(column);
+    Validation.checkReference(column.name(), text);
+    refuseMatch(
+        ROUNDED_NUMBER, column, text, "was rounded by a spreadsheet; format the column as text");
+    refuseMatch(FORMULA_ERROR, column, text, "is a formula error");
+    return text;
+  }
+
+  private static void refuseMatch(Pattern pattern, Column column, String text, String reason) {
+    if (pattern.matcher(text).matches()) {
+      throw new IllegalArgumentException(column + " '" + text + "' " + reason);
+    }
+  }
+
+  /** As {@link String#strip}, but also for non-breaking spaces. */
+  static String stripSpaces(String text) {
+    int start = 0;
+    int end = text.length();
+    while (start < end && isSpace(text.charAt(start))) {
+      start++;
+    }
+    while (start < end && isSpace(text.charAt(end - 1))) {
+      end--;
+    }
+    return text.substring(start, end);
+  }
+
+  private static boolean isSpace(char character) {
+    return Character.isWhitespace(character) || Character.isSpaceChar(character);
+  }
+}

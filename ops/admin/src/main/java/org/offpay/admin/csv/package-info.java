@@ -1,0 +1,2 @@
+/** Reads CSV files as spreadsheets save them. */
+package org.offpay.admin.csv;

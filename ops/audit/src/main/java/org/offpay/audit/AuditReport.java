@@ -1,0 +1,44 @@
+package org.offpay.audit;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.offpay.api.history.Cursor;
+import org.offpay.api.snapshot.Snapshot;
+
+/** The result of an audit. {@code violations} holds the first of {@code violationCount}. */
+public record AuditReport(
+    boolean passed,
+    long violationCount,
+    List<String> violations,
+    Snapshot snapshot,
+    @Nullable Coverage full) {
+  /**
+   * What a full audit checked.
+   *
+   * @param balancesFrom the cursor of the opening balances
+   */
+  public record Coverage(
+      long eventCount,
+      long signatureCount,
+      int replicaCount,
+      BalanceOrigin balanceOrigin,
+      Cursor balancesFrom) {}
+
+  /** Where the recomputation of balances started. */
+  public enum BalanceOrigin {
+    EMPTY_LEDGER("the empty ledger"),
+    BASELINE("the baseline"),
+    AUDIT_START(
+        "the start of this audit only: older events are past retention, so pass --baseline");
+
+    private final String description;
+
+    BalanceOrigin(String description) {
+      this.description = description;
+    }
+
+    public String getDescription() {
+      return description;
+    }
+  }
+}

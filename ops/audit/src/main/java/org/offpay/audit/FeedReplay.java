@@ -1,0 +1,168 @@
+package org.offpay.audit;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+import org.offpay.api.Validation;
+import org.offpay.api.history.Cursor;
+import org.offpay.api.history.EventType;
+import org.offpay.api.history.LedgerEvent;
+import org.offpay.api.snapshot.Snapshot;
+import org.offpay.api.snapshot.SnapshotRow;
+import org.offpay.crypto.NativeCryptoProvider;
+import org.offpay.protocol.BankId;
+import org.offpay.protocol.Payment;
+import org.offpay.protocol.SignedPayment;
+import org.offpay.protocol.WalletId;
+
+/**
+ * Recomputes the ledger from its feed, sharing no code with the state machine. Balances start from
+ * opening rows. Escrow needs none, because retention keeps all events of an unretired allowance.
+ */
+final class FeedReplay {
+  private final BankId bankId;
+  private final Violations violations;
+  private final List<Long> nextPositions;
+  private final AllowanceReplay allowances;
+  private final RefundReplay refunds;
+  private final WalletDifferences balances;
+  private final WalletDifferences escrows = new WalletDifferences();
+  private final LongAdder signatureCount = new LongAdder();
+  private Cursor openingCursor;
+  private long eventCount;
+  private long rowCount;
+  private long balanceTotal;
+  private long escrowTotal;
+
+  FeedReplay(
+      BankId bankId,
+      Cursor oldestCursor,
+      WalletDifferences openingBalances,
+      Violations violations) {
+    this.bankId = bankId;
+    this.balances = openingBalances;
+    this.violations = violations;
+    nextPositions = new ArrayList<>(oldestCursor.positions());
+    openingCursor = oldestCursor;
+    allowances = new AllowanceReplay(oldestCursor, violations);
+    refunds = new RefundReplay(oldestCursor, violations);
+  }
+
+  /** Declares that the opening balances include the events before {@code cursor}. */
+  void setOpeningCursor(Cursor cursor) {
+    for (int shard = 0; shard < nextPositions.size(); shard++) {
+      if (cursor.getPosition(shard) < nextPositions.get(shard)) {
+        throw new IllegalArgumentException(
+            "the baseline is at cursor %s, but the oldest retained event is at %s; use a newer export"
+                .formatted(cursor, getNextCursor()));
+      }
+    }
+    openingCursor = cursor;
+  }
+
+  void addClosingRow(SnapshotRow row) {
+    if (row.balance() < 0) {
+      violations.addViolation("the balance of wallet " + row.wallet() + " is " + row.balance());
+    }
+    if (row.externalReference().isEmpty()) {
+      violations.addViolation(
+          "wallet "
+              + row.wallet()
+              + " holds "
+              + row.balance()
+              + " but is not registered: repeat the registration that a restore lost");
+    }
+    balances.addAmount(row.wallet(), -row.balance());
+    escrows.addAmount(row.wallet(), -row.escrow());
+    rowCount++;
+    balanceTotal += row.balance();
+    escrowTotal += row.escrow();
+  }
+
+  void applyEvents(List<LedgerEvent> events) {
+    events.parallelStream().forEach(this::verifySignature);
+    events.forEach(this::applyEvent);
+  }
+
+  /** Call it after all rows and events of {@code snapshot} have been added. */
+  void compareWithSnapshot(Snapshot snapshot) {
+    for (int shard = 0; shard < snapshot.feedCursor().positions().size(); shard++) {
+      violations.checkEqual(
+          "the end of the feed of shard " + shard,
+          getNextCursor().getPosition(shard),
+          snapshot.feedCursor().getPosition(shard));
+    }
+    violations.checkEqual("the number of exported wallets", rowCount, snapshot.walletCount());
+    violations.checkEqual("the sum of exported balances", balanceTotal, snapshot.balanceTotal());
+    violations.checkEqual("the sum of exported escrow", escrowTotal, snapshot.escrowTotal());
+    allowances.addUnspentEscrow(escrows);
+    balances.reportDifferences("balance", violations);
+    escrows.reportDifferences("escrow", violations);
+  }
+
+  Cursor getNextCursor() {
+    return new Cursor(nextPositions);
+  }
+
+  RefundReplay getRefunds() {
+    return refunds;
+  }
+
+  long getEventCount() {
+    return eventCount;
+  }
+
+  long getSignatureCount() {
+    return signatureCount.sum();
+  }
+
+  private void verifySignature(LedgerEvent event) {
+    SignedPayment signed = event.signedPayment();
+    if (signed == null) {
+      return;
+    }
+    signatureCount.increment();
+    Payment payment = signed.payment();
+    WalletId expectedRecipient =
+        event.type() == EventType.PAYMENT ? payment.payee().wallet() : null;
+    violations.checkEvent(
+        signed.verifySignature(NativeCryptoProvider.INSTANCE, bankId),
+        event,
+        "has an invalid signature");
+    violations.checkEvent(
+        payment.payer().equals(event.wallet())
+            && Validation.clampInteger(payment.amount()) == event.amount()
+            && Objects.equals(expectedRecipient, event.recipient()),
+        event,
+        "differs from what its payer signed");
+  }
+
+  private void applyEvent(LedgerEvent event) {
+    eventCount++;
+    while (nextPositions.size() <= event.shard()) {
+      nextPositions.add(0L);
+    }
+    long expectedPosition = nextPositions.set(event.shard(), event.position() + 1);
+    violations.checkEvent(event.position() == expectedPosition, event, "is out of sequence");
+    if (event.position() >= openingCursor.getPosition(event.shard())) {
+      applyBalanceChanges(event);
+    }
+    switch (event.type()) {
+      case ALLOWANCE -> allowances.applyIssue(event);
+      case PAYMENT, OVERSPEND -> allowances.applyDecision(event);
+      case ESCROW_RELEASE -> allowances.applyRelease(event);
+      case REFUND -> refunds.applyRefund(event);
+      case COMPENSATION -> refunds.applyCompensation(event);
+      case DEPOSIT, WITHDRAWAL -> {}
+    }
+  }
+
+  private void applyBalanceChanges(LedgerEvent event) {
+    balances.addAmount(event.wallet(), event.computeBalanceChange(event.wallet()));
+    WalletId recipient = event.recipient();
+    if (recipient != null && !recipient.equals(event.wallet())) {
+      balances.addAmount(recipient, event.computeBalanceChange(recipient));
+    }
+  }
+}

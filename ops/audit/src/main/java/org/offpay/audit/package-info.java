@@ -1,0 +1,2 @@
+/** Checks the ledger from outside, through the bank API alone. */
+package org.offpay.audit;

@@ -1,0 +1,198 @@
+package org.offpay.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.offpay.api.history.Cursor;
+import org.offpay.api.history.EventType;
+import org.offpay.api.history.LedgerEvent;
+import org.offpay.api.history.StatementEntry;
+import org.offpay.api.snapshot.ReplicaDigests.ReplicaDigest;
+import org.offpay.api.snapshot.Snapshot;
+import org.offpay.api.snapshot.SnapshotRow;
+import org.offpay.protocol.Allowance;
+import org.offpay.protocol.AllowanceId;
+import org.offpay.protocol.BankId;
+import org.offpay.protocol.Nonce;
+import org.offpay.protocol.PayeeAddress;
+import org.offpay.protocol.Payment;
+import org.offpay.protocol.RequestId;
+import org.offpay.protocol.SignedPayment;
+import org.offpay.protocol.WalletId;
+import org.offpay.protocol.WalletKey;
+import org.offpay.protocol.crypto.PortableCryptoProvider;
+import org.offpay.protocol.crypto.SecretBytes;
+import org.offpay.protocol.crypto.SigningKey;
+
+/** Shows that each check of the full audit can fail. */
+class FeedReplayTest {
+  private static final BankId BANK = new BankId(new byte[BankId.LENGTH]);
+  private static final WalletId PAYER = WalletId.of(0, 1);
+  private static final WalletId PAYEE = WalletId.of(0, 2);
+
+  private final Random random = new Random(1);
+  private final SigningKey key =
+      PortableCryptoProvider.INSTANCE.importP256Key(SecretBytes.generate(random));
+  private final Allowance allowance =
+      new Allowance(PAYER, AllowanceId.generate(random), WalletKey.of(key), 100, 100, 0, 10, 5, 9);
+  private final List<LedgerEvent> feed = new ArrayList<>();
+  private final WalletDifferences openingBalances = new WalletDifferences();
+  private final Violations violations = new Violations();
+
+  @BeforeEach
+  void settleFirstPayment() {
+    addEvent(EventType.DEPOSIT, 150, "deposit");
+    feed.add(
+        new LedgerEvent(
+            0, 1, 0, EventType.ALLOWANCE, PAYER, 100, null, "allowance", null, allowance, null));
+    addPayment(signPayment(0, 30), 30);
+  }
+
+  @Test
+  void compareWithSnapshot_correctLedger_findsNothing() {
+    addEvent(EventType.ESCROW_RELEASE, 70, allowance.id().toString());
+    assertThat(auditRows(120, 0, 30)).isEmpty();
+  }
+
+  @Test
+  void compareWithSnapshot_misplacedMoneyWithEqualTotal_namesBothWallets() {
+    assertThat(auditRows(50, 69, 31))
+        .contains("balance of wallet " + PAYEE, "by +1", "escrow of wallet " + PAYER, "by -1");
+  }
+
+  @Test
+  void applyEvents_serialSettledTwice_isViolation() {
+    addPayment(feed.get(2).signedPayment(), 30);
+    assertThat(auditRows(50, 40, 60)).contains("reuses a serial");
+  }
+
+  @Test
+  void applyEvents_ceilingExceeded_isViolation() {
+    addPayment(signPayment(1, 71), 71);
+    assertThat(auditRows(50, -1, 101)).contains("exceeds its allowance");
+  }
+
+  @Test
+  void applyEvents_paymentNotAsSigned_isViolation() {
+    addPayment(new SignedPayment(signPayment(1, 5).payment(), signPayment(1, 6).signature()), 5);
+    addPayment(signPayment(2, 5), 6);
+    assertThat(auditRows(50, 60, 41))
+        .contains("invalid signature", "differs from what its payer signed");
+  }
+
+  @Test
+  void applyEvents_wrongRelease_isViolation() {
+    addEvent(EventType.ESCROW_RELEASE, 71, allowance.id().toString());
+    addEvent(EventType.ESCROW_RELEASE, 70, allowance.id().toString());
+    assertThat(auditRows(191, 0, 30))
+        .contains("differs from the unspent escrow", "follows the release");
+  }
+
+  @Test
+  void applyEvents_missingEvent_isViolation() {
+    feed.remove(1);
+    assertThat(auditRows(150, 0, 30)).contains("out of sequence", "has no allowance");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50,0", "51,1"})
+  void compareWithSnapshot_truncatedFeed_startsFromOpeningBalances(
+      long openingBalance, int violationCount) {
+    FeedReplay replay = new FeedReplay(BANK, Cursor.parse("1"), openingBalances, violations);
+    assertThatThrownBy(() -> replay.setOpeningCursor(Cursor.parse("0")))
+        .hasMessageContaining("newer export");
+    replay.setOpeningCursor(Cursor.parse("2"));
+    openingBalances.addAmount(PAYER, openingBalance);
+    feed.remove(0);
+    auditRows(replay, 50, 70, 30);
+    assertThat(violations.getCount()).isEqualTo(violationCount);
+  }
+
+  @Test
+  void checkRefunds_totalAbovePayment_isViolation() {
+    RefundReplay refunds = new RefundReplay(Cursor.parse("0"), violations);
+    refunds.applyRefund(
+        new LedgerEvent(0, 3, 0, EventType.REFUND, PAYEE, 30, PAYER, "payment", null, null, null));
+    refunds.applyRefund(
+        new LedgerEvent(0, 4, 0, EventType.REFUND, PAYEE, 1, PAYER, "payment", null, null, null));
+    refunds.checkRefunds(PAYER, Map.of("payment", StatementEntry.of(PAYER, feed.get(2))));
+    assertThat(violations.getDescriptions())
+        .containsExactly("shard 0, position 4: refund payment exceeds its payment");
+  }
+
+  @Test
+  void compareReplicas_differentOrMissingDigest_isViolation() {
+    FullAudit.compareReplicas(
+        List.of(
+            new ReplicaDigest(0, 0, "a", null),
+            new ReplicaDigest(0, 1, "b", null),
+            new ReplicaDigest(1, 0, null, "down"),
+            new ReplicaDigest(1, 1, "c", null)),
+        violations);
+    assertThat(violations.getDescriptions())
+        .containsExactly(
+            "the replica of shard 0 on node 1 differs from the one on node 0",
+            "the replica of shard 1 on node 0 could not be compared: down");
+  }
+
+  private String auditRows(long payerBalance, long escrow, long payeeBalance) {
+    return auditRows(
+        new FeedReplay(BANK, Cursor.parse("0"), openingBalances, violations),
+        payerBalance,
+        escrow,
+        payeeBalance);
+  }
+
+  private String auditRows(FeedReplay replay, long payerBalance, long escrow, long payeeBalance) {
+    replay.addClosingRow(new SnapshotRow(PAYER, "payer", payerBalance, escrow));
+    replay.addClosingRow(new SnapshotRow(PAYEE, "payee", payeeBalance, 0));
+    replay.applyEvents(feed);
+    Cursor end = new Cursor(List.of(feed.get(feed.size() - 1).position() + 1));
+    replay.compareWithSnapshot(
+        new Snapshot(1, true, 2, payerBalance + payeeBalance, escrow, 0, 150, 0, end, List.of()));
+    return String.join("\n", violations.getDescriptions());
+  }
+
+  private void addEvent(EventType type, long amount, String reference) {
+    feed.add(
+        new LedgerEvent(0, feed.size(), 0, type, PAYER, amount, null, reference, null, null, null));
+  }
+
+  private void addPayment(SignedPayment signed, long amount) {
+    feed.add(
+        new LedgerEvent(
+            0,
+            feed.size(),
+            0,
+            EventType.PAYMENT,
+            PAYER,
+            amount,
+            PAYEE,
+            "payment",
+            signed,
+            null,
+            null));
+  }
+
+  private SignedPayment signPayment(long serial, long amount) {
+    return new Payment(
+            PAYER,
+            allowance.id(),
+            serial,
+            allowance.payerKey(),
+            new PayeeAddress(PAYEE, 1, 0, 0),
+            amount,
+            1,
+            RequestId.generate(random),
+            Nonce.generate(random))
+        .sign(BANK, key);
+  }
+}

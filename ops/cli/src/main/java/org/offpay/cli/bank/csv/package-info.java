@@ -1,2 +1,0 @@
-/** Reads CSV files as spreadsheets save them. */
-package org.offpay.cli.bank.csv;

@@ -1,0 +1,17 @@
+package org.offpay.console;
+
+import java.util.Map;
+
+/**
+ * What happened between two polls.
+ *
+ * @param paymentCount payments that settled for the first time
+ * @param latencyBuckets by upper bound in seconds, the upload requests that were answered within it
+ */
+record TrafficSample(
+    long timeMillis,
+    double durationSeconds,
+    double uploadCount,
+    long paymentCount,
+    Map<String, Double> verdictCounts,
+    Map<String, Double> latencyBuckets) {}
