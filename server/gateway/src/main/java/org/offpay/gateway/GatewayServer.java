@@ -118,8 +118,7 @@ public final class GatewayServer implements AutoCloseable {
 
     JsonApi api =
         addResource(
-            new JsonApi(
-                ledger, cluster::getKeys, NativeCryptoProvider.INSTANCE, workers, credentials));
+            new JsonApi(ledger, cluster::getKeys, NativeCryptoProvider.INSTANCE, credentials));
     api.registerMetrics(registry);
     DiskMetrics.registerGauges(registry, dataDirectory);
     Listeners listeners = addResource(new Listeners(credentials, EVENT_LOOP_COUNT));

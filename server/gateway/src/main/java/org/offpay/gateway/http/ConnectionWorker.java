@@ -109,8 +109,7 @@ final class ConnectionWorker {
     try {
       SerialRequestDecoder decoder = new SerialRequestDecoder();
       ServerConnection connection = new ServerConnection(channel, decoder, router, table);
-      tls.ifPresent(
-          context -> channel.pipeline().addLast("tls", createTlsHandler(context.get(), channel)));
+      tls.ifPresent(context -> addTlsHandlers(context.get(), channel));
       channel
           .pipeline()
           .addLast("decoder", decoder)
@@ -125,10 +124,10 @@ final class ConnectionWorker {
     }
   }
 
-  private static SslHandler createTlsHandler(SslContext context, Channel channel) {
+  private static void addTlsHandlers(SslContext context, Channel channel) {
     SslHandler handler = context.newHandler(channel.alloc());
     // An unfinished handshake is an idle connection like any other.
     handler.setHandshakeTimeoutMillis(0);
-    return handler;
+    channel.pipeline().addLast("filter", new CloseNotifyFilter(handler)).addLast("tls", handler);
   }
 }

@@ -13,11 +13,11 @@ import java.util.function.LongSupplier;
  * costs as much as a request.
  */
 final class PollCoalescer implements SelectStrategy {
-  private static final long SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  /** Two events for each sleep. A client that waits for each response cannot sustain that. */
-  private static final long MAX_EVENT_INTERVAL_NANOS = SLEEP_NANOS / 2;
+  /** Four events for each sleep. A client that waits for each response cannot sustain that. */
+  private static final long MAX_EVENT_INTERVAL_NANOS = SLEEP_NANOS / 4;
 
   private final LongSupplier clockNanos;
   private final LongConsumer sleeper;

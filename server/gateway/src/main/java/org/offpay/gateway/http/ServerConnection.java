@@ -125,7 +125,6 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     if (event instanceof SslHandshakeCompletionEvent handshake) {
       table.getMetrics().countHandshake(handshake.isSuccess());
     } else if (event instanceof SslCloseCompletionEvent) {
-      // The client has left, so an answer to its close_notify would only fail with a stack trace.
       closeSocket();
     }
   }

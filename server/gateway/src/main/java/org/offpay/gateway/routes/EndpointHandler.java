@@ -1,8 +1,9 @@
 package org.offpay.gateway.routes;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import javax.net.ssl.SSLException;
 import org.offpay.api.Access;
 import org.offpay.api.ApiException;
@@ -34,14 +35,14 @@ final class EndpointHandler<Q> implements RequestHandler {
   private static final int MAX_PAGE_COST_KIB = 512;
 
   private final Endpoint<Q, ?> endpoint;
-  private final Function<ApiRequest<Q>, CompletableFuture<ServerResponse>> operation;
+  private final BiFunction<ApiRequest<Q>, Executor, CompletableFuture<ServerResponse>> operation;
   private final TlsCredentials tls;
   private final boolean isPaged;
   private final Semaphore budgetKib;
 
   EndpointHandler(
       Endpoint<Q, ?> endpoint,
-      Function<ApiRequest<Q>, CompletableFuture<ServerResponse>> operation,
+      BiFunction<ApiRequest<Q>, Executor, CompletableFuture<ServerResponse>> operation,
       TlsCredentials tls,
       long maxHeapBytes) {
     this.endpoint = endpoint;
@@ -80,7 +81,7 @@ final class EndpointHandler<Q> implements RequestHandler {
       throw new ApiException(
           ErrorCode.OVERLOADED, "too many requests to " + endpoint + " are in progress");
     }
-    Futures.captureError(() -> operation.apply(request))
+    Futures.captureError(() -> operation.apply(request, serverRequest.getEventLoop()))
         .exceptionally(error -> ServerResponse.ofProblem(ErrorMapping.toProblem(error)))
         .thenAccept(
             response -> {

@@ -3,7 +3,6 @@ package org.offpay.gateway.routes;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -29,19 +28,16 @@ public final class JsonApi implements AutoCloseable {
   private final RouteTable bankRoutes;
   private final Audits audits;
 
-  /** Wallets' requests start on {@code cryptoThreads}, where signatures are cheapest to verify. */
   public JsonApi(
-      LedgerClient ledger,
-      Supplier<OnlineKeys> keys,
-      CryptoProvider crypto,
-      Executor cryptoThreads,
-      TlsCredentials tls) {
+      LedgerClient ledger, Supplier<OnlineKeys> keys, CryptoProvider crypto, TlsCredentials tls) {
+
     BankOperations operations =
         BankOperations.create(new BankContext(ledger, keys, crypto, workers));
     audits = operations.audits();
     long maxHeapBytes = Runtime.getRuntime().maxMemory();
-    publicRoutes = new RouteTable(cryptoThreads, tls, maxHeapBytes);
-    bankRoutes = new RouteTable(workers, tls, maxHeapBytes);
+    // A wallet's request costs less than its handshake, so it is not worth waking a worker.
+    publicRoutes = new RouteTable(eventLoop -> eventLoop, tls, maxHeapBytes);
+    bankRoutes = new RouteTable(eventLoop -> workers, tls, maxHeapBytes);
     PublicRoutes.addRoutes(publicRoutes, operations);
     BankRoutes.addRoutes(bankRoutes, operations);
     publicRoutes.addDocumentRoute(workers);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.offpay.api.Endpoint;
 import org.offpay.api.PublicEndpoints;
 import org.offpay.cluster.tls.TlsCredentials;
@@ -16,23 +17,26 @@ import org.offpay.gateway.http.ServerResponse;
 /** The endpoints of one listener with their operations. */
 final class RouteTable {
   private final List<Route> routes = new ArrayList<>();
-  private final Executor workers;
+  private final UnaryOperator<Executor> executorSelector;
   private final TlsCredentials tls;
   private final long maxHeapBytes;
 
-  RouteTable(Executor workers, TlsCredentials tls, long maxHeapBytes) {
-    this.workers = workers;
+  /** {@code executorSelector} maps a request's event loop to the executor of its work. */
+  RouteTable(UnaryOperator<Executor> executorSelector, TlsCredentials tls, long maxHeapBytes) {
+    this.executorSelector = executorSelector;
     this.tls = tls;
     this.maxHeapBytes = maxHeapBytes;
   }
 
-  /** Adds a JSON endpoint. {@code operation} starts on a worker thread. */
+  /** Adds a JSON endpoint. {@code operation} starts on the selected executor. */
   <Q, R> void addRoute(
       Endpoint<Q, R> endpoint, Function<ApiRequest<Q>, CompletableFuture<R>> operation) {
     addRoute(endpoint, operation, ServerResponse::ofJson);
   }
 
-  /** Adds an endpoint whose result {@code encoder} turns into a response, on a worker thread. */
+  /**
+   * Adds an endpoint whose result {@code encoder} turns into a response, on the selected executor.
+   */
   <Q, R> void addRoute(
       Endpoint<Q, ?> endpoint,
       Function<ApiRequest<Q>, CompletableFuture<R>> operation,
@@ -40,10 +44,12 @@ final class RouteTable {
     EndpointHandler<Q> handler =
         new EndpointHandler<>(
             endpoint,
-            request ->
-                completedFuture(request)
-                    .thenComposeAsync(operation, workers)
-                    .thenApplyAsync(encoder, workers),
+            (request, eventLoop) -> {
+              Executor executor = executorSelector.apply(eventLoop);
+              return completedFuture(request)
+                  .thenComposeAsync(operation, executor)
+                  .thenApplyAsync(encoder, executor);
+            },
             tls,
             maxHeapBytes);
     routes.add(new Route(endpoint.method(), endpoint.path(), endpoint.getMaxBodyBytes(), handler));

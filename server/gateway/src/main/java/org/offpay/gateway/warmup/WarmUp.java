@@ -72,7 +72,7 @@ public record WarmUp(
         LedgerClient ledger =
             new LedgerClient(
                 transport, LoopbackNode.createTopology(node.getAddress()), Map.of(), directory);
-        JsonApi api = new JsonApi(ledger, () -> keys, CRYPTO, workers, credentials);
+        JsonApi api = new JsonApi(ledger, () -> keys, CRYPTO, credentials);
         Spool spool = Spool.open(directory, 0, registry);
         PacketPipeline pipeline =
             new PacketPipeline(

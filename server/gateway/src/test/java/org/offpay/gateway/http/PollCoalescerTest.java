@@ -30,7 +30,7 @@ class PollCoalescerTest {
     assertThat(coalescer.calculateStrategy(() -> 0, true)).isZero();
     assertThat(clockNanos).hasValue(MILLISECONDS.toNanos(200));
 
-    for (int index = 0; index < 40; index++) {
+    for (int index = 0; index < 20; index++) {
       assertThat(coalescer.calculateStrategy(() -> 0, false)).isZero();
     }
     assertThat(clockNanos).hasValue(MILLISECONDS.toNanos(400));

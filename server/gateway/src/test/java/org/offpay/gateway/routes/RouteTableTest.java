@@ -39,7 +39,7 @@ class RouteTableTest {
 
   private final EventLoops eventLoops = new EventLoops("test", 1);
   private final RouteTable routes =
-      new RouteTable(Runnable::run, null, /* maxHeapBytes= */ 512 << 20);
+      new RouteTable(eventLoop -> eventLoop, null, /* maxHeapBytes= */ 512 << 20);
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private int port;
