@@ -3,6 +3,7 @@ package org.offpay.node;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
@@ -24,6 +25,7 @@ import org.offpay.ledgerclient.shard.ShardServer;
 import org.offpay.node.replica.ReplicaResources;
 import org.offpay.node.replica.ReplicaRestore;
 import org.offpay.node.replica.ShardReplica;
+import org.offpay.node.warmup.LoopbackQueries;
 import org.offpay.node.warmup.WarmUp;
 import org.offpay.transport.NodeLinks;
 import org.offpay.transport.RpcServer;
@@ -35,6 +37,10 @@ import org.slf4j.LoggerFactory;
 /** A running node: its port, its replicas and its monitoring endpoints. */
 public final class NodeServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeServer.class);
+
+  /** Set and explained in {@code node.options}. */
+  private static final Duration MAX_WARM_UP_DURATION =
+      Duration.ofSeconds(Long.getLong("offpay.warmUp.maxSeconds", 0));
 
   /** Closed in reverse order of opening. */
   private final Deque<AutoCloseable> components = new ArrayDeque<>();
@@ -80,7 +86,9 @@ public final class NodeServer implements AutoCloseable {
     ReplicaResources resources = addComponent(new ReplicaResources());
     CompletableFuture<Void> warmUp =
         WarmUp.startInBackground(
-            resources.getDatabaseEnvironment(), dataDirectory.getWarmUpDirectory());
+            resources.getDatabaseEnvironment(),
+            dataDirectory.getWarmUpDirectory(),
+            new LoopbackQueries(directory, nodeId, MAX_WARM_UP_DURATION));
     components.push(warmUp::join);
 
     Transport transport = addComponent(new Transport(TlsCredentials.load(directory)));

@@ -20,7 +20,6 @@ import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.command.SealOutbox;
-import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.storage.ShardStore;
 import org.offpay.storage.StoreLimits;
 import org.offpay.storage.engine.DatabaseEnvironment;
@@ -45,11 +44,12 @@ public final class WarmUp {
    * fails.
    */
   public static CompletableFuture<Void> startInBackground(
-      DatabaseEnvironment environment, Path directory) {
+      DatabaseEnvironment environment, Path directory, LoopbackQueries queries) {
     return CompletableFuture.runAsync(
         () -> {
           try {
-            LOGGER.info("Warmed up with {} payments", settlePayments(environment, directory));
+            LOGGER.info(
+                "Warmed up with {} payments", settlePayments(environment, directory, queries));
           } catch (IOException | RuntimeException e) {
             LOGGER.warn("Warm-up failed, so the first payments will be slow", e);
           }
@@ -58,7 +58,8 @@ public final class WarmUp {
   }
 
   /** Uses and deletes {@code directory}, and returns the number of settled payments. */
-  static long settlePayments(DatabaseEnvironment environment, Path directory) throws IOException {
+  static long settlePayments(
+      DatabaseEnvironment environment, Path directory, LoopbackQueries queries) throws IOException {
     try (ShardStore store = ShardStore.createEmpty(environment, StoreLimits.DEFAULT, directory)) {
       Ledger ledger = Ledger.open(0, 1, store.getRows(), store.getArchive());
       List<SyntheticPayer> payers = createPayers(ledger);
@@ -67,7 +68,7 @@ public final class WarmUp {
       }
       Path snapshotDirectory = Files.createDirectory(directory.resolve("snapshot"));
       ledger.flush(() -> store.saveSnapshot(snapshotDirectory)).join();
-      payers.forEach(payer -> ShardCodec.encodeReply(ledger.query(new ReadWallet(payer.wallet()))));
+      queries.sendQueries(ledger, payers.stream().map(SyntheticPayer::wallet).toList());
       return ledger.getState().paymentCount();
     } finally {
       FileUtils.deleteDirectory(directory.toFile());
