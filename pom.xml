@@ -15,6 +15,7 @@
     <module>common/client</module>
     <module>phone/wallet</module>
     <module>phone/relay</module>
+    <module>phone/sdk</module>
     <module>server/io</module>
     <module>server/ledger-api</module>
     <module>server/ledger</module>
@@ -123,6 +124,11 @@
         <groupId>com.github.ben-manes.caffeine</groupId>
         <artifactId>caffeine</artifactId>
         <version>3.3.1</version>
+      </dependency>
+      <dependency>
+        <groupId>com.squareup.okhttp3</groupId>
+        <artifactId>okhttp</artifactId>
+        <version>5.5.1</version>
       </dependency>
       <dependency>
         <groupId>com.squareup.okhttp3</groupId>

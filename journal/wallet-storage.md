@@ -44,3 +44,10 @@ Each check fails when its protection is removed:
 
 The target of 20 ms of CPU for each side holds at the median (under 5 ms) and at p99 (under 15 ms). The first exchange in a new
 JVM misses it, at 20-41 ms.
+
+## A store without native code
+
+`sqlite-jdbc` brings its own native library into an Android app. `FileWalletStore` keeps the rows on the heap and logs each
+transaction. The relay's log ends at its first bad record, but a wallet that did so would forget a payment and reuse its serial,
+which the bank treats as fraud. So the header holds the committed length, at the cost of a second synchronous write: bytes beyond
+it are a crash, and a wrong byte before it is refused.

@@ -34,7 +34,17 @@
     </dependency>
     <dependency>
       <groupId>org.offpay</groupId>
+      <artifactId>offpay-sdk</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.offpay</groupId>
       <artifactId>offpay-simulator</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.offpay</groupId>
+      <artifactId>offpay-wallet</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -48,7 +48,25 @@
       <artifactId>selenium-remote-driver</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.android.tools</groupId>
+      <artifactId>r8</artifactId>
+      <version>8.7.18</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
+
+  <!-- R8 is published by Google. Central comes first, so that Google's is asked for nothing else. -->
+  <repositories>
+    <repository>
+      <id>central</id>
+      <url>https://repo.maven.apache.org/maven2</url>
+    </repository>
+    <repository>
+      <id>google</id>
+      <url>https://maven.google.com</url>
+    </repository>
+  </repositories>
 
   <properties>
     <!-- A test class runs five to eight JVMs, so one runs for every four cores. -->
@@ -63,6 +81,7 @@
           <!-- These gateways live for seconds, and the optimizing compiler would take most of their CPU. -->
           <environmentVariables>
             <OFFPAY_GATEWAY_JAVA_OPTS>-XX:TieredStopAtLevel=1</OFFPAY_GATEWAY_JAVA_OPTS>
+            <XDG_STATE_HOME>${project.build.directory}/state</XDG_STATE_HOME>
           </environmentVariables>
           <systemPropertyVariables>
             <offpay.home>${project.basedir}/../../ops/cli/target/offpay</offpay.home>

@@ -59,6 +59,7 @@ public final class Contact implements FrameEndpoint, AutoCloseable {
   private boolean hasMore = true;
   private boolean peerHasMore = true;
   private boolean maySendPackets;
+  private int acceptedPacketCount;
   private int turnItemCount;
   private int reconciliationTurnCount;
   private int receivedMessageCount;
@@ -110,7 +111,14 @@ public final class Contact implements FrameEndpoint, AutoCloseable {
 
   public ContactSummary getSummary() {
     return new ContactSummary(
-        sentPacketCount, sentVerdictCount, receivedPacketCount, receivedVerdictCount);
+        sentPacketCount,
+        sentVerdictCount,
+        receivedPacketCount,
+        receivedVerdictCount,
+        inventory == null ? 0 : inventory.getWithheldPacketCount(),
+        inventory == null
+            ? 0
+            : Math.max(0, inventory.getMissingPacketCount() - acceptedPacketCount));
   }
 
   /** Saves what was transferred, whether or not the contact finished. */
@@ -201,13 +209,15 @@ public final class Contact implements FrameEndpoint, AutoCloseable {
   private void queueHello(long salt) {
     inventory = new Inventory(state, new ItemIds(salt));
     Reconciliation reconciliation = inventory.getReconciliation();
+    acceptedPacketCount =
+        Math.min(ContactMessage.MAX_ITEM_COUNT, state.computeAvailableCount(peerId));
     controlMessages.add(
         new Hello(
             getBankTag(state.getKeys()),
             computeKeysChecksum(state.getKeys()),
             salt,
             inventory.getCoverageScore(),
-            state.computeAvailableCount(peerId),
+            acceptedPacketCount,
             reconciliation.getItemCount(),
             isInitiator ? reconciliation.sampleIds() : denyLists.encodeStatus()));
   }

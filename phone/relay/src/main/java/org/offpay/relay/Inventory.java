@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PacketDigest;
+import org.offpay.relay.routing.CoverageHistory;
 import org.offpay.relay.routing.Forwarding;
 import org.offpay.relay.store.StoredPacket;
 import org.offpay.relay.store.StoredVerdict;
@@ -44,12 +45,18 @@ final class Inventory {
   private final Queue<StoredVerdict> gossipQueue = new ArrayDeque<>();
   private final int localScore;
   private int peerScore;
+  private int peerCapacity;
+  private int withheldPacketCount;
+  private int missingPacketCount;
 
   Inventory(RelayState state, ItemIds ids) {
     this.state = state;
     this.ids = ids;
     state.runMaintenanceIfDue();
-    localScore = state.getCoverage().computeScore(state.getTimeMillis());
+    localScore =
+        state.getOptions().routing().forwarding() == Forwarding.COLLECT
+            ? CoverageHistory.ONLINE_SCORE
+            : state.getCoverage().computeScore(state.getTimeMillis());
     packets = new ArrayList<>(state.getPackets().getRows());
     long gossipMillis = state.getOptions().routing().gossipDuration().toMillis();
     long nowMillis = state.getTimeMillis();
@@ -82,8 +89,18 @@ final class Inventory {
   /** Fills the queues, once the reconciliation is complete. */
   void planTransfer(ContactMessage.Hello peer) {
     peerScore = peer.coverageScore();
+    peerCapacity = peer.acceptedPacketCount();
     queueVerdicts();
-    queuePackets(peer.acceptedPacketCount());
+    queuePackets();
+  }
+
+  int getWithheldPacketCount() {
+    return withheldPacketCount;
+  }
+
+  /** Returns how many of the peer's packets this relay neither holds nor has a verdict on. */
+  int getMissingPacketCount() {
+    return missingPacketCount;
   }
 
   boolean hasQueuedItems() {
@@ -116,12 +133,17 @@ final class Inventory {
       if (packet == null) {
         continue;
       }
+      if (peerCapacity == 0) {
+        withheldPacketCount++;
+        continue;
+      }
       int grant = computeGrant(packet);
       if (grant > 0) {
         state.commitRecord(
             packet.withCopyBudget(packet.copyBudget() - grant, packet.storedAtMillis()));
       }
       if (grant != Forwarding.NOT_FORWARDED) {
+        peerCapacity--;
         return new PacketCopy(grant, packet.bytes());
       }
     }
@@ -133,6 +155,7 @@ final class Inventory {
     Set<Integer> peerHashes = new HashSet<>();
     for (long id : reconciliation.listPeerOnlyIds()) {
       if (ItemIds.isPacket(id)) {
+        missingPacketCount++;
         peerHashes.add(ItemIds.getSubjectHash(id));
         peerHashes.add(ItemIds.getDigestHash(id));
       }
@@ -145,6 +168,7 @@ final class Inventory {
           .listRows(decidesPeerPacket)
           .forEach(row -> verdictQueue.add(row.stored()));
     }
+    missingPacketCount -= verdictQueue.size();
     boolean isEpidemic = state.getOptions().routing().forwarding() == Forwarding.EPIDEMIC;
     for (VerdictTable.Row row : gossipVerdicts) {
       if (reconciliation.isMissingAtPeer(ids.computeVerdictId(row.subjectPrefix()))
@@ -156,7 +180,7 @@ final class Inventory {
   }
 
   /** Queues own packets, then one from each source in turn, so that no source fills a contact. */
-  private void queuePackets(int maxPacketCount) {
+  private void queuePackets() {
     record RankedPacket(int rank, PacketDigest digest) {}
     Map<String, Integer> countsByPeer = new HashMap<>();
     List<RankedPacket> candidates = new ArrayList<>();
@@ -169,9 +193,7 @@ final class Inventory {
       }
     }
     candidates.sort(Comparator.comparingInt(RankedPacket::rank));
-    candidates
-        .subList(0, Math.min(maxPacketCount, candidates.size()))
-        .forEach(candidate -> packetQueue.add(candidate.digest()));
+    candidates.forEach(candidate -> packetQueue.add(candidate.digest()));
   }
 
   private int computeGrant(StoredPacket packet) {

@@ -78,7 +78,7 @@ public final class Relay {
     }
   }
 
-  /** Begins a contact as the side that connected. {@code mtu} is from 23 to 512. */
+  /** Begins a contact as the side that connected. {@code mtu} is at least 23. */
   public Contact initiateContact(String peerId, int mtu) {
     return new Contact(state, peerId, mtu, true);
   }
@@ -95,11 +95,14 @@ public final class Relay {
       state.addKeys(bundle.certificates(), bundle.revocations());
       int verdictCount = addVerdicts(bundle.verdicts());
       int packetCount = 0;
+      int refusedCount = 0;
       for (byte[] packet : bundle.packets()) {
+        refusedCount +=
+            state.computeAvailableCount(peerId) == 0 && state.lacksPacket(packet) ? 1 : 0;
         packetCount += state.addPeerPacket(packet, peerId, Integer.MAX_VALUE) ? 1 : 0;
       }
       state.saveChanges();
-      return new ContactSummary(0, 0, packetCount, verdictCount);
+      return new ContactSummary(0, 0, packetCount, verdictCount, 0, refusedCount);
     }
   }
 

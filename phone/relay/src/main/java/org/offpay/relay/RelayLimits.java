@@ -2,7 +2,6 @@ package org.offpay.relay;
 
 import java.time.Duration;
 import org.offpay.protocol.Protocol;
-import org.offpay.relay.wire.ContactMessage;
 
 /**
  * The bounds of what a relay holds for other phones. The wallet's own packets do not count.
@@ -19,11 +18,21 @@ public record RelayLimits(
   public static final RelayLimits DEFAULT =
       new RelayLimits(20_000, 1_000, 10_000, Duration.ofDays(3), Duration.ofDays(1));
 
+  /** For trusted peers. It takes 2 million packets at once, from one peer or many. */
+  public static final RelayLimits DEPOT =
+      new RelayLimits(4_000_000, 4_000_000, 4_000_000, Duration.ofDays(30), Duration.ofDays(3));
+
   public RelayLimits {
-    Protocol.requireRange("maxPacketCount", maxPacketCount, 1, ContactMessage.MAX_ITEM_COUNT);
+    Protocol.requirePositive("maxPacketCount", maxPacketCount);
     Protocol.requireRange("maxPacketCountPerPeer", maxPacketCountPerPeer, 1, maxPacketCount);
-    Protocol.requireRange("maxVerdictCount", maxVerdictCount, 1, ContactMessage.MAX_ITEM_COUNT);
+    Protocol.requirePositive("maxVerdictCount", maxVerdictCount);
     Protocol.requirePositive("packetRetention in milliseconds", packetRetention.toMillis());
     Protocol.requirePositive("verdictRetention in milliseconds", verdictRetention.toMillis());
+  }
+
+  /** Returns limits under which one peer may use the whole store. */
+  public RelayLimits withoutPeerQuota() {
+    return new RelayLimits(
+        maxPacketCount, maxPacketCount, maxVerdictCount, packetRetention, verdictRetention);
   }
 }

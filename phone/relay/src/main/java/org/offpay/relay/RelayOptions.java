@@ -2,9 +2,11 @@ package org.offpay.relay;
 
 import java.security.SecureRandom;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.Random;
 import org.offpay.protocol.crypto.CryptoProvider;
 import org.offpay.protocol.crypto.PortableCryptoProvider;
+import org.offpay.relay.routing.Forwarding;
 import org.offpay.relay.routing.Routing;
 
 /**
@@ -22,6 +24,19 @@ public record RelayOptions(
         PortableCryptoProvider.INSTANCE,
         Clock.systemUTC(),
         new SecureRandom());
+  }
+
+  /**
+   * Returns the options of a depot, which takes all that its gates hold and returns only verdicts.
+   */
+  public RelayOptions asDepot() {
+    return withLimits(RelayLimits.DEPOT)
+        .withRouting(
+            new Routing(
+                Forwarding.COLLECT,
+                routing.copyBudget(),
+                routing.renewalInterval(),
+                Duration.ZERO));
   }
 
   public RelayOptions withRouting(Routing newRouting) {

@@ -38,6 +38,7 @@ final class RelayState {
   private BankKeys keys;
   private RelayRecord.@Nullable StoredDenyList denyList;
   private long maintainedAtMillis;
+  private long latestVerdictTimeMillis;
 
   RelayState(RelayStore store, BankKeys trustedKeys, RelayOptions options) throws IOException {
     this.options = options;
@@ -118,15 +119,17 @@ final class RelayState {
     int maxCopyBudget = options.routing().copyBudget() / 2;
     StoredPacket packet =
         StoredPacket.tryCreate(bytes, peerId, getTimeMillis(), Math.min(copyBudget, maxCopyBudget));
-    if (packet == null
-        || isExpired(packet)
-        || computeAvailableCount(peerId) == 0
-        || packets.findPacket(packet.digest()) != null
-        || verdicts.findVerdict(packet) != null) {
+    if (packet == null || !isNeeded(packet) || computeAvailableCount(peerId) == 0) {
       return false;
     }
     commitRecord(packet);
     return true;
+  }
+
+  /** Returns whether the relay would store the packet if it had capacity. */
+  boolean lacksPacket(byte[] bytes) {
+    StoredPacket packet = StoredPacket.tryCreate(bytes, "", getTimeMillis(), 0);
+    return packet != null && isNeeded(packet);
   }
 
   /** Returns whether the verdict was new and signed by the bank. */
@@ -184,9 +187,14 @@ final class RelayState {
     }
   }
 
-  /** Its changes follow from the clock, so they need no records. */
+  /** Its removals and renewals follow from the clock, so they need no records. */
   private void runMaintenance() {
     maintainedAtMillis = getTimeMillis();
+    // A clock that was fast has been corrected: the packet's retention starts again.
+    packets
+        .listPackets(packet -> !packet.isOwn() && packet.storedAtMillis() > maintainedAtMillis)
+        .forEach(
+            packet -> commitRecord(packet.withCopyBudget(packet.copyBudget(), maintainedAtMillis)));
     packets.listPackets(this::isExpired).forEach(packets::removePacket);
     long renewalMillis = options.routing().renewalInterval().toMillis();
     for (StoredPacket packet : packets.listPackets(StoredPacket::isOwn)) {
@@ -202,9 +210,16 @@ final class RelayState {
                 && Math.abs(maintainedAtMillis - stored.issuedAtMillis()) >= retentionMillis);
   }
 
+  private boolean isNeeded(StoredPacket packet) {
+    return !isExpired(packet)
+        && packets.findPacket(packet.digest()) == null
+        && verdicts.findVerdict(packet) == null;
+  }
+
+  /** The clock may be fast, so the drop day counts only once a verdict shows that it has come. */
   private boolean isExpired(StoredPacket packet) {
     return !packet.isOwn()
-        && (getTimeMillis() >= packet.header().getDropAtMillis()
+        && (Math.min(getTimeMillis(), latestVerdictTimeMillis) >= packet.header().getDropAtMillis()
             || computeAgeMillis(packet.storedAtMillis())
                 >= options.limits().packetRetention().toMillis());
   }
@@ -218,6 +233,8 @@ final class RelayState {
     } else if (record instanceof StoredVerdict stored) {
       packets.removePackets(stored.verdict().subject());
       verdicts.putVerdict(stored);
+      latestVerdictTimeMillis =
+          Math.max(latestVerdictTimeMillis, stored.verdict().decidedAtMillis());
     } else if (record instanceof RelayRecord.StoredDenyList stored) {
       denyList = stored;
     } else if (record instanceof RelayRecord.PacketRemoval removal) {

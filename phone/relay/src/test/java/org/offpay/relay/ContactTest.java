@@ -167,7 +167,7 @@ class ContactTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {22, 513})
+  @ValueSource(ints = {22, 0})
   void initiateContact_mtuOutOfRange_namesTheValue(int mtu) {
     Relay relay = fixture.createRelay(Routing.DEFAULT);
 

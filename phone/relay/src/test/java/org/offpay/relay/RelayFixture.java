@@ -120,18 +120,23 @@ final class RelayFixture {
       throws IOException {
     try (Contact first = initiator.initiateContact("responder", mtu);
         Contact second = responder.acceptContact("initiator", mtu)) {
-      int byteCount = 0;
-      while (!first.isFinished() || !second.isFinished()) {
-        byte[] firstFrame = first.pollFrame();
-        byte[] frame = firstFrame == null ? second.pollFrame() : firstFrame;
-        assertThat(frame).hasSizeBetween(1, mtu - Fragmenter.FRAME_OVERHEAD);
-        byteCount += frame.length + Fragmenter.FRAME_OVERHEAD;
-        if (byteCount > maxByteCount) {
-          break;
-        }
-        (firstFrame == null ? first : second).acceptFrame(frame);
-      }
-      return byteCount;
+      return exchangeFrames(first, second, mtu, maxByteCount);
     }
+  }
+
+  static int exchangeFrames(Contact first, Contact second, int mtu, int maxByteCount)
+      throws IOException {
+    int byteCount = 0;
+    while (!first.isFinished() || !second.isFinished()) {
+      byte[] firstFrame = first.pollFrame();
+      byte[] frame = firstFrame == null ? second.pollFrame() : firstFrame;
+      assertThat(frame).hasSizeBetween(1, mtu - Fragmenter.FRAME_OVERHEAD);
+      byteCount += frame.length + Fragmenter.FRAME_OVERHEAD;
+      if (byteCount > maxByteCount) {
+        break;
+      }
+      (firstFrame == null ? first : second).acceptFrame(frame);
+    }
+    return byteCount;
   }
 }

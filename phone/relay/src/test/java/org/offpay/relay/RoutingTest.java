@@ -11,7 +11,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.offpay.protocol.Outcome;
+import org.offpay.protocol.PaymentId;
 import org.offpay.relay.routing.Forwarding;
 import org.offpay.relay.routing.Routing;
 
@@ -97,24 +98,44 @@ class RoutingTest {
     assertThat(relays).extracting(relay -> relay.listVerdicts().size()).containsExactly(1, 1, 0);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 365, -365})
-  void maintenance_clockMovedPastRetention_dropsOnlyCarriedPackets(int dayCount)
-      throws IOException {
+  @Test
+  void maintenance_clockMovedPastRetention_dropsOnlyCarriedPackets() throws IOException {
     Relay relay = createOwner(SPRAY);
     offerPackets(relay, "peer", fixture.createPackets(5));
 
-    fixture.advanceClock(Duration.ofDays(dayCount));
+    fixture.advanceClock(RelayLimits.DEFAULT.packetRetention());
     runContact(relay, fixture.createRelay(SPRAY));
 
     assertThat(relay.listPackets()).containsExactly(packet);
   }
 
   @Test
-  void addBundle_packetPastItsDropDay_isRefused() {
+  void addBundle_clockPastTheDropDay_refusesOnlyOnceAVerdictConfirmsIt() {
     fixture.advanceClock(Duration.ofDays(RelayFixture.DROP_DAY - RelayFixture.START_DAY));
+    Relay relay = fixture.createRelay(SPRAY);
+    assertThat(offerPackets(relay, "peer", List.of(packet))).isOne();
 
-    assertThat(offerPackets(fixture.createRelay(SPRAY), "peer", List.of(packet))).isZero();
+    long dropAtMillis = Duration.ofDays(RelayFixture.DROP_DAY).toMillis();
+    relay.addVerdicts(
+        List.of(
+            fixture.signer.signVerdict(
+                new PaymentId(new byte[PaymentId.LENGTH]), Outcome.SETTLED, dropAtMillis)));
+    assertThat(offerPackets(relay, "peer", fixture.createPackets(1))).isZero();
+  }
+
+  @Test
+  void maintenance_fastClockCorrected_keepsPacketsForOneMoreRetention() throws IOException {
+    fixture.advanceClock(Duration.ofDays(30));
+    Relay relay = fixture.createRelay(SPRAY);
+    offerPackets(relay, "peer", List.of(packet));
+
+    fixture.advanceClock(Duration.ofDays(-30));
+    runContact(relay, fixture.createRelay(SPRAY));
+    assertThat(relay.listPackets()).containsExactly(packet);
+
+    fixture.advanceClock(RelayLimits.DEFAULT.packetRetention());
+    runContact(relay, fixture.createRelay(SPRAY));
+    assertThat(relay.listPackets()).isEmpty();
   }
 
   private Relay createOwner(Routing routing) {

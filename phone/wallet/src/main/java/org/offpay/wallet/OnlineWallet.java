@@ -52,6 +52,12 @@ public final class OnlineWallet {
   private final WriteSender writes;
   private final BatchSizer statementPages = new BatchSizer();
 
+  /** Delivers the wallet's pending packets to the bank, for example together with a relay's. */
+  public interface UploadStep {
+    /** Returns the payments that got a verdict. */
+    List<PaymentRecord> uploadPayments() throws IOException;
+  }
+
   public OnlineWallet(Wallet wallet, ApiClient gateways) {
     this.wallet = wallet;
     this.device = wallet.getDevice();
@@ -162,9 +168,14 @@ public final class OnlineWallet {
    * list.
    */
   public SyncResult synchronize() throws IOException {
+    return synchronize(() -> uploader.uploadPayments(wallet.listPendingPayments()));
+  }
+
+  /** As {@link #synchronize()}, with {@code upload} in place of the wallet's own upload. */
+  public SyncResult synchronize(UploadStep upload) throws IOException {
     // First, because it needs no credential: it works even if the wallet's key has been replaced.
     BankInfo bank = refreshBankInfo();
-    List<PaymentRecord> changed = uploader.uploadPayments(wallet.listPendingPayments());
+    List<PaymentRecord> changed = new ArrayList<>(upload.uploadPayments());
     getBalance(Consistency.AVAILABLE);
     SyncResult.ResumedWrite resumedWrite = writes.resumeUnansweredWrite();
     if (resumedWrite == SyncResult.ResumedWrite.COMPLETED) {

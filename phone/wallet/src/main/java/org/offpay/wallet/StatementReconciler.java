@@ -1,10 +1,10 @@
 package org.offpay.wallet;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.offpay.api.ApiException;
+import org.offpay.api.ErrorCode;
 import org.offpay.api.history.EventType;
 import org.offpay.api.history.StatementEntry;
 import org.offpay.api.history.StatementPage;
@@ -20,14 +20,22 @@ record StatementReconciler(Device device, StoreTransaction rows) {
     List<PaymentRecord> changed = new ArrayList<>();
     for (StatementEntry entry : page.entries()) {
       if (entry.type() == EventType.PAYMENT) {
-        applyPayment(requireNonNull(entry.signedPayment(), "signed_payment"))
-            .ifPresent(changed::add);
+        applyPayment(requireSignedPayment(entry)).ifPresent(changed::add);
       } else if (entry.type() == EventType.REFUND) {
         applyRefund(entry).ifPresent(changed::add);
       }
     }
     Schema.STATEMENT_CURSOR.put(rows, page.nextCursor());
     return changed;
+  }
+
+  private static SignedPayment requireSignedPayment(StatementEntry entry) {
+    if (entry.signedPayment() == null) {
+      throw new ApiException(
+          ErrorCode.UNAVAILABLE,
+          "the gateway's statement has no signed_payment; it is not upgraded yet");
+    }
+    return entry.signedPayment();
   }
 
   private Optional<PaymentRecord> applyPayment(SignedPayment payment) {

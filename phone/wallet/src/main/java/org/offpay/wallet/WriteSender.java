@@ -147,11 +147,15 @@ record WriteSender(Device device, WalletClient client, PaymentUploader uploader)
             });
   }
 
-  /**
-   * A caller's write starts with none kept, so this only stops an automatic refund displacing one.
-   */
+  /** The refund of a declined payment has no caller, and must not displace a caller's answer. */
   private void keepUnreportedAnswer(StoreTransaction rows, BankWrite write, Object answer) {
-    if (!findRecentAnswer(rows).isPresent()) {
+    boolean isAutomatic =
+        write.operation() instanceof BankWrite.Refund refund
+            && Schema.PAYMENTS
+                .find(rows, refund.request().paymentId())
+                .filter(PaymentRecord::isDeclined)
+                .isPresent();
+    if (!isAutomatic) {
       Schema.UNREPORTED_ANSWER.put(
           rows, new UnreportedAnswer(write, estimateTimeMillis(rows), ApiJson.write(answer)));
     }

@@ -17,6 +17,23 @@ import org.offpay.wallet.store.MemoryWalletStore;
 
 class OnlineWalletTest extends TwoPhoneFixture {
   @Test
+  void loadAllowance_retryAfterTwoLostAnswersAndASynchronization_movesNoMoney() throws IOException {
+    payer.payAmount(payee, 100);
+    payee.online.synchronize();
+    bank.dropsAnswers = true;
+    assertThatThrownBy(() -> payee.online.refundPayment(payee.getLatestPayment().computeId(), 100))
+        .isInstanceOf(IOException.class);
+    bank.droppedPathSuffix = "/allowances";
+    assertThatThrownBy(() -> payee.loadAmount(500)).isInstanceOf(IOException.class);
+    bank.dropsAnswers = false;
+    payee.online.synchronize();
+
+    payee.loadAmount(500);
+
+    assertThat(bank.getBalanceChange(payee.wallet.getId())).isEqualTo(-500);
+  }
+
+  @Test
   void loadAllowance_repeatedAfterLostAnswer_locksMoneyOnce() throws IOException {
     dropAnswer(() -> payee.loadAmount(500));
     payee.loadAmount(500);

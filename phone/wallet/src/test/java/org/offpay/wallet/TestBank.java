@@ -87,6 +87,7 @@ final class TestBank implements AutoCloseable {
   volatile boolean issuesTickets = true;
   volatile boolean opensTickets = true;
   volatile List<AllowanceId> deniedIds = List.of();
+  volatile String droppedPathSuffix = "";
 
   private final HttpServer server;
   private final Map<Integer, SecretBytes> sealingKeys = new HashMap<>();
@@ -218,7 +219,9 @@ final class TestBank implements AutoCloseable {
         status = e.getProblem().status();
         answer = e.getProblem();
       }
-      if (!(dropsAnswers && exchange.getRequestMethod().equals("POST"))) {
+      if (!(dropsAnswers
+          && exchange.getRequestMethod().equals("POST")
+          && exchange.getRequestURI().getPath().endsWith(droppedPathSuffix))) {
         byte[] body = answer instanceof byte[] bytes ? bytes : ApiJson.write(answer);
         exchange.getResponseHeaders().add("Connection", "close");
         exchange.sendResponseHeaders(status, body.length);

@@ -49,6 +49,7 @@ class ArchitectureTest {
           entry("client", "protocol api"),
           entry("wallet", "protocol api client"),
           entry("relay", "protocol api client"),
+          entry("sdk", "protocol api client wallet relay"),
           entry(
               "admin",
               "protocol crypto ledger io storage cluster transport ledgerclient api client"),

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -19,6 +20,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.localcluster.network.PortAllocator;
 import org.offpay.localcluster.process.Distribution;
+import org.offpay.protocol.peer.PeerText;
+import org.offpay.protocol.peer.RelayBundle;
+import org.offpay.relay.store.FileRelayStore;
+import org.offpay.relay.store.RelayRecord;
+import org.offpay.relay.store.StoredPacket;
 import org.offpay.systemtests.support.CommandResult;
 import org.offpay.systemtests.support.TestCluster;
 
@@ -97,6 +103,14 @@ class WalletCommandTest {
         .contains("\"paid\"");
     assertThat(stall.tryCommand("accept", "--amount=2", concurrentReply).requireFailure())
         .contains("already counted");
+
+    String oldReply =
+        payer.runCommand("pay", "--yes", stall.runCommand("request", "3", "--order=17"));
+    stall.runCommand("request", "3");
+    assertThat(stall.tryCommand("accept", oldReply).requireFailure()).contains("another request");
+    assertThat(stall.tryCommand("request", "3", "--order=17").requireFailure())
+        .contains("already paid");
+    assertThat(stall.tryCommand("request", "1000.01").requireFailure()).contains("1000.00 EUR");
   }
 
   @Test
@@ -134,6 +148,27 @@ class WalletCommandTest {
   }
 
   @Test
+  void relayConnect_depotCollects3000PacketsAndACancelledSale_leavesThePayerWhole()
+      throws Exception {
+    Terminal payer = enrolWallet("Payer");
+    Terminal depot = enrolWallet("Depot");
+    payer.runCommand("load", "2");
+    assertThat(payer.runCommand("load", "3")).contains("which makes 5.00 EUR");
+    payer.runCommand("pay", "--yes", depot.runCommand("request", "3.50"));
+    depot.runCommand("cancel");
+    addCarriedPackets(payer, 2_999);
+
+    depot.runCommand("relay", "depot", "on");
+    assertThat(runContact(payer, depot)).contains("3000 received");
+    assertThat(depot.runCommand("sync"))
+        .contains("declined, 3.50 EUR refunded", "Packets uploaded: 3000");
+    assertThat(runContact(depot, payer)).contains("Verdicts: 3000 received", "settled");
+
+    assertThat(payer.runCommand("unload")).contains("Unloaded 1.50 EUR");
+    assertMoney(payer, 10_000, 0);
+  }
+
+  @Test
   void gateways_authorityReplaced_restoresAccessWithoutEnrolment() throws IOException {
     Terminal stall = enrolWallet("Stall");
     test.runCommand("tls", "add-authority");
@@ -146,6 +181,23 @@ class WalletCommandTest {
     test.runCommand("wallet", "gateways", "--directory=" + stall.directory());
 
     stall.runCommand("sync");
+  }
+
+  /** Adds distinct damaged copies of the wallet's own packet, which are quick to make. */
+  private static void addCarriedPackets(Terminal terminal, int packetCount) throws IOException {
+    byte[] ownPacket =
+        PeerText.parseMessage(terminal.runCommand("relay", "export"))
+            .requireType(RelayBundle.class)
+            .packets()
+            .get(0);
+    List<RelayRecord> records = new ArrayList<>();
+    for (int index = 0; index < packetCount; index++) {
+      byte[] packet = ByteBuffer.wrap(ownPacket.clone()).putLong(Long.BYTES, index).array();
+      records.add(StoredPacket.tryCreate(packet, "peer", System.currentTimeMillis(), 0));
+    }
+    try (FileRelayStore store = new FileRelayStore(terminal.directory().resolve("relay/records"))) {
+      store.replaceRecords(records);
+    }
   }
 
   /** Returns the output of the side that connects. */

@@ -8,6 +8,7 @@ import org.offpay.api.ApiJson;
 import org.offpay.api.Currency;
 import org.offpay.protocol.Payment;
 import org.offpay.protocol.peer.PaymentReply;
+import org.offpay.protocol.peer.PaymentRequest;
 import org.offpay.protocol.peer.PeerText;
 import org.offpay.wallet.Acceptance;
 import org.offpay.wallet.SaleResult;
@@ -26,8 +27,14 @@ final class AcceptCommand extends WalletSubcommand {
   @Option(
       names = "--amount",
       paramLabel = "AMOUNT",
-      description = "The sale's amount, if several sales are open (default: the latest request's).")
+      description = "The sale is the latest request for AMOUNT (default: the latest request).")
   private @Nullable String amount;
+
+  @Option(
+      names = "--order",
+      paramLabel = "REFERENCE",
+      description = "The sale is this order's request.")
+  private @Nullable String orderReference;
 
   @Mixin private QrOption qr;
 
@@ -38,14 +45,16 @@ final class AcceptCommand extends WalletSubcommand {
     // In a pipeline, the request is stored only by the time that its reply has been read.
     PaymentReply reply = input.readMessage(PaymentReply.class);
     Wallet wallet = directory.openWallet();
-    long saleAmount = readSaleAmount(wallet);
-    Acceptance acceptance;
-    try (RelaySession session = directory.openRelaySession()) {
-      acceptance = session.acceptPayment(reply);
+    if (amount != null && orderReference != null) {
+      throw new IllegalArgumentException("pass either --amount or --order");
     }
-    SaleResult saleResult = acceptance.evaluateSale(saleAmount);
+    PaymentRequest order = orderReference == null ? null : getOrderRequest(wallet, orderReference);
+    long saleAmount = order == null ? readSaleAmount(wallet) : order.terms().amount();
+    Acceptance acceptance = directory.openWithRelaySnapshot().acceptPayment(reply);
+    SaleResult saleResult =
+        order == null ? acceptance.evaluateSale(saleAmount) : acceptance.evaluateSale(order);
     printAcknowledgement(acceptance, saleResult);
-    String description = describeSale(wallet.getCurrency(), acceptance, saleAmount);
+    String description = describeSale(wallet.getCurrency(), acceptance, saleResult, saleAmount);
     if (saleResult != SaleResult.PAID) {
       throw new IllegalArgumentException(description);
     }
@@ -76,15 +85,17 @@ final class AcceptCommand extends WalletSubcommand {
         qr.renderMessage(message));
   }
 
-  private static String describeSale(Currency currency, Acceptance acceptance, long saleAmount) {
+  private static String describeSale(
+      Currency currency, Acceptance acceptance, SaleResult saleResult, long saleAmount) {
     String payment =
         currency.formatAmount(acceptance.payment().amount())
             + " from "
             + acceptance.payment().payer();
     String status = acceptance.getStatus().getDescription();
-    return switch (acceptance.evaluateSale(saleAmount)) {
+    return switch (saleResult) {
       case PAID -> payment + ": " + status;
-      case DECLINED -> "declined " + payment + ": " + status;
+      case DECLINED ->
+          "declined %s: %s. If it settles, 'sync' refunds it".formatted(payment, status);
       case REFUSED_BY_BANK ->
           "not paid: the bank's verdict on %s is %s"
               .formatted(

@@ -26,6 +26,7 @@ final class BalanceCommand extends WalletSubcommand {
   record Result(
       @Nullable Balance bank,
       long spendable,
+      long maxPaymentAmount,
       Totals sent,
       Totals received,
       List<AllowanceView> allowances) {}
@@ -42,7 +43,7 @@ final class BalanceCommand extends WalletSubcommand {
       return new AllowanceView(
           terms.id().toString(),
           record.getRemainingAmount(),
-          record.getRemainingSerialCount(),
+          record.getRemainingPaymentCount(),
           record.isUsableAt(timeMillis),
           terms.expiresAtMillis(),
           terms.uploadDeadlineMillis());
@@ -62,6 +63,7 @@ final class BalanceCommand extends WalletSubcommand {
         new Result(
             balance,
             summary.computeSpendableAmount(),
+            summary.computeMaxPaymentAmount(),
             summary.sent(),
             summary.received(),
             allowances),
@@ -92,7 +94,7 @@ final class BalanceCommand extends WalletSubcommand {
     WalletText text = new WalletText(currency);
     return "Spendable offline:  %s%nSent:               %s%nReceived:           %s%n%n%s"
         .formatted(
-            currency.formatAmount(summary.computeSpendableAmount()),
+            text.formatSpendable(summary),
             text.formatTotals(summary.sent()),
             text.formatTotals(summary.received()),
             text.formatAllowances(summary));

@@ -3,8 +3,10 @@ package org.offpay.cli.wallet;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import org.offpay.api.wallet.WalletDevice;
 import org.offpay.client.ApiClient;
 import org.offpay.protocol.BankId;
+import org.offpay.protocol.DisplayNames;
 import org.offpay.wallet.OnlineWallet;
 import org.offpay.wallet.Wallet;
 import picocli.CommandLine.Command;
@@ -52,9 +54,16 @@ final class EnrolCommand extends WalletSubcommand {
     }
     directory.saveGateways(settings);
 
-    record Result(String wallet, String displayName) {}
-    Result result = new Result(wallet.getId().toString(), wallet.getCertificate().displayName());
-    output.printResult(result, "Enrolled wallet " + result.wallet() + " " + result.displayName());
+    record Result(String wallet, String displayName, @Nullable WalletDevice device) {}
+    WalletDevice device = wallet.findAddedDevice().orElse(null);
+    String name = DisplayNames.sanitize(wallet.getCertificate().displayName());
+    output.printResult(
+        new Result(wallet.getId().toString(), name, device),
+        "Enrolled wallet "
+            + wallet.getId()
+            + " "
+            + name
+            + (device == null ? "" : " as device " + device.name()));
   }
 
   private BankId readBankId() throws IOException {

@@ -9,7 +9,6 @@ import org.offpay.protocol.peer.PaymentRequest;
 import org.offpay.protocol.peer.PeerText;
 import org.offpay.protocol.peer.RequestTerms;
 import org.offpay.wallet.PaymentRecord;
-import org.offpay.wallet.PaymentState;
 import org.offpay.wallet.Wallet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,7 +27,7 @@ final class ExchangeCommands {
     @Option(
         names = "--order",
         paramLabel = "REFERENCE",
-        description = "Your name for the sale. Repeating it prints the same request.")
+        description = "Your name for the sale. A repeat prints the same request, until it is paid.")
     private @Nullable String orderReference;
 
     @Mixin private QrOption qr;
@@ -104,9 +103,7 @@ final class ExchangeCommands {
       Acknowledgement acknowledgement = input.readMessage(Acknowledgement.class);
       PaymentRecord record = wallet.confirmPayment(acknowledgement);
       String reason =
-          record.state() == PaymentState.DECLINED
-              ? " (" + acknowledgement.status().getDescription() + ")"
-              : "";
+          record.isDeclined() ? " (" + acknowledgement.status().getDescription() + ")" : "";
       output.printResult(
           PaymentView.of(record),
           new WalletText(wallet.getCurrency()).describePayment(record) + reason);

@@ -26,6 +26,8 @@ final class ListCommand extends WalletSubcommand {
             ? wallet.listPendingPayments().stream().limit(limit).toList()
             : wallet.listPayments(Long.MAX_VALUE, limit);
     output.printResult(
-        PaymentView.ofAll(records), new WalletText(wallet.getCurrency()).formatPayments(records));
+        PaymentView.ofAll(records),
+        new WalletText(wallet.getCurrency())
+            .formatPayments(records, wallet.getSummary().timeMillis()));
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
 import org.offpay.api.ApiJson;
@@ -20,8 +21,8 @@ import org.offpay.cli.common.Debit;
 import org.offpay.protocol.Allowance;
 import org.offpay.protocol.PaymentId;
 import org.offpay.relay.Relay;
-import org.offpay.relay.upload.GatewayUplink;
-import org.offpay.relay.upload.Uploader;
+import org.offpay.sdk.OffpayPhone;
+import org.offpay.wallet.AllowanceRecord;
 import org.offpay.wallet.Direction;
 import org.offpay.wallet.OnlineWallet;
 import org.offpay.wallet.PaymentRecord;
@@ -34,6 +35,8 @@ import picocli.CommandLine.Parameters;
 /** The commands that need the bank. */
 final class OnlineCommands {
   private static final int STATEMENT_PAGE_SIZE = 1000;
+  private static final String REPEAT_NOTICE =
+      "'sync' had already completed this after its answer was lost. No more money was moved.";
 
   private OnlineCommands() {}
 
@@ -50,13 +53,21 @@ final class OnlineCommands {
 
     @Override
     void runCommand(WalletDirectory directory) throws IOException {
-      Currency currency = directory.openWallet().getCurrency();
+      OnlineWallet online = directory.connectWallet();
+      Currency currency = online.refreshBankInfo().currency();
+      List<AllowanceRecord> earlier = directory.openWallet().getSummary().allowances();
       AllowanceRequest request =
           new AllowanceRequest(currency.parseAmount(amount), serialCount, null, null, null);
       Allowance allowance =
           Debit.executeDebit(
-              currency.formatAmount(request.ceiling()),
-              () -> directory.connectWallet().loadAllowance(request));
+              currency.formatAmount(request.ceiling()), () -> online.loadAllowance(request));
+      if (findRecord(earlier, allowance).isPresent()) {
+        printNotice(REPEAT_NOTICE);
+      }
+      int paymentCount =
+          findRecord(directory.openWallet().getSummary().allowances(), allowance)
+              .map(AllowanceRecord::getRemainingPaymentCount)
+              .orElse(0);
 
       record Result(
           String allowanceId,
@@ -68,38 +79,50 @@ final class OnlineCommands {
           new Result(
               allowance.id().toString(),
               allowance.ceiling(),
-              allowance.serialCount(),
+              paymentCount,
               allowance.expiresAtMillis(),
               allowance.uploadDeadlineMillis()),
-          "Loaded %s for up to %d payments until %s.%nWhat is unspent returns after %s."
+          "Loaded %s%s for up to %d payments until %s.%nWhat is unspent returns after %s."
               .formatted(
-                  currency.formatAmount(allowance.ceiling()),
-                  allowance.serialCount(),
+                  currency.formatAmount(request.ceiling()),
+                  allowance.ceiling() == request.ceiling()
+                      ? ""
+                      : ", which makes " + currency.formatAmount(allowance.ceiling()),
+                  paymentCount,
                   WalletText.formatTime(allowance.expiresAtMillis()),
                   WalletText.formatTime(allowance.uploadDeadlineMillis())));
+    }
+
+    private static Optional<AllowanceRecord> findRecord(
+        List<AllowanceRecord> records, Allowance allowance) {
+      return records.stream().filter(record -> record.getTerms().equals(allowance)).findFirst();
     }
   }
 
   @Command(
       name = "sync",
-      description = "Upload own and carried payments, and refresh keys and allowances.")
+      description =
+          "Upload own and carried payments, reconcile with the bank, and refund declines.")
   static final class Sync extends WalletSubcommand {
     @Override
     void runCommand(WalletDirectory directory) throws IOException {
       Wallet wallet = directory.openWallet();
-      List<PaymentRecord> decided = new ArrayList<>();
-      int uploadedCount;
-      try (RelaySession session = directory.openRelaySession()) {
-        Relay relay = session.loadRelay();
-        uploadedCount = relay.getPacketCount();
-        try {
-          new Uploader(relay, new GatewayUplink(directory.getClient())).uploadPackets();
-        } finally {
-          decided.addAll(session.updateWallet(relay));
-        }
+      // A snapshot, so that no other command waits while this one waits for the network.
+      OffpayPhone phone = directory.openWithRelaySnapshot();
+      Relay snapshot = phone.updateRelay();
+      int uploadedCount = snapshot.getPacketCount();
+      SyncResult result;
+      try {
+        result = phone.synchronize();
+      } finally {
+        directory.runWithRelay(stored -> stored.updateRelay().addVerdicts(snapshot.listVerdicts()));
       }
-      SyncResult result = directory.connectWallet().synchronize();
-      decided.addAll(result.decidedPayments());
+      List<PaymentRecord> decided = result.decidedPayments();
+      result
+          .refundRefusals()
+          .forEach(
+              refusal ->
+                  printNotice("A refund stays due, because the bank answered " + refusal.code()));
       int pendingCount = wallet.listPendingPayments().size();
       String resumedWrite = ApiJson.formatEnum(result.resumedWrite());
 
@@ -143,7 +166,12 @@ final class OnlineCommands {
       online.uploadPayments();
       RefundRequest whole =
           payment.matches("\\d{1,18}") ? findByNumber(wallet) : findInStatement(online);
+      long earlierTotal =
+          wallet.findPayment(whole.paymentId()).map(PaymentRecord::refundedAmount).orElse(0L);
       RefundResult result = refundPayment(online, whole, currency);
+      if (result.refundedTotal() <= earlierTotal) {
+        printNotice(REPEAT_NOTICE);
+      }
       output.printResult(
           result,
           "Refunded %s to %s (%s of %s in total)."

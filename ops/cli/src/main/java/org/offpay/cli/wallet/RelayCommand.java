@@ -5,6 +5,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
+import org.offpay.api.ApiJson;
 import org.offpay.cluster.config.Address;
 import org.offpay.protocol.keys.BankKeys;
 import org.offpay.protocol.peer.PeerText;
@@ -14,7 +15,8 @@ import org.offpay.relay.ContactSummary;
 import org.offpay.relay.Relay;
 import org.offpay.relay.link.Fragmenter;
 import org.offpay.relay.link.SocketLink;
-import org.offpay.wallet.PaymentRecord;
+import org.offpay.relay.wire.ContactMessage;
+import org.offpay.sdk.OffpayPhone;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -26,7 +28,8 @@ import picocli.CommandLine.Parameters;
       RelayCommand.Listen.class,
       RelayCommand.Connect.class,
       RelayCommand.Export.class,
-      RelayCommand.Import.class
+      RelayCommand.Import.class,
+      RelayCommand.Depot.class
     })
 final class RelayCommand {
   private static final String DEFAULT_ADDRESS = "127.0.0.1:7390";
@@ -36,36 +39,54 @@ final class RelayCommand {
 
   /** A command that receives packets and verdicts, and reports what changed. */
   abstract static class Transfer extends WalletSubcommand {
-    interface Step {
-      ContactSummary transferItems(Relay relay) throws IOException;
-    }
-
     record Result(ContactSummary transferred, List<PaymentView> decidedPayments) {}
 
-    final void runTransfer(WalletDirectory directory, Step step) throws IOException {
-      try (RelaySession session = directory.openRelaySession()) {
-        Relay relay = session.loadRelay();
-        ContactSummary summary = step.transferItems(relay);
-        List<PaymentRecord> decided = session.updateWallet(relay);
-        output.printResult(
-            new Result(summary, PaymentView.ofAll(decided)),
-            "Packets: %d received, %d sent. Verdicts: %d received, %d sent.%n%s"
-                .formatted(
-                    summary.receivedPacketCount(),
-                    summary.sentPacketCount(),
-                    summary.receivedVerdictCount(),
-                    summary.sentVerdictCount(),
-                    new WalletText(directory.openWallet().getCurrency())
-                        .describePayments(decided)));
+    final void runTransfer(
+        WalletDirectory directory, WalletDirectory.RelayWork<OffpayPhone.TransferResult> transfer)
+        throws IOException {
+      OffpayPhone.TransferResult result = directory.runWithRelay(transfer);
+      ContactSummary summary = result.transferred();
+      output.printResult(
+          new Result(summary, PaymentView.ofAll(result.decidedPayments())),
+          "Packets: %d received, %d sent. Verdicts: %d received, %d sent.%n%s"
+              .formatted(
+                  summary.receivedPacketCount(),
+                  summary.sentPacketCount(),
+                  summary.receivedVerdictCount(),
+                  summary.sentVerdictCount(),
+                  new WalletText(directory.openWallet().getCurrency())
+                      .describePayments(result.decidedPayments())));
+      reportShortfall(summary.withheldPacketCount(), "the peer's");
+      reportShortfall(summary.refusedPacketCount(), "this wallet's");
+    }
+
+    private void reportShortfall(int packetCount, String owner) {
+      if (packetCount > 0) {
+        printNotice(
+            "%d packets were not transferred, because %s relay is full. "
+                    .formatted(packetCount, owner)
+                + "Run 'sync' there to empty it, or 'relay depot on' to raise its limit.");
       }
     }
 
-    static ContactSummary runContact(Contact contact, Socket socket) throws IOException {
-      try (contact;
-          SocketLink link = new SocketLink(socket, PEER_TIMEOUT)) {
+    final OffpayPhone.TransferResult runContact(OffpayPhone phone, Contact contact, Socket socket)
+        throws IOException {
+      try (SocketLink link = new SocketLink(socket, PEER_TIMEOUT)) {
         contact.exchangeFrames(link);
+      } catch (IOException e) {
+        ContactSummary kept = phone.finishContact(contact).transferred();
+        throw new IOException(
+            "the contact was cut after %d packets received and %d sent; repeat it for the rest"
+                .formatted(kept.receivedPacketCount(), kept.sentPacketCount()),
+            e);
       }
-      return contact.getSummary();
+      if (contact.getSummary().sentPacketCount() > 0
+          && phone.updateRelay().getPacketCount() > ContactMessage.MAX_ITEM_COUNT) {
+        printNotice(
+            "One contact offers at most %d packets; repeat it for the rest."
+                .formatted(ContactMessage.MAX_ITEM_COUNT));
+      }
+      return phone.finishContact(contact);
     }
 
     static String getPeerId(Socket socket) {
@@ -88,8 +109,9 @@ final class RelayCommand {
       try (Socket socket = acceptPeer()) {
         runTransfer(
             directory,
-            relay ->
-                runContact(relay.acceptContact(getPeerId(socket), Fragmenter.MAX_MTU), socket));
+            phone ->
+                runContact(
+                    phone, phone.acceptContact(getPeerId(socket), Fragmenter.MAX_MTU), socket));
       }
     }
 
@@ -118,8 +140,9 @@ final class RelayCommand {
         connectPeer(socket);
         runTransfer(
             directory,
-            relay ->
-                runContact(relay.initiateContact(getPeerId(socket), Fragmenter.MAX_MTU), socket));
+            phone ->
+                runContact(
+                    phone, phone.initiateContact(getPeerId(socket), Fragmenter.MAX_MTU), socket));
       }
     }
 
@@ -138,17 +161,14 @@ final class RelayCommand {
 
     @Override
     void runCommand(WalletDirectory directory) throws IOException {
-      RelayBundle bundle;
-      try (RelaySession session = directory.openRelaySession()) {
-        Relay relay = session.loadRelay();
-        BankKeys keys = relay.getBankKeys();
-        bundle =
-            new RelayBundle(
-                limitItems(relay.listPackets()),
-                limitItems(relay.listVerdicts()),
-                keys.getCertificates(),
-                keys.getRevocations());
-      }
+      Relay relay = directory.openWithRelaySnapshot().updateRelay();
+      BankKeys keys = relay.getBankKeys();
+      RelayBundle bundle =
+          new RelayBundle(
+              limitItems(relay.listPackets()),
+              limitItems(relay.listVerdicts()),
+              keys.getCertificates(),
+              keys.getRevocations());
 
       record Result(int packetCount, int verdictCount, String message) {}
       String message = PeerText.formatMessage(bundle);
@@ -181,7 +201,27 @@ final class RelayCommand {
     @Override
     void runCommand(WalletDirectory directory) throws IOException {
       RelayBundle bundle = input.readMessage(RelayBundle.class);
-      runTransfer(directory, relay -> relay.addBundle(PEER_ID, bundle));
+      runTransfer(directory, phone -> phone.importBundle(PEER_ID, bundle));
+    }
+  }
+
+  @Command(
+      name = "depot",
+      description = "Collect every packet of every peer, and hand out only verdicts.")
+  static final class Depot extends WalletSubcommand {
+    enum Mode {
+      ON,
+      OFF
+    }
+
+    @Parameters(paramLabel = "on|off", description = "Turn it on only where all peers are trusted.")
+    private Mode mode;
+
+    @Override
+    void runCommand(WalletDirectory directory) throws IOException {
+      directory.setDepot(mode == Mode.ON);
+      record Result(boolean depot) {}
+      output.printResult(new Result(mode == Mode.ON), "Depot mode is " + ApiJson.formatEnum(mode));
     }
   }
 }

@@ -10,12 +10,22 @@ import org.offpay.api.ApiException;
 import org.offpay.api.ApiJson;
 import org.offpay.client.ApiClient;
 import org.offpay.io.DurableFiles;
+import org.offpay.protocol.DeviceId;
+import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.crypto.PortableCryptoProvider;
 import org.offpay.protocol.crypto.SecretBytes;
+import org.offpay.protocol.crypto.SigningKey;
+import org.offpay.relay.RelayLimits;
+import org.offpay.relay.RelayOptions;
+import org.offpay.relay.routing.Routing;
 import org.offpay.relay.store.FileRelayStore;
+import org.offpay.relay.store.RelayStore;
+import org.offpay.sdk.OffpayPhone;
 import org.offpay.wallet.Device;
 import org.offpay.wallet.OnlineWallet;
 import org.offpay.wallet.Wallet;
+import org.offpay.wallet.store.FileSigningCounter;
+import org.offpay.wallet.store.SigningCounter;
 import org.offpay.wallet.store.SqliteWalletStore;
 
 /** The open files of one wallet. Only their owner can read them. */
@@ -24,17 +34,25 @@ final class WalletDirectory implements Closeable {
   private static final String STORE_FILE = "wallet.db";
   private static final String GATEWAYS_FILE = "gateways.json";
   private static final String RELAY_DIRECTORY = "relay";
+  private static final String RELAY_FILE = "records";
+  private static final String DEPOT_MARKER_FILE = "depot";
 
   private final Path path;
   private final SqliteWalletStore store;
   private final Device device;
   private @Nullable ApiClient client;
 
+  /** Work on a phone whose relay store is locked. */
+  interface RelayWork<T> {
+    T runOn(OffpayPhone phone) throws IOException;
+  }
+
   private WalletDirectory(Path path) throws IOException {
     SecretBytes scalar = new SecretBytes(Files.readAllBytes(path.resolve(KEY_FILE)));
     this.path = path;
     this.store = new SqliteWalletStore(path.resolve(STORE_FILE));
-    this.device = Device.of(store, PortableCryptoProvider.INSTANCE.importP256Key(scalar));
+    SigningKey key = PortableCryptoProvider.INSTANCE.importP256Key(scalar);
+    this.device = Device.of(store, key).withSigningCounter(openSigningCounter(key));
   }
 
   /** Returns whether an enrolment has finished. Its last step is {@link #saveGateways}. */
@@ -69,10 +87,24 @@ final class WalletDirectory implements Closeable {
     return new OnlineWallet(openWallet(), getClient());
   }
 
-  RelaySession openRelaySession() throws IOException {
-    Path relayDirectory = path.resolve(RELAY_DIRECTORY);
-    DurableFiles.createDirectories(relayDirectory);
-    return new RelaySession(openWallet(), new FileRelayStore(relayDirectory.resolve("records")));
+  /** Runs {@code work} while other processes wait for the relay's store. */
+  <T> T runWithRelay(RelayWork<T> work) throws IOException {
+    try (FileRelayStore relayStore = new FileRelayStore(resolveRelayFile(RELAY_FILE))) {
+      return work.runOn(createPhone(relayStore));
+    }
+  }
+
+  /** Returns a phone that waits for no other process, and whose relay's changes are not saved. */
+  OffpayPhone openWithRelaySnapshot() throws IOException {
+    return createPhone(FileRelayStore.openSnapshot(resolveRelayFile(RELAY_FILE)));
+  }
+
+  void setDepot(boolean isDepot) throws IOException {
+    if (isDepot) {
+      writeIfAbsent(resolveRelayFile(DEPOT_MARKER_FILE), new byte[0]);
+    } else {
+      Files.deleteIfExists(resolveRelayFile(DEPOT_MARKER_FILE));
+    }
   }
 
   ApiClient getClient() throws IOException {
@@ -92,6 +124,39 @@ final class WalletDirectory implements Closeable {
       client.close();
     }
     store.close();
+  }
+
+  private OffpayPhone createPhone(RelayStore relayStore) throws IOException {
+    // At a terminal each contact is deliberate, so the peer gets everything and may fill the store.
+    RelayOptions options =
+        RelayOptions.createDefault()
+            .withRouting(Routing.EPIDEMIC)
+            .withLimits(RelayLimits.DEFAULT.withoutPeerQuota());
+    boolean isDepot = Files.exists(resolveRelayFile(DEPOT_MARKER_FILE));
+    return new OffpayPhone(
+        openWallet(), relayStore, isDepot ? options.asDepot() : options, getClient());
+  }
+
+  private Path resolveRelayFile(String name) throws IOException {
+    Path relayDirectory = path.resolve(RELAY_DIRECTORY);
+    DurableFiles.createDirectories(relayDirectory);
+    return relayDirectory.resolve(name);
+  }
+
+  /** The counter is in the user's state directory, so a copy of the wallet does not include it. */
+  private static SigningCounter openSigningCounter(SigningKey key) {
+    String stateHome = System.getenv().getOrDefault("XDG_STATE_HOME", "");
+    Path directory =
+        stateHome.isEmpty()
+            ? Path.of(System.getProperty("user.home"), ".local/state/offpay")
+            : Path.of(stateHome, "offpay");
+    try {
+      DurableFiles.createDirectories(directory);
+    } catch (IOException e) {
+      // A service account without a home can still pay and accept.
+      return SigningCounter.NONE;
+    }
+    return new FileSigningCounter(directory.resolve(DeviceId.of(WalletKey.of(key)) + ".counter"));
   }
 
   private GatewaySettings readGateways() throws IOException {

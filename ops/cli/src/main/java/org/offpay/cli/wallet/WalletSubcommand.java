@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.offpay.cli.common.OutputOption;
+import org.offpay.protocol.peer.PaymentRequest;
+import org.offpay.wallet.Wallet;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -36,6 +38,13 @@ abstract class WalletSubcommand implements Callable<Integer> {
   }
 
   abstract void runCommand(WalletDirectory directory) throws IOException;
+
+  static PaymentRequest getOrderRequest(Wallet wallet, String orderReference) {
+    return wallet
+        .findOrderRequest(orderReference)
+        .orElseThrow(
+            () -> new IllegalArgumentException("order '" + orderReference + "' has no request"));
+  }
 
   /** Prints to standard error, which keeps standard output fit for a pipe. */
   final void printNotice(String text) {

@@ -12,13 +12,14 @@ import org.offpay.api.Currency;
 import org.offpay.api.history.StatementEntry;
 import org.offpay.cli.common.TextTable;
 import org.offpay.protocol.Allowance;
+import org.offpay.protocol.DisplayNames;
 import org.offpay.protocol.PayeeAddress;
 import org.offpay.protocol.Payment;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.peer.RequestTerms;
 import org.offpay.wallet.AllowanceRecord;
-import org.offpay.wallet.Direction;
 import org.offpay.wallet.PaymentRecord;
+import org.offpay.wallet.PaymentState;
 import org.offpay.wallet.WalletSummary;
 
 /** Formats a wallet's records for people. */
@@ -55,7 +56,7 @@ record WalletText(Currency currency) {
         + formatPayee(terms.payee().displayName(), terms.payee().address());
   }
 
-  String formatPayments(List<PaymentRecord> records) {
+  String formatPayments(List<PaymentRecord> records, long nowMillis) {
     TextTable table = new TextTable("NUMBER", "CREATED", "AMOUNT", "PARTY", "STATE", "UPLOAD BY");
     for (PaymentRecord record : records) {
       table.addRow(
@@ -64,7 +65,7 @@ record WalletText(Currency currency) {
           formatAmount(record),
           formatParty(record),
           formatState(record),
-          record.state().isPending() ? formatTime(record.uploadDeadlineMillis()) : "");
+          record.state().isPending() ? formatDeadline(record, nowMillis) : "");
     }
     return table.toString();
   }
@@ -74,9 +75,19 @@ record WalletText(Currency currency) {
         + " pending, "
         + currency.formatAmount(totals.settled())
         + " settled"
-        + (totals.rejected() == 0
-            ? ""
-            : ", " + currency.formatAmount(totals.rejected()) + " rejected");
+        + formatPart(totals.rejected(), "rejected")
+        + formatPart(totals.declined(), "declined")
+        + formatPart(totals.refunded(), "refunded")
+        + formatPart(totals.refundDue(), "to be refunded");
+  }
+
+  String formatSpendable(WalletSummary summary) {
+    long spendableAmount = summary.computeSpendableAmount();
+    long maxPaymentAmount = summary.computeMaxPaymentAmount();
+    return currency.formatAmount(spendableAmount)
+        + (maxPaymentAmount < spendableAmount
+            ? formatPart(maxPaymentAmount, "at most in one payment")
+            : "");
   }
 
   String formatAllowances(WalletSummary summary) {
@@ -89,7 +100,7 @@ record WalletText(Currency currency) {
               : formatTime(terms.expiresAtMillis());
       table.addRow(
           currency.formatAmount(record.getRemainingAmount()),
-          record.getRemainingSerialCount(),
+          record.getRemainingPaymentCount(),
           record.spendable() ? expiry : "not on this phone",
           formatTime(terms.uploadDeadlineMillis()));
     }
@@ -98,14 +109,18 @@ record WalletText(Currency currency) {
 
   String formatStatement(List<StatementEntry> entries) {
     TextTable table =
-        new TextTable("TIME", "TYPE", "BALANCE CHANGE", "ESCROW CHANGE", "PARTY", "REFERENCE");
+        new TextTable(
+            "TIME", "TYPE", "BALANCE CHANGE", "ESCROW CHANGE", "PARTY", "DEVICE", "REFERENCE");
     for (StatementEntry entry : entries) {
       table.addRow(
           formatTime(entry.timeMillis()),
           ApiJson.formatEnum(entry.type()),
           currency.formatAmount(entry.balanceChange()),
           currency.formatAmount(entry.escrowChange()),
-          Objects.toString(entry.counterparty(), ""),
+          DisplayNames.sanitize(
+              Objects.toString(
+                  entry.counterpartyName(), Objects.toString(entry.counterparty(), ""))),
+          Objects.toString(entry.deviceName(), ""),
           entry.reference());
     }
     return table.toString();
@@ -117,16 +132,35 @@ record WalletText(Currency currency) {
 
   private static String formatParty(PaymentRecord record) {
     Payment payment = record.getPayment();
-    return record.direction() == Direction.SENT
-        ? "to " + formatPayee(record.payeeName(), payment.payee())
-        : "from " + payment.payer();
+    return switch (record.direction()) {
+      case SENT -> "to " + formatPayee(record.payeeName(), payment.payee());
+      case RECEIVED -> "from " + payment.payer();
+      case UNLOADED -> "to own balance";
+    };
   }
 
   private static String formatPayee(String displayName, PayeeAddress address) {
-    return displayName.isEmpty() ? address.wallet().toString() : displayName;
+    return displayName.isEmpty() ? address.wallet().toString() : DisplayNames.sanitize(displayName);
   }
 
-  private static String formatState(PaymentRecord record) {
+  private String formatPart(long amount, String label) {
+    return amount == 0 ? "" : ", " + currency.formatAmount(amount) + " " + label;
+  }
+
+  private static String formatDeadline(PaymentRecord record, long nowMillis) {
+    return formatTime(record.uploadDeadlineMillis())
+        + (nowMillis > record.uploadDeadlineMillis() ? " (missed)" : "");
+  }
+
+  private String formatState(PaymentRecord record) {
+    return formatOutcome(record)
+        + (record.isUnscanned() ? ", never scanned" : "")
+        + (record.isDeclined() && record.state() != PaymentState.DECLINED ? ", declined" : "")
+        + formatPart(record.refundedAmount(), "refunded")
+        + formatPart(record.getRefundDue(), "to be refunded");
+  }
+
+  private static String formatOutcome(PaymentRecord record) {
     Verdict verdict = record.verdict();
     String state = ApiJson.formatEnum(record.state());
     return verdict == null || verdict.isReceipt()

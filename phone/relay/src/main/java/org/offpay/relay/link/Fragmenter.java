@@ -17,9 +17,10 @@ public final class Fragmenter {
   private byte[] message = {};
   private int messageOffset;
 
+  /** A larger {@code mtu}, such as Android's 517, is used only up to what every peer accepts. */
   public Fragmenter(int mtu) {
-    Protocol.requireRange("mtu", mtu, MIN_MTU, MAX_MTU);
-    frame = new byte[mtu - FRAME_OVERHEAD];
+    Protocol.requireRange("mtu", mtu, MIN_MTU, Integer.MAX_VALUE);
+    frame = new byte[Math.min(mtu, MAX_MTU) - FRAME_OVERHEAD];
   }
 
   /**

@@ -15,7 +15,9 @@ public enum Forwarding {
    * As {@link #SPRAY_AND_WAIT}, but only to peers that have coverage at least as often as the
    * sender. A peer that is online gets every packet, outside the budget.
    */
-  GRADIENT;
+  GRADIENT,
+  /** Never, and it tells peers that it is online, so that they hand over every packet. */
+  COLLECT;
 
   /** The result of {@link #computeGrant} for a packet that is not sent. */
   public static final int NOT_FORWARDED = -1;
@@ -24,7 +26,7 @@ public enum Forwarding {
   public int computeGrant(int copyBudget, int localCoverageScore, int peerCoverageScore) {
     int half = copyBudget > 1 ? copyBudget / 2 : NOT_FORWARDED;
     return switch (this) {
-      case DIRECT -> NOT_FORWARDED;
+      case DIRECT, COLLECT -> NOT_FORWARDED;
       case EPIDEMIC -> 0;
       case SPRAY_AND_WAIT -> half;
       case GRADIENT -> {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -44,21 +45,22 @@ public final class FileRelayStore implements RelayStore, Closeable {
     }
   }
 
+  /** Reads {@code file} without its lock. Changes to the returned store are not saved. */
+  public static RelayStore openSnapshot(Path file) throws IOException {
+    return Files.exists(file)
+        ? new SnapshotRelayStore(parseRecords(file, ByteBuffer.wrap(Files.readAllBytes(file))))
+        : VOLATILE;
+  }
+
   @Override
   public List<RelayRecord> readRecords() throws IOException {
     if (!Files.exists(file)) {
       replaceRecords(List.of());
     }
     ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
-    requireFileHeader(content);
-    List<RelayRecord> records = new ArrayList<>();
-    int validLength = content.position();
-    for (byte[] body = readBody(content); body != null; body = readBody(content)) {
-      records.add(RelayRecord.decode(body));
-      validLength = content.position();
-    }
+    List<RelayRecord> records = parseRecords(file, content);
     try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-      channel.truncate(validLength);
+      channel.truncate(content.position());
     }
     return records;
   }
@@ -89,7 +91,21 @@ public final class FileRelayStore implements RelayStore, Closeable {
     return file.resolveSibling(file.getFileName() + suffix);
   }
 
-  private void requireFileHeader(ByteBuffer content) throws IOException {
+  /** Leaves {@code content} at the end of the last valid record. */
+  private static List<RelayRecord> parseRecords(Path file, ByteBuffer content) throws IOException {
+    requireFileHeader(file, content);
+    List<RelayRecord> records = new ArrayList<>();
+    int validLength = content.position();
+    for (byte[] body = readBody(content); body != null; body = readBody(content)) {
+      records.add(RelayRecord.decode(body));
+      validLength = content.position();
+    }
+    // Android 8 lacks the override that returns a ByteBuffer.
+    ((Buffer) content).position(validLength);
+    return records;
+  }
+
+  private static void requireFileHeader(Path file, ByteBuffer content) throws IOException {
     if (content.remaining() < FILE_HEADER_LENGTH || content.getInt() != MAGIC) {
       throw new IOException(file + " is not a relay store");
     }

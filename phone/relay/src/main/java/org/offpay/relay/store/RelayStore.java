@@ -6,19 +6,7 @@ import java.util.List;
 /** A durable log of one relay's records. The relay serializes its calls. */
 public interface RelayStore {
   /** Persists nothing: the relay's state ends with the process. */
-  RelayStore VOLATILE =
-      new RelayStore() {
-        @Override
-        public List<RelayRecord> readRecords() {
-          return List.of();
-        }
-
-        @Override
-        public void appendRecords(List<RelayRecord> records) {}
-
-        @Override
-        public void replaceRecords(List<RelayRecord> records) {}
-      };
+  RelayStore VOLATILE = new SnapshotRelayStore(List.of());
 
   /** Returns all records in order. It is called once, before any write. */
   List<RelayRecord> readRecords() throws IOException;

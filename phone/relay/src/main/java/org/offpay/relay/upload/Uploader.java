@@ -39,7 +39,7 @@ public final class Uploader {
    * @throws IOException if no gateway answered a request; the verdicts of earlier ones are stored
    */
   public int uploadPackets() throws IOException {
-    backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
+    doubleBackoff();
     List<byte[]> packets = relay.listPackets();
     AtomicInteger verdictCount = new AtomicInteger();
     retryAfter = Duration.ZERO;
@@ -58,6 +58,21 @@ public final class Uploader {
     return retryAfter.plusMillis((long) (relay.getOptions().random().nextDouble() * backoffMillis));
   }
 
+  /** Lengthens the retry delay after another call to the bank has failed. */
+  public void recordFailure(Exception failure) {
+    doubleBackoff();
+    retryAfter = getRetryAfter(failure);
+  }
+
+  private void doubleBackoff() {
+    backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
+  }
+
+  private static Duration getRetryAfter(Exception failure) {
+    Throwable cause = failure instanceof ApiException ? failure : failure.getCause();
+    return cause instanceof ApiException refusal ? refusal.getRetryAfter() : Duration.ZERO;
+  }
+
   private int uploadBatch(List<byte[]> packets) throws IOException {
     List<Verdict> verdicts;
     try {
@@ -68,9 +83,7 @@ public final class Uploader {
     } catch (MalformedMessageException e) {
       throw new IOException("the gateway's response is malformed: " + e.getMessage(), e);
     } catch (IOException e) {
-      if (e.getCause() instanceof ApiException refusal) {
-        retryAfter = refusal.getRetryAfter();
-      }
+      retryAfter = getRetryAfter(e);
       throw e;
     }
     relay.recordCoverage();

@@ -2,11 +2,11 @@ package org.offpay.wallet.store;
 
 import static java.util.stream.Collectors.toList;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.bouncycastle.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -16,22 +16,38 @@ public final class MemoryWalletStore implements WalletStore {
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
 
   @Override
-  public synchronized <T> T runTransaction(Function<StoreTransaction, T> work) {
+  public <T> T runTransaction(Function<StoreTransaction, T> work) {
+    return runTransaction(work, changes -> {});
+  }
+
+  /** Passes the changed rows, if any, to {@code commit}, which may fail. Null is a deletion. */
+  synchronized <T> T runTransaction(
+      Function<StoreTransaction, T> work, Consumer<Map<byte[], byte @Nullable []>> commit) {
     UndoableTransaction transaction = new UndoableTransaction();
     try {
-      return work.apply(transaction);
+      T result = work.apply(transaction);
+      Map<byte[], byte @Nullable []> changes = transaction.collectChanges();
+      if (!changes.isEmpty()) {
+        commit.accept(changes);
+      }
+      return result;
     } catch (RuntimeException | Error e) {
       transaction.undoWrites();
       throw e;
     }
   }
 
-  private byte @Nullable [] replaceRow(byte[] key, byte @Nullable [] value) {
+  Map<byte[], byte @Nullable []> copyRows() {
+    return new TreeMap<>(rows);
+  }
+
+  byte @Nullable [] replaceRow(byte[] key, byte @Nullable [] value) {
     return value == null ? rows.remove(key) : rows.put(key, value);
   }
 
   private final class UndoableTransaction implements StoreTransaction {
-    private final List<Runnable> undoLog = new ArrayList<>();
+    private final NavigableMap<byte[], byte @Nullable []> previousRows =
+        new TreeMap<>(Arrays::compareUnsigned);
 
     @Override
     public byte @Nullable [] get(byte[] key) {
@@ -55,12 +71,24 @@ public final class MemoryWalletStore implements WalletStore {
 
     private void writeRow(byte[] key, byte @Nullable [] value) {
       byte[] previous = replaceRow(key, value);
-      undoLog.add(() -> replaceRow(key, previous));
+      if (!previousRows.containsKey(key)) {
+        previousRows.put(key, previous);
+      }
+    }
+
+    private Map<byte[], byte @Nullable []> collectChanges() {
+      NavigableMap<byte[], byte @Nullable []> changes = new TreeMap<>(Arrays::compareUnsigned);
+      previousRows.forEach(
+          (key, previous) -> {
+            if (!Arrays.areEqual(previous, rows.get(key))) {
+              changes.put(key, rows.get(key));
+            }
+          });
+      return changes;
     }
 
     private void undoWrites() {
-      Collections.reverse(undoLog);
-      undoLog.forEach(Runnable::run);
+      previousRows.forEach(MemoryWalletStore.this::replaceRow);
     }
   }
 }

@@ -25,6 +25,7 @@ class WalletStoreTest {
   static Stream<WalletStore> listStores() throws IOException {
     return Stream.of(
         new MemoryWalletStore(),
+        new FileWalletStore(Files.createTempDirectory(directory, "log").resolve("wallet")),
         new SqliteWalletStore(Files.createTempFile(directory, "wallet", ".db")));
   }
 

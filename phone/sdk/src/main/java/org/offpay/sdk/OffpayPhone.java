@@ -1,0 +1,150 @@
+package org.offpay.sdk;
+
+import static java.util.stream.Collectors.toList;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.offpay.api.ApiException;
+import org.offpay.client.ApiClient;
+import org.offpay.protocol.keys.BankKeys;
+import org.offpay.protocol.peer.PaymentReply;
+import org.offpay.protocol.peer.RelayBundle;
+import org.offpay.relay.Contact;
+import org.offpay.relay.ContactSummary;
+import org.offpay.relay.Relay;
+import org.offpay.relay.RelayOptions;
+import org.offpay.relay.store.RelayStore;
+import org.offpay.relay.upload.GatewayUplink;
+import org.offpay.relay.upload.Uploader;
+import org.offpay.wallet.Acceptance;
+import org.offpay.wallet.OnlineWallet;
+import org.offpay.wallet.PaymentRecord;
+import org.offpay.wallet.SyncResult;
+import org.offpay.wallet.Wallet;
+
+/**
+ * A wallet, its relay and their uploads. It passes packets, verdicts and keys between the two
+ * before and after each use, so an app calls {@link #getWallet} for everything else. It starts no
+ * thread, is safe for concurrent use, and no offline method waits for {@link #synchronize}.
+ */
+public final class OffpayPhone {
+  private final Wallet wallet;
+  private final OnlineWallet online;
+  private final Relay relay;
+  private final Uploader uploader;
+
+  /** What a contact or a bundle transferred, and the wallet's payments that it decided. */
+  public record TransferResult(ContactSummary transferred, List<PaymentRecord> decidedPayments) {}
+
+  /** Uses no network. The caller keeps ownership of {@code relayStore} and {@code gateways}. */
+  public OffpayPhone(
+      Wallet wallet, RelayStore relayStore, RelayOptions options, ApiClient gateways) {
+    this.wallet = wallet;
+    this.online = new OnlineWallet(wallet, gateways);
+    this.relay = new Relay(relayStore, wallet.getBankKeys(), options);
+    this.uploader = new Uploader(relay, new GatewayUplink(gateways));
+  }
+
+  public Wallet getWallet() {
+    return wallet;
+  }
+
+  public OnlineWallet getOnlineWallet() {
+    return online;
+  }
+
+  /** Accepts a payment, whose verdict the relay may already carry. */
+  public Acceptance acceptPayment(PaymentReply reply) {
+    copyKeysToWallet();
+    return wallet.acceptPayment(reply, relay.listVerdicts());
+  }
+
+  /** Begins a contact as the side that connected. Pass it to {@link #finishContact} afterwards. */
+  public Contact initiateContact(String peerId, int mtu) {
+    updateRelay();
+    return relay.initiateContact(peerId, mtu);
+  }
+
+  /** Begins a contact as the side that accepted the connection. */
+  public Contact acceptContact(String peerId, int mtu) {
+    updateRelay();
+    return relay.acceptContact(peerId, mtu);
+  }
+
+  /** Stores what {@code contact} transferred, whether it was completed or cut. */
+  public TransferResult finishContact(Contact contact) {
+    contact.close();
+    return new TransferResult(contact.getSummary(), updateWallet());
+  }
+
+  /** Takes the valid items of a bundle from a QR code or a file. */
+  public TransferResult importBundle(String peerId, RelayBundle bundle) {
+    updateRelay();
+    ContactSummary summary = relay.addBundle(peerId, bundle);
+    return new TransferResult(summary, updateWallet());
+  }
+
+  /** Gives the relay the wallet's keys and pending packets, and returns it. */
+  public Relay updateRelay() {
+    BankKeys keys = wallet.getBankKeys();
+    relay.addKeys(keys.getCertificates(), keys.getRevocations());
+    wallet.findDenyList().ifPresent(relay::addDenyList);
+    relay.setOwnPackets(
+        wallet.listPendingPayments().stream().map(PaymentRecord::packet).collect(toList()));
+    return relay;
+  }
+
+  /** As {@link OnlineWallet#synchronize()}, and also uploads the packets carried for others. */
+  public SyncResult synchronize() throws IOException {
+    synchronized (uploader) {
+      try {
+        return online.synchronize(this::uploadPackets);
+      } catch (IOException | ApiException e) {
+        uploader.recordFailure(e);
+        throw e;
+      }
+    }
+  }
+
+  /** Returns whether packets, own or carried, still await a verdict. */
+  public boolean hasUndecidedPackets() {
+    return updateRelay().getPacketCount() > 0;
+  }
+
+  /** Returns the time to wait after a synchronization that failed or left packets undecided. */
+  public Duration drawRetryDelay() {
+    synchronized (uploader) {
+      return uploader.drawRetryDelay();
+    }
+  }
+
+  private List<PaymentRecord> uploadPackets() throws IOException {
+    updateRelay().recordCoverage();
+    List<PaymentRecord> decided;
+    try {
+      uploader.uploadPackets();
+    } finally {
+      decided = updateWallet();
+    }
+    return decided;
+  }
+
+  private List<PaymentRecord> updateWallet() {
+    copyKeysToWallet();
+    List<PaymentRecord> decided = new ArrayList<>();
+    relay.deliverOwnVerdicts(
+        (sameKeys, verdicts) -> decided.addAll(wallet.applyVerdicts(verdicts)));
+    // A declined or unresolved payment has no own packet in the relay, but may still have settled.
+    decided.addAll(wallet.applyVerdicts(relay.listVerdicts()));
+    decided.removeIf(PaymentRecord::awaitsVerdict);
+    return decided;
+  }
+
+  private void copyKeysToWallet() {
+    BankKeys keys = relay.getBankKeys();
+    wallet.addKeys(keys.getCertificates(), keys.getRevocations());
+    relay.findDenyList().ifPresent(wallet::addDenyList);
+  }
+}
