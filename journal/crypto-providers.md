@@ -50,6 +50,12 @@ Not built:
 - P-256 through the same private methods. The JCA layer and the DER conversion are 1.5% of a gateway.
 - Multi-buffer AVX-512 code (Intel's `crypto_mb`). We found no Java, Debian 12 or conda-forge package of it, so it was not measured.
 
+### Removed again in 0.5.0
+
+With sealing tickets, X25519 is a fallback, so the private methods no longer earn their risk. On a busy core Conscrypt takes 47-48 us against 36-37.
+With HPKE packets alone at 8,000 payments/s, gateway and node together took 188 us a payment against 182 for 0.4.0.
+That is one run of each, side by side on an overloaded machine.
+
 ## Agreement
 
 `ProviderAgreementTest` compares the providers on reduced `r`, high and out-of-range `s`, the point at infinity, hybrid,

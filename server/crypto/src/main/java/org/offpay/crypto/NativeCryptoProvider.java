@@ -27,17 +27,13 @@ public final class NativeCryptoProvider implements CryptoProvider {
       new NativeCryptoProvider(loadCorretto(), loadConscrypt());
 
   private final @Nullable JcaSignatures signatures;
-  private final @Nullable Agreement agreement;
+  private final @Nullable ConscryptAgreement agreement;
   private final @Nullable Provider cipherProvider;
 
   NativeCryptoProvider(Optional<Provider> corretto, Optional<Provider> conscrypt) {
     cipherProvider = corretto.orElse(null);
     signatures = corretto.or(() -> conscrypt).map(JcaSignatures::new).orElse(null);
-    agreement =
-        corretto
-            .<Agreement>flatMap(unused -> loadProvider("X25519 of AWS-LC", CorrettoAgreement::new))
-            .or(() -> conscrypt.map(ConscryptAgreement::new))
-            .orElse(null);
+    agreement = conscrypt.map(ConscryptAgreement::new).orElse(null);
   }
 
   @Override

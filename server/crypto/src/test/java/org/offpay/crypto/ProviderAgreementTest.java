@@ -56,13 +56,10 @@ class ProviderAgreementTest {
     assertThat(NativeCryptoProvider.loadConscrypt()).isPresent();
   }
 
-  /** Fails if an upgrade changes the private methods, which would silently select Conscrypt. */
   @Test
-  @EnabledOnOs(value = OS.LINUX, architectures = "amd64")
-  void correttoAgreement_oneKeyOnManyThreads_matchesPortable() {
-    assertThat(NativeCryptoProvider.loadCorretto()).isPresent();
+  void computeSharedSecret_oneKeyOnManyThreads_matchesPortable() {
     SecretBytes secret = SecretBytes.generate(random);
-    AgreementKey key = new CorrettoAgreement().importKey(secret);
+    AgreementKey key = NativeCryptoProvider.INSTANCE.importX25519Key(secret);
     AgreementKey expected = PORTABLE.importX25519Key(secret);
     List<byte[]> points =
         Stream.generate(() -> SecretBytes.generate(random).exposeBytes()).limit(2_000).toList();
