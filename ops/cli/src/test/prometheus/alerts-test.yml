@@ -49,6 +49,9 @@ tests:
       - { series: 'offpay_gateway_key_expiry_timestamp_seconds{kind="signing"}', values: 10000000+0x10 }
       - { series: 'offpay_tls_certificate_expiry_timestamp_seconds', values: 2500000+0x10 }
       - { series: 'offpay_backup_lag_seconds', values: 31+0x10 }
+      - { series: 'offpay_gateway_batch_verifier_state{instance="a",state="failed"}', values: 1+0x10 }
+      - { series: 'offpay_gateway_batch_verifier_state{instance="b",state="failed"}', values: 0+0x10 }
+      - { series: 'offpay_gateway_batch_verifier_state{instance="b",state="active"}', values: 1+0x10 }
       - { series: 'offpay_audit_violations{scope="full"}', values: 2+0x10 }
       - { series: 'offpay_audit_timestamp_seconds{scope="full"}', values: -180000+0x10 }
     promql_expr_test:
@@ -68,6 +71,7 @@ tests:
           - { labels: '{alertname="OffpayBackupLagging"}', value: 1 }
           - { labels: '{alertname="OffpayBankKeyExpiring"}', value: 1 }
           - { labels: '{alertname="OffpayTlsCertificateExpiring"}', value: 1 }
+          - { labels: '{alertname="OffpayBatchVerificationFailed"}', value: 1 }
           - { labels: '{alertname="OffpayAuditMismatch"}', value: 1 }
           - { labels: '{alertname="OffpayAuditOverdue"}', value: 1 }
 

@@ -108,6 +108,12 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
 
+      - alert: OffpayBatchVerificationFailed
+        expr: offpay_gateway_batch_verifier_state{state="failed"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "Batch verification failed a check on {{ $labels.instance }} and is off."
+
       - alert: OffpayAuditMismatch
         expr: max by (scope) (offpay_audit_violations) > 0
         labels: { severity: critical }

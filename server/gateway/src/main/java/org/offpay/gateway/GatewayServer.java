@@ -110,6 +110,7 @@ public final class GatewayServer implements AutoCloseable {
     Spool spool =
         addResource(Spool.open(dataDirectory.resolve("spool"), MAX_PARTITION_BYTES, registry));
     BatchVerifier batchVerifier = addResource(BatchVerifier.start(NativeCryptoProvider.INSTANCE));
+    SignatureMetrics.registerMeters(registry, batchVerifier);
     PacketCrypto crypto = new BatchPacketCrypto(batchVerifier);
     PacketPipeline pipeline =
         addResource(
