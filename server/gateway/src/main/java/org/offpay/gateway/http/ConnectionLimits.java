@@ -5,8 +5,8 @@ import java.lang.management.ManagementFactory;
 
 /** The most connections of each listener, counted from {@code accept}. */
 record ConnectionLimits(int publicCount, int bankCount) {
-  /** What a stalled connection can hold outside the buffer budget, doubled for headroom. */
-  private static final long HEAP_BYTES_PER_CONNECTION = 2L * BufferBudget.UNCHARGED_BYTES;
+  /** Stalled requests outside the buffer budget can fill at most a third of the heap. */
+  private static final long HEAP_BYTES_PER_CONNECTION = 3L * BufferBudget.UNCHARGED_BYTES;
 
   private static final int MAX_BANK_COUNT = 4096;
 

@@ -11,6 +11,7 @@ import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import io.netty.util.concurrent.PromiseCombiner;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -18,7 +19,7 @@ import java.util.function.Supplier;
 /** Serves one event loop's share of a listener's connections. */
 final class ConnectionWorker {
   /** Their handshakes take about 5 ms, after which the open connections have their turn. */
-  static final int MAX_QUEUED_COUNT = 32;
+  static final int MAX_QUEUED_COUNT = 16;
 
   /** With one request each, this many connections bound the event loop's delay to about 10 ms. */
   static final int TARGET_OPEN_COUNT = 512;
@@ -33,6 +34,7 @@ final class ConnectionWorker {
   private final Optional<Supplier<SslContext>> tls;
   private final Router router;
   private final ConnectionTable table;
+  private final Executor largeRequests;
   private final int maxQueuedCount;
   private final int targetOpenCount;
   private final Future<?> sweepTimer;
@@ -50,6 +52,7 @@ final class ConnectionWorker {
     this.eventLoop = eventLoop;
     this.tls = tls;
     this.router = router;
+    largeRequests = new DeferredTasks(eventLoop);
     maxQueuedCount = Math.min(MAX_QUEUED_COUNT, 1 + maxConnectionCount / 8);
     int maxOpenCount = Math.max(1, maxConnectionCount - maxQueuedCount);
     targetOpenCount = Math.min(TARGET_OPEN_COUNT, maxOpenCount);
@@ -108,7 +111,8 @@ final class ConnectionWorker {
     eventLoop.register(channel);
     try {
       SerialRequestDecoder decoder = new SerialRequestDecoder();
-      ServerConnection connection = new ServerConnection(channel, decoder, router, table);
+      ServerConnection connection =
+          new ServerConnection(channel, decoder, router, table, largeRequests);
       tls.ifPresent(context -> addTlsHandlers(context.get(), channel));
       channel
           .pipeline()

@@ -24,6 +24,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.net.HttpURLConnection;
+import java.util.concurrent.Executor;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
@@ -40,6 +41,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   private final Channel channel;
   private final Router router;
   private final ConnectionTable table;
+  private final Executor largeRequests;
   private final SerialRequestDecoder decoder;
   private final BufferBudget.Lease lease;
 
@@ -57,12 +59,18 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   private boolean isKeepAlive;
   private HttpVersion version = HttpVersion.HTTP_1_1;
 
+  /** {@code largeRequests} runs the handlers of large bodies, on the event loop. */
   ServerConnection(
-      Channel channel, SerialRequestDecoder decoder, Router router, ConnectionTable table) {
+      Channel channel,
+      SerialRequestDecoder decoder,
+      Router router,
+      ConnectionTable table,
+      Executor largeRequests) {
     this.channel = channel;
     this.decoder = decoder;
     this.router = router;
     this.table = table;
+    this.largeRequests = largeRequests;
     lease = table.getBudget().createLease(() -> drop(DropReason.BUFFER_LIMIT));
   }
 
@@ -102,15 +110,8 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     try {
       readMessage((HttpObject) message);
-    } catch (ApiException refusal) {
-      body = null;
-      if (request != null) {
-        request.getRoute().handler().recordRefusal(refusal.getProblem());
-      }
-      writeResponse(ServerResponse.ofProblem(refusal.getProblem()));
     } catch (RuntimeException e) {
-      logger.error("A request handler failed", e);
-      closeSocket();
+      handleFailure(e);
     } finally {
       ReferenceCountUtil.release(message);
     }
@@ -160,12 +161,42 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     if (message instanceof HttpContent chunk && body != null) {
       body.appendChunk(chunk.content());
       if (chunk instanceof LastHttpContent) {
-        byte[] bytes = body.getBytes();
-        body = null;
-        lease.pin();
-        table.markBusy(this);
-        requireNonNull(request).runHandler(bytes);
+        startHandler(requireNonNull(request), body.getBytes());
       }
+    }
+  }
+
+  private void startHandler(ServerRequest completeRequest, byte[] bytes) {
+    body = null;
+    lease.pin();
+    table.markBusy(this);
+    if (bytes.length > BufferBudget.UNCHARGED_BYTES) {
+      largeRequests.execute(() -> runHandler(completeRequest, bytes));
+    } else {
+      runHandler(completeRequest, bytes);
+    }
+  }
+
+  private void runHandler(ServerRequest completeRequest, byte[] bytes) {
+    try {
+      completeRequest.runHandler(bytes);
+    } catch (RuntimeException e) {
+      handleFailure(e);
+    }
+  }
+
+  private void handleFailure(RuntimeException error) {
+    body = null;
+    if (!(error instanceof ApiException refusal)) {
+      logger.error("A request handler failed", error);
+      closeSocket();
+      return;
+    }
+    if (request != null) {
+      request.getRoute().handler().recordRefusal(refusal.getProblem());
+    }
+    if (channel.isOpen()) {
+      writeResponse(ServerResponse.ofProblem(refusal.getProblem()));
     }
   }
 

@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -37,6 +38,8 @@ final class SyntheticRequests {
   private static final int HPKE_PACKET_INTERVAL = 20;
   private static final int DAMAGED_PACKET_INTERVAL = 25;
   private static final int SERIAL_COUNT = 20;
+  private static final int JUNK_UPLOAD_INTERVAL = 200;
+  private static final int PACKETS_PER_JUNK_UPLOAD = 200;
 
   private final Random random = new Random();
   private final BankId bankId;
@@ -63,7 +66,8 @@ final class SyntheticRequests {
   List<FullHttpRequest> createSynchronization() {
     FullHttpRequest call =
         random.nextInt(3) > 0 ? balanceRead : rareRequests.get(random.nextInt(rareRequests.size()));
-    return List.of(createUpload(takePackets()), call.retainedDuplicate());
+    boolean isJunk = random.nextInt(JUNK_UPLOAD_INTERVAL) == 0;
+    return List.of(createUpload(isJunk ? createJunk() : takePackets()), call.retainedDuplicate());
   }
 
   /** Consecutive uploads overlap, which makes copies. */
@@ -72,6 +76,16 @@ final class SyntheticRequests {
     List<byte[]> taken = packets.subList(nextPacketIndex, nextPacketIndex + count);
     nextPacketIndex = (nextPacketIndex + count * 2 / 3) % (PACKET_COUNT - MAX_PACKETS_PER_UPLOAD);
     return taken;
+  }
+
+  private List<byte[]> createJunk() {
+    List<byte[]> junk = new ArrayList<>();
+    for (int index = 0; index < PACKETS_PER_JUNK_UPLOAD; index++) {
+      byte[] packet = packets.get(HPKE_PACKET_INTERVAL + index % 2).clone();
+      ByteBuffer.wrap(packet).putLong(packet.length - Long.BYTES, random.nextLong());
+      junk.add(packet);
+    }
+    return junk;
   }
 
   private FullHttpRequest signRequest(Endpoint<?, ?> endpoint, String query, byte[] body) {

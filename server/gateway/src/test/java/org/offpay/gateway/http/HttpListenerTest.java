@@ -248,6 +248,35 @@ class HttpListenerTest {
   }
 
   @Test
+  void post_smallRequestBehindLargeOnes_isHandledFirst() throws Exception {
+    int largeLength = BufferBudget.UNCHARGED_BYTES + 1;
+    List<Integer> lengths = List.of(largeLength, largeLength, 1);
+    while (clients.size() < lengths.size()) {
+      assertServed(connect());
+    }
+    CompletableFuture<Void> loopBlocked = new CompletableFuture<>();
+    CompletableFuture<Void> requestsSent = new CompletableFuture<>();
+    eventLoops
+        .listLoops()
+        .get(0)
+        .execute(
+            () -> {
+              loopBlocked.complete(null);
+              requestsSent.join();
+            });
+    loopBlocked.join();
+
+    for (int index = 0; index < lengths.size(); index++) {
+      clients.get(index).writePost("/held", lengths.get(index), new byte[lengths.get(index)]);
+    }
+    requestsSent.complete(null);
+
+    for (int expectedLength : List.of(1, largeLength, largeLength)) {
+      assertThat(heldRequests.take().getBody()).hasSize(expectedLength);
+    }
+  }
+
+  @Test
   void sendResponse_clientsDoNotRead_evictsOldestAtBufferLimit() throws Exception {
     ServerResponse large = ServerResponse.ofContent("text/plain", new byte[LARGE_BYTES]);
     for (int index = 0; index < 4; index++) {
