@@ -9,7 +9,13 @@ export class FormatError extends Error {}
 
 /** @param {(Uint8Array | number[])[]} parts */
 export function concatBytes(...parts) {
-  return Uint8Array.from(parts.flatMap((part) => [...part]));
+  const bytes = new Uint8Array(parts.reduce((length, part) => length + part.length, 0));
+  let offset = 0;
+  for (const part of parts) {
+    bytes.set(part, offset);
+    offset += part.length;
+  }
+  return bytes;
 }
 
 /** @param {number} length */

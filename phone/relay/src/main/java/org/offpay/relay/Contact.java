@@ -121,6 +121,11 @@ public final class Contact implements FrameEndpoint, AutoCloseable {
             : Math.max(0, inventory.getMissingPacketCount() - acceptedPacketCount));
   }
 
+  /** Returns the bytes that this side has sent, or begun to send, for the deny list. */
+  public int getDenyListByteCount() {
+    return denyLists.getSentByteCount();
+  }
+
   /** Saves what was transferred, whether or not the contact finished. */
   @Override
   public void close() {

@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.DenyList;
 import org.offpay.relay.store.RelayRecord.StoredDenyList;
+import org.offpay.relay.wire.ContactCodec;
 import org.offpay.relay.wire.ContactMessage;
 
 /**
@@ -20,9 +21,19 @@ final class DenyListExchange {
 
   private final RelayState state;
   private boolean isListQueued;
+  private int sentByteCount;
 
   private record Status(long issuedAtMillis, long checksum, boolean acceptsList) {
-    static final int FIELD_COUNT = 3;
+    static final int FIELD_COUNT = 2;
+
+    /** The lowest bit of the second field is {@code acceptsList}. */
+    static Status decode(long[] fields) {
+      return new Status(fields[0], fields[1] >>> 1, (fields[1] & 1) != 0);
+    }
+
+    long[] encode() {
+      return new long[] {issuedAtMillis, (checksum << 1) | (acceptsList ? 1 : 0)};
+    }
 
     boolean isOutdatedBy(Status other) {
       return acceptsList && issuedAtMillis < other.issuedAtMillis && checksum != other.checksum;
@@ -35,8 +46,8 @@ final class DenyListExchange {
 
   /** Returns the values for the responder's hello. */
   long[] encodeStatus() {
-    Status status = getStatus();
-    return new long[] {status.issuedAtMillis(), status.checksum(), status.acceptsList() ? 1 : 0};
+    sentByteCount += Status.FIELD_COUNT * Long.BYTES;
+    return getStatus().encode();
   }
 
   /**
@@ -47,10 +58,10 @@ final class DenyListExchange {
       return;
     }
     Status local = getStatus();
-    Status peer = new Status(fields[0], fields[1], fields[2] != 0);
+    Status peer = Status.decode(fields);
     isListQueued = peer.isOutdatedBy(local);
     if (local.isOutdatedBy(peer)) {
-      output.accept(new ContactMessage.DenyListRequest());
+      output.accept(countBytes(new ContactMessage.DenyListRequest()));
     }
   }
 
@@ -69,8 +80,17 @@ final class DenyListExchange {
     isListQueued = false;
     return state
         .findDenyList()
-        .map(stored -> new ContactMessage.DenyListCopy(stored.list()))
+        .map(stored -> countBytes(new ContactMessage.DenyListCopy(stored.list())))
         .orElse(null);
+  }
+
+  int getSentByteCount() {
+    return sentByteCount;
+  }
+
+  private ContactMessage countBytes(ContactMessage message) {
+    sentByteCount += Short.BYTES + ContactCodec.encodeMessage(message).length;
+    return message;
   }
 
   private Status getStatus() {

@@ -3,7 +3,6 @@ package org.offpay.wallet;
 import static java.util.stream.Collectors.toList;
 
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -11,6 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
 import org.offpay.api.Currency;
+import org.offpay.api.ErrorCode;
 import org.offpay.api.Problem;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.StatementPage;
@@ -349,7 +349,7 @@ public final class OnlineWallet {
    * A gateway before release 0.5.0 has neither tickets nor a deny list, and a wallet works without.
    */
   private static void rethrowUnlessNotFound(ApiException error) {
-    if (error.getProblem().status() != HttpURLConnection.HTTP_NOT_FOUND) {
+    if (!error.hasCode(ErrorCode.NOT_FOUND)) {
       throw error;
     }
   }

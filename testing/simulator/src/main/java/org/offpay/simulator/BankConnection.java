@@ -47,12 +47,17 @@ final class BankConnection implements AutoCloseable {
 
   /** Returns a client that retries, for the calls without which the run cannot continue. */
   ApiClient getWalletApi(int phone) {
-    return publicApis.get(phone % publicApis.size()).withRetryTimeout(RETRY_TIMEOUT);
+    return getPublicApi(phone).withRetryTimeout(RETRY_TIMEOUT);
   }
 
   /** Returns an uplink that tries each gateway once; the relay library does the backoff. */
   Uplink getUplink(int phone) {
-    return new GatewayUplink(publicApis.get(phone % publicApis.size()));
+    return new GatewayUplink(getPublicApi(phone));
+  }
+
+  /** Returns a client that tries each gateway once. */
+  ApiClient getPublicApi(int phone) {
+    return publicApis.get(phone % publicApis.size());
   }
 
   @Override

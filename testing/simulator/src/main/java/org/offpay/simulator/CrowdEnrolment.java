@@ -30,7 +30,6 @@ import org.offpay.simulator.phone.Phone;
 import org.offpay.simulator.phone.PhoneContext;
 import org.offpay.simulator.schedule.Encounter;
 import org.offpay.simulator.schedule.PhoneRange;
-import org.offpay.simulator.schedule.Role;
 import org.offpay.simulator.schedule.Scenario;
 import org.offpay.simulator.schedule.Schedule;
 import org.offpay.wallet.Device;
@@ -94,9 +93,7 @@ final class CrowdEnrolment {
             offset -> {
               int index = range.start() + offset;
               phones[offset] = new Phone(index, context);
-              phones[offset].installWallet(
-                  accounts[offset].key(),
-                  device -> enrolDevice(index, accounts[offset].wallet(), device));
+              installWallet(phones[offset], accounts[offset]);
               progress.reportPeriodically(
                   () -> "enrolled " + offset + " of " + phones.length + " phones");
             });
@@ -140,16 +137,27 @@ final class CrowdEnrolment {
   }
 
   private Registration createRegistration(int phone, SigningKey key) {
-    String name = isGate(phone) ? "transit" : "phone-" + phone;
+    String name = context.scenario().isGate(phone) ? "transit" : "phone-" + phone;
     return new Registration("simulation-" + runId + "-" + name, name, WalletKey.of(key));
   }
 
-  /** The gates of all partitions derive one key, so their registrations are repeats of one. */
+  /**
+   * All gates derive one primary key for their account, so their registrations are repeats of one.
+   */
   private SigningKey createKey(int phone) {
     return CrowdCrypto.INSTANCE.importP256Key(
-        isGate(phone)
+        context.scenario().isGate(phone)
             ? new SecretBytes(Sha256.computeDigest(runId.getBytes(UTF_8)))
             : SecretBytes.generate(random));
+  }
+
+  private void installWallet(Phone phone, Account account) throws IOException {
+    SigningKey key = account.key();
+    if (context.scenario().isGate(phone.getIndex())) {
+      key = CrowdCrypto.INSTANCE.importP256Key(SecretBytes.generate(random));
+      new TransitAccount(bank).addGate(account.wallet(), phone.getIndex(), key);
+    }
+    phone.installWallet(key, device -> enrolDevice(phone.getIndex(), account.wallet(), device));
   }
 
   private void enrolDevice(int phone, WalletId walletId, Device device) throws IOException {
@@ -163,9 +171,5 @@ final class CrowdEnrolment {
     if (context.scenario().isVisitor(phone)) {
       new OnlineWallet(wallet, gateways).loadAllowance(allowance);
     }
-  }
-
-  private boolean isGate(int phone) {
-    return context.scenario().schedule().getRole(phone) == Role.TRANSIT_GATE;
   }
 }

@@ -123,11 +123,16 @@ final class EventGraph implements AutoCloseable {
   }
 
   private CompletableFuture<?> startUpload(Phone phone) {
-    return phone.getPacketCount() == 0
+    return phone.getPacketCount() == 0 && !phone.isDenyListDue()
         ? COMPLETED
-        : CompletableFuture.runAsync(
-            () -> phone.uploadPackets(phone.createUploader(bank.getUplink(phone.getIndex()))),
-            bank.getPool());
+        : CompletableFuture.runAsync(() -> callBank(phone), bank.getPool());
+  }
+
+  private void callBank(Phone phone) {
+    phone.uploadPackets(phone.createUploader(bank.getUplink(phone.getIndex())));
+    if (phone.isDenyListDue()) {
+      phone.refreshDenyList(bank.getPublicApi(phone.getIndex()));
+    }
   }
 
   private void runLocalEncounter(Encounter encounter) {

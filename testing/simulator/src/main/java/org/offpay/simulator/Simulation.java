@@ -3,6 +3,7 @@ package org.offpay.simulator;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalInt;
 import java.util.Set;
 import org.offpay.admin.GatewayClients;
 import org.offpay.api.wallet.BankInfo;
@@ -63,7 +64,7 @@ public final class Simulation {
           new CrowdEnrolment(bank, context, run.runId(), info.allowanceLimits());
       List<Phone> phones = enrolment.enrolPhones(range, progress);
       try (EventGraph events = new EventGraph(context, partition, phones, bank, network)) {
-        runSchedule(events);
+        runSchedule(events, phones, new TransitAccount(bank));
       }
       StormResult storm = runStorm(phones, bank, network);
       auditPhones(
@@ -90,10 +91,14 @@ public final class Simulation {
     return new PeerNetwork(partition, neighbors, run);
   }
 
-  private void runSchedule(EventGraph events) {
+  private void runSchedule(EventGraph events, List<Phone> phones, TransitAccount transit)
+      throws IOException {
     progress.reportPhase("running: " + schedule.getDescription());
     Pacer pacer = new Pacer(pace.speed());
     for (int slot = 0; slot < schedule.getSlotCount(); slot++) {
+      if (slot == schedule.getSlotCount() / 2) {
+        revokeFirstGate(phones, transit);
+      }
       events.addSlot(slot, pacer);
       int percent = 100 * slot / schedule.getSlotCount();
       progress.reportPeriodically(
@@ -107,6 +112,14 @@ public final class Simulation {
                   metrics.getCounter(Counter.UPLOADED_PACKETS)));
     }
     events.awaitEvents();
+  }
+
+  private void revokeFirstGate(List<Phone> phones, TransitAccount transit) throws IOException {
+    OptionalInt gate = scenario.findFirstGate();
+    if (gate.isPresent() && range.containsPhone(gate.getAsInt())) {
+      transit.revokeGate(phones.get(gate.getAsInt() - range.start()));
+      metrics.incrementCounter(Counter.REVOKED_GATES);
+    }
   }
 
   private StormResult runStorm(List<Phone> phones, BankConnection bank, PeerNetwork network) {

@@ -3,8 +3,8 @@ package org.offpay.simulator;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.offpay.api.snapshot.Snapshot;
 import org.offpay.api.wallet.Balance;
 import org.offpay.api.wallet.Consistency;
@@ -14,7 +14,6 @@ import org.offpay.simulator.phone.Phone;
 import org.offpay.simulator.phone.PhoneContext;
 import org.offpay.simulator.result.Counter;
 import org.offpay.simulator.result.Metrics;
-import org.offpay.simulator.schedule.Role;
 import org.offpay.wallet.Direction;
 import org.offpay.wallet.PaymentRecord;
 import org.offpay.wallet.PaymentState;
@@ -28,12 +27,14 @@ record WalletAudit(
   void auditPhone(Phone phone) throws IOException {
     List<Wallet> wallets = phone.listWallets();
     long sentAmount = 0;
+    List<PaymentRecord> records = new ArrayList<>();
     for (Wallet wallet : wallets) {
-      wallet
-          .listPayments(Long.MAX_VALUE, Integer.MAX_VALUE)
-          .forEach(record -> countPayment(phone, record));
+      records.addAll(wallet.listPayments(Long.MAX_VALUE, Integer.MAX_VALUE));
       sentAmount += wallet.getSummary().sent().settled();
     }
+    records.forEach(record -> countPayment(phone, record));
+    new CloneLosses(context.metrics())
+        .countPayments(records, context.scenario().isCloned(phone.getIndex()));
     context.metrics().addToCounter(Counter.UNDECIDED_PACKETS, phone.getPacketCount());
     WalletId walletId = wallets.get(0).getId();
     long receivedAmount = wallets.get(0).getSummary().received().settled();
@@ -50,7 +51,12 @@ record WalletAudit(
               walletId, receivedAmount, 0, Counter.AUDITED_STALLS, Counter.MISMATCHED_STALLS);
       case TRANSIT_GATE -> {
         context.metrics().addToCounter(Counter.TRANSIT_AMOUNT_AT_GATES, receivedAmount);
-        if (isFirstGate(phone.getIndex())) {
+        boolean isFirstGate = context.scenario().findFirstGate().orElseThrow() == phone.getIndex();
+        context.metrics().incrementCounter(Counter.AUDITED_GATES);
+        if (new TransitAccount(bank).isLockedOut(phone) != isFirstGate) {
+          context.metrics().incrementCounter(Counter.MISMATCHED_GATES);
+        }
+        if (isFirstGate) {
           context
               .metrics()
               .addToCounter(Counter.TRANSIT_AMOUNT_AT_BANK, readFunds(walletId).balance());
@@ -114,10 +120,5 @@ record WalletAudit(
 
   private Balance readFunds(WalletId wallet) throws IOException {
     return bank.getBankApi().execute(BankCalls.getWallet(wallet, Consistency.STRONG)).funds();
-  }
-
-  private boolean isFirstGate(int gate) {
-    return IntStream.range(0, gate)
-        .noneMatch(phone -> context.scenario().schedule().getRole(phone) == Role.TRANSIT_GATE);
   }
 }

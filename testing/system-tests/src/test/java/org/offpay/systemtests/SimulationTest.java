@@ -52,11 +52,13 @@ class SimulationTest {
             List.of(
                 "honest_settled_payments",
                 "transit_sales",
+                "revoked_gates",
                 "rejected_payments",
                 "killed_apps",
                 "invalid_uploads",
                 "cut_contacts"))
         .allMatch(counter -> getCounter(whole, counter) > 0);
+    assertThat(getCounter(whole, "ticket_sales")).isEqualTo(getCounter(whole, "accepted_sales"));
     assertThat(whole.get("notification_ratio").asDouble()).isPositive();
     assertThat(directory.resolve("report.html"))
         .content()
@@ -98,6 +100,26 @@ class SimulationTest {
       assertThat(getCounter(merged, counter)).as(counter).isEqualTo(getCounter(whole, counter));
     }
     test.assertLedgerConsistent();
+  }
+
+  /**
+   * The speed keeps the second for which a gateway reuses its deny list a small part of the run.
+   */
+  @Test
+  void simulate_clonedWalletsAndTwoGates_losesLessWithTheDenyList() throws IOException {
+    String options =
+        "--phones 500 --duration 6h --payments-per-day 24 --cloned-wallets 0.1 --coverage 1";
+
+    JsonNode without = runSimulation(options + " --no-deny-list");
+    JsonNode with = runSimulation(options + " --speed 1800");
+
+    assertThat(getCounter(with, "audited_gates")).isEqualTo(2);
+    assertThat(getCounter(without, "denied_sales")).isZero();
+    assertThat(getCounter(with, "rejected_amount"))
+        .isLessThan(getCounter(without, "rejected_amount"));
+    assertThat(with.get("avoided_loss_ratio").asDouble()).isPositive();
+    assertThat(getCounter(with, "deny_list_radio_bytes"))
+        .isGreaterThan(getCounter(without, "deny_list_radio_bytes"));
   }
 
   @Test

@@ -120,6 +120,12 @@ final class ScenarioOptions {
       description = "How long a verdict goes to every peer (default: 1d for epidemic, else 1h).")
   private @Nullable Long gossipMillis;
 
+  @Option(
+      names = "--no-deny-list",
+      description =
+          "Phones do not fetch the deny list, for a comparison of the loss to cloned wallets.")
+  private boolean omitsDenyList;
+
   Scenario createScenario() throws IOException {
     Activity activity = new Activity(seed, paymentsPerDay, coverageProbability);
     Faults faults =
@@ -131,7 +137,7 @@ final class ScenarioOptions {
             copyBudget,
             Duration.ofMillis(renewalMillis),
             gossipMillis == null ? preset.gossipDuration() : Duration.ofMillis(gossipMillis));
-    return new Scenario(createSchedule(activity), activity, faults, routing);
+    return new Scenario(createSchedule(activity), activity, faults, routing, !omitsDenyList);
   }
 
   private Schedule createSchedule(Activity activity) throws IOException {

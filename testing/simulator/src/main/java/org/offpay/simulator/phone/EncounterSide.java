@@ -67,6 +67,10 @@ public final class EncounterSide {
   /** Called after the final turn, on both sides. */
   public void finishEncounter() {
     requireNonNull(contact).close();
+    phone
+        .getContext()
+        .metrics()
+        .addToCounter(Counter.DENY_LIST_RADIO_BYTES, contact.getDenyListByteCount());
     phone.deliverVerdicts();
   }
 

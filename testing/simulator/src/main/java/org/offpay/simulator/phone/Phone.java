@@ -7,10 +7,14 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.offpay.api.ApiException;
+import org.offpay.client.ApiClient;
+import org.offpay.protocol.DenyList;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.crypto.SigningKey;
@@ -25,8 +29,10 @@ import org.offpay.simulator.result.Counter;
 import org.offpay.simulator.schedule.Draw;
 import org.offpay.simulator.schedule.RelayBehavior;
 import org.offpay.simulator.schedule.Scenario;
+import org.offpay.simulator.schedule.Schedule;
 import org.offpay.wallet.Device;
 import org.offpay.wallet.Direction;
+import org.offpay.wallet.OnlineWallet;
 import org.offpay.wallet.PaymentRecord;
 import org.offpay.wallet.Wallet;
 import org.offpay.wallet.store.MemoryWalletStore;
@@ -46,6 +52,7 @@ public final class Phone {
   private final @Nullable MisbehavingRelay misbehavingRelay;
   private Relay relay;
   private int timeSeconds = ENROLLING;
+  private int denyListSlot = -1;
   private int purchaseCount;
   private long radioByteCount;
 
@@ -150,6 +157,27 @@ public final class Phone {
       context.metrics().incrementCounter(Counter.FAILED_REQUESTS);
     }
     deliverVerdicts();
+  }
+
+  /** Returns whether the phone, which is online, has not asked for the deny list in this slot. */
+  public boolean isDenyListDue() {
+    return context.scenario().usesDenyList() && denyListSlot != timeSeconds / Schedule.SLOT_SECONDS;
+  }
+
+  /** Fetches the deny list once, and passes it to the relay. */
+  public void refreshDenyList(ApiClient gateways) {
+    denyListSlot = timeSeconds / Schedule.SLOT_SECONDS;
+    Wallet wallet = apps.get(0).getWallet();
+    try {
+      new OnlineWallet(wallet, gateways).refreshDenyList();
+    } catch (IOException | ApiException e) {
+      context.metrics().incrementCounter(Counter.FAILED_REQUESTS);
+    }
+    wallet.findDenyList().ifPresent(relay::addDenyList);
+  }
+
+  Optional<DenyList> findRelayedDenyList() {
+    return relay.findDenyList();
   }
 
   PhoneContext getContext() {

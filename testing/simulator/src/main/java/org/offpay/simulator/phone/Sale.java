@@ -1,9 +1,12 @@
 package org.offpay.simulator.phone;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.Payment;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.peer.Acknowledgement;
@@ -14,7 +17,6 @@ import org.offpay.simulator.result.Counter;
 import org.offpay.simulator.result.Metrics;
 import org.offpay.simulator.schedule.Draw;
 import org.offpay.simulator.schedule.Encounter;
-import org.offpay.simulator.schedule.Role;
 import org.offpay.simulator.schedule.Scenario;
 import org.offpay.wallet.Acceptance;
 import org.offpay.wallet.PaymentRecord;
@@ -76,6 +78,7 @@ final class Sale {
   }
 
   Turn acceptPayment(PaymentReply reply) {
+    phone.findRelayedDenyList().ifPresent(app.getWallet()::addDenyList);
     Optional<Acceptance> acceptance = runStep(wallet -> wallet.acceptPayment(reply));
     if (acceptance.isEmpty()) {
       return requestPayment();
@@ -104,10 +107,14 @@ final class Sale {
   private void recordAcceptance(Payment payment) {
     isAcceptanceRecorded = true;
     PaymentId paymentId = payment.computeId();
-    phone.addOwnPacket(app.getWallet().findPayment(paymentId).orElseThrow().packet());
+    byte[] packet = app.getWallet().findPayment(paymentId).orElseThrow().packet();
+    phone.addOwnPacket(packet);
+    if (requireNonNull(PacketHeader.tryParse(packet)).hasTicket()) {
+      metrics.incrementCounter(Counter.TICKET_SALES);
+    }
     metrics.recordAcceptance(paymentId, encounter.timeSeconds());
     metrics.incrementCounter(Counter.ACCEPTED_SALES);
-    if (scenario.schedule().getRole(phone.getIndex()) == Role.TRANSIT_GATE) {
+    if (scenario.isGate(phone.getIndex())) {
       metrics.incrementCounter(Counter.TRANSIT_SALES);
     }
     if (scenario.isCloned(encounter.responder())) {

@@ -18,6 +18,9 @@ import org.offpay.simulator.result.RunResult;
  *
  * @param deliveryRatio the fraction of payments that the bank decided before coverage returned
  * @param notificationRatio the fraction whose seller held the verdict before coverage returned
+ * @param denyListKilobytesPerPhone the mean, sent and received
+ * @param avoidedLossRatio the estimated fraction of the loss to cloned wallets that the deny list
+ *     avoided
  */
 public record Summary(
     boolean passed,
@@ -29,6 +32,8 @@ public record Summary(
     Statistics notificationMinutes,
     Statistics copiesPerPayment,
     Statistics radioKilobytesPerPhone,
+    double denyListKilobytesPerPhone,
+    double avoidedLossRatio,
     long stormUploadCount,
     double stormUploadsPerSecond,
     Statistics stormLatencyMillis,
@@ -65,6 +70,11 @@ public record Summary(
     Histogram latencyMicros = result.storm().decodeLatencyMicros();
     Map<String, Long> counters = new LinkedHashMap<>();
     result.counters().forEach((counter, value) -> counters.put(ApiJson.formatEnum(counter), value));
+    long avoidedAmount = result.getCounter(Counter.AVOIDED_LOSS_AMOUNT);
+    long phoneCount =
+        Stream.of(Counter.AUDITED_PAYERS, Counter.AUDITED_STALLS, Counter.AUDITED_GATES)
+            .mapToLong(result::getCounter)
+            .sum();
     return new Summary(
         audit.stream().allMatch(AuditCheck::passed),
         result.run(),
@@ -75,6 +85,9 @@ public record Summary(
         distributions.notificationMinutes().computeStatistics(),
         distributions.copyCounts().computeStatistics(),
         distributions.radioKilobytes().computeStatistics(),
+        2 * result.getCounter(Counter.DENY_LIST_RADIO_BYTES) / 1000.0 / Math.max(1, phoneCount),
+        (double) avoidedAmount
+            / Math.max(1, avoidedAmount + result.getCounter(Counter.REJECTED_AMOUNT)),
         latencyMicros.getTotalCount(),
         latencyMicros.getTotalCount() * 1000.0 / Math.max(1, result.storm().durationMillis()),
         Statistics.of(
@@ -90,11 +103,29 @@ public record Summary(
     figures.put(
         "Payments",
         formatCounters(
-            "%,d accepted (%,d by transit), %,d refused offline, %,d rejected by the bank",
+            "%,d accepted (%,d by transit, %,d with tickets), %,d refused offline, %,d rejected by the bank",
             Counter.ACCEPTED_SALES,
             Counter.TRANSIT_SALES,
+            Counter.TICKET_SALES,
             Counter.REFUSED_SALES,
             Counter.REJECTED_PAYMENTS));
+    figures.put(
+        "Transit gates",
+        formatCounters(
+            "%,d with their own keys, %,d revoked midway",
+            Counter.AUDITED_GATES, Counter.REVOKED_GATES));
+    figures.put(
+        "Loss to cloned wallets",
+        formatCounters(
+            "%,d minor units; the deny list avoided about %,d more in %,d declined sales",
+            Counter.REJECTED_AMOUNT, Counter.AVOIDED_LOSS_AMOUNT, Counter.DENIED_SALES));
+    figures.put(
+        "Deny list",
+        String.format(
+            Locale.ROOT,
+            "cuts that loss by about %.0f%%, for %.2f radio kB per phone",
+            100 * avoidedLossRatio,
+            denyListKilobytesPerPhone));
     figures.put(
         "Encounters",
         formatCounters(

@@ -38,6 +38,18 @@ public record AuditCheck(String name, boolean passed, String detail) {
             Counter.TRANSIT_AMOUNT_AT_GATES,
             Counter.TRANSIT_AMOUNT_AT_BANK,
             "%,d and %,d minor units"),
+        checkZero(
+            result,
+            "The bank refuses the key of the revoked gate, and of no other",
+            Counter.MISMATCHED_GATES,
+            Counter.AUDITED_GATES,
+            "%,d of %,d gates differ"),
+        checkZero(
+            result,
+            "The deny list declined only cloned wallets",
+            Counter.DENIED_HONEST_SALES,
+            Counter.DENIED_SALES,
+            "%,d of %,d declined sales were honest"),
         checkEqual(
             result,
             "Payers and sellers hold equally many receipts",

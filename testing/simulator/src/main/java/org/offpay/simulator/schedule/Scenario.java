@@ -3,13 +3,16 @@ package org.offpay.simulator.schedule;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.offpay.api.ApiJson;
 import org.offpay.relay.routing.Routing;
 
 /** Everything that determines a run. All partitions of a run have an equal scenario. */
-public record Scenario(Schedule schedule, Activity activity, Faults faults, Routing routing) {
+public record Scenario(
+    Schedule schedule, Activity activity, Faults faults, Routing routing, boolean usesDenyList) {
   private static final List<RelayBehavior> MISBEHAVIORS =
       List.of(RelayBehavior.DROP, RelayBehavior.DAMAGE, RelayBehavior.FLOOD);
   private static final int MIN_OUTAGE_SECONDS = 2 * 3600;
@@ -42,6 +45,7 @@ public record Scenario(Schedule schedule, Activity activity, Faults faults, Rout
                 faults.killedSteps(),
                 faults.deadBatteries(),
                 faults.wrongClocks()));
+    parameters.put("Deny list", usesDenyList ? "on" : "off");
     return parameters;
   }
 
@@ -69,6 +73,15 @@ public record Scenario(Schedule schedule, Activity activity, Faults faults, Rout
 
   public boolean isVisitor(int phone) {
     return schedule.getRole(phone) == Role.VISITOR;
+  }
+
+  /** Returns the gate that the operator revokes midway, and that audits the gates' account. */
+  public OptionalInt findFirstGate() {
+    return IntStream.range(0, schedule.getPhoneCount()).filter(this::isGate).findFirst();
+  }
+
+  public boolean isGate(int phone) {
+    return schedule.getRole(phone) == Role.TRANSIT_GATE;
   }
 
   public boolean isCloned(int phone) {

@@ -79,7 +79,8 @@ class FestivalTest {
             new Festival(500, Duration.ofHours(6), ACTIVITY),
             ACTIVITY,
             new Faults(0, 0, 0, 1, 0),
-            Routing.DEFAULT);
+            Routing.DEFAULT,
+            true);
 
     assertThat(scenario.listEncounters(15, new PhoneRange(0, 500)))
         .isNotEmpty()
