@@ -108,7 +108,7 @@ class SimulationTest {
   @Test
   void simulate_clonedWalletsAndTwoGates_losesLessWithTheDenyList() throws IOException {
     String options =
-        "--phones 500 --duration 6h --payments-per-day 24 --cloned-wallets 0.1 --coverage 1";
+        "--phones 500 --duration 6h --payments-per-day 20 --cloned-wallets 0.1 --coverage 1";
 
     JsonNode without = runSimulation(options + " --no-deny-list");
     JsonNode with = runSimulation(options + " --speed 1800");

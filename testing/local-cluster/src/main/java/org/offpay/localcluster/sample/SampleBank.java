@@ -86,7 +86,8 @@ public final class SampleBank implements Closeable {
         wallet,
         issued.signedAllowance().allowance(),
         gateways.bankId(),
-        new PacketSealer(CRYPTO, gateways.bankId(), sealingKey));
+        new PacketSealer(CRYPTO, gateways.bankId(), sealingKey),
+        issued.ticketBook());
   }
 
   public WalletClient createWalletClient(SampleWallet wallet) {
