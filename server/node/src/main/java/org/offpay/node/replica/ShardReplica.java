@@ -26,6 +26,7 @@ import org.offpay.io.CriticalThreads;
 import org.offpay.ledger.Ledger;
 import org.offpay.ledger.PaymentScreening;
 import org.offpay.ledger.api.Decision;
+import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.FlushOutbox;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.Reply;
@@ -215,7 +216,7 @@ public final class ShardReplica implements AutoCloseable {
         status.memberIds(),
         status.commitIndex(),
         status.appliedIndex(),
-        status.caughtUp(),
+        status.caughtUp() && !isFormatChangePending(),
         status.awaitedNodeIds(),
         status.detail(),
         state.paymentCount(),
@@ -241,6 +242,14 @@ public final class ShardReplica implements AutoCloseable {
                 ledger -> ledger.findStoredDecisions(payments, screening), resources.copyExecutor);
     return storedDecisions.thenCompose(
         decisions -> proposer.submitPayments(payments, decisions, screening.matchingIndexes()));
+  }
+
+  /** Until the next tick has put the format in the log, the loss of a member would withhold it. */
+  private boolean isFormatChangePending() {
+    int format = group.getCommonEntryFormat();
+    return format >= EntryFormat.V3
+        && group.isLeader()
+        && stateMachine.getLedger().getAppliedFormatVersion() < format;
   }
 
   /** A format that is in the log already stays in use while a member is down. */
