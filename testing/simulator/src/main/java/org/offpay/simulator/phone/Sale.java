@@ -68,7 +68,9 @@ final class Sale {
               .map(reply -> Turn.ofMessage(Kind.REPLY, reply))
               .orElse(RETRY));
     } catch (WalletException e) {
-      if (e.getCode() == WalletException.Code.NO_USABLE_ALLOWANCE) {
+      // A conflict means that the app stored the seller's decline just before it was killed.
+      if (e.getCode() == WalletException.Code.NO_USABLE_ALLOWANCE
+          || e.getCode() == WalletException.Code.REQUEST_CONFLICT) {
         metrics.incrementCounter(Counter.REFUSED_SALES);
       } else if (e.getCode() != WalletException.Code.ALREADY_PAID) {
         throw e;
