@@ -97,3 +97,11 @@ AVX2 uses the library. It has no 64-bit multiplication, and the prototype gained
   `IncrementalInlineForceCleanup` took a configuration from failing in all of 8 runs to none of 3.
 - In the interpreter a signature takes up to 12 ms, hence the background warm-up: 3.5 s, and 5 s of CPU.
 - javac 17 cannot suppress its warning about the incubator module, so warnings fail this module's build on JDK 25 only.
+
+## The rest of a worker's path
+
+Opening, verifying and signing in batches of 200 allocated 4.7 kB a payment. Reusing the scalar multiplier's columns and inverting without `BigInteger`
+made that 2.7 kB. With a new key for each packet, AES-GCM took 0.82 us in Conscrypt, 1.04 in Corretto and 2.24 in the JDK, so it moved to Conscrypt.
+
+Together they took the path from 18.0-19.7 to 17.5-19.2 us, 0.5 us in each of four pairs of medians. Separate processes were too noisy to show even the sign,
+so both versions alternated in one JVM. Beside the signature (8 to 12 us) and the batch, the rest of opening takes 0.7 us and the payee's MAC 0.35.

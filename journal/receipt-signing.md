@@ -33,7 +33,8 @@ Times are measured and sizes are computed. Groups of 8 would save 7 to 11 us a p
 
 - Every copy must get the same bytes, so the shard must fix the group and remember it: a position in each record, and all siblings for as long as any
   member is retained. Storing the path instead adds 48 bytes to a 245-byte record.
-- Phones and relays of 0.4.0 cannot verify such a receipt, and both kinds of packet for one payment must get the same one. So the format would have
+- Relays of 0.4.0 carry ticket packets and could not parse the response. Their wallets could not verify it either,
+  and both kinds of packet for one payment must get the same one. So the format would have
   to be fixed for each allowance, behind another rollout setting.
 - A group forms only from one gateway's payments to one shard in one log entry, so the gain shrinks as gateways and shards are added. A copy
   that reaches another gateway still costs a whole signature.

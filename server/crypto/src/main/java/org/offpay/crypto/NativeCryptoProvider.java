@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Each primitive on the fastest library that loads on this platform: the Amazon Corretto Crypto
- * Provider, else Conscrypt, else Bouncy Castle.
+ * Provider or Conscrypt, else Bouncy Castle.
  */
 public final class NativeCryptoProvider implements CryptoProvider {
   private static final Logger LOG = LoggerFactory.getLogger(NativeCryptoProvider.class);
@@ -31,7 +31,7 @@ public final class NativeCryptoProvider implements CryptoProvider {
   private final @Nullable Provider cipherProvider;
 
   NativeCryptoProvider(Optional<Provider> corretto, Optional<Provider> conscrypt) {
-    cipherProvider = corretto.orElse(null);
+    cipherProvider = conscrypt.or(() -> corretto).orElse(null);
     signatures = corretto.or(() -> conscrypt).map(JcaSignatures::new).orElse(null);
     agreement = conscrypt.map(ConscryptAgreement::new).orElse(null);
   }

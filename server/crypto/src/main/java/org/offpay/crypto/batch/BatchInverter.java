@@ -3,7 +3,11 @@ package org.offpay.crypto.batch;
 import static org.offpay.crypto.batch.Limbs.LANES;
 
 import java.math.BigInteger;
-import org.bouncycastle.util.BigIntegers;
+import java.util.Arrays;
+import org.bouncycastle.math.raw.Mod;
+import org.bouncycastle.math.raw.Nat;
+import org.bouncycastle.math.raw.Nat256;
+import org.bouncycastle.util.Pack;
 
 /** Montgomery's trick: inverts many values with three multiplications each and one inversion. */
 final class BatchInverter {
@@ -12,9 +16,14 @@ final class BatchInverter {
   private final long[] product = Limbs.allocate();
   private final long[] swappedProduct = Limbs.allocate();
   private final long[] inverse = Limbs.allocate();
+  private final int[] modulusWords;
+  private final int[] productWords = Nat256.create();
+  private final int[] inverseWords = Nat256.create();
+  private final byte[] inverseBytes = new byte[Limbs.ENCODED_LENGTH];
 
   BatchInverter(MontgomeryArithmetic arithmetic) {
     this.arithmetic = arithmetic;
+    modulusWords = Nat.fromBigInteger(Limbs.ENCODED_LENGTH * Byte.SIZE, arithmetic.getModulus());
     one = arithmetic.createConstant(BigInteger.ONE);
   }
 
@@ -49,14 +58,18 @@ final class BatchInverter {
       arithmetic.multiply(product, product, swappedProduct);
     }
     arithmetic.fromMontgomery(product, product);
-    BigInteger total = Limbs.getLane(product, 0);
-    if (total.signum() == 0 || total.equals(arithmetic.getModulus())) {
+    Arrays.setAll(productWords, wordIndex -> Limbs.getWord(product, 0, wordIndex));
+    if (Nat256.isZero(productWords) || Arrays.equals(productWords, modulusWords)) {
       return false;
     }
-    long[] totalInverse =
-        Limbs.broadcast(BigIntegers.modOddInverseVar(arithmetic.getModulus(), total));
-    arithmetic.toMontgomery(totalInverse, totalInverse);
-    arithmetic.multiply(inverse, inverse, totalInverse);
+    Mod.checkedModOddInverseVar(modulusWords, productWords, inverseWords);
+    for (int word = 0; word < inverseWords.length; word++) {
+      Pack.intToBigEndian(
+          inverseWords[word], inverseBytes, inverseBytes.length - (word + 1) * Integer.BYTES);
+    }
+    Limbs.decodeAllLanes(product, inverseBytes);
+    arithmetic.toMontgomery(product, product);
+    arithmetic.multiply(inverse, inverse, product);
     return true;
   }
 }

@@ -36,14 +36,14 @@ final class Limbs {
   /** Returns an array with {@code value}, which is in [0, 2^256), in every lane. */
   static long[] broadcast(BigInteger value) {
     long[] limbs = allocate();
-    for (int lane = 0; lane < LANES; lane++) {
-      setLane(limbs, lane, value);
-    }
+    decodeAllLanes(limbs, BigIntegers.asUnsignedByteArray(ENCODED_LENGTH, value));
     return limbs;
   }
 
-  static void setLane(long[] limbs, int lane, BigInteger value) {
-    decodeLane(limbs, lane, BigIntegers.asUnsignedByteArray(ENCODED_LENGTH, value), 0);
+  static void decodeAllLanes(long[] limbs, byte[] bytes) {
+    for (int lane = 0; lane < LANES; lane++) {
+      decodeLane(limbs, lane, bytes, 0);
+    }
   }
 
   /** Reads {@link #ENCODED_LENGTH} bytes from {@code offset}. */
@@ -57,14 +57,6 @@ final class Limbs {
     limbs[2 * LANES + lane] = ((word1 >>> 40) | (word2 << 24)) & LIMB_MASK;
     limbs[3 * LANES + lane] = ((word2 >>> 28) | (word3 << 36)) & LIMB_MASK;
     limbs[4 * LANES + lane] = word3 >>> 16;
-  }
-
-  static BigInteger getLane(long[] limbs, int lane) {
-    BigInteger value = BigInteger.ZERO;
-    for (int limb = LIMB_COUNT - 1; limb >= 0; limb--) {
-      value = value.shiftLeft(LIMB_BITS).add(BigInteger.valueOf(limbs[limb * LANES + lane]));
-    }
-    return value;
   }
 
   /** Returns 32 bits, from bit {@code 32 * wordIndex}, of a lane whose limbs are in [0, 2^52). */

@@ -12,7 +12,7 @@ import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Arithmetic modulo a 256-bit prime on the eight lanes of {@link Limbs}. The Montgomery form of x
- * is any integer congruent to x * 2^260. A result may overwrite an operand. Thread-safe.
+ * is any integer congruent to x * 2^260. A result may overwrite an operand.
  *
  * <p>The Vector API has no wide multiplication, so each column of a product is summed twice: in
  * wrapping longs, which gives its {@code low} 64 bits exactly, and in doubles, which gives its

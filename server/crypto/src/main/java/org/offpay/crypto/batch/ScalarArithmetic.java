@@ -13,11 +13,18 @@ import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.LongVector;
 
-/** Arithmetic modulo the group order n. It is 1% of all multiplications, so it is not unrolled. */
+/**
+ * Arithmetic modulo the group order n. It is 1% of all multiplications, so it is not unrolled. One
+ * thread.
+ */
 class ScalarArithmetic extends MontgomeryArithmetic {
   private static final long[] ORDER = Limbs.broadcast(P256.ORDER);
   private static final long NEGATED_INVERSE =
       P256.ORDER.negate().modInverse(BigInteger.ONE.shiftLeft(LIMB_BITS)).longValueExact();
+
+  private final long[] lows = new long[2 * LIMB_COUNT * LANES];
+  private final double[] highs = new double[lows.length];
+  private final long[] quotient = new long[LANES];
 
   ScalarArithmetic() {
     super(P256.ORDER);
@@ -25,28 +32,25 @@ class ScalarArithmetic extends MontgomeryArithmetic {
 
   @Override
   void multiply(long[] out, long[] a, long[] b) {
-    long[] lows = new long[2 * LIMB_COUNT * LANES];
-    double[] highs = new double[lows.length];
-    long[] quotient = new long[LANES];
+    Arrays.fill(lows, 0);
     Arrays.fill(highs, BIAS);
     for (int offset = 0; offset < a.length; offset += LANES) {
-      addRow(lows, highs, offset, a, offset, b);
+      addRow(offset, a, offset, b);
       LongVector.fromArray(LONGS, lows, offset)
           .mul(NEGATED_INVERSE)
           .and(LIMB_MASK)
           .intoArray(quotient, 0);
-      addRow(lows, highs, offset, quotient, 0, ORDER);
-      carryColumn(lows, highs, offset);
+      addRow(offset, quotient, 0, ORDER);
+      carryColumn(offset);
     }
     for (int offset = a.length; offset < lows.length - LANES; offset += LANES) {
-      carryColumn(lows, highs, offset);
+      carryColumn(offset);
     }
     System.arraycopy(lows, a.length, out, 0, out.length);
   }
 
   /** Adds the product of one limb of {@code a} and all of {@code b} to the columns. */
-  private static void addRow(
-      long[] lows, double[] highs, int columnOffset, long[] a, int aOffset, long[] b) {
+  private void addRow(int columnOffset, long[] a, int aOffset, long[] b) {
     LongVector x = LongVector.fromArray(LONGS, a, aOffset);
     DoubleVector xd = (DoubleVector) x.convertShape(L2D, DOUBLES, 0);
     for (int offset = 0; offset < LIMB_COUNT * LANES; offset += LANES) {
@@ -58,7 +62,7 @@ class ScalarArithmetic extends MontgomeryArithmetic {
     }
   }
 
-  private static void carryColumn(long[] lows, double[] highs, int offset) {
+  private void carryColumn(int offset) {
     LongVector low = LongVector.fromArray(LONGS, lows, offset);
     LongVector high = DoubleVector.fromArray(DOUBLES, highs, offset).reinterpretAsLongs();
     LongVector error = low.sub(high.lanewise(LSHL, HIGH_SHIFT));

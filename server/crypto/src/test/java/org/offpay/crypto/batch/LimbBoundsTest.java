@@ -118,15 +118,13 @@ class LimbBoundsTest {
       field.combine(results[2], MAX_FACTOR, a, -MAX_FACTOR, b);
       scalars.multiply(results[3], a, b);
       int lane = round % LANES;
-      BigInteger x = Limbs.getLane(a, lane);
-      BigInteger y = Limbs.getLane(b, lane);
-      assertCongruent(Limbs.getLane(results[0], lane).shiftLeft(260), x.multiply(y), field);
-      assertCongruent(Limbs.getLane(results[1], lane).shiftLeft(260), x.multiply(x), field);
+      BigInteger x = getLane(a, lane);
+      BigInteger y = getLane(b, lane);
+      assertCongruent(getLane(results[0], lane).shiftLeft(260), x.multiply(y), field);
+      assertCongruent(getLane(results[1], lane).shiftLeft(260), x.multiply(x), field);
       assertCongruent(
-          Limbs.getLane(results[2], lane),
-          x.subtract(y).multiply(BigInteger.valueOf(MAX_FACTOR)),
-          field);
-      assertCongruent(Limbs.getLane(results[3], lane).shiftLeft(260), x.multiply(y), scalars);
+          getLane(results[2], lane), x.subtract(y).multiply(BigInteger.valueOf(MAX_FACTOR)), field);
+      assertCongruent(getLane(results[3], lane).shiftLeft(260), x.multiply(y), scalars);
     }
   }
 
@@ -189,6 +187,14 @@ class LimbBoundsTest {
   private static List<Interval> createBounds(long limbMagnitude, long topLimbMagnitude) {
     Interval limb = Interval.of(-limbMagnitude, limbMagnitude);
     return List.of(limb, limb, limb, limb, Interval.of(-topLimbMagnitude, topLimbMagnitude));
+  }
+
+  private static BigInteger getLane(long[] limbs, int lane) {
+    BigInteger value = BigInteger.ZERO;
+    for (int limb = LIMB_COUNT - 1; limb >= 0; limb--) {
+      value = value.shiftLeft(LIMB_BITS).add(BigInteger.valueOf(limbs[limb * LANES + lane]));
+    }
+    return value;
   }
 
   private static long[] drawSum(Random random) {
