@@ -27,11 +27,3 @@ test("open_laterSchemaVersion_namesTheCause", async () => {
     /later version/,
   );
 });
-
-test("open_earlierVersionIsOpenElsewhere_namesTheCause", async () => {
-  await openDB("earlier", 1);
-  await assert.rejects(
-    Store.open("earlier", () => {}),
-    /Close the other tabs/,
-  );
-});

@@ -6,6 +6,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { mock, test } from "node:test";
+import { openDB } from "idb";
 import { VERDICT } from "#web-wallet/protocol/messages.js";
 import { SCHEMA_VERSION } from "#web-wallet/wallet/migrations.js";
 import { acceptPayment } from "#web-wallet/wallet/payee.js";
@@ -153,6 +154,13 @@ for (let version = 1; version <= SCHEMA_VERSION; version++) {
     assert.deepEqual((await payer.requireSetting("account")).load, SENT_LOAD);
   });
 }
+
+test("open_version1IsOpenInAnotherTab_namesTheCauseUntilItCloses", async () => {
+  const earlier = await openDB(await restoreDatabase(readFixture("payer", 1)));
+  const openStore = () => Store.open(earlier.name, () => {});
+  await assert.rejects(openStore, /Close the other tabs/).finally(() => earlier.close());
+  assert.equal(await (await openStore()).database.count("payments"), 3);
+});
 
 test("commitChanges_sampleRecords_matchFormatOfLatestFixture", async () => {
   const stores = await writeSampleStores();
