@@ -8,8 +8,8 @@ import org.offpay.ledgerclient.shard.ReplicaRole;
  * One replica's view of its group.
  *
  * @param memberIds the members in the replica's latest configuration
- * @param caughtUp whether recovery is finished and the replica has applied what a current leader
- *     had recently committed
+ * @param caughtUp whether recovery is finished, and the replica is connected to a majority and has
+ *     applied what a current leader had recently committed
  * @param awaitedNodeIds the members whose answer a recovering replica still needs
  * @param detail for operators: why the replica waits or has failed; otherwise empty
  */

@@ -41,6 +41,7 @@ final class ActiveReplica<P extends Proposal> {
   private final StateMachineDriver<P> driver;
   private final ElectionFilter electionFilter;
   private final LeaderCrashDetector crashDetector;
+  private final MemberConnections connections;
   private final InboundMessages inbound;
   private final LeadershipBalancer balancer;
   private final MembershipReconciler reconciler;
@@ -62,6 +63,7 @@ final class ActiveReplica<P extends Proposal> {
     driver = new StateMachineDriver<>(context, stateMachine, proposals);
     electionFilter = new ElectionFilter(context.host().nodeId(), node, storage.getVotes());
     crashDetector = new LeaderCrashDetector(context, node, this::getMembers);
+    connections = new MemberConnections(context.channel());
     inbound = new InboundMessages(context, node, storage, electionFilter, catchUp);
     balancer = new LeadershipBalancer(groupId, node, followers);
     reconciler = new MembershipReconciler(groupId, node, followers, balancer);
@@ -95,6 +97,7 @@ final class ActiveReplica<P extends Proposal> {
   /** Called on the control thread once per heartbeat interval. It does no disk access. */
   void runPeriodicChecks(Membership desired) {
     members = Members.from(node.getLatestConfiguration());
+    connections.connectMembers(members);
     if (!holdsLeadership()) {
       failRequests(PendingProposals.createNotLeaderError("the replica lost its leadership"));
     }
@@ -155,6 +158,7 @@ final class ActiveReplica<P extends Proposal> {
 
   void handleDisconnect(Identity caller) {
     crashDetector.handleDisconnect(caller);
+    connections.handleDisconnect(caller);
   }
 
   void resignLeadership() {
@@ -237,6 +241,7 @@ final class ActiveReplica<P extends Proposal> {
     return isLeader()
         || (catchUp.isCaughtUp(getAppliedIndex())
             && storage.getVotes().hasReachedFloor()
+            && connections.hasQuorum()
             && members.contains(context.host().nodeId()));
   }
 

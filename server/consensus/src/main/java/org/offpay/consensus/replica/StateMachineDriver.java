@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.offpay.consensus.Proposal;
 import org.offpay.consensus.ReplicatedStateMachine;
@@ -89,6 +90,7 @@ final class StateMachineDriver<P extends Proposal> extends StateMachineAdapter {
 
   @Override
   public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+    long startNanos = System.nanoTime();
     resetReplayCost();
     CompletableFuture.completedFuture(Path.of(writer.getPath()))
         .thenCompose(stateMachine::saveSnapshot)
@@ -101,6 +103,10 @@ final class StateMachineDriver<P extends Proposal> extends StateMachineAdapter {
               }
               done.run(error == null ? Status.OK() : createError());
             });
+    logger.info(
+        "Group {} paused for {} ms to capture a snapshot",
+        groupId,
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
   }
 
   @Override

@@ -10,11 +10,16 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.offpay.admin.ServerId;
 import org.offpay.io.FileIo;
 import org.offpay.localcluster.LocalClusterOptions;
+import org.offpay.localcluster.sample.SamplePayer;
+import org.offpay.localcluster.sample.SampleWallet;
+import org.offpay.protocol.Verdict;
+import org.offpay.protocol.upload.UploadResult.Undecided;
 import org.offpay.storage.SnapshotVerifier;
 import org.offpay.systemtests.support.CheckedLoad;
 import org.offpay.systemtests.support.FlippedBit;
@@ -25,6 +30,7 @@ class DamageTest {
   private static final long SEED = Long.getLong("offpay.damage.seed", 1);
   private static final int NODE_COUNT = 3;
   private static final int LOAD_SECONDS = 100;
+  private static final int SPOOLED_PACKET_COUNT = 50;
   private static final ServerId GATEWAY = ServerId.ofGateway(0);
   private static final String SNAPSHOT = "raft/current/snapshots/0*/";
 
@@ -57,6 +63,7 @@ class DamageTest {
     test.runCommand("tls", "revoke", "former");
 
     CheckedLoad.runWithLoad(test.getCluster(), LOAD_SECONDS, this::damageEveryKindOfFile);
+    damageSpool();
 
     test.assertLedgerConsistent();
     test.runCommand("audit", "--full");
@@ -102,6 +109,28 @@ class DamageTest {
     test.getCluster().startServer(replicas.get(1));
     flipBit(replicas.get(0), "shard-0/" + SNAPSHOT + "files/database/*.sst").waitUntilRepaired();
     test.getCluster().getAdmin().waitUntilHealthy(TestCluster.TIMEOUT);
+  }
+
+  /** Needs a shard without a leader, so it follows the load. A spool has no second copy. */
+  private void damageSpool() throws IOException {
+    SamplePayer payer = test.createPayer(1);
+    SampleWallet payee = test.createWallet(1);
+    List<byte[]> packets =
+        IntStream.range(0, SPOOLED_PACKET_COUNT)
+            .mapToObj(index -> payer.createPayment(index, payee, 1).packet())
+            .toList();
+    for (ServerId node : test.waitForReplicas(1).subList(0, 2)) {
+      test.getCluster().killServer(node);
+    }
+    assertThat(test.getBank().uploadPackets(0, packets)).containsOnly(Undecided.PENDING);
+    test.getCluster().killServer(GATEWAY);
+    List<FlippedBit> flippedBits = new ArrayList<>(List.of(flipBit(GATEWAY, "**.spool")));
+
+    test.getCluster().getServers().startAll();
+
+    waitUntilRepaired(flippedBits);
+    test.assertTransferred(payer, payee, SPOOLED_PACKET_COUNT - 1);
+    assertThat(test.getBank().uploadUntilDecided(0, packets)).allMatch(Verdict::isReceipt);
   }
 
   private void assertNoSnapshotIsDamaged() throws IOException {
