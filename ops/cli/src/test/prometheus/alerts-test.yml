@@ -44,6 +44,9 @@ tests:
       - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="0.25"}', values: 0+90x10 }
       - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="0.5"}', values: 0+100x10 }
       - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="+Inf"}', values: 0+100x10 }
+      - { series: 'offpay_shard_damaged_files{shard="2"}', values: 1+0x10 }
+      - { series: 'offpay_shard_repairs_total{shard="2"}', values: 0 1+0x9 }
+      - { series: 'offpay_document_repairs_total', values: 0 1+0x9 }
       - { series: 'offpay_disk_free_bytes', values: 9+0x10 }
       - { series: 'offpay_disk_capacity_bytes', values: 100+0x10 }
       - { series: 'offpay_gateway_key_expiry_timestamp_seconds{kind="signing"}', values: 10000000+0x10 }
@@ -66,6 +69,8 @@ tests:
           - { labels: '{alertname="OffpayExpiryHeld"}', value: 1 }
           - { labels: '{alertname="OffpayOutboxAgeHigh"}', value: 1 }
           - { labels: '{alertname="OffpayUploadLatencyHigh"}', value: 1 }
+          - { labels: '{alertname="OffpayDamageNotRepaired"}', value: 1 }
+          - { labels: '{alertname="OffpayDamageRepaired"}', value: 2 }
           - { labels: '{alertname="OffpayDiskSpaceLow"}', value: 1 }
           - { labels: '{alertname="OffpayDiskAlmostFull"}', value: 1 }
           - { labels: '{alertname="OffpayBackupLagging"}', value: 1 }

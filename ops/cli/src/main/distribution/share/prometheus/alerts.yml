@@ -71,6 +71,20 @@ groups:
         annotations:
           summary: "New {{ $labels.listener }} connections wait for the CPU of {{ $labels.instance }}."
 
+      - alert: OffpayDamageNotRepaired
+        expr: offpay_shard_damaged_files > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has damaged files of shard {{ $labels.shard }}, and has not repaired them yet."
+
+      - alert: OffpayDamageRepaired
+        # Not increase(), which would miss a repair before the first scrape. A restart ends the alert.
+        expr: offpay_shard_repairs_total > 0 or offpay_document_repairs_total > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has repaired a damaged file. Its disk may be failing."
+
       - alert: OffpayDiskSpaceLow
         expr: offpay_disk_free_bytes / offpay_disk_capacity_bytes < 0.25
         for: 5m

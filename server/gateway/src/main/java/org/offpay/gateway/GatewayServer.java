@@ -122,6 +122,7 @@ public final class GatewayServer implements AutoCloseable {
             new JsonApi(ledger, cluster::getKeys, NativeCryptoProvider.INSTANCE, credentials));
     api.registerMetrics(registry);
     DiskMetrics.registerGauges(registry, dataDirectory);
+    ledger.getDocuments().registerMetrics(registry);
     Listeners listeners = addResource(new Listeners(credentials, EVENT_LOOP_COUNT));
 
     // Opens the links to the nodes that are up, so that no upload waits for a handshake.
