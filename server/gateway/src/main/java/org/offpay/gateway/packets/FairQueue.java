@@ -21,6 +21,9 @@ final class FairQueue {
 
   private static final int REJECTION_PENALTY_MICROS = 500;
 
+  /** While the queue is long, the rest of a request with this many invalid packets is refused. */
+  private static final int MAX_REJECTIONS = 128;
+
   /** One turn covers a spool file, whose packets have already waited longer than any upload. */
   private static final int OVERDUE_QUANTUM_MICROS = 16 * QUANTUM_MICROS;
 
@@ -34,6 +37,7 @@ final class FairQueue {
   static final class Flow {
     private final Queue<Copy> copies = new ArrayDeque<>(0);
     private int quota;
+    private int rejectionCount;
     private int quantumMicros;
     private int deficitMicros;
     private long queuedAtNanos;
@@ -90,12 +94,15 @@ final class FairQueue {
   /** Makes the rest of a submission yield, because it has held an invalid packet. */
   static void recordRejection(Submission submission) {
     submission.flow.deficitMicros -= REJECTION_PENALTY_MICROS;
+    submission.flow.rejectionCount++;
   }
 
   void removeExpiredCopies(long nowNanos, Consumer<Copy> handler) {
     flows.removeIf(
         flow -> {
-          if (nowNanos - flow.queuedAtNanos >= TIMEOUT_NANOS) {
+          if (nowNanos - flow.queuedAtNanos >= TIMEOUT_NANOS
+              || (flow.rejectionCount >= MAX_REJECTIONS
+                  && size > 2 * UploadCodec.MAX_PACKET_COUNT)) {
             size -= flow.copies.size();
             flow.copies.forEach(handler);
             flow.copies.clear();

@@ -31,6 +31,9 @@ public final class PacketPipeline implements AutoCloseable {
   /** A refusal waits this long, which shows whether its client has disconnected. */
   private static final long REFUSAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /** Added for each refused packet, which limits the rate of a client that ignores the refusal. */
+  private static final long REFUSED_PACKET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
   private static final long SHUTDOWN_TIMEOUT_MILLIS = 5_000;
 
   /** The client of one upload request. Its methods are called on any thread. */
@@ -107,9 +110,10 @@ public final class PacketPipeline implements AutoCloseable {
     if (upload.undecidedIndexes.isEmpty()) {
       sendResults(upload, sender, results);
     } else {
-      boolean hasRefusals = upload.undecidedIndexes.containsKey(Partition.UNOPENED);
+      List<Integer> refused = upload.undecidedIndexes.get(Partition.UNOPENED);
       scheduler.scheduleTask(
-          () -> spoolUpload(upload, sender, results), hasRefusals ? REFUSAL_DELAY_NANOS : 0);
+          () -> spoolUpload(upload, sender, results),
+          refused == null ? 0 : REFUSAL_DELAY_NANOS + refused.size() * REFUSED_PACKET_DELAY_NANOS);
     }
   }
 
@@ -120,6 +124,9 @@ public final class PacketPipeline implements AutoCloseable {
         .thenAccept(
             spooledIndexes -> {
               spooledIndexes.forEach(index -> results[index] = Undecided.PENDING);
+              if (!spooledIndexes.isEmpty() && sender.isConnected()) {
+                retrySchedule.recordPending(scheduler.getNowNanos());
+              }
               sendResults(upload, sender, results);
             });
   }

@@ -25,12 +25,12 @@ import org.offpay.transport.Service;
  * gateway computes the verdict itself. Thread-safe.
  */
 final class SharedCache {
-  private static final long CALL_TIMEOUT_MILLIS = 1_000;
+  private static final long CALL_TIMEOUT_MILLIS = 1_500;
 
   /** How long a task polls, and how long a node is skipped after a failure. */
   private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  private static final int MAX_LOOKUPS_PER_NODE = 4_096;
+  private static final int MAX_LOOKUPS_PER_NODE = CacheRequest.MAX_ITEM_COUNT;
 
   /** All gateways always look up the same sample, so no estimate depends on another's decision. */
   private static final int SAMPLE_MASK = 63 << 16;

@@ -107,12 +107,19 @@ public final class VerdictTable {
       int firstSlot = getFirstSlot(key);
       for (int slot = firstSlot; slot < firstSlot + WAY_COUNT; slot++) {
         int offset = (int) slots[slot] * ENTRY_BYTES;
-        if ((int) (slots[slot] >>> Integer.SIZE) == getTag(key)
-            && entries.slice(offset, PacketDigest.LENGTH).equals(key)) {
+        if ((int) (slots[slot] >>> Integer.SIZE) == getTag(key) && hasDigest(offset, key)) {
           return offset;
         }
       }
       return ABSENT;
+    }
+
+    private boolean hasDigest(int offset, ByteBuffer key) {
+      long difference = 0;
+      for (int index = 0; index < PacketDigest.LENGTH; index += Long.BYTES) {
+        difference |= entries.getLong(offset + index) ^ key.getLong(index);
+      }
+      return difference == 0;
     }
 
     /** Reuses the oldest entry and frees its slot. A full set drops an arbitrary entry. */

@@ -136,6 +136,7 @@ public final class PlanRunner {
       LoadResult load, List<Long> initialTerms, long retentionMillis) {
     boolean isExpiryDelayPossible =
         !load.faults().isEmpty()
+            || workload.junkConnections() > 0
             || load.statistics().computeFigures().retryCount() > 0
             || !readTerms().equals(initialTerms);
     return new RunConditions(
