@@ -48,6 +48,8 @@ export interface StatementEntry {
   amount: number;
   reference: string;
   refund_id?: string;
+  balance_change?: number;
+  counterparty?: string;
   device_name?: string;
   signed_payment?: string;
 }

@@ -24,6 +24,8 @@ export interface Settings {
   walletKey: { privateKey: CryptoKey; publicKey: string };
   /** The key of an enrolment, until that succeeds. */
   enrolmentKey: Settings["walletKey"];
+  /** The first signing key id of each restore epoch that the stored records reflect. */
+  appliedEpochs: number[];
   /** Present after enrolment. */
   account: {
     walletId: string;
@@ -94,6 +96,13 @@ export interface PaymentFacts {
   acknowledgedStatus?: messages.Acknowledgement["status"];
   verdict?: messages.Verdict;
   isOnStatement?: boolean;
+  /** The time of its statement entry. */
+  settledAtMillis?: number;
+  /** Of an accepted payment: the evidence for a claim, if the bank loses the allowance. */
+  allowance?: messages.Allowance;
+  /** A receipt from before a restore of the bank's ledger. */
+  formerReceipt?: messages.Verdict;
+  claimAnswer?: "filed" | "refused";
   /** Of a sale that another device of the account made. */
   deviceName?: string;
 }
@@ -109,6 +118,9 @@ export interface RefundRecord {
   refundId: string;
   amount: number;
   state: "queued" | "paid" | "refused";
+  paidAtMillis?: number;
+  /** Whether this phone made it, and so repeats it after a restore. */
+  isOwn?: boolean;
   /** Of a refusal. */
   reason?: string;
 }

@@ -11,7 +11,8 @@ import { decodeValue } from "#web-wallet/protocol/codec.js";
 import { derivePublicKey, openCiphertext } from "#web-wallet/protocol/hpke.js";
 import * as messages from "#web-wallet/protocol/messages.js";
 import { computeDeviceId } from "#web-wallet/protocol/request-id.js";
-import { decodePacketHeader } from "#web-wallet/protocol/sealing.js";
+import { EPOCH_KEY_ID_OFFSET } from "#web-wallet/protocol/restore-epoch.js";
+import { computePaymentId, decodePacketHeader } from "#web-wallet/protocol/sealing.js";
 import { computeDigest, encodeDomain } from "#web-wallet/protocol/signatures.js";
 import { TICKET_FLAG } from "#web-wallet/protocol/tickets.js";
 import { FakeLedger, MAX_PAYMENT_AMOUNT, Refusal } from "./fake-ledger.js";
@@ -66,6 +67,30 @@ export class FakeGateway {
       await signAsBank(messages.KEY_REVOCATION, { purpose, keyId: this.#keyIds[purpose] }),
     );
     await this.#issueKey(purpose);
+  }
+
+  /** Returns a function that restores the backup. */
+  createBackup() {
+    const restoreLedger = this.ledger.createBackup();
+    const answers = [...this.#answers];
+    // As if another shard's log had ended earlier, so that surviving receipts are in doubt too.
+    const notAfterMillis = this.ledger.nowMillis - 60_000;
+    return async () => {
+      restoreLedger();
+      this.#answers = new Map(answers);
+      await this.#issueKey("signing");
+      await this.#issueKey("sealing");
+      const keyId = EPOCH_KEY_ID_OFFSET + this.#keyIds.signing;
+      this.certificates.push(
+        await signAsBank(messages.KEY_CERTIFICATE, {
+          purpose: "signing",
+          keyId,
+          publicKey: KEYS.rootKey,
+          notBeforeMillis: Number.MAX_SAFE_INTEGER,
+          notAfterMillis,
+        }),
+      );
+    };
   }
 
   /** @param {Grant} grant */
@@ -138,6 +163,7 @@ export class FakeGateway {
       return { deny_list: this.denyList && encodeBase64Url(this.denyList) };
     if (route === "POST packets")
       return this.#uploadPackets(new Uint8Array(await request.arrayBuffer()));
+    if (route === "POST claims") return this.#fileClaim(await request.json());
     if (route === "POST enrolments") return this.#enrolKey(await request.json());
     const token = request.headers.get("Authorization")?.replace("Offpay ", "") ?? "";
     const claims = decodeValue(
@@ -162,6 +188,14 @@ export class FakeGateway {
       .escrows.find(({ terms }) => route === `GET ${terms.firstSerial}`);
     if (escrow) return this.#signWithTickets(escrow.terms);
     return this.#issueAllowance(caller, claims.requestSequence, (await request.json()).ceiling);
+  }
+
+  /** @param {{ signed_payment: string, receipt?: string, allowance?: string }} request */
+  async #fileClaim({ signed_payment, receipt, allowance }) {
+    if (!receipt === !allowance) throw new Refusal(400, "invalid_request");
+    const payment = decodeValue(messages.PAYMENT, decodeHex(signed_payment));
+    this.ledger.openClaims.set(await computePaymentId(payment), payment);
+    return {};
   }
 
   #describeBank() {

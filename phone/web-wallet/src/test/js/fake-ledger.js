@@ -10,7 +10,7 @@ import { PAYMENT } from "#web-wallet/protocol/messages.js";
  * @typedef {Omit<Allowance, "signature" | "signingKeyId">} Terms
  * @typedef {{ terms: Terms, spentAmount: number, decidedSerials: Set<number>, isReleased: boolean }} Escrow
  * @typedef {{ balance: number, escrows: Escrow[], statement: (StatementEntry & { request_id: string })[] }} Account
- * @typedef {{ payment: Payment, outcome: Verdict["outcome"], decidedAtMillis: number, refundedAmount: number }} Decision
+ * @typedef {{ payment: Payment, outcome: Verdict["outcome"], decidedAtMillis: number, isPaid: boolean, refundedAmount: number }} Decision
  */
 
 export const HOUR_MILLIS = 3_600_000;
@@ -35,6 +35,9 @@ export class FakeLedger {
   accounts = new Map();
   /** @type {Map<string, Decision>} by payment id */
   decisions = new Map();
+
+  /** @type {Map<string, Payment>} by payment id */
+  openClaims = new Map();
 
   /** @param {number} nowMillis */
   constructor(nowMillis) {
@@ -105,7 +108,13 @@ export class FakeLedger {
     const known = this.decisions.get(paymentId);
     if (known) return known;
     const outcome = this.#debitEscrow(payment);
-    const decision = { payment, outcome, decidedAtMillis: this.nowMillis, refundedAmount: 0 };
+    const decision = {
+      payment,
+      outcome,
+      decidedAtMillis: this.nowMillis,
+      refundedAmount: 0,
+      isPaid: outcome === "settled",
+    };
     this.decisions.set(paymentId, decision);
     if (outcome === "settled") {
       this.getAccount(payment.payee).balance += payment.amount;
@@ -126,7 +135,7 @@ export class FakeLedger {
    */
   refundPayment(walletId, { payment_id, refund_id, amount }) {
     const decision = this.decisions.get(payment_id);
-    if (decision?.outcome !== "settled" || !decision.payment.payee.startsWith(walletId)) {
+    if (!decision?.isPaid || !decision.payment.payee.startsWith(walletId)) {
       throw new Refusal(422, "payment_not_eligible");
     }
     const { payment } = decision;
@@ -136,7 +145,41 @@ export class FakeLedger {
     this.getAccount(walletId).balance -= amount;
     this.getAccount(payment.payer).balance += amount;
     this.#addEntry(payment, { type: "refund", amount, reference: payment_id, refund_id });
-    return { payment_id, amount, refunded_total: decision.refundedAmount };
+    return {
+      payment_id,
+      amount,
+      refunded_total: decision.refundedAmount,
+      time_millis: this.nowMillis,
+    };
+  }
+
+  payClaims() {
+    for (const [reference, payment] of this.openClaims) {
+      const { payer, payee, amount } = payment;
+      const decision = this.decidePayment(reference, payment);
+      if (decision.isPaid) continue;
+      decision.isPaid = true;
+      this.getAccount(payer).balance -= amount;
+      this.getAccount(payee).balance += amount;
+      this.#addEntry(payment, { type: "compensation", amount, reference, counterparty: payer });
+    }
+    this.openClaims.clear();
+  }
+
+  /** Returns a function that loses everything from now on, except the accounts themselves. */
+  createBackup() {
+    const backup = structuredClone({ accounts: this.accounts, decisions: this.decisions });
+    return () => {
+      const { accounts, decisions } = structuredClone(backup);
+      this.decisions = decisions;
+      this.openClaims.clear();
+      for (const id of this.accounts.keys()) {
+        this.accounts.set(
+          id,
+          accounts.get(id) ?? { balance: OPENING_BALANCE, escrows: [], statement: [] },
+        );
+      }
+    };
   }
 
   /**

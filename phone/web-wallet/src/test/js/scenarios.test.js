@@ -6,7 +6,7 @@ import { test } from "node:test";
 import { synchronizeWallet, unloadAllowances } from "#web-wallet/wallet/online.js";
 import { acceptPayment } from "#web-wallet/wallet/payee.js";
 import { confirmPayment, payRequest } from "#web-wallet/wallet/payer.js";
-import { isDeclined, isUnscanned } from "#web-wallet/wallet/payment-record.js";
+import { getClaimState, isDeclined, isUnscanned } from "#web-wallet/wallet/payment-record.js";
 import { queueRefund } from "#web-wallet/wallet/refunds.js";
 import { EMPTY_BUNDLE, importBundle } from "#web-wallet/wallet/relay.js";
 import { cancelRequest, findOpenRequest, requestPayment } from "#web-wallet/wallet/requests.js";
@@ -24,7 +24,7 @@ import {
 } from "./simulation.js";
 
 /** @import { PaymentRecord } from "../../main/types/schema.js" */
-/** @import { Acknowledgement, PaymentRequest } from "#web-wallet/protocol/messages.js" */
+/** @import { Acknowledgement, PaymentRequest, Verdict } from "#web-wallet/protocol/messages.js" */
 /** @import { Store } from "#web-wallet/wallet/store.js" */
 
 /**
@@ -35,6 +35,8 @@ import {
  * @property {Record<string, PaymentRequest>} requests
  * @property {Record<string, PaymentRecord>} payments
  * @property {Record<string, Acknowledgement>} acknowledgements
+ * @property {Record<string, Verdict>} verdicts
+ * @property {(() => Promise<void>)[]} restores of each backup
  */
 
 /** @typedef {Scenario & { argument: string, options: Record<string, string> }} Step */
@@ -55,8 +57,15 @@ const MESSAGES_BY_ERROR = {
 
 /** @type {Record<string, (step: Step) => Observations>} */
 const BANK_STEPS = {
-  async deliver({ simulation, payments, argument }) {
-    await simulation.gateway.decidePacket(requireValue(payments[argument]?.packet));
+  async backup({ simulation, restores }) {
+    restores.push(simulation.gateway.createBackup());
+  },
+  restore: ({ restores }) => requireValue(restores.at(-1))(),
+  pay_claims: async ({ simulation }) => simulation.ledger.payClaims(),
+  async deliver({ simulation, payments, verdicts, argument }) {
+    verdicts[argument] = await simulation.gateway.decidePacket(
+      requireValue(payments[argument]?.packet),
+    );
   },
   advance: async ({ simulation, argument }) =>
     simulation.ledger.advanceTime(Number(argument) * HOUR_MILLIS),
@@ -107,6 +116,13 @@ const PHONE_STEPS = {
   async learn(store, { simulation: { gateway }, argument }) {
     const certificates = argument === "keys" ? gateway.certificates : [];
     await importBundle(store, { ...EMPTY_BUNDLE, certificates, revocations: gateway.revocations });
+  },
+  async receive(store, { verdicts, argument }) {
+    await importBundle(store, { ...EMPTY_BUNDLE, verdicts: [requireValue(verdicts[argument])] });
+  },
+  async claim(store, { payments, argument }) {
+    const record = await store.database.get("payments", requireValue(payments[argument]).paymentId);
+    return { state: getClaimState(requireValue(record)) ?? "none" };
   },
   async totals(store, { argument, options }) {
     const totals = await computeTotals(store, argument);
@@ -182,6 +198,8 @@ for (const text of scenarioTexts) {
       requests: {},
       payments: {},
       acknowledgements: {},
+      verdicts: {},
+      restores: [],
     };
     for (const line of lines) {
       await runStep(scenario, line).catch((cause) => {

@@ -1,7 +1,7 @@
 /** The protocol's codes in the user's language. */
 
 import { sanitizeName } from "../protocol/display-name.js";
-import { isDeclined, isOverdue, isUnscanned } from "../wallet/payment-record.js";
+import { getClaimState, isDeclined, isOverdue, isUnscanned } from "../wallet/payment-record.js";
 
 /** @import { PaymentRecord } from "../../../types/schema.js" */
 /** @import { Acknowledgement, PayeeCertificate, Verdict } from "../protocol/messages.js" */
@@ -9,7 +9,7 @@ import { isDeclined, isOverdue, isUnscanned } from "../wallet/payment-record.js"
 
 /** @typedef {{ label: string, severity: Severity, text: string }} Description */
 
-/** @type {Record<PaymentRecord["state"] | "overdue" | "unscanned" | "refundDue" | "refunded" | "partlyRefunded", Description>} */
+/** @type {Record<PaymentRecord["state"] | "overdue" | "claimed" | "claimPaid" | "unscanned" | "refundDue" | "refunded" | "partlyRefunded", Description>} */
 const DESCRIPTIONS = {
   unconfirmed: {
     label: "Unconfirmed",
@@ -51,6 +51,16 @@ const DESCRIPTIONS = {
     label: "Partly refunded",
     severity: "neutral",
     text: "A part is back in the customer's bank balance.",
+  },
+  claimed: {
+    label: "Claimed",
+    severity: "pending",
+    text: "The bank lost its record of this payment in a failure. This phone sends it the proof, and the bank pays it after a check.",
+  },
+  claimPaid: {
+    label: "Claim paid",
+    severity: "success",
+    text: "The bank had lost this payment, and has now paid it.",
   },
   rejected: { label: "Rejected", severity: "failure", text: "No money has moved." },
   unresolved: {
@@ -126,10 +136,13 @@ export function describePayment(record, nowMillis) {
  */
 function classifyPayment(record, nowMillis) {
   const { state, payment, refundedAmount } = record;
+  const claimState = getClaimState(record);
+  if (record.verdict && (claimState === "unfiled" || claimState === "filed")) return "claimed";
   if (isOverdue(record, nowMillis)) return "overdue";
   if (state !== "settled") return state;
   if (refundedAmount === payment.amount) return "refunded";
   if (isDeclined(record)) return "refundDue";
   if (refundedAmount > 0) return "partlyRefunded";
+  if (claimState === "paid" || record.verdict?.outcome === "forged") return "claimPaid";
   return isUnscanned(record) ? "unscanned" : "settled";
 }

@@ -9,6 +9,8 @@ import {
 import { decodeHex } from "../protocol/bytes.js";
 import { decodeValue } from "../protocol/codec.js";
 import { PAYEE_CERTIFICATE } from "../protocol/messages.js";
+import { listEpochs } from "../protocol/restore-epoch.js";
+import { applyNewEpochs } from "./epoch-rollback.js";
 import { callJson, callWallet, correctClock } from "./gateway.js";
 import { isSameCurrency } from "./money.js";
 import { discardRevokedVerdicts } from "./payments.js";
@@ -54,6 +56,7 @@ export async function refreshBank(store) {
     if (!known || isSameCurrency(known.currency, bank.currency))
       await store.commitChanges({ bank });
     else await changeCurrency(store, known.currency, bank);
+    await applyNewEpochs(store, bank);
     await discardRevokedVerdicts(store, bank);
   });
 }
@@ -99,7 +102,12 @@ export async function refreshBalance(store) {
 /** @param {Store} store */
 export async function refreshCertificate(store) {
   const { account, bank } = await store.readContext();
-  if (findSigningKey(bank.keys, account.certificate.signingKeyId)) return;
+  const { signingKeyId } = account.certificate;
+  // A restore may have lost the key of its address.
+  const predatesRestore = listEpochs(bank.keys).some(
+    (epoch) => signingKeyId < epoch.firstSigningKeyId,
+  );
+  if (findSigningKey(bank.keys, signingKeyId) && !predatesRestore) return;
   const identity = /** @type {api.PayeeIdentity} */ (await callWallet(store, "payee-certificate"));
   await store.updateSetting("account", await decodeIdentity(store, identity));
 }

@@ -1,5 +1,6 @@
 /** Divides what a phone passes on into bundles that can each be verified alone, in any order. */
 
+import { EPOCH_KEY_ID_OFFSET } from "../protocol/restore-epoch.js";
 import { EMPTY_BUNDLE } from "./relay.js";
 
 /** @import { BankKeys } from "../protocol/bank-keys.js" */
@@ -15,7 +16,7 @@ export const splitIntoChunks = (items, chunkSize) =>
   );
 
 /**
- * Returns a bundle with the certificates that its verdicts need.
+ * Returns a bundle with the certificates that its verdicts need, and the epochs that those start.
  * @param {BankKeys} keys
  * @param {Partial<RelayBundle>} items
  * @returns {RelayBundle}
@@ -23,7 +24,7 @@ export const splitIntoChunks = (items, chunkSize) =>
 export function createBundle(keys, items) {
   const keyIds = new Set(items.verdicts?.map((verdict) => verdict.signingKeyId));
   const certificates = keys.certificates.filter(
-    (key) => key.purpose === "signing" && keyIds.has(key.keyId),
+    (key) => key.purpose === "signing" && keyIds.has(key.keyId % EPOCH_KEY_ID_OFFSET),
   );
   return { ...EMPTY_BUNDLE, ...items, certificates };
 }

@@ -3,6 +3,8 @@
 import { refreshAllowances } from "./allowance-refresh.js";
 import { refreshBalance, refreshBank, refreshCertificate, runOnline } from "./bank.js";
 import { refreshDenyList } from "./deny-list.js";
+import { fileClaims } from "./claims.js";
+import { stopSpendingLostAllowances } from "./epoch-rollback.js";
 import { GatewayError } from "./gateway.js";
 import { finishLoad, isLoadUnfinished } from "./loads.js";
 import { queueDueRefunds, sendQueuedRefunds } from "./refunds.js";
@@ -26,11 +28,14 @@ export function synchronizeWallet(store, onProgress = () => {}) {
     await refreshBank(store);
     await uploadAllPackets(store, onProgress);
     if (!(await store.getSetting("account"))) return;
+    await fileClaims(store);
     try {
       await synchronizeAccount(store, onProgress);
     } catch (error) {
       if (error instanceof GatewayError && error.problem.code === "unauthenticated") {
         await store.updateSetting("account", { isLockedOut: true });
+        // A bank that has lost the wallet or its key has also lost the allowances issued to it.
+        await store.runExclusive(() => stopSpendingLostAllowances(store, () => true));
       }
       throw error;
     }

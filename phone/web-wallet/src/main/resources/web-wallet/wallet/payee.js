@@ -261,6 +261,7 @@ async function storeDecision(store, { bank, nowMillis }, proof, unscanned, statu
   const decided = deriveRecord({
     ...(unscanned ?? (await createPaymentFacts("received", proof.payment, nowMillis))),
     ...(isUploadable && (await createPacketFacts(bank.keys.bankId, proof))),
+    ...(isUploadable && { allowance: proof.allowance }),
     acknowledgedStatus: status,
   });
   // The payer uploads too, so the verdict can arrive before the reply.

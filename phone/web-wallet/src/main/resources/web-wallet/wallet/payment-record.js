@@ -58,6 +58,24 @@ export function getRefundDue(facts) {
 }
 
 /**
+ * Returns how far the claim to a payment has come, if a restore of the bank's ledger may have lost it.
+ * @param {PaymentFacts} facts
+ */
+export function getClaimState(facts) {
+  const { direction, verdict, formerReceipt, allowance } = facts;
+  // A payee has verified the allowance, so the bank calls it forged only if it has lost it.
+  const hasEvidence = formerReceipt ?? (verdict?.outcome === "forged" && allowance);
+  if (
+    !hasEvidence ||
+    verdict?.outcome === "settled" ||
+    direction === "unloaded" ||
+    isDeclined(facts)
+  )
+    return undefined;
+  return facts.isOnStatement ? "paid" : (facts.claimAnswer ?? "unfiled");
+}
+
+/**
  * Every record is written through this function, so its state and index keys match its facts.
  * @param {PaymentFacts} facts
  * @returns {PaymentRecord}

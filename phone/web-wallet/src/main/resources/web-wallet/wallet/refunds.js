@@ -3,7 +3,7 @@
 import { encodeHex, generateBytes } from "../protocol/bytes.js";
 import { callWallet, GatewayError } from "./gateway.js";
 import { formatAmount, sumAmounts } from "./money.js";
-import { deriveRecord } from "./payment-record.js";
+import { deriveRecord, getClaimState } from "./payment-record.js";
 import { WalletError } from "./wallet-error.js";
 
 /** @import { PaymentRecord, RefundRecord } from "../../../types/schema.js" */
@@ -84,7 +84,7 @@ export async function sendQueuedRefunds(store) {
     const record = await store.database.get("payments", refund.paymentId);
     if (record?.state === "settled") {
       await saveAnswer(store, await sendRefund(store, record, refund));
-    } else if (record?.state === "rejected") {
+    } else if (record?.state === "rejected" && getClaimState(record) !== "filed") {
       await saveAnswer(store, { ...refund, state: "refused", reason: "The sale did not settle." });
     }
   }
@@ -109,7 +109,9 @@ export async function dismissRefusedRefunds(store, paymentId) {
 async function addRefund(store, paymentId, amount) {
   const refundId = encodeHex(generateBytes(16));
   await store.commitChanges({}, (transaction) => [
-    transaction.objectStore("refunds").add({ refundId, paymentId, amount, state: "queued" }),
+    transaction
+      .objectStore("refunds")
+      .add({ refundId, paymentId, amount, state: "queued", isOwn: true }),
   ]);
   await dismissRefusedRefunds(store, paymentId);
 }
@@ -129,8 +131,10 @@ async function sendRefund(store, { payment }, refund) {
     refund_id: refund.refundId,
   });
   try {
-    await callWallet(store, "refunds", { body, requestSequence: 0 });
-    return { ...refund, state: "paid" };
+    const answer = /** @type {{ time_millis: number }} */ (
+      await callWallet(store, "refunds", { body, requestSequence: 0 })
+    );
+    return { ...refund, state: "paid", paidAtMillis: answer.time_millis };
   } catch (error) {
     if (!(error instanceof GatewayError)) throw error;
     const isFinal = error.status === 422 || FINAL_ERROR_CODES.includes(error.problem.code ?? "");

@@ -3,9 +3,12 @@
 import { mergeKeys, verifyBankSignature } from "../protocol/bank-keys.js";
 import { VERSION } from "../protocol/codec.js";
 import { MAX_BUNDLE_ITEM_COUNT, VERDICT } from "../protocol/messages.js";
+import { isInDoubt } from "../protocol/restore-epoch.js";
 import { DAY_MILLIS, decodePacketHeader } from "../protocol/sealing.js";
 import { computeDigest } from "../protocol/signatures.js";
+import { keepDoubtfulReceipts } from "./claims.js";
 import { estimateBankTime } from "./clock.js";
+import { applyNewEpochs, stopSpendingLostAllowances } from "./epoch-rollback.js";
 import { applyVerdict, isFinal } from "./payment-record.js";
 import { discardRevokedVerdicts, replaceRefusedTicket } from "./payments.js";
 
@@ -26,7 +29,7 @@ export const EMPTY_BUNDLE = { packets: [], verdicts: [], certificates: [], revoc
  * @param {Store} store
  * @param {RelayBundle} bundle
  */
-export function importBundle(store, bundle) {
+export function importBundle(store, bundle, { isFromGateway = false } = {}) {
   return store.runExclusive(async () => {
     const known = await store.requireSetting("bank");
     const keys = await mergeKeys(known.keys, bundle);
@@ -40,10 +43,17 @@ export function importBundle(store, bundle) {
     );
     const bank = { ...known, keys, latestBankTimeMillis };
     await store.commitChanges({ bank });
+    await applyNewEpochs(store, bank);
     await discardRevokedVerdicts(store, bank);
+    // Only the bank can tell whether a restore has kept these.
+    const doubtful = verdicts.filter((verdict) => !isFromGateway && isInDoubt(keys, verdict));
+    await keepDoubtfulReceipts(store, doubtful);
     return {
       invalidVerdictCount: bundle.verdicts.length - verdicts.length,
-      ...(await storeVerdicts(store, verdicts)),
+      ...(await storeVerdicts(
+        store,
+        verdicts.filter((verdict) => !doubtful.includes(verdict)),
+      )),
       ...(await storePackets(store, bundle.packets, estimateBankTime(bank))),
     };
   });
@@ -101,6 +111,10 @@ async function storeVerdicts(store, verdicts) {
     return { verdictCount: 0, settledCount: 0, rejectedCount: 0, resealedCount: 0 };
   const { database } = store;
   const payments = await decidePayments(store, verdicts);
+  const forged = payments.filter(({ verdict }) => verdict?.outcome === "forged");
+  await stopSpendingLostAllowances(store, (id) =>
+    forged.some(({ payment }) => payment.allowanceId === id),
+  );
   const decidedPackets = (await database.getAll("packets")).filter((record) =>
     verdicts.some(
       ({ subjectType, subject }) =>

@@ -40,20 +40,31 @@ export async function reconcileStatement(store, onProgress) {
  * @param {StatementPage} page
  */
 async function storePage(store, { entries, next_cursor: statementCursor }) {
-  const refunds = entries.filter(({ type }) => type === "refund").map(convertRefund);
+  const refunds = await Promise.all(
+    entries.filter(({ type }) => type === "refund").map((entry) => convertRefund(store, entry)),
+  );
+  const account = { ...(await store.requireSetting("account")), statementCursor };
   /** @type {Map<string, PaymentRecord>} */
   const records = new Map();
-  for (const entry of entries.filter(({ type }) => type === "payment" || type === "refund")) {
+  for (const entry of entries.filter(({ type }) =>
+    ["payment", "refund", "compensation"].includes(type),
+  )) {
     const facts =
       records.get(entry.reference) ??
       (await store.database.get("payments", entry.reference)) ??
       (await adoptPayment(store, entry));
     if (!facts) continue;
+    // Only a claim is paid from the balance of the payment's own payer.
+    const source = (entry.balance_change ?? 0) < 0 ? account.walletId : entry.counterparty;
+    if (entry.type === "compensation" && source !== facts.payment.payer) continue;
     // Only a settled payment has refunds, and they may precede it because each shard has its order.
-    const record = deriveRecord({ ...facts, isOnStatement: true });
+    const record = deriveRecord({
+      ...facts,
+      isOnStatement: true,
+      settledAtMillis: Math.min(facts.settledAtMillis ?? Infinity, entry.time_millis),
+    });
     records.set(record.paymentId, await applyRefunds(store, record, refunds));
   }
-  const account = { ...(await store.requireSetting("account")), statementCursor };
   await store.commitChanges({ account }, (transaction) => [
     ...refunds.map((refund) => transaction.objectStore("refunds").put(refund)),
     ...[...records.values()].map((record) => transaction.objectStore("payments").put(record)),
@@ -61,13 +72,22 @@ async function storePage(store, { entries, next_cursor: statementCursor }) {
 }
 
 /**
+ * @param {Store} store
  * @param {StatementEntry} entry
- * @returns {RefundRecord}
+ * @returns {Promise<RefundRecord>}
  */
-function convertRefund({ refund_id, reference, amount, time_millis }) {
+async function convertRefund(store, { refund_id, reference, amount, time_millis }) {
   // Refunds without an id are sequential requests, so their times differ.
   const refundId = refund_id ?? `${time_millis}/${amount}`;
-  return { refundId, paymentId: reference, amount, state: "paid" };
+  const stored = await store.database.get("refunds", [reference, refundId]);
+  return {
+    ...stored,
+    refundId,
+    paymentId: reference,
+    amount,
+    state: "paid",
+    paidAtMillis: time_millis,
+  };
 }
 
 /**

@@ -105,6 +105,13 @@ record BankWrite(long sequence, Operation<?> operation) {
               record -> history.putPayment(record.withRefundedTotal(answer.refundedTotal())));
       if (request.refundId() != null) {
         Schema.PAID_REFUNDS.put(rows, request.refundId(), request);
+        new EpochRollback(rows)
+            .recordRefund(
+                new EpochRollback.TimedRefund(
+                    request.paymentId(),
+                    request.refundId(),
+                    request.amount(),
+                    answer.timeMillis()));
       }
     }
 

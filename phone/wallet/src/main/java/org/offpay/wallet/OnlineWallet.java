@@ -4,8 +4,10 @@ import static java.util.stream.Collectors.toList;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
@@ -32,6 +34,7 @@ import org.offpay.client.PublicCalls;
 import org.offpay.client.WalletCalls;
 import org.offpay.client.WalletClient;
 import org.offpay.protocol.Allowance;
+import org.offpay.protocol.AllowanceId;
 import org.offpay.protocol.BankId;
 import org.offpay.protocol.DenyList;
 import org.offpay.protocol.PaymentId;
@@ -50,6 +53,7 @@ public final class OnlineWallet {
   private final WalletClient client;
   private final PaymentUploader uploader;
   private final WriteSender writes;
+  private final EpochRecovery recovery;
   private final BatchSizer statementPages = new BatchSizer();
 
   /** Delivers the wallet's pending packets to the bank, for example together with a relay's. */
@@ -65,6 +69,7 @@ public final class OnlineWallet {
     this.bankId = wallet.getBankKeys().getBankId();
     this.client = new WalletClient(gateways, bankId, wallet.getId(), device.key(), device.clock());
     this.uploader = new PaymentUploader(wallet, gateways);
+    this.recovery = new EpochRecovery(device, gateways, client);
     this.writes = new WriteSender(device, client, uploader);
   }
 
@@ -176,7 +181,13 @@ public final class OnlineWallet {
     // First, because it needs no credential: it works even if the wallet's key has been replaced.
     BankInfo bank = refreshBankInfo();
     List<PaymentRecord> changed = new ArrayList<>(upload.uploadPayments());
-    getBalance(Consistency.AVAILABLE);
+    recovery.fileClaims();
+    try {
+      getBalance(Consistency.AVAILABLE);
+    } catch (ApiException e) {
+      recovery.handleRefusal(e);
+      throw e;
+    }
     SyncResult.ResumedWrite resumedWrite = writes.resumeUnansweredWrite();
     if (resumedWrite == SyncResult.ResumedWrite.COMPLETED) {
       changed.addAll(uploader.uploadPayments(uploader.listPendingUnloads()));
@@ -187,7 +198,10 @@ public final class OnlineWallet {
     refreshTickets(bank);
     refreshDenyList();
     changed.addAll(reconcileStatement(bank));
-    List<Problem> refundRefusals = mayRefund() ? sendDueRefunds(bank, changed::add) : List.of();
+    List<Problem> refundRefusals = recovery.repeatRefunds();
+    if (mayRefund()) {
+      refundRefusals.addAll(sendDueRefunds(bank, changed::add));
+    }
     return new SyncResult(changed, resumedWrite, refundRefusals);
   }
 
@@ -320,14 +334,18 @@ public final class OnlineWallet {
   }
 
   private void refreshAllowances() throws IOException {
+    Set<AllowanceId> listedIds = new HashSet<>();
     Long nextSerial = 0L;
     while (nextSerial != null) {
       long fromSerial = nextSerial;
       AllowancePage page = client.execute(calls -> calls.listAllowances(fromSerial));
       device.updateStore(
           rows -> page.allowances().forEach(new Account(device, rows)::storeListedAllowance));
+      page.allowances()
+          .forEach(usage -> listedIds.add(usage.allowance().signedAllowance().allowance().id()));
       nextSerial = page.nextSerial();
     }
+    device.updateStore(rows -> new EpochRollback(rows).deleteLostAllowances(listedIds));
   }
 
   private void refreshTickets(BankInfo bank) throws IOException {

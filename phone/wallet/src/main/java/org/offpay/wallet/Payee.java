@@ -176,6 +176,9 @@ final class Payee {
 
   private boolean hasRefund(PaymentRecord record) {
     return record.refundedAmount() > 0
+        || Schema.LOST_REFUNDS
+            .scanAll(rows)
+            .anyMatch(refund -> refund.paymentId().equals(record.computeId()))
         || Schema.UNANSWERED_WRITE
             .find(rows)
             .filter(write -> write.isRefundOf(record.computeId()))
@@ -193,6 +196,7 @@ final class Payee {
 
   private void storeAcceptance(PaymentRecord record, PaymentProof proof) {
     Allowance allowance = proof.terms();
+    Schema.RECEIVED_ALLOWANCES.put(rows, allowance.id(), proof.allowance());
     Schema.RECEIVED_USAGE.put(
         rows,
         allowance.id(),

@@ -28,7 +28,9 @@ final class PaymentUploader {
         records.stream().map(PaymentRecord::packet).collect(toList()),
         packets -> {
           List<UploadResult> results = gateways.execute(PublicCalls.uploadPackets(packets));
-          decided.addAll(wallet.applyVerdicts(UploadResult.decodeVerdicts(results)));
+          decided.addAll(
+              wallet.applyVerdicts(
+                  UploadResult.decodeVerdicts(results), Settlement::applyCurrentVerdict));
         });
     // A payment whose ticket the bank refused now has an HPKE packet.
     List<PaymentRecord> resealed =

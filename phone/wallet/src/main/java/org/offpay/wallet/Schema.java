@@ -16,6 +16,7 @@ import org.offpay.protocol.PayeeAddress;
 import org.offpay.protocol.PayeeCertificate;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.RequestId;
+import org.offpay.protocol.SignedAllowance;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.crypto.SecretBytes;
@@ -76,11 +77,7 @@ final class Schema {
   static final Table<Long, RequestId> LATEST_REQUESTS_BY_AMOUNT =
       new Table<>(22, Schema::encodeLong, RequestId::toBytes, RequestId::readFrom);
   static final Table<RefundId, RefundRequest> PAID_REFUNDS =
-      new Table<>(
-          23,
-          RefundId::toBytes,
-          Schema::encodeJson,
-          reader -> readJson(reader, RefundRequest.class));
+      createJsonTable(23, RefundId::toBytes, RefundRequest.class);
   static final Table<String, Long> STATEMENT_REFUNDS = createSums(24, key -> key.getBytes(UTF_8));
   static final Table<PaymentId, Long> STATEMENT_REFUND_TOTALS = createSums(25, PaymentId::toBytes);
 
@@ -91,6 +88,18 @@ final class Schema {
           TicketBooks.StoredBook::encode,
           TicketBooks.StoredBook::readFrom);
   static final Cell<DenyList> DENY_LIST = new Cell<>(65, DenyList::encode, DenyList::readFrom);
+
+  // For the recovery from a restore of the bank's ledger.
+  static final Table<Long, Long> APPLIED_EPOCHS = createSums(80, Schema::encodeLong);
+  static final Table<PaymentId, Long> SETTLEMENT_TIMES = createSums(81, PaymentId::toBytes);
+  static final Table<String, EpochRollback.TimedRefund> REFUND_TIMES =
+      createJsonTable(82, key -> key.getBytes(UTF_8), EpochRollback.TimedRefund.class);
+  static final Table<RefundId, RefundRequest> LOST_REFUNDS =
+      createJsonTable(83, RefundId::toBytes, RefundRequest.class);
+  static final Table<AllowanceId, SignedAllowance> RECEIVED_ALLOWANCES =
+      new Table<>(84, AllowanceId::toBytes, SignedAllowance::encode, SignedAllowance::readFrom);
+  static final Table<PaymentId, ClaimRecord> CLAIMS =
+      new Table<>(85, PaymentId::toBytes, ClaimRecord::encode, ClaimRecord::readFrom);
 
   // Only PaymentHistory writes the tables below.
   static final Table<PaymentId, PaymentRecord> PAYMENTS =
@@ -147,6 +156,11 @@ final class Schema {
 
   private static byte[] encodeJson(Object value) {
     return new ByteWriter().writeSizedBytes(ApiJson.write(value)).toBytes();
+  }
+
+  private static <K, V> Table<K, V> createJsonTable(
+      int prefix, Function<K, byte[]> keyEncoder, Class<V> type) {
+    return new Table<>(prefix, keyEncoder, Schema::encodeJson, reader -> readJson(reader, type));
   }
 
   private static Cell<Long> createLongCell(int prefix) {

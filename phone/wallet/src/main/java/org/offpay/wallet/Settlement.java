@@ -12,6 +12,7 @@ import org.offpay.protocol.keys.KeyCertificate;
 import org.offpay.protocol.keys.KeyPurpose;
 import org.offpay.protocol.keys.KeyRevocation;
 import org.offpay.protocol.keys.PacketSealer;
+import org.offpay.protocol.keys.RestoreEpoch;
 import org.offpay.wallet.store.StoreTransaction;
 
 /**
@@ -20,6 +21,23 @@ import org.offpay.wallet.store.StoreTransaction;
 record Settlement(Device device, StoreTransaction rows) {
   /** Returns the payment that {@code verdict} changed, if it is valid, relevant and new. */
   Optional<PaymentRecord> applyVerdict(Verdict verdict) {
+    Optional<PaymentRecord> own = new PaymentHistory(rows).findBySubject(verdict.subject());
+    if (!own.isPresent()) {
+      return own;
+    }
+    BankKeys keys = Schema.BANK_KEYS.get(rows);
+    if (!RestoreEpoch.isInDoubt(keys, verdict)) {
+      return applyCurrentVerdict(verdict);
+    }
+    // Only the bank can tell whether a restore has kept it. Until then a receipt is mere evidence.
+    own.filter(record -> verdict.isReceipt() && record.state() != PaymentState.SETTLED)
+        .filter(record -> keys.verifySignature(device.crypto(), verdict))
+        .ifPresent(record -> new ClaimStore(rows).addReceipt(record, verdict));
+    return Optional.empty();
+  }
+
+  /** Like {@link #applyVerdict}, for a verdict that a gateway has just returned. */
+  Optional<PaymentRecord> applyCurrentVerdict(Verdict verdict) {
     // Most verdicts that a relay offers are other people's, so the signature is checked last.
     return new PaymentHistory(rows)
         .findBySubject(verdict.subject())
@@ -42,13 +60,17 @@ record Settlement(Device device, StoreTransaction rows) {
     if (!merged.getRevocations().equals(known.getRevocations())) {
       new BankClock(device.clock(), rows).discardObservedTimes();
     }
-    reopenRevokedVerdicts();
+    reopenVoidVerdicts();
   }
 
-  /** A revocation may arrive before the new sealing key, so this runs after any change of keys. */
-  void reopenRevokedVerdicts() {
+  /**
+   * Reopens the payments whose verdicts a revocation or a restore voids. Either may arrive before
+   * the new sealing key, so this runs after any change of keys.
+   */
+  void reopenVoidVerdicts() {
     BankKeys keys = Schema.BANK_KEYS.get(rows);
-    if (!keys.getRevocations().isEmpty()) {
+    new EpochRollback(rows).applyNewEpochs();
+    if (!keys.getRevocations().isEmpty() || !RestoreEpoch.listEpochs(keys).isEmpty()) {
       discardRevokedVerdicts(keys);
       sealMissingPackets();
     }
@@ -72,6 +94,10 @@ record Settlement(Device device, StoreTransaction rows) {
 
   private PaymentRecord storeVerdict(PaymentRecord record, Verdict verdict) {
     PaymentRecord updated = record.withVerdict(verdict);
+    new ClaimStore(rows).recordVerdict(record, verdict);
+    if (verdict.outcome() == Outcome.FORGED) {
+      new EpochRollback(rows).stopSpending(record.getPayment().allowanceId());
+    }
     new BankClock(device.clock(), rows).observePastTime(verdict.decidedAtMillis());
     if (updated.state() == PaymentState.REJECTED && record.direction() == Direction.RECEIVED) {
       AllowanceId allowanceId = record.getPayment().allowanceId();

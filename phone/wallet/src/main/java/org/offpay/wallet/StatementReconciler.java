@@ -10,6 +10,7 @@ import org.offpay.api.history.StatementEntry;
 import org.offpay.api.history.StatementPage;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.SignedPayment;
+import org.offpay.protocol.WalletId;
 import org.offpay.wallet.store.StoreTransaction;
 
 /** Brings the payment records into line with the bank's statement. A page may be applied twice. */
@@ -21,6 +22,9 @@ record StatementReconciler(Device device, StoreTransaction rows) {
     for (StatementEntry entry : page.entries()) {
       if (entry.type() == EventType.PAYMENT) {
         applyPayment(requireSignedPayment(entry)).ifPresent(changed::add);
+        recordSettlementTime(entry);
+      } else if (entry.type() == EventType.COMPENSATION) {
+        applyCompensation(entry).ifPresent(changed::add);
       } else if (entry.type() == EventType.REFUND) {
         applyRefund(entry).ifPresent(changed::add);
       }
@@ -48,6 +52,32 @@ record StatementReconciler(Device device, StoreTransaction rows) {
     return updated.state() == stored.get().state() ? Optional.empty() : Optional.of(updated);
   }
 
+  /** Only a claim is paid from the balance of the payment's own payer. */
+  private Optional<PaymentRecord> applyCompensation(StatementEntry entry) {
+    PaymentId paymentId = PaymentId.parse(entry.reference());
+    WalletId source =
+        entry.balanceChange() < 0
+            ? Schema.CERTIFICATE.get(rows).address().wallet()
+            : entry.counterparty();
+    Optional<PaymentRecord> claimed =
+        new PaymentHistory(rows)
+            .findBySubject(paymentId)
+            .filter(record -> record.getPayment().payer().equals(source));
+    if (!claimed.isPresent()) {
+      return Optional.empty();
+    }
+    new ClaimStore(rows).setState(paymentId, ClaimRecord.State.PAID);
+    recordSettlementTime(entry);
+    return applyPayment(claimed.get().signedPayment());
+  }
+
+  private void recordSettlementTime(StatementEntry entry) {
+    PaymentId paymentId = PaymentId.parse(entry.reference());
+    if (Schema.PAYMENTS.find(rows, paymentId).isPresent()) {
+      Schema.SETTLEMENT_TIMES.put(rows, paymentId, entry.timeMillis());
+    }
+  }
+
   private Optional<PaymentRecord> applyRefund(StatementEntry entry) {
     PaymentHistory history = new PaymentHistory(rows);
     PaymentId paymentId = PaymentId.parse(entry.reference());
@@ -61,6 +91,12 @@ record StatementReconciler(Device device, StoreTransaction rows) {
     long total = Schema.STATEMENT_REFUND_TOTALS.find(rows, paymentId).orElse(0L) + entry.amount();
     Schema.STATEMENT_REFUNDS.put(rows, refundKey, entry.amount());
     Schema.STATEMENT_REFUND_TOTALS.put(rows, paymentId, total);
+    if (entry.refundId() != null) {
+      new EpochRollback(rows)
+          .recordRefund(
+              new EpochRollback.TimedRefund(
+                  paymentId, entry.refundId(), entry.amount(), entry.timeMillis()));
+    }
     return stored
         .filter(record -> total > record.refundedAmount())
         .map(record -> history.putPayment(record.withRefundedTotal(total)));

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.offpay.api.Currency;
 import org.offpay.api.wallet.WalletDevice;
@@ -145,11 +146,16 @@ public final class Wallet {
    * the payments that changed. The verdicts may come from anyone.
    */
   public List<PaymentRecord> applyVerdicts(Collection<Verdict> verdicts) {
+    return applyVerdicts(verdicts, Settlement::applyVerdict);
+  }
+
+  List<PaymentRecord> applyVerdicts(
+      Collection<Verdict> verdicts, BiFunction<Settlement, Verdict, Optional<PaymentRecord>> rule) {
     return runTransaction(
         rows -> {
           Settlement settlement = new Settlement(device, rows);
           List<PaymentRecord> changed = new ArrayList<>();
-          verdicts.forEach(verdict -> settlement.applyVerdict(verdict).ifPresent(changed::add));
+          verdicts.forEach(verdict -> rule.apply(settlement, verdict).ifPresent(changed::add));
           return changed;
         });
   }
@@ -185,6 +191,11 @@ public final class Wallet {
   /** Returns the payment that this wallet sent or accepted for a request. */
   public Optional<PaymentRecord> findPayment(RequestId requestId) {
     return runTransaction(rows -> new PaymentHistory(rows).findByRequest(requestId));
+  }
+
+  /** Returns the claims to payments that a restore of the bank's ledger may have lost. */
+  public List<ClaimRecord> listClaims() {
+    return runTransaction(rows -> new ClaimStore(rows).listClaims());
   }
 
   public WalletSummary getSummary() {

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.offpay.api.Currency;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.RequestId;
+import org.offpay.protocol.Verdict;
 import org.offpay.protocol.keys.KeyPurpose;
 import org.offpay.protocol.peer.Acknowledgement;
 import org.offpay.protocol.peer.PaymentReply;
@@ -36,6 +37,7 @@ class SharedScenariosTest {
   @AutoClose private final TestBank bank = new TestBank();
   private final Map<String, TestPhone> phones = new HashMap<>();
   private final Map<String, PaymentRequest> requests = new HashMap<>();
+  private final Map<String, Verdict> verdicts = new HashMap<>();
   private final Map<String, PaymentReply> replies = new HashMap<>();
   private final Map<String, PaymentRecord> payments = new HashMap<>();
   private final Map<String, Acknowledgement> acknowledgements = new HashMap<>();
@@ -116,7 +118,11 @@ class SharedScenariosTest {
 
   private void runBankStep(Step step) {
     switch (step.verb()) {
-      case "deliver" -> bank.decidePacket(payments.get(step.argument()).packet());
+      case "deliver" ->
+          verdicts.put(step.argument(), bank.decidePacket(payments.get(step.argument()).packet()));
+      case "backup" -> bank.createBackup();
+      case "restore" -> bank.restoreBackup();
+      case "pay_claims" -> bank.ledger.payClaims();
       case "advance" -> bank.advanceTime(TimeUnit.HOURS.toMillis(step.getNumber()));
       case "currency" ->
           bank.currency = new Currency(step.argument(), (int) step.takeAmount("digits"));
@@ -150,6 +156,15 @@ class SharedScenariosTest {
           wallet.addKeys(
               step.argument().equals("keys") ? bank.keys.getCertificates() : List.of(),
               bank.keys.getRevocations());
+      case "receive" -> wallet.applyVerdicts(List.of(verdicts.get(step.argument())));
+      case "claim" ->
+          step.assertOption(
+              "state",
+              wallet.listClaims().stream()
+                  .filter(claim -> claim.paymentId().equals(getPaymentId(step)))
+                  .map(claim -> claim.state().name())
+                  .findAny()
+                  .orElse("none"));
       case "totals" -> assertTotals(wallet.getSummary(), step);
       case "payment" -> assertPayment(wallet.findPayment(getPaymentId(step)), step);
       case "expect" -> assertWallet(wallet, step);

@@ -20,6 +20,7 @@ import org.offpay.api.ApiException;
 import org.offpay.api.ApiJson;
 import org.offpay.api.Currency;
 import org.offpay.api.ErrorCode;
+import org.offpay.api.claim.ClaimRequest;
 import org.offpay.api.policy.AllowanceLimits;
 import org.offpay.api.wallet.AllowancePage;
 import org.offpay.api.wallet.AllowancePage.AllowanceUsage;
@@ -51,7 +52,9 @@ import org.offpay.protocol.crypto.PortableCryptoProvider;
 import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.keys.AddressKey;
 import org.offpay.protocol.keys.BankKeys;
+import org.offpay.protocol.keys.KeyCertificate;
 import org.offpay.protocol.keys.KeyPurpose;
+import org.offpay.protocol.keys.RestoreEpoch;
 import org.offpay.protocol.keys.RootSigner;
 import org.offpay.protocol.request.WalletAuthorization;
 import org.offpay.protocol.ticket.TicketKeys;
@@ -94,6 +97,7 @@ final class TestBank implements AutoCloseable {
   private final Map<WalletId, String> names = new HashMap<>();
   private final Map<WalletId, LatestWrite> latestWrites = new HashMap<>();
   private final Map<RefundId, RefundResult> refundsById = new HashMap<>();
+  private long backupMillis;
   private AllowanceLimits limits = AllowanceLimits.UNRESTRICTED;
 
   private record LatestWrite(long sequence, byte[] body, Object answer) {}
@@ -144,6 +148,22 @@ final class TestBank implements AutoCloseable {
   synchronized void revokeSigningKey() {
     revokeKey(KeyPurpose.SIGNING);
     rotateKeys();
+  }
+
+  /** The ledger's times run ahead of the clock by a millisecond for each event. */
+  synchronized void createBackup() {
+    advanceTime(1_000);
+    backupMillis = timeMillis;
+  }
+
+  synchronized void restoreBackup() {
+    ledger.restoreTo(backupMillis);
+    refundsById.values().removeIf(refund -> refund.timeMillis() >= backupMillis);
+    rotateKeys();
+    // As if another shard's log had ended earlier, so that surviving receipts are in doubt too.
+    KeyCertificate epoch =
+        new RestoreEpoch(signer.keyId(), backupMillis - 60_000).signStatement(root);
+    keys = keys.addKeys(CRYPTO, List.of(epoch), List.of());
   }
 
   synchronized void advanceTime(long durationMillis) {
@@ -235,6 +255,7 @@ final class TestBank implements AutoCloseable {
     return switch (call) {
       case "GET keys" -> getInfo();
       case "GET deny-list" -> new DenyListUpdate(signer.signDenyList(timeMillis, deniedIds));
+      case "POST claims" -> ledger.fileClaim(ApiJson.readRequest(body, ClaimRequest.class));
       case "POST packets" ->
           UploadCodec.encodeResponse(
               UploadCodec.decodeRequest(body).stream()

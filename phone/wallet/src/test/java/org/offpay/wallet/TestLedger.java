@@ -6,10 +6,14 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
+import org.offpay.api.claim.Claim;
+import org.offpay.api.claim.ClaimRequest;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.EventType;
 import org.offpay.api.history.LedgerEvent;
@@ -33,8 +37,55 @@ final class TestLedger {
   private final Map<Long, Payment> decidedBySerial = new HashMap<>();
   private final Map<PaymentId, Payment> settledPayments = new HashMap<>();
 
+  private final Map<PaymentId, Payment> claims = new HashMap<>();
+
   TestLedger(LongSupplier clock) {
     this.clock = clock;
+  }
+
+  /** Loses every event from {@code timeMillis} on. */
+  synchronized void restoreTo(long timeMillis) {
+    events.removeIf(event -> event.timeMillis() >= timeMillis);
+    Set<String> references =
+        events.stream().map(LedgerEvent::reference).collect(Collectors.toSet());
+    allowances.keySet().removeIf(id -> !references.contains(id.toString()));
+    settledPayments.keySet().removeIf(id -> !references.contains(id.toString()));
+    decidedBySerial.values().retainAll(settledPayments.values());
+    claims.keySet().retainAll(settledPayments.keySet());
+  }
+
+  synchronized Claim fileClaim(ClaimRequest request) {
+    Payment payment = request.signedPayment().payment();
+    PaymentId id = payment.computeId();
+    if (allowances.containsKey(payment.allowanceId())) {
+      throw new ApiException(ErrorCode.PAYMENT_NOT_ELIGIBLE, id.toString());
+    }
+    claims.put(id, payment);
+    return new Claim(
+        id,
+        payment.payer(),
+        payment.serial(),
+        payment.payee().wallet(),
+        payment.amount(),
+        request.receipt() != null,
+        1,
+        settledPayments.containsKey(id) ? 1L : null,
+        0);
+  }
+
+  synchronized void payClaims() {
+    claims.forEach(
+        (id, payment) -> {
+          if (settledPayments.put(id, payment) == null) {
+            addEvent(
+                EventType.COMPENSATION,
+                payment.payer(),
+                payment.amount(),
+                payment.payee().wallet(),
+                id,
+                null);
+          }
+        });
   }
 
   synchronized long getBalanceChange(WalletId wallet) {
@@ -79,6 +130,9 @@ final class TestLedger {
     Payment payment = signed.payment();
     PaymentId id = payment.computeId();
     Allowance allowance = allowances.get(payment.allowanceId());
+    if (allowance == null) {
+      return Outcome.FORGED;
+    }
     if (decidedBySerial.putIfAbsent(payment.serial(), payment) == null
         && Arrays.stream(listSettledAmounts(allowance.id())).sum() + payment.amount()
             <= allowance.ceiling()) {

@@ -8,20 +8,23 @@ import org.offpay.protocol.Verdict;
  * The root key's statement that the bank's ledger was restored from a backup.
  *
  * <p>It is encoded as the certificate of a signing key id that no key has, so every store, relay
- * and bundle that carries key statements carries it, in earlier releases too. The certified key is
- * the root key itself, so the certificate authorizes nobody.
+ * and bundle that carries key statements carries it, in earlier releases too. It certifies the root
+ * key itself, for an empty period, so it authorizes nobody.
  *
  * @param firstSigningKeyId the old cluster had only lower ids; it increases with each restore
  * @param restoredToMillis the ledger has every decision from before this time
  */
 public record RestoreEpoch(int firstSigningKeyId, long restoredToMillis) {
-  private static final int RESERVED_KEY_ID = 0;
+  /** Added to {@code firstSigningKeyId}, it gives the statement's key id. */
+  private static final int KEY_ID_OFFSET = 1 << 15;
+
+  private static final long NEVER_MILLIS = (1L << 53) - 1;
 
   /** Returns the epochs in {@code keys}, in no particular order. */
   public static List<RestoreEpoch> listEpochs(BankKeys keys) {
     return keys.getCertificates().stream()
-        .filter(key -> key.purpose() == KeyPurpose.SIGNING && key.keyId() == RESERVED_KEY_ID)
-        .map(key -> new RestoreEpoch((int) key.notAfterMillis(), key.notBeforeMillis()))
+        .filter(key -> key.purpose() == KeyPurpose.SIGNING && key.keyId() >= KEY_ID_OFFSET)
+        .map(key -> new RestoreEpoch(key.keyId() - KEY_ID_OFFSET, key.notAfterMillis()))
         .collect(Collectors.toList());
   }
 
@@ -42,9 +45,9 @@ public record RestoreEpoch(int firstSigningKeyId, long restoredToMillis) {
   public KeyCertificate signStatement(RootSigner root) {
     return root.certifyKey(
         KeyPurpose.SIGNING,
-        RESERVED_KEY_ID,
+        KEY_ID_OFFSET + firstSigningKeyId,
         root.key().getPublicKey(),
-        restoredToMillis,
-        firstSigningKeyId);
+        NEVER_MILLIS,
+        restoredToMillis);
   }
 }

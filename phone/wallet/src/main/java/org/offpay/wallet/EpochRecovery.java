@@ -1,0 +1,72 @@
+package org.offpay.wallet;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.offpay.api.ApiException;
+import org.offpay.api.ErrorCode;
+import org.offpay.api.Problem;
+import org.offpay.api.claim.ClaimRequest;
+import org.offpay.api.wallet.RefundRequest;
+import org.offpay.api.wallet.RefundResult;
+import org.offpay.client.ApiClient;
+import org.offpay.client.PublicCalls;
+import org.offpay.client.WalletClient;
+
+/** The calls with which a synchronization repeats what a restore lost. Each is idempotent. */
+record EpochRecovery(Device device, ApiClient gateways, WalletClient client) {
+  /** Needs no credential, so it works even if the restore has lost the wallet. */
+  void fileClaims() throws IOException {
+    for (ClaimRequest request :
+        device.store().runTransaction(rows -> new ClaimStore(rows).listDueRequests())) {
+      ClaimRecord.State state = fileClaim(request);
+      device.updateStore(
+          rows ->
+              new ClaimStore(rows).setState(request.signedPayment().payment().computeId(), state));
+    }
+  }
+
+  /** A bank that has lost the wallet or its key has also lost the allowances issued to it. */
+  void handleRefusal(ApiException refusal) {
+    if (refusal.hasCode(ErrorCode.UNAUTHENTICATED) || refusal.hasCode(ErrorCode.UNKNOWN_WALLET)) {
+      device.updateStore(rows -> new EpochRollback(rows).deleteLostAllowances(Set.of()));
+    }
+  }
+
+  /** Sends refunds again under their ids, and returns the bank's final refusals. */
+  List<Problem> repeatRefunds() throws IOException {
+    List<Problem> refusals = new ArrayList<>();
+    for (RefundRequest request :
+        device.store().runTransaction(rows -> new EpochRollback(rows).listRepeatableRefunds())) {
+      BankWrite.Refund refund = new BankWrite.Refund(request);
+      try {
+        RefundResult answer = client.execute(calls -> refund.createCall(calls, 0));
+        device.updateStore(rows -> refund.storeAnswer(device, rows, answer));
+      } catch (ApiException e) {
+        if (!WriteSender.isDefiniteRefusal(refund, e)) {
+          throw e;
+        }
+        refusals.add(e.getProblem());
+      }
+      device.updateStore(
+          rows -> Schema.LOST_REFUNDS.delete(rows, requireNonNull(request.refundId())));
+    }
+    return refusals;
+  }
+
+  private ClaimRecord.State fileClaim(ClaimRequest request) throws IOException {
+    try {
+      return gateways.execute(PublicCalls.fileClaim(request)).paidAtMillis() == null
+          ? ClaimRecord.State.FILED
+          : ClaimRecord.State.PAID;
+    } catch (ApiException e) {
+      if (!e.hasCode(ErrorCode.PAYMENT_NOT_ELIGIBLE)) {
+        throw e;
+      }
+      return ClaimRecord.State.REFUSED;
+    }
+  }
+}

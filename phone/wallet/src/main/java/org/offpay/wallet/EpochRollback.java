@@ -1,0 +1,136 @@
+package org.offpay.wallet;
+
+import static java.util.stream.Collectors.toList;
+
+import java.util.List;
+import java.util.Set;
+import org.offpay.api.wallet.RefundId;
+import org.offpay.api.wallet.RefundRequest;
+import org.offpay.protocol.AllowanceId;
+import org.offpay.protocol.PaymentId;
+import org.offpay.protocol.Verdict;
+import org.offpay.protocol.keys.RestoreEpoch;
+import org.offpay.wallet.ClaimRecord.State;
+import org.offpay.wallet.store.StoreTransaction;
+
+/**
+ * Withdraws what the wallet had learned from ledger entries that a restore may have lost, within
+ * one store transaction. The following synchronizations establish it again.
+ */
+record EpochRollback(StoreTransaction rows) {
+  /** A refund of a stored payment, with the bank's time. */
+  record TimedRefund(PaymentId paymentId, RefundId refundId, long amount, long timeMillis) {
+    String getKey() {
+      return paymentId + " " + refundId;
+    }
+  }
+
+  void recordRefund(TimedRefund refund) {
+    Schema.REFUND_TIMES.put(rows, refund.getKey(), refund);
+  }
+
+  /** Applies each epoch once. That leaves the payments to upload without a packet. */
+  void applyNewEpochs() {
+    for (RestoreEpoch epoch : listEpochs()) {
+      long keyId = epoch.firstSigningKeyId();
+      if (!Schema.APPLIED_EPOCHS.find(rows, keyId).isPresent()) {
+        Schema.APPLIED_EPOCHS.put(rows, keyId, epoch.restoredToMillis());
+        applyEpoch(epoch);
+      }
+    }
+  }
+
+  /** Deletes the allowances from before a restore, except {@code listedIds}, which the bank has. */
+  void deleteLostAllowances(Set<AllowanceId> listedIds) {
+    int firstKeyId =
+        listEpochs().stream().mapToInt(RestoreEpoch::firstSigningKeyId).max().orElse(0);
+    Schema.ALLOWANCES
+        .scanAll(rows)
+        .filter(record -> record.signedAllowance().signingKeyId() < firstKeyId)
+        .filter(record -> !listedIds.contains(record.getTerms().id()))
+        .forEach(record -> Schema.ALLOWANCES.delete(rows, record.getTerms().id()));
+  }
+
+  /** Stops the use of an own allowance that the bank does not know. */
+  void stopSpending(AllowanceId id) {
+    Schema.ALLOWANCES
+        .find(rows, id)
+        .ifPresent(record -> Schema.ALLOWANCES.put(rows, id, record.withoutSpending()));
+  }
+
+  /** Returns the refunds to send again, unless their payments have yet to settle again. */
+  List<RefundRequest> listRepeatableRefunds() {
+    return Schema.LOST_REFUNDS
+        .scanAll(rows)
+        .filter(
+            refund ->
+                Schema.PAYMENTS
+                    .find(rows, refund.paymentId())
+                    .map(record -> record.state() == PaymentState.SETTLED)
+                    .orElse(true))
+        .collect(toList());
+  }
+
+  private void applyEpoch(RestoreEpoch epoch) {
+    // Feed positions are reused.
+    Schema.STATEMENT_CURSOR.delete(rows);
+    ClaimStore claims = new ClaimStore(rows);
+    claims.listClaims().stream()
+        .filter(claim -> claim.state() == State.FILED)
+        .forEach(claim -> claims.setState(claim.paymentId(), State.UNFILED));
+    Schema.REFUND_TIMES
+        .scanAll(rows)
+        .filter(refund -> refund.timeMillis() >= epoch.restoredToMillis())
+        .forEach(this::withdrawRefund);
+    Schema.PAYMENTS.scanAll(rows).forEach(record -> reopenPayment(record, epoch));
+  }
+
+  private void reopenPayment(PaymentRecord record, RestoreEpoch epoch) {
+    Verdict verdict = record.verdict();
+    PaymentId id = record.computeId();
+    if (verdict != null && verdict.isReceipt() && epoch.mayHaveLost(verdict)) {
+      new ClaimStore(rows).addReceipt(record, verdict);
+    } else if (Schema.SETTLEMENT_TIMES.find(rows, id).orElse(0L) >= epoch.restoredToMillis()) {
+      new ClaimStore(rows).setState(id, State.UNFILED);
+    } else {
+      // Its packet may be sealed to a key that the bank has lost.
+      if (record.awaitsVerdict()) {
+        storeWithoutPacket(record);
+      }
+      return;
+    }
+    Schema.SETTLEMENT_TIMES.delete(rows, id);
+    storeWithoutPacket(record.withBankFacts(null, false, record.refundedAmount()));
+  }
+
+  private void withdrawRefund(TimedRefund refund) {
+    PaymentId id = refund.paymentId();
+    Schema.REFUND_TIMES.delete(rows, refund.getKey());
+    if (Schema.STATEMENT_REFUNDS.find(rows, refund.getKey()).isPresent()) {
+      Schema.STATEMENT_REFUNDS.delete(rows, refund.getKey());
+      Schema.STATEMENT_REFUND_TOTALS.put(
+          rows, id, Schema.STATEMENT_REFUND_TOTALS.get(rows, id) - refund.amount());
+    }
+    Schema.PAYMENTS
+        .find(rows, id)
+        .map(
+            record ->
+                record.withBankFacts(
+                    record.verdict(),
+                    record.onStatement(),
+                    Math.max(0, record.refundedAmount() - refund.amount())))
+        .ifPresent(new PaymentHistory(rows)::putPayment);
+    Schema.PAID_REFUNDS
+        .find(rows, refund.refundId())
+        .ifPresent(request -> Schema.LOST_REFUNDS.put(rows, refund.refundId(), request));
+  }
+
+  private void storeWithoutPacket(PaymentRecord record) {
+    new PaymentHistory(rows)
+        .putPayment(record.withPacket(new byte[0], record.uploadDeadlineMillis()));
+  }
+
+  private List<RestoreEpoch> listEpochs() {
+    return RestoreEpoch.listEpochs(Schema.BANK_KEYS.get(rows));
+  }
+}
