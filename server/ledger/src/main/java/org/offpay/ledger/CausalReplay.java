@@ -57,8 +57,8 @@ public final class CausalReplay {
           transfer.sourceShard(),
           source ->
               shard < source.transfers.getShardCount()
-                  && source.transfers.listOutboxes().get(shard).sealedSequence()
-                      >= transfer.batch().sequence());
+                  && hasReleased(
+                      source.transfers.listOutboxes().get(shard), transfer.batch().sequence()));
     }
     if (command instanceof AcknowledgeTransfer acknowledgement) {
       return testShard(
@@ -79,6 +79,11 @@ public final class CausalReplay {
     }
     return !(command instanceof Refund refund)
         || isPaymentApplied(shard, refund.payer(), refund.paymentId());
+  }
+
+  /** A sealed batch still takes credits until it is the oldest unacknowledged one. */
+  private static boolean hasReleased(OutboxStatus outbox, long sequence) {
+    return outbox.sealedSequence() >= sequence && outbox.acknowledgedSequence() >= sequence - 1;
   }
 
   private boolean isPaymentApplied(int shard, WalletId payer, byte[] paymentId) {

@@ -79,6 +79,24 @@ class CausalReplayTest {
   }
 
   @Test
+  void replay_batchThatGrewAfterTheSourceLogEnds_stopsBeforeIt() {
+    TestShard source = shards.get(0);
+    WalletId payee = allowances.get(1).wallet();
+    for (int serialIndex = 0; serialIndex < 2; serialIndex++) {
+      source.settle(TestPayment.create(allowances.get(0), serialIndex, payee, 1));
+      source.call(new SealOutbox(1));
+    }
+    int[] sizes = getLogSizes();
+    source.settle(TestPayment.create(allowances.get(0), 2, payee, 1));
+    for (int batch = 0; batch < 2; batch++) {
+      source.call(shards.get(1).call(source.ledger.getNextTransfer(1)));
+    }
+
+    assertThat(replayLogs(sizes[0], sizes[1] + 2, sizes[2]))
+        .containsExactly(sizes[0], sizes[1] + 1, sizes[2]);
+  }
+
+  @Test
   void replay_walletOfUnsavedRegistration_stopsBeforeIt() {
     RegisterWallet registration = new RegisterWallet("late", 1, "", null);
     shards.get(1).call(new CreateWallet(shards.get(0).call(registration).wallet(), registration));
