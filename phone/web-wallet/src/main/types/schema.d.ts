@@ -99,7 +99,7 @@ export interface PaymentFacts {
   /** The time of its statement entry. */
   settledAtMillis?: number;
   /** Of an accepted payment: the evidence for a claim, if the bank loses the allowance. */
-  allowance?: messages.Allowance;
+  allowanceCertificate?: { signingKeyId: number; encoded: Bytes };
   /** A receipt from before a restore of the bank's ledger. */
   formerReceipt?: messages.Verdict;
   claimAnswer?: "filed" | "refused";

@@ -197,3 +197,14 @@ async function verifyRoot(keys, parts, root) {
     })
   );
 }
+
+/**
+ * Returns the bank's signature on a verified proof's allowance, with all that it covers.
+ * @param {import("./messages.js").PaymentProof} proof
+ */
+export async function encodeAllowanceCertificate(proof) {
+  if (!("ticket" in proof)) return ALLOWANCE.encode(proof.allowance);
+  const { payment, allowance, ticket, path } = proof;
+  const root = await computeRoot(allowance, payment.serial - allowance.firstSerial, ticket, path);
+  return TICKET_CERTIFICATE.encode({ ...proof, root });
+}

@@ -2,7 +2,7 @@
 
 import { findSigningKey } from "../protocol/bank-keys.js";
 import { encodeHex } from "../protocol/bytes.js";
-import { ALLOWANCE, KEY_CERTIFICATE, PAYMENT, VERDICT } from "../protocol/messages.js";
+import { KEY_CERTIFICATE, PAYMENT, VERDICT } from "../protocol/messages.js";
 import { callJson, GatewayError } from "./gateway.js";
 import { getClaimState } from "./payment-record.js";
 
@@ -48,15 +48,15 @@ export async function fileClaims(store) {
  * @param {PaymentRecord} record
  * @returns {Promise<PaymentRecord["claimAnswer"]>}
  */
-async function sendClaim(store, { payment, formerReceipt, allowance }) {
+async function sendClaim(store, { payment, formerReceipt, allowanceCertificate }) {
   const { keys } = await store.requireSetting("bank");
-  const key = findSigningKey(keys, (formerReceipt ?? allowance)?.signingKeyId ?? 0);
+  const key = findSigningKey(keys, (formerReceipt ?? allowanceCertificate)?.signingKeyId ?? 0);
   const request = {
     signed_payment: encodeHex(PAYMENT.encode(payment)),
     key_certificate: key && encodeHex(KEY_CERTIFICATE.encode(key)),
     ...(formerReceipt
       ? { receipt: encodeHex(VERDICT.encode(formerReceipt)) }
-      : { allowance: allowance && encodeHex(ALLOWANCE.encode(allowance)) }),
+      : { allowance: allowanceCertificate && encodeHex(allowanceCertificate.encoded) }),
   };
   try {
     await callJson("/v1/claims", JSON.stringify(request));

@@ -9,7 +9,7 @@ import {
 import { ACKNOWLEDGEMENT, ALLOWANCE, PAYMENT } from "../protocol/messages.js";
 import { computePaymentId, openReply } from "../protocol/sealing.js";
 import { createWalletVerifier, signMessage, verifyMessage } from "../protocol/signatures.js";
-import { verifyTicket } from "../protocol/tickets.js";
+import { encodeAllowanceCertificate, verifyTicket } from "../protocol/tickets.js";
 import { CLOCK_TOLERANCE_MILLIS } from "./clock.js";
 import { isDenied } from "./deny-list.js";
 import { sumPayments } from "./money.js";
@@ -261,7 +261,12 @@ async function storeDecision(store, { bank, nowMillis }, proof, unscanned, statu
   const decided = deriveRecord({
     ...(unscanned ?? (await createPaymentFacts("received", proof.payment, nowMillis))),
     ...(isUploadable && (await createPacketFacts(bank.keys.bankId, proof))),
-    ...(isUploadable && { allowance: proof.allowance }),
+    ...(isUploadable && {
+      allowanceCertificate: {
+        signingKeyId: proof.allowance.signingKeyId,
+        encoded: await encodeAllowanceCertificate(proof),
+      },
+    }),
     acknowledgedStatus: status,
   });
   // The payer uploads too, so the verdict can arrive before the reply.

@@ -62,9 +62,9 @@ export function getRefundDue(facts) {
  * @param {PaymentFacts} facts
  */
 export function getClaimState(facts) {
-  const { direction, verdict, formerReceipt, allowance } = facts;
+  const { direction, verdict, formerReceipt, allowanceCertificate } = facts;
   // A payee has verified the allowance, so the bank calls it forged only if it has lost it.
-  const hasEvidence = formerReceipt ?? (verdict?.outcome === "forged" && allowance);
+  const hasEvidence = formerReceipt ?? (verdict?.outcome === "forged" && allowanceCertificate);
   if (
     !hasEvidence ||
     verdict?.outcome === "settled" ||

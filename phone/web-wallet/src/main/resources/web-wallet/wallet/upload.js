@@ -13,7 +13,11 @@ export async function uploadAllPackets(store, onProgress = () => {}) {
   for (const size of generateBatchSizes()) {
     if (packets.length === 0) break;
     const verdicts = await uploadPackets(packets.splice(0, size));
-    const counts = await importBundle(store, { ...EMPTY_BUNDLE, verdicts }, { isFromGateway: true });
+    const counts = await importBundle(
+      store,
+      { ...EMPTY_BUNDLE, verdicts },
+      { isFromGateway: true },
+    );
     hasNewPackets ||= counts.resealedCount > 0;
     if (counts.verdictCount > 0) onProgress();
   }

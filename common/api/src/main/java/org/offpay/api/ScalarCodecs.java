@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.api.bank.AccountStatus;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.wallet.RefundId;
+import org.offpay.protocol.AllowanceCertificate;
 import org.offpay.protocol.AllowanceId;
 import org.offpay.protocol.BankId;
 import org.offpay.protocol.DenyList;
@@ -67,6 +68,7 @@ final class ScalarCodecs {
     addHex(PayeeCertificate.class, PayeeCertificate::decode, PayeeCertificate::encode);
     addHex(SignedAllowance.class, SignedAllowance::decode, SignedAllowance::encode);
     addHex(SignedPayment.class, SignedPayment::decode, SignedPayment::encode);
+    addHex(AllowanceCertificate.class, AllowanceCertificate::decode, AllowanceCertificate::encode);
     addHex(Verdict.class, Verdict::decode, Verdict::encode);
     addHex(KeyCertificate.class, KeyCertificate::decode, KeyCertificate::encode);
     addBase64Url(TicketBook.class, TicketBook::decode, TicketBook::encode);

@@ -2,7 +2,7 @@ package org.offpay.protocol;
 
 /** A message signed by one of the bank's online signing keys. */
 public sealed interface BankSigned
-    permits SignedAllowance, TicketCertificate, PayeeCertificate, Verdict, DenyList {
+    permits AllowanceCertificate, PayeeCertificate, Verdict, DenyList {
   Domain getDomain();
 
   int signingKeyId();

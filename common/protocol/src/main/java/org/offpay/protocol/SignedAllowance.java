@@ -4,7 +4,7 @@ import org.offpay.protocol.encoding.ByteReader;
 
 /** An allowance with the bank's signature, which a payee verifies offline. */
 public record SignedAllowance(Allowance allowance, int signingKeyId, Signature signature)
-    implements BankSigned {
+    implements AllowanceCertificate {
   public static final int LENGTH = 198;
 
   public static SignedAllowance decode(byte[] encoded) {
@@ -12,14 +12,16 @@ public record SignedAllowance(Allowance allowance, int signingKeyId, Signature s
   }
 
   public static SignedAllowance readFrom(ByteReader reader) {
+    return new SignedAllowance(readTerms(reader), reader.readUint16(), Signature.readFrom(reader));
+  }
+
+  static Allowance readTerms(ByteReader reader) {
     reader.requireVersion(Protocol.VERSION);
-    Allowance allowance =
-        Allowance.readLimits(
-            new WalletId(reader.readInt64()),
-            AllowanceId.readFrom(reader),
-            WalletKey.readFrom(reader),
-            reader);
-    return new SignedAllowance(allowance, reader.readUint16(), Signature.readFrom(reader));
+    return Allowance.readLimits(
+        new WalletId(reader.readInt64()),
+        AllowanceId.readFrom(reader),
+        WalletKey.readFrom(reader),
+        reader);
   }
 
   @Override

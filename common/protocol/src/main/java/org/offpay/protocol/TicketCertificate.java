@@ -1,5 +1,6 @@
 package org.offpay.protocol;
 
+import org.offpay.protocol.encoding.ByteReader;
 import org.offpay.protocol.encoding.ByteWriter;
 
 /**
@@ -8,7 +9,18 @@ import org.offpay.protocol.encoding.ByteWriter;
  */
 public record TicketCertificate(
     Allowance allowance, int sealingKeyId, TicketHash root, int signingKeyId, Signature signature)
-    implements BankSigned {
+    implements AllowanceCertificate {
+  static TicketCertificate readFrom(ByteReader reader) {
+    Allowance allowance = SignedAllowance.readTerms(reader);
+    int signingKeyId = reader.readUint16();
+    return new TicketCertificate(
+        allowance,
+        reader.readUint16(),
+        new TicketHash(reader.readBytes(TicketHash.LENGTH)),
+        signingKeyId,
+        Signature.readFrom(reader));
+  }
+
   @Override
   public Domain getDomain() {
     return Domain.TICKET_CERTIFICATE;

@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.claim.ClaimRequest;
+import org.offpay.protocol.AllowanceCertificate;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PaymentId;
-import org.offpay.protocol.SignedAllowance;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.keys.KeyPurpose;
 import org.offpay.wallet.ClaimRecord.State;
@@ -63,7 +63,7 @@ record ClaimStore(StoreTransaction rows) {
   }
 
   private ClaimRequest createRequest(PaymentRecord record, @Nullable Verdict receipt) {
-    SignedAllowance allowance = receipt == null ? findAllowance(record).orElse(null) : null;
+    AllowanceCertificate allowance = receipt == null ? findAllowance(record).orElse(null) : null;
     int keyId = (receipt != null ? receipt : requireNonNull(allowance)).signingKeyId();
     return new ClaimRequest(
         record.signedPayment(),
@@ -72,7 +72,7 @@ record ClaimStore(StoreTransaction rows) {
         Schema.BANK_KEYS.get(rows).findKey(KeyPurpose.SIGNING, keyId).orElse(null));
   }
 
-  private Optional<SignedAllowance> findAllowance(PaymentRecord record) {
+  private Optional<AllowanceCertificate> findAllowance(PaymentRecord record) {
     return Schema.RECEIVED_ALLOWANCES.find(rows, record.getPayment().allowanceId());
   }
 

@@ -196,7 +196,7 @@ final class Payee {
 
   private void storeAcceptance(PaymentRecord record, PaymentProof proof) {
     Allowance allowance = proof.terms();
-    Schema.RECEIVED_ALLOWANCES.put(rows, allowance.id(), proof.allowance());
+    Schema.RECEIVED_ALLOWANCES.put(rows, allowance.id(), proof.computeCertificate());
     Schema.RECEIVED_USAGE.put(
         rows,
         allowance.id(),

@@ -9,6 +9,7 @@ import org.offpay.api.history.Cursor;
 import org.offpay.api.wallet.RefundId;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.api.wallet.WalletDevice;
+import org.offpay.protocol.AllowanceCertificate;
 import org.offpay.protocol.AllowanceId;
 import org.offpay.protocol.DenyList;
 import org.offpay.protocol.PacketDigest;
@@ -16,7 +17,6 @@ import org.offpay.protocol.PayeeAddress;
 import org.offpay.protocol.PayeeCertificate;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.RequestId;
-import org.offpay.protocol.SignedAllowance;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.crypto.SecretBytes;
@@ -96,8 +96,12 @@ final class Schema {
       createJsonTable(82, key -> key.getBytes(UTF_8), EpochRollback.TimedRefund.class);
   static final Table<RefundId, RefundRequest> LOST_REFUNDS =
       createJsonTable(83, RefundId::toBytes, RefundRequest.class);
-  static final Table<AllowanceId, SignedAllowance> RECEIVED_ALLOWANCES =
-      new Table<>(84, AllowanceId::toBytes, SignedAllowance::encode, SignedAllowance::readFrom);
+  static final Table<AllowanceId, AllowanceCertificate> RECEIVED_ALLOWANCES =
+      new Table<>(
+          84,
+          AllowanceId::toBytes,
+          certificate -> new ByteWriter().writeSizedBytes(certificate.encode()).toBytes(),
+          reader -> AllowanceCertificate.decode(reader.readSizedBytes()));
   static final Table<PaymentId, ClaimRecord> CLAIMS =
       new Table<>(85, PaymentId::toBytes, ClaimRecord::encode, ClaimRecord::readFrom);
 

@@ -3,7 +3,7 @@ package org.offpay.api.claim;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.Validation;
-import org.offpay.protocol.SignedAllowance;
+import org.offpay.protocol.AllowanceCertificate;
 import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.keys.KeyCertificate;
@@ -12,7 +12,7 @@ import org.offpay.protocol.keys.KeyCertificate;
 public record ClaimRequest(
     SignedPayment signedPayment,
     @Nullable Verdict receipt,
-    @Nullable SignedAllowance allowance,
+    @Nullable AllowanceCertificate allowance,
     @JsonPropertyDescription("Of the key that signed the evidence, in case the restore lost it.")
         @Nullable KeyCertificate keyCertificate) {
   public ClaimRequest {

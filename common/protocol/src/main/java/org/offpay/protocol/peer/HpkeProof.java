@@ -2,6 +2,7 @@ package org.offpay.protocol.peer;
 
 import java.util.List;
 import org.offpay.protocol.Allowance;
+import org.offpay.protocol.AllowanceCertificate;
 import org.offpay.protocol.BankId;
 import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.SignedAllowance;
@@ -52,6 +53,11 @@ public record HpkeProof(
   @Override
   public Allowance terms() {
     return allowance.allowance();
+  }
+
+  @Override
+  public AllowanceCertificate computeCertificate() {
+    return allowance;
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.offpay.protocol.peer;
 
 import java.util.List;
 import org.offpay.protocol.Allowance;
+import org.offpay.protocol.AllowanceCertificate;
 import org.offpay.protocol.BankId;
 import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.crypto.CryptoProvider;
@@ -17,6 +18,9 @@ public sealed interface PaymentProof permits TicketProof, HpkeProof {
 
   /** Returns the allowance. Only {@link #verifyChain} shows that the bank issued it. */
   Allowance terms();
+
+  /** Returns the bank's signature on the allowance, without verifying it. */
+  AllowanceCertificate computeCertificate();
 
   List<KeyCertificate> listCertificates();
 

@@ -3,6 +3,7 @@ package org.offpay.protocol.peer;
 import java.util.ArrayList;
 import java.util.List;
 import org.offpay.protocol.Allowance;
+import org.offpay.protocol.AllowanceCertificate;
 import org.offpay.protocol.BankId;
 import org.offpay.protocol.Payment;
 import org.offpay.protocol.Protocol;
@@ -92,6 +93,13 @@ public record TicketProof(
   }
 
   @Override
+  public AllowanceCertificate computeCertificate() {
+    TicketHash root = TicketTree.computeRoot(terms, payment.payment().serial(), ticket, path);
+    return new TicketCertificate(
+        terms, ticket.getSealingKeyId(), root, signingKey.keyId(), signature);
+  }
+
+  @Override
   public List<KeyCertificate> listCertificates() {
     return List.of(signingKey);
   }
@@ -102,9 +110,7 @@ public record TicketProof(
     if (!terms.containsSerial(serial)) {
       return false;
     }
-    TicketHash root = TicketTree.computeRoot(terms, serial, ticket, path);
-    TicketCertificate certificate =
-        new TicketCertificate(terms, ticket.getSealingKeyId(), root, signingKey.keyId(), signature);
+    AllowanceCertificate certificate = computeCertificate();
     return keys.tryAddCertificates(crypto, listCertificates())
             .filter(extended -> extended.verifyAllowanceSignature(crypto, certificate, terms))
             .isPresent()

@@ -23,9 +23,9 @@ import org.offpay.ledger.api.command.PayRestoreClaim;
 import org.offpay.ledger.api.query.ListRestoreClaims;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.protocol.Allowance;
+import org.offpay.protocol.AllowanceCertificate;
 import org.offpay.protocol.Payment;
 import org.offpay.protocol.PaymentId;
-import org.offpay.protocol.SignedAllowance;
 import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.WalletId;
@@ -146,7 +146,7 @@ public record Claims(BankContext bank) {
           RestoreEpoch.isInDoubt(ownKeys, receipt), payment, "has a receipt that no restore lost");
       return new FileRestoreClaim(signed.encode(), true, 0);
     }
-    SignedAllowance signedAllowance = requireNonNull(request.allowance());
+    AllowanceCertificate signedAllowance = requireNonNull(request.allowance());
     Allowance allowance = signedAllowance.allowance();
     requireEligible(
         keys.verifySignature(bank.crypto(), signedAllowance)

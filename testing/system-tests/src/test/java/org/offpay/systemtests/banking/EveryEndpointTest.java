@@ -67,6 +67,7 @@ import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.localcluster.sample.SamplePayer;
 import org.offpay.localcluster.sample.SampleWallet;
 import org.offpay.protocol.Allowance;
+import org.offpay.protocol.AllowanceCertificate;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Payment;
 import org.offpay.protocol.SignedAllowance;
@@ -175,7 +176,7 @@ class EveryEndpointTest {
   @Test
   void fileClaim_invalidEvidence_isRefused() throws IOException {
     ClaimRequest valid = createClaim(5, 50);
-    SignedAllowance allowance = requireNonNull(valid.allowance());
+    AllowanceCertificate allowance = requireNonNull(valid.allowance());
     SignedPayment byOtherKey = valid.signedPayment().payment().sign(payer.bankId(), payee.key());
     ClaimRequest larger = createClaim(60, 60);
     SignedAllowance raised =
