@@ -179,7 +179,7 @@ public final class Contact implements FrameEndpoint, AutoCloseable {
       receivedPacketCount += state.addPeerPacket(copy.packet(), peerId, copy.copyBudget()) ? 1 : 0;
     } else if (message instanceof VerdictCopy copy) {
       long ageMillis = TimeUnit.MINUTES.toMillis(copy.ageMinutes());
-      receivedVerdictCount += state.addVerdict(copy.verdict(), ageMillis) ? 1 : 0;
+      receivedVerdictCount += state.addPeerVerdict(copy.verdict(), ageMillis) ? 1 : 0;
     } else if (message instanceof ContactMessage.DenyListRequest) {
       denyLists.queueList();
     } else if (message instanceof ContactMessage.DenyListCopy copy) {

@@ -93,7 +93,10 @@ public final class Relay {
     synchronized (state) {
       state.runMaintenanceIfDue();
       state.addKeys(bundle.certificates(), bundle.revocations());
-      int verdictCount = addVerdicts(bundle.verdicts());
+      int verdictCount = 0;
+      for (Verdict verdict : bundle.verdicts()) {
+        verdictCount += state.addPeerVerdict(verdict, 0) ? 1 : 0;
+      }
       int packetCount = 0;
       int refusedCount = 0;
       for (byte[] packet : bundle.packets()) {
@@ -107,7 +110,8 @@ public final class Relay {
   }
 
   /**
-   * Stores the verdicts that are new and verify, deletes their packets, and returns their count.
+   * Stores those of a gateway's verdicts that are new and verify, deletes their packets, and
+   * returns their count.
    */
   public int addVerdicts(Collection<Verdict> verdicts) {
     synchronized (state) {

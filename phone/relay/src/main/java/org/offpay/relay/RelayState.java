@@ -14,6 +14,7 @@ import org.offpay.protocol.keys.BankKeys;
 import org.offpay.protocol.keys.KeyCertificate;
 import org.offpay.protocol.keys.KeyPurpose;
 import org.offpay.protocol.keys.KeyRevocation;
+import org.offpay.protocol.keys.RestoreEpoch;
 import org.offpay.relay.routing.CoverageHistory;
 import org.offpay.relay.store.RelayRecord;
 import org.offpay.relay.store.RelayStore;
@@ -52,7 +53,7 @@ final class RelayState {
     if (records.isEmpty()) {
       log.addRecord(new RelayRecord.Keys(keys));
     }
-    removeRevokedVerdicts();
+    removeVoidVerdicts();
     runMaintenance();
   }
 
@@ -94,7 +95,7 @@ final class RelayState {
     if (!merged.equals(keys)) {
       keys = merged;
       log.addRecord(new RelayRecord.Keys(merged));
-      removeRevokedVerdicts();
+      removeVoidVerdicts();
     }
   }
 
@@ -130,6 +131,13 @@ final class RelayState {
   boolean lacksPacket(byte[] bytes) {
     StoredPacket packet = StoredPacket.tryCreate(bytes, "", getTimeMillis(), 0);
     return packet != null && isNeeded(packet);
+  }
+
+  /**
+   * A verdict that a restore may have lost must not stop its packet from reaching the bank again.
+   */
+  boolean addPeerVerdict(Verdict verdict, long ageMillis) {
+    return !RestoreEpoch.isInDoubt(keys, verdict) && addVerdict(verdict, ageMillis);
   }
 
   /** Returns whether the verdict was new and signed by the bank. */
@@ -252,9 +260,11 @@ final class RelayState {
     keys = stored.addKeys(options.crypto(), keys.getCertificates(), keys.getRevocations());
   }
 
-  private void removeRevokedVerdicts() {
+  private void removeVoidVerdicts() {
     verdicts.removeVerdicts(
-        stored -> keys.isRevoked(KeyPurpose.SIGNING, stored.verdict().signingKeyId()));
+        stored ->
+            keys.isRevoked(KeyPurpose.SIGNING, stored.verdict().signingKeyId())
+                || RestoreEpoch.isInDoubt(keys, stored.verdict()));
   }
 
   private List<RelayRecord> listLiveRecords() {

@@ -17,6 +17,8 @@ import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.keys.KeyCertificate;
 import org.offpay.protocol.keys.KeyPurpose;
+import org.offpay.protocol.keys.RestoreEpoch;
+import org.offpay.protocol.peer.RelayBundle;
 
 /** Promise P8: no peer can make a relay drop a packet. */
 class MisbehavingPeerTest {
@@ -119,6 +121,25 @@ class MisbehavingPeerTest {
     assertThat(seller.listPackets()).containsExactly(packet);
     assertThat(relay.listPackets()).containsExactly(packet);
     assertThat(relay.listVerdicts()).isEmpty();
+  }
+
+  @Test
+  void verdict_inDoubtAfterRestore_blocksThePacketOnlyIfAGatewayRepeatsIt() throws IOException {
+    Verdict receipt = fixture.signReceipt(packet);
+    relay.addVerdicts(List.of(receipt));
+    Relay seller = fixture.createRelay(List.of(packet));
+    seller.addKeys(
+        List.of(new RestoreEpoch(101, receipt.decidedAtMillis()).signStatement(fixture.root)),
+        List.of());
+
+    runContact(seller, relay);
+    relay.addBundle("peer", new RelayBundle(List.of(), List.of(receipt), List.of(), List.of()));
+    assertThat(relay.listPackets()).containsExactly(packet);
+
+    relay.addVerdicts(List.of(receipt));
+    runContact(seller, relay);
+    assertThat(relay.listPackets()).isEmpty();
+    assertThat(seller.listPackets()).containsExactly(packet);
   }
 
   private Verdict signTampered(byte[] bytes) {

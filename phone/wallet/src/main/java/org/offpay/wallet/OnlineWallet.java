@@ -69,7 +69,7 @@ public final class OnlineWallet {
     this.bankId = wallet.getBankKeys().getBankId();
     this.client = new WalletClient(gateways, bankId, wallet.getId(), device.key(), device.clock());
     this.uploader = new PaymentUploader(wallet, gateways);
-    this.recovery = new EpochRecovery(device, gateways, client);
+    this.recovery = new EpochRecovery(device, gateways, client, uploader);
     this.writes = new WriteSender(device, client, uploader);
   }
 
@@ -181,6 +181,7 @@ public final class OnlineWallet {
     // First, because it needs no credential: it works even if the wallet's key has been replaced.
     BankInfo bank = refreshBankInfo();
     List<PaymentRecord> changed = new ArrayList<>(upload.uploadPayments());
+    changed.addAll(recovery.confirmVerdicts());
     recovery.fileClaims();
     try {
       getBalance(Consistency.AVAILABLE);

@@ -104,6 +104,8 @@ final class Schema {
           reader -> AllowanceCertificate.decode(reader.readSizedBytes()));
   static final Table<PaymentId, ClaimRecord> CLAIMS =
       new Table<>(85, PaymentId::toBytes, ClaimRecord::encode, ClaimRecord::readFrom);
+  static final Table<PaymentId, PaymentId> UNCONFIRMED_VERDICTS =
+      createIndex(86, PaymentId::toBytes);
 
   // Only PaymentHistory writes the tables below.
   static final Table<PaymentId, PaymentRecord> PAYMENTS =

@@ -23,6 +23,7 @@ import org.offpay.protocol.PaymentId;
 import org.offpay.relay.Relay;
 import org.offpay.sdk.OffpayPhone;
 import org.offpay.wallet.AllowanceRecord;
+import org.offpay.wallet.ClaimRecord;
 import org.offpay.wallet.Direction;
 import org.offpay.wallet.OnlineWallet;
 import org.offpay.wallet.PaymentRecord;
@@ -123,6 +124,15 @@ final class OnlineCommands {
           .forEach(
               refusal ->
                   printNotice("A refund stays due, because the bank answered " + refusal.code()));
+      long claimCount =
+          wallet.listClaims().stream()
+              .filter(claim -> claim.state() == ClaimRecord.State.FILED)
+              .count();
+      if (claimCount > 0) {
+        printNotice(
+            "Rejected payments that the bank lost in a restore, and has recorded as claims: "
+                + claimCount);
+      }
       int pendingCount = wallet.listPendingPayments().size();
       String resumedWrite = ApiJson.formatEnum(result.resumedWrite());
 

@@ -33,6 +33,9 @@ import org.offpay.protocol.crypto.PortableCryptoProvider;
 import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.crypto.SigningKey;
 import org.offpay.protocol.peer.AcceptanceStatus;
+import org.offpay.relay.RelayOptions;
+import org.offpay.relay.store.RelayStore;
+import org.offpay.sdk.OffpayPhone;
 import org.offpay.systemtests.operations.RecordedLoad.Settled;
 import org.offpay.systemtests.support.CommandResult;
 import org.offpay.systemtests.support.FollowerProcess;
@@ -237,7 +240,8 @@ class DisasterRecoveryTest {
     for (Wallet phone : phones) {
       TestCluster.waitUntilAsserted(
           () -> {
-            connectPhone(phone).synchronize();
+            new OffpayPhone(phone, RelayStore.VOLATILE, RelayOptions.createDefault(), publicApi)
+                .synchronize();
             assertThat(phone.listPendingPayments()).isEmpty();
           });
     }

@@ -1,0 +1,33 @@
+package org.offpay.wallet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.offpay.protocol.Verdict;
+import org.offpay.wallet.store.MemoryWalletStore;
+
+/** What the shared scenarios cannot express, because the web wallet has no separate relay. */
+class EpochRecoveryTest {
+  @AutoClose private final TestBank bank = new TestBank();
+
+  @Test
+  void synchronize_ownRelayReturnsSurvivingReceiptInDoubt_confirmsItWithTheBank()
+      throws IOException {
+    TestPhone payer = TestPhone.createWithCounter(bank, "ann", new MemoryWalletStore());
+    TestPhone seller = TestPhone.createWithCounter(bank, "shop", new MemoryWalletStore());
+    payer.loadAmount(1_000);
+    seller.wallet.acceptPayment(payer.wallet.payRequest(seller.wallet.requestPayment(100)));
+    List<Verdict> receipts =
+        List.of(bank.decidePacket(seller.wallet.listPendingPayments().get(0).packet()));
+    bank.createBackup();
+    bank.restoreBackup();
+
+    seller.online.synchronize(() -> seller.wallet.applyVerdicts(receipts));
+
+    assertThat(seller.wallet.getSummary().received().settled()).isEqualTo(100);
+    assertThat(seller.wallet.listClaims()).isEmpty();
+  }
+}
