@@ -21,8 +21,8 @@ final class FairQueue {
 
   private static final int REJECTION_PENALTY_MICROS = 500;
 
-  /** While the queue is long, the rest of a request with this many invalid packets is refused. */
-  private static final int MAX_REJECTIONS = 128;
+  /** A request is junk if it starts with this many invalid packets. */
+  private static final int JUNK_PREFIX_LENGTH = 32;
 
   /** One turn covers a spool file, whose packets have already waited longer than any upload. */
   private static final int OVERDUE_QUANTUM_MICROS = 16 * QUANTUM_MICROS;
@@ -37,7 +37,7 @@ final class FairQueue {
   static final class Flow {
     private final Queue<Copy> copies = new ArrayDeque<>(0);
     private int quota;
-    private int rejectionCount;
+    private int rejectedPrefixCount;
     private int quantumMicros;
     private int deficitMicros;
     private long queuedAtNanos;
@@ -91,24 +91,32 @@ final class FairQueue {
     return copy;
   }
 
-  /** Makes the rest of a submission yield, because it has held an invalid packet. */
-  static void recordRejection(Submission submission) {
-    submission.flow.deficitMicros -= REJECTION_PENALTY_MICROS;
-    submission.flow.rejectionCount++;
+  /** Makes the rest of an invalid packet's submission yield, and returns whether that is junk. */
+  static boolean recordRejection(Copy copy) {
+    Flow flow = copy.submission().flow;
+    flow.deficitMicros -= REJECTION_PENALTY_MICROS;
+    return copy.index() < JUNK_PREFIX_LENGTH
+        && ++flow.rejectedPrefixCount == JUNK_PREFIX_LENGTH
+        && flow.quantumMicros == QUANTUM_MICROS;
+  }
+
+  void removeCopies(Submission submission, Consumer<Copy> handler) {
+    if (flows.remove(submission.flow)) {
+      drainFlow(submission.flow, handler);
+    }
   }
 
   void removeExpiredCopies(long nowNanos, Consumer<Copy> handler) {
-    flows.removeIf(
-        flow -> {
-          if (nowNanos - flow.queuedAtNanos >= TIMEOUT_NANOS
-              || (flow.rejectionCount >= MAX_REJECTIONS
-                  && size > 2 * UploadCodec.MAX_PACKET_COUNT)) {
-            size -= flow.copies.size();
-            flow.copies.forEach(handler);
-            flow.copies.clear();
-          }
-          return flow.copies.isEmpty();
-        });
+    flows.stream()
+        .filter(flow -> nowNanos - flow.queuedAtNanos >= TIMEOUT_NANOS)
+        .forEach(flow -> drainFlow(flow, handler));
+    flows.removeIf(flow -> flow.copies.isEmpty());
+  }
+
+  private void drainFlow(Flow flow, Consumer<Copy> handler) {
+    size -= flow.copies.size();
+    flow.copies.forEach(handler);
+    flow.copies.clear();
   }
 
   boolean isEmpty() {

@@ -177,8 +177,11 @@ final class PacketScheduler {
           .computeIfAbsent(task.awaitedPartition, unused -> new ArrayList<>())
           .add(copy.index());
     }
-    if (task.isRejected) {
-      FairQueue.recordRejection(submission);
+    if (task.isRejected
+        && FairQueue.recordRejection(copy)
+        && activeTasks.size() > submission.remainingCount) {
+      // Junk would otherwise keep every thread busy, and lengthen each step of the other requests.
+      queue.removeCopies(submission, this::refuseCopy);
     }
     if (--submission.remainingCount == 0) {
       deferredActions.add(() -> submission.completionHandler.accept(submission));
