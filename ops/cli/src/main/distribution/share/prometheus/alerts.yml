@@ -58,7 +58,7 @@ groups:
           summary: "The p99 latency of uploads is {{ $value | humanizeDuration }}."
 
       - alert: OffpayConnectionLimitReached
-        expr: rate(offpay_gateway_connections_dropped_total{reason!="idle_timeout"}[2m]) > 0
+        expr: rate(offpay_gateway_connections_dropped_total{reason=~".*_limit"}[2m]) > 0
         for: 5m
         labels: { severity: warning }
         annotations:

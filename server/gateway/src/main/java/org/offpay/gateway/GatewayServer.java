@@ -145,7 +145,7 @@ public final class GatewayServer implements AutoCloseable {
                     dataDirectory.resolve("warm-up")),
                 batchVerifier,
                 MAX_WARM_UP_DURATION,
-                publicListener::getRequestCount));
+                publicListener));
     readinessProblem = () -> warmUp.isRunning() ? Optional.of("warming up") : Optional.empty();
     logger.info(
         "Gateway {} listens on {} (public) and {} (bank)",

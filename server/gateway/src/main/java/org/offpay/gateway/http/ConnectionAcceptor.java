@@ -5,6 +5,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,18 +23,30 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
   private final Channel serverChannel;
   private final List<ConnectionWorker> workers;
   private final ConnectionMetrics metrics;
+  private final BooleanSupplier isRefusing;
 
   ConnectionAcceptor(
-      Channel serverChannel, List<ConnectionWorker> workers, ConnectionMetrics metrics) {
+      Channel serverChannel,
+      List<ConnectionWorker> workers,
+      ConnectionMetrics metrics,
+      BooleanSupplier isRefusing) {
     this.serverChannel = serverChannel;
     this.workers = workers;
     this.metrics = metrics;
+    this.isRefusing = isRefusing;
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    Channel channel = (Channel) message;
+    if (isRefusing.getAsBoolean()) {
+      metrics.countDrop(ConnectionMetrics.DropReason.SLOW_START);
+      // The only way to close a channel that has no event loop.
+      channel.unsafe().closeForcibly();
+      return;
+    }
     ConnectionWorker worker = selectWorker();
-    worker.queueConnection((Channel) message, this::resumeAccepting);
+    worker.queueConnection(channel, this::resumeAccepting);
     if (worker.isQueueFull() && selectWorker().isQueueFull()) {
       pauseAccepting();
     }

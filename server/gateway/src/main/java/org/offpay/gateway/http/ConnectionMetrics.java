@@ -18,7 +18,8 @@ final class ConnectionMetrics {
   enum DropReason {
     CONNECTION_LIMIT,
     BUFFER_LIMIT,
-    IDLE_TIMEOUT
+    IDLE_TIMEOUT,
+    SLOW_START
   }
 
   private static final String PREFIX = "offpay.gateway.";

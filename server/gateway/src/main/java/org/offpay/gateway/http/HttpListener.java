@@ -25,11 +25,14 @@ public final class HttpListener implements AutoCloseable {
 
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(3);
   private static final int MAX_PLAIN_CONNECTION_COUNT = 256;
+  private static final int SLOW_START_CONNECTION_COUNT = 8;
+  private static final int SLOW_START_REQUESTS_PER_CONNECTION = 16;
 
   private final Channel serverChannel =
       Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
   private final List<ConnectionWorker> workers;
   private final ConnectionMetrics metrics;
+  private volatile boolean isSlowStart;
 
   HttpListener(
       ListenerOptions options, List<Route> routes, EventLoops eventLoops, MeterRegistry registry)
@@ -52,7 +55,10 @@ public final class HttpListener implements AutoCloseable {
         .setRecvByteBufAllocator(
             new ServerChannelRecvByteBufAllocator()
                 .maxMessagesPerRead(loops.size() * ConnectionWorker.MAX_QUEUED_COUNT));
-    serverChannel.pipeline().addLast(new ConnectionAcceptor(serverChannel, workers, metrics));
+    serverChannel
+        .pipeline()
+        .addLast(
+            new ConnectionAcceptor(serverChannel, workers, metrics, this::isSlowStartLimitReached));
     loops.get(0).register(serverChannel).syncUninterruptibly();
     bindAddress(options.address());
   }
@@ -76,6 +82,14 @@ public final class HttpListener implements AutoCloseable {
     return metrics.getRequestCount();
   }
 
+  /**
+   * In slow start, the connection limit grows with the served requests, and a new connection beyond
+   * it is closed at once. Its client then tries another gateway instead of waiting for cold code.
+   */
+  public void setSlowStart(boolean isEnabled) {
+    isSlowStart = isEnabled;
+  }
+
   int getConnectionCount() {
     return workers.stream().mapToInt(ConnectionWorker::getConnectionCount).sum();
   }
@@ -91,6 +105,12 @@ public final class HttpListener implements AutoCloseable {
     for (Future<?> closure : workers.stream().map(ConnectionWorker::closeConnections).toList()) {
       closure.awaitUninterruptibly(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
     }
+  }
+
+  private boolean isSlowStartLimitReached() {
+    return isSlowStart
+        && getConnectionCount()
+            >= SLOW_START_CONNECTION_COUNT + getRequestCount() / SLOW_START_REQUESTS_PER_CONNECTION;
   }
 
   private void bindAddress(Address address) throws IOException {

@@ -48,8 +48,11 @@ public final class ServerRequest {
     }
   }
 
-  public byte[] getBody() {
-    return body;
+  /** Returns the body once, so that a request in progress does not keep it on the heap. */
+  public byte[] takeBody() {
+    byte[] taken = body;
+    body = NO_BODY;
+    return taken;
   }
 
   /** Requires a listener with TLS. */

@@ -55,7 +55,7 @@ public final class UploadHandler implements RequestHandler {
     long startNanos = System.nanoTime();
     List<byte[]> packets;
     try {
-      packets = UploadCodec.decodeRequest(request.getBody());
+      packets = UploadCodec.decodeRequest(request.takeBody());
     } catch (MalformedMessageException e) {
       throw new ApiException(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()));
     }

@@ -47,7 +47,7 @@ record ApiRequest<Q>(
                 + (isDeclared ? "' is repeated" : "' is unknown"));
       }
     }
-    HttpCall call = new HttpCall(endpoint.method(), request.getTarget(), request.getBody());
+    HttpCall call = new HttpCall(endpoint.method(), request.getTarget(), request.takeBody());
     return new ApiRequest<>(
         endpoint, call, parameters, request.getHeader(HttpHeaderNames.AUTHORIZATION));
   }

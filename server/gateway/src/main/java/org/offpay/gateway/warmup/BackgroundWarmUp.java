@@ -2,47 +2,49 @@ package org.offpay.gateway.warmup;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import org.offpay.crypto.batch.BatchVerifier;
+import org.offpay.gateway.http.HttpListener;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a {@link WarmUp} while the gateway already serves. It ends as soon as real load arrives,
- * which needs the CPU and warms the same code. A failure only costs speed, so it is logged.
+ * Warms a gateway up while it already serves, with its listener in slow start. Synthetic requests
+ * end as soon as real load arrives, which needs the CPU and warms the same code. A failure only
+ * costs speed, so it is logged.
  */
 public final class BackgroundWarmUp implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(BackgroundWarmUp.class);
 
-  /** Far above health checks and operators' commands, and a fraction of a second of a storm. */
-  private static final long LOAD_REQUEST_COUNT = 300;
+  /** Above health checks and operators' commands, and a fraction of a second of a storm. */
+  private static final long LOAD_REQUEST_COUNT = 100;
 
+  /** Real load completes the warm-up after this many requests, or after the timeout. */
+  private static final long WARM_REQUEST_COUNT = 4_000;
+
+  private static final Duration REAL_LOAD_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final long SHUTDOWN_TIMEOUT_MILLIS = 5_000;
 
-  private final BooleanSupplier isCancelled;
+  private final HttpListener listener;
+  private final long deadlineNanos;
   private final Thread thread;
   private volatile boolean isClosed;
 
   /** A {@code maxDuration} of zero skips the warm-up. */
   public BackgroundWarmUp(
-      WarmUp warmUp, BatchVerifier verifier, Duration maxDuration, LongSupplier realRequestCount) {
-    long deadlineNanos = System.nanoTime() + maxDuration.toNanos();
-    isCancelled =
-        () ->
-            isClosed
-                || System.nanoTime() - deadlineNanos > 0
-                || realRequestCount.getAsLong() >= LOAD_REQUEST_COUNT;
+      WarmUp warmUp, BatchVerifier verifier, Duration maxDuration, HttpListener listener) {
+    this.listener = listener;
+    deadlineNanos = System.nanoTime() + maxDuration.toNanos();
     thread = new Thread(() -> runWarmUp(warmUp, verifier), "warm-up");
     thread.setDaemon(true);
     if (!maxDuration.isZero()) {
+      listener.setSlowStart(true);
       thread.start();
     }
   }
 
   public boolean isRunning() {
-    return thread.isAlive() && !isCancelled.getAsBoolean();
+    return thread.isAlive();
   }
 
   @Override
@@ -58,13 +60,37 @@ public final class BackgroundWarmUp implements AutoCloseable {
   private void runWarmUp(WarmUp warmUp, BatchVerifier verifier) {
     try {
       // The requests must take the verification path that real ones will.
-      while (verifier.getState() == BatchVerifier.State.WARMING_UP && !isCancelled.getAsBoolean()) {
+      while (verifier.getState() == BatchVerifier.State.WARMING_UP && !isPreempted()) {
         verifier.awaitWarmUp(POLL_INTERVAL);
       }
-      int percentage = isCancelled.getAsBoolean() ? 0 : warmUp.sendRequests(isCancelled);
-      logger.info("Completed {}% of the warm-up", percentage);
+      int percentage = isPreempted() ? 0 : warmUp.sendRequests(this::isPreempted);
+      if (percentage < 100) {
+        waitForRealLoad();
+      }
+      logger.info(
+          "Warmed up with {}% of the synthetic requests and {} real ones",
+          percentage, listener.getRequestCount());
     } catch (IOException | InterruptedException | RuntimeException e) {
       logger.warn("Warm-up failed, so the first requests will be slow", e);
+    } finally {
+      listener.setSlowStart(false);
     }
+  }
+
+  private void waitForRealLoad() throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (!isExpired()
+        && listener.getRequestCount() < WARM_REQUEST_COUNT
+        && System.nanoTime() - startNanos < REAL_LOAD_TIMEOUT.toNanos()) {
+      Thread.sleep(POLL_INTERVAL.toMillis());
+    }
+  }
+
+  private boolean isPreempted() {
+    return isExpired() || listener.getRequestCount() >= LOAD_REQUEST_COUNT;
+  }
+
+  private boolean isExpired() {
+    return isClosed || System.nanoTime() - deadlineNanos > 0;
   }
 }

@@ -20,12 +20,16 @@ import java.nio.channels.ClosedChannelException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.offpay.cluster.config.Address;
 
 /**
  * A client that connects, sends its requests one after another and disconnects, as a phone does.
  */
 final class ScriptedConnection extends SimpleChannelInboundHandler<HttpObject> {
+  private static final long TIMEOUT_SECONDS = 30;
+
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
   private final Iterator<FullHttpRequest> requests;
 
@@ -50,7 +54,13 @@ final class ScriptedConnection extends SimpleChannelInboundHandler<HttpObject> {
                 channel
                     .connect(address.resolve())
                     .addListener(ChannelFutureListener.CLOSE_ON_FAILURE));
-    return connection.completion.whenComplete((result, error) -> channel.close());
+    Future<?> timeout =
+        eventLoop.schedule(() -> channel.close(), TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    return connection.completion.whenComplete(
+        (result, error) -> {
+          timeout.cancel(false);
+          channel.close();
+        });
   }
 
   @Override

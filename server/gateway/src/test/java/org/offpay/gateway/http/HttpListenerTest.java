@@ -59,7 +59,7 @@ class HttpListenerTest {
                 MAX_ECHO_BYTES,
                 request ->
                     request.sendResponse(
-                        ServerResponse.ofContent("text/plain", request.getBody()))),
+                        ServerResponse.ofContent("text/plain", request.takeBody()))),
             new Route("POST", "/held", LARGE_BYTES, heldRequests::add));
     listener =
         new HttpListener(
@@ -232,6 +232,24 @@ class HttpListenerTest {
   }
 
   @Test
+  void accept_slowStart_limitGrowsWithServedRequestsUntilItEnds() throws Exception {
+    listener.setSlowStart(true);
+    while (clients.size() < 8) {
+      assertServed(connect());
+    }
+    assertThat(connect().isClosedByServer()).isTrue();
+
+    for (RawClient client : clients.subList(0, 8)) {
+      assertServed(client);
+    }
+    assertServed(connect());
+    assertThat(connect().isClosedByServer()).isTrue();
+
+    listener.setSlowStart(false);
+    assertServed(connect());
+  }
+
+  @Test
   void post_largeRequestsHoldAllBuffers_refusesOnlyLargeRequests() throws Exception {
     ServerRequest first = startHeldRequest(connect(), LARGE_BYTES);
     startHeldRequest(connect(), LARGE_BYTES);
@@ -272,7 +290,7 @@ class HttpListenerTest {
     requestsSent.complete(null);
 
     for (int expectedLength : List.of(1, largeLength, largeLength)) {
-      assertThat(heldRequests.take().getBody()).hasSize(expectedLength);
+      assertThat(heldRequests.take().takeBody()).hasSize(expectedLength);
     }
   }
 

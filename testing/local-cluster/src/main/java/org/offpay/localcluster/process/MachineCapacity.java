@@ -13,7 +13,7 @@ public record MachineCapacity(int cpuCount, long memoryMib, Optional<CpuList> pi
   private static final int GATEWAY_HEAP_PERCENT = 15;
   private static final long MIN_HEAP_MIB = 384;
   private static final long MAX_NODE_HEAP_MIB = 2560;
-  private static final long MAX_GATEWAY_HEAP_MIB = 3072;
+  private static final long MAX_GATEWAY_HEAP_MIB = 8192;
 
   public static MachineCapacity detect() {
     long memoryBytes =
