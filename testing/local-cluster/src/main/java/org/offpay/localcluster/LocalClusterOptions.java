@@ -54,7 +54,7 @@ public record LocalClusterOptions(
     return new LocalClusterOptions(nodeCount, gatewayCount, capacity, true, warmedUp);
   }
 
-  /** Lets the gateways warm up as in production, which takes about 30 s of CPU each. */
+  /** Lets the servers warm up as in production, which takes a gateway about 20 s of CPU. */
   public LocalClusterOptions withWarmUp() {
     return new LocalClusterOptions(nodeCount, gatewayCount, capacity, partitionable, true);
   }

@@ -28,10 +28,10 @@ final class ConnectionTable {
   private final ConnectionMetrics metrics;
   private final LongSupplier clockNanos;
   private final BufferBudget budget = new BufferBudget(MAX_BUFFERED_BYTES);
-  private final Set<ServerConnection> busyConnections = new HashSet<>();
+  private final Set<AcceptedConnection> busyConnections = new HashSet<>();
 
   /** In access order, so the first entry has been idle longest. */
-  private final Map<ServerConnection, Long> idleSinceNanos = new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<AcceptedConnection, Long> idleSinceNanos = new LinkedHashMap<>(16, 0.75f, true);
 
   private volatile int openCount;
   private int unloggedEvictionCount;
@@ -55,7 +55,7 @@ final class ConnectionTable {
   }
 
   /** If all the others are busy at the limit, {@code connection} itself is dropped. */
-  void addConnection(ServerConnection connection) {
+  void addConnection(AcceptedConnection connection) {
     markIdle(connection);
     updateOpenCount();
     if (openCount > maxOpenCount) {
@@ -64,18 +64,18 @@ final class ConnectionTable {
     }
   }
 
-  void markIdle(ServerConnection connection) {
+  void markIdle(AcceptedConnection connection) {
     if (idleSinceNanos.put(connection, clockNanos.getAsLong()) == null) {
       busyConnections.remove(connection);
     }
   }
 
-  void markBusy(ServerConnection connection) {
+  void markBusy(AcceptedConnection connection) {
     idleSinceNanos.remove(connection);
     busyConnections.add(connection);
   }
 
-  void removeConnection(ServerConnection connection) {
+  void removeConnection(AcceptedConnection connection) {
     if (idleSinceNanos.remove(connection) == null) {
       busyConnections.remove(connection);
     }
@@ -98,12 +98,12 @@ final class ConnectionTable {
     }
   }
 
-  List<ServerConnection> listConnections() {
+  List<AcceptedConnection> listConnections() {
     return Stream.concat(idleSinceNanos.keySet().stream(), busyConnections.stream()).toList();
   }
 
   private void dropLongestIdle(DropReason reason) {
-    ServerConnection connection = idleSinceNanos.keySet().iterator().next();
+    AcceptedConnection connection = idleSinceNanos.keySet().iterator().next();
     removeConnection(connection);
     connection.drop(reason);
   }

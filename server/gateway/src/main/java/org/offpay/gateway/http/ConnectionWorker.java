@@ -111,8 +111,8 @@ final class ConnectionWorker {
     eventLoop.register(channel);
     try {
       SerialRequestDecoder decoder = new SerialRequestDecoder();
-      ServerConnection connection =
-          new ServerConnection(channel, decoder, router, table, largeRequests);
+      AcceptedConnection connection =
+          new AcceptedConnection(channel, decoder, router, table, largeRequests);
       tls.ifPresent(context -> addTlsHandlers(context.get(), channel));
       channel
           .pipeline()

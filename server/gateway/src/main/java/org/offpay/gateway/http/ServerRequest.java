@@ -15,12 +15,12 @@ import org.offpay.api.ErrorCode;
 public final class ServerRequest {
   private static final byte[] NO_BODY = new byte[0];
 
-  private final ServerConnection connection;
+  private final AcceptedConnection connection;
   private final HttpRequest head;
   private final Router.Match match;
   private byte[] body = NO_BODY;
 
-  ServerRequest(ServerConnection connection, HttpRequest head, Router.Match match) {
+  ServerRequest(AcceptedConnection connection, HttpRequest head, Router.Match match) {
     this.connection = connection;
     this.head = head;
     this.match = match;

@@ -1,2 +1,2 @@
-/** The HTTPS listeners and {@code POST /v1/packets}. */
+/** The HTTP/1.1 server on Netty: accepting, limiting and serving connections, and routing. */
 package org.offpay.gateway.http;

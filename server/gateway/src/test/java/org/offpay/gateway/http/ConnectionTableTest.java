@@ -41,8 +41,8 @@ class ConnectionTableTest {
     SerialRequestDecoder decoder = new SerialRequestDecoder();
     EmbeddedChannel channel = new EmbeddedChannel(decoder);
     Router router = new Router(List.of(new Route("POST", "/", 2, request -> {})));
-    ServerConnection connection =
-        new ServerConnection(channel, decoder, router, table, Runnable::run);
+    AcceptedConnection connection =
+        new AcceptedConnection(channel, decoder, router, table, Runnable::run);
     channel.pipeline().addLast(connection);
     table.addConnection(connection);
     return channel;

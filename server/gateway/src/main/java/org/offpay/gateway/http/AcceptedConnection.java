@@ -35,8 +35,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One HTTP/1.1 connection, with at most one request in progress. Confined to its event loop. */
-final class ServerConnection extends ChannelInboundHandlerAdapter {
-  private static final Logger logger = LoggerFactory.getLogger(ServerConnection.class);
+final class AcceptedConnection extends ChannelInboundHandlerAdapter {
+  private static final Logger logger = LoggerFactory.getLogger(AcceptedConnection.class);
 
   private final Channel channel;
   private final Router router;
@@ -60,7 +60,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   private HttpVersion version = HttpVersion.HTTP_1_1;
 
   /** {@code largeRequests} runs the handlers of large bodies, on the event loop. */
-  ServerConnection(
+  AcceptedConnection(
       Channel channel,
       SerialRequestDecoder decoder,
       Router router,
