@@ -94,8 +94,8 @@ deliver buffered bytes when it heals. With the nodes killed instead, the packet 
 
 | Mutation | Failing test | Symptom |
 |---|---|---|
-| The serial window is ignored | `SimulationTest` | The ledger departs from the reference model |
-| A repeated transfer batch is applied | `SimulationTest` | A balance of 528 instead of 507 |
+| The serial window is ignored | `LedgerSimulationTest` | The ledger departs from the reference model |
+| A repeated transfer batch is applied | `LedgerSimulationTest` | A balance of 528 instead of 507 |
 | No read index | `FailoverTest` | A deposed leader answers |
 | A read does not wait for its entry | `ProposerTest` | The read completes before the commit |
 | The recovery floor is not saved | `RecoveryTest` | A leader is elected behind the floor |

@@ -41,6 +41,6 @@ the 6.7 us. Arrays could save at most part of that, so they were not built.
 
 ## Simulation
 
-`SimulationTest` runs one to four shards of three real ledgers each against a reference model. 10,000 seeds of 3,000 steps
+`LedgerSimulationTest` runs one to four shards of three real ledgers each against a reference model. 10,000 seeds of 3,000 steps
 checked 1,170,493 balance reads and 135,772 snapshots, and found no violation. Its only failure was its own coverage
 assertion: no seed produced `unknown_payee` until the generator learned to.

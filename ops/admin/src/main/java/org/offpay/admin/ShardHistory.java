@@ -18,7 +18,7 @@ import org.offpay.io.DurableFiles;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.query.ReadSnapshotRows;
 import org.offpay.ledgerclient.LedgerClient;
-import org.offpay.ledgerclient.Snapshot;
+import org.offpay.ledgerclient.LedgerSnapshot;
 import org.offpay.protocol.WalletId;
 
 /**
@@ -74,7 +74,7 @@ public record ShardHistory(Path offlineDirectory) {
 
   /** Saves the id of every wallet in a new snapshot. */
   void saveWalletIds(LedgerClient ledger) throws IOException {
-    Snapshot snapshot = ledger.getSnapshots().takeSnapshot().join();
+    LedgerSnapshot snapshot = ledger.getSnapshots().takeSnapshot().join();
     ByteArrayOutputStream content = new ByteArrayOutputStream();
     try (DataOutputStream output =
         new DataOutputStream(new BufferedOutputStream(new GZIPOutputStream(content)))) {

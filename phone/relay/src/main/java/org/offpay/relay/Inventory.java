@@ -38,7 +38,7 @@ final class Inventory {
   private final RelayState state;
   private final ItemIds ids;
   private final List<PacketTable.Row> packets;
-  private final List<VerdictTable.Row> gossipVerdicts;
+  private final List<RelayedVerdicts.Row> gossipVerdicts;
   private final Reconciliation reconciliation;
   private final Queue<StoredVerdict> verdictQueue = new ArrayDeque<>();
   private final Queue<PacketDigest> packetQueue = new ArrayDeque<>();
@@ -72,7 +72,7 @@ final class Inventory {
     for (PacketTable.Row row : packets) {
       itemIds[index++] = row.computeId(ids);
     }
-    for (VerdictTable.Row row : gossipVerdicts) {
+    for (RelayedVerdicts.Row row : gossipVerdicts) {
       itemIds[index++] = ids.computeVerdictId(row.subjectPrefix());
     }
     reconciliation = new Reconciliation(itemIds);
@@ -160,7 +160,7 @@ final class Inventory {
         peerHashes.add(ItemIds.getDigestHash(id));
       }
     }
-    Predicate<VerdictTable.Row> decidesPeerPacket =
+    Predicate<RelayedVerdicts.Row> decidesPeerPacket =
         row -> peerHashes.contains(ids.computeHash(row.subjectPrefix()));
     if (!peerHashes.isEmpty()) {
       state
@@ -170,7 +170,7 @@ final class Inventory {
     }
     missingPacketCount -= verdictQueue.size();
     boolean isEpidemic = state.getOptions().routing().forwarding() == Forwarding.EPIDEMIC;
-    for (VerdictTable.Row row : gossipVerdicts) {
+    for (RelayedVerdicts.Row row : gossipVerdicts) {
       if (reconciliation.isMissingAtPeer(ids.computeVerdictId(row.subjectPrefix()))
           && !decidesPeerPacket.test(row)
           && (isEpidemic || gossipQueue.size() < MAX_GOSSIP_COUNT)) {

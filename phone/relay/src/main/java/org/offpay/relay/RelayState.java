@@ -31,10 +31,10 @@ final class RelayState {
   private static final long MAINTENANCE_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(30);
 
   private final RelayOptions options;
-  private final RecordLog log;
+  private final RelayStoreWriter log;
   private final PacketQuota quota;
   private final PacketTable packets;
-  private final VerdictTable verdicts;
+  private final RelayedVerdicts verdicts;
   private final CoverageHistory coverage = new CoverageHistory();
   private BankKeys keys;
   private RelayRecord.@Nullable StoredDenyList denyList;
@@ -43,10 +43,10 @@ final class RelayState {
 
   RelayState(RelayStore store, BankKeys trustedKeys, RelayOptions options) throws IOException {
     this.options = options;
-    log = new RecordLog(store);
+    log = new RelayStoreWriter(store);
     quota = new PacketQuota(options.limits(), options.clock().millis());
     packets = new PacketTable(quota);
-    verdicts = new VerdictTable(options.limits().maxVerdictCount());
+    verdicts = new RelayedVerdicts(options.limits().maxVerdictCount());
     keys = trustedKeys;
     List<RelayRecord> records = log.readRecords();
     records.forEach(this::applyRecord);
@@ -69,7 +69,7 @@ final class RelayState {
     return packets;
   }
 
-  VerdictTable getVerdicts() {
+  RelayedVerdicts getVerdicts() {
     return verdicts;
   }
 

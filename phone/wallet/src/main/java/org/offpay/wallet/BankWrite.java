@@ -62,7 +62,7 @@ record BankWrite(long sequence, Operation<?> operation) {
 
     @Override
     public void storeAnswer(Device device, StoreTransaction rows, IssuedAllowance answer) {
-      new Account(device, rows).storeIssuedAllowance(answer.signedAllowance());
+      new StoredAccount(device, rows).storeIssuedAllowance(answer.signedAllowance());
       new TicketBooks(device, rows).storeBook(answer);
       new Unloader(device, rows).unloadAllowances(replacedIds::contains);
     }

@@ -9,10 +9,10 @@ import org.offpay.wallet.store.StoreTransaction;
 final class Cell<V> {
   private static final byte[] KEY = {};
 
-  private final Table<byte[], V> table;
+  private final WalletTable<byte[], V> table;
 
   Cell(int prefix, Function<V, byte[]> encoder, Function<ByteReader, V> parser) {
-    table = new Table<>(prefix, Function.identity(), encoder, parser);
+    table = new WalletTable<>(prefix, Function.identity(), encoder, parser);
   }
 
   Optional<V> find(StoreTransaction rows) {

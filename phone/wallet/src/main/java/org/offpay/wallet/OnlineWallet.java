@@ -85,7 +85,7 @@ public final class OnlineWallet {
         gateways.execute(PublicCalls.enrolWallet(code, WalletKey.of(device.key())));
     device.updateStore(
         rows -> {
-          Account account = new Account(device, rows);
+          StoredAccount account = new StoredAccount(device, rows);
           account.storeEnrolment(keys, bank.currency(), identity.certificate());
           account.storeBankTerms(bank);
           account.storeIdentity(identity);
@@ -194,7 +194,7 @@ public final class OnlineWallet {
       changed.addAll(uploader.uploadPayments(uploader.listPendingUnloads()));
     }
     PayeeIdentity identity = client.execute(WalletCalls::getPayeeCertificate);
-    device.updateStore(rows -> new Account(device, rows).storeIdentity(identity));
+    device.updateStore(rows -> new StoredAccount(device, rows).storeIdentity(identity));
     refreshAllowances();
     refreshTickets(bank);
     refreshDenyList();
@@ -218,8 +218,8 @@ public final class OnlineWallet {
     BankKeys keys = bank.verifyKeys(device.crypto(), bankId);
     device.updateStore(
         rows -> {
-          new Settlement(device, rows).addKeys(keys.getCertificates(), keys.getRevocations());
-          new Account(device, rows).storeBankTerms(bank);
+          new VerdictApplier(device, rows).addKeys(keys.getCertificates(), keys.getRevocations());
+          new StoredAccount(device, rows).storeBankTerms(bank);
         });
     return bank;
   }
@@ -341,7 +341,7 @@ public final class OnlineWallet {
       long fromSerial = nextSerial;
       AllowancePage page = client.execute(calls -> calls.listAllowances(fromSerial));
       device.updateStore(
-          rows -> page.allowances().forEach(new Account(device, rows)::storeListedAllowance));
+          rows -> page.allowances().forEach(new StoredAccount(device, rows)::storeListedAllowance));
       page.allowances()
           .forEach(usage -> listedIds.add(usage.allowance().signedAllowance().allowance().id()));
       nextSerial = page.nextSerial();

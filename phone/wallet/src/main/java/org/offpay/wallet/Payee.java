@@ -91,7 +91,7 @@ final class Payee {
       PaymentId paymentId, Collection<Verdict> carriedVerdicts) {
     carriedVerdicts.stream()
         .filter(verdict -> verdict.subject().equals(paymentId))
-        .forEach(new Settlement(device, rows)::applyVerdict);
+        .forEach(new VerdictApplier(device, rows)::applyVerdict);
     return Schema.PAYMENTS.get(rows, paymentId).verdict();
   }
 
@@ -208,7 +208,7 @@ final class Payee {
                 proof.sealPacket(device.crypto(), keys.getBankId()),
                 allowance.uploadDeadlineMillis()));
     // The receipt will probably be signed by the payer's newer key.
-    new Settlement(device, rows).addKeys(proof.listCertificates(), List.of());
+    new VerdictApplier(device, rows).addKeys(proof.listCertificates(), List.of());
   }
 
   private ReceivedUsage getUsage(Allowance allowance) {

@@ -183,7 +183,7 @@ final class Payer {
                 proof.sealPacket(device.crypto(), keys.getBankId()),
                 allowance.getTerms().uploadDeadlineMillis()));
     // The receipt will probably be signed by the payee's newer key.
-    new Settlement(device, rows).addKeys(List.of(terms.signingKey()), List.of());
+    new VerdictApplier(device, rows).addKeys(List.of(terms.signingKey()), List.of());
     return reply;
   }
 

@@ -74,7 +74,7 @@ record PaymentHistory(StoreTransaction rows) {
   }
 
   WalletSummary.Totals getTotals(Direction direction) {
-    Table<PaymentState, Long> totals = selectTotals(direction);
+    WalletTable<PaymentState, Long> totals = selectTotals(direction);
     return new WalletSummary.Totals(
         getSum(totals, PaymentState.UNCONFIRMED) + getSum(totals, PaymentState.ACCEPTED),
         getSum(totals, PaymentState.SETTLED),
@@ -131,7 +131,7 @@ record PaymentHistory(StoreTransaction rows) {
     }
   }
 
-  private <K> void addToSum(Table<K, Long> sums, K key, long change) {
+  private <K> void addToSum(WalletTable<K, Long> sums, K key, long change) {
     if (change == 0) {
       return;
     }
@@ -143,11 +143,11 @@ record PaymentHistory(StoreTransaction rows) {
     }
   }
 
-  private <K> long getSum(Table<K, Long> sums, K key) {
+  private <K> long getSum(WalletTable<K, Long> sums, K key) {
     return sums.find(rows, key).orElse(0L);
   }
 
-  private static Table<PaymentState, Long> selectTotals(Direction direction) {
+  private static WalletTable<PaymentState, Long> selectTotals(Direction direction) {
     return direction == Direction.SENT ? Schema.SENT_TOTALS : Schema.RECEIVED_TOTALS;
   }
 }

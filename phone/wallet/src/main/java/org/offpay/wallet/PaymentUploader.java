@@ -30,7 +30,7 @@ final class PaymentUploader {
           List<UploadResult> results = gateways.execute(PublicCalls.uploadPackets(packets));
           decided.addAll(
               wallet.applyVerdicts(
-                  UploadResult.decodeVerdicts(results), Settlement::applyCurrentVerdict));
+                  UploadResult.decodeVerdicts(results), VerdictApplier::applyCurrentVerdict));
         });
     // A payment whose ticket the bank refused now has an HPKE packet.
     List<PaymentRecord> resealed =

@@ -61,28 +61,31 @@ final class Schema {
       new Cell<>(15, Schema::encodeJson, reader -> readJson(reader, WalletDevice.class));
   static final Cell<Long> ONLINE_BANK_TIME_MILLIS = createLongCell(31);
 
-  static final Table<AllowanceId, AllowanceRecord> ALLOWANCES =
-      new Table<>(16, AllowanceId::toBytes, AllowanceRecord::encode, AllowanceRecord::readFrom);
-  static final Table<RequestId, SentReply> UNACKNOWLEDGED_REPLIES =
-      new Table<>(17, RequestId::toBytes, SentReply::encode, SentReply::readFrom);
-  static final Table<RequestId, IssuedRequest> ISSUED_REQUESTS =
-      new Table<>(18, RequestId::toBytes, IssuedRequest::encode, IssuedRequest::readFrom);
-  static final Table<String, PeerMessage> REQUESTS_BY_ORDER =
-      new Table<>(
+  static final WalletTable<AllowanceId, AllowanceRecord> ALLOWANCES =
+      new WalletTable<>(
+          16, AllowanceId::toBytes, AllowanceRecord::encode, AllowanceRecord::readFrom);
+  static final WalletTable<RequestId, SentReply> UNACKNOWLEDGED_REPLIES =
+      new WalletTable<>(17, RequestId::toBytes, SentReply::encode, SentReply::readFrom);
+  static final WalletTable<RequestId, IssuedRequest> ISSUED_REQUESTS =
+      new WalletTable<>(18, RequestId::toBytes, IssuedRequest::encode, IssuedRequest::readFrom);
+  static final WalletTable<String, PeerMessage> REQUESTS_BY_ORDER =
+      new WalletTable<>(
           19, reference -> reference.getBytes(UTF_8), PeerMessage::encode, PeerMessage::readFrom);
-  static final Table<AllowanceId, ReceivedUsage> RECEIVED_USAGE =
-      new Table<>(20, AllowanceId::toBytes, ReceivedUsage::encode, ReceivedUsage::readFrom);
-  static final Table<RequestId, RequestState> REQUEST_STATES =
-      new Table<>(21, RequestId::toBytes, RequestState::encode, RequestState::readFrom);
-  static final Table<Long, RequestId> LATEST_REQUESTS_BY_AMOUNT =
-      new Table<>(22, Schema::encodeLong, RequestId::toBytes, RequestId::readFrom);
-  static final Table<RefundId, RefundRequest> PAID_REFUNDS =
+  static final WalletTable<AllowanceId, ReceivedUsage> RECEIVED_USAGE =
+      new WalletTable<>(20, AllowanceId::toBytes, ReceivedUsage::encode, ReceivedUsage::readFrom);
+  static final WalletTable<RequestId, RequestState> REQUEST_STATES =
+      new WalletTable<>(21, RequestId::toBytes, RequestState::encode, RequestState::readFrom);
+  static final WalletTable<Long, RequestId> LATEST_REQUESTS_BY_AMOUNT =
+      new WalletTable<>(22, Schema::encodeLong, RequestId::toBytes, RequestId::readFrom);
+  static final WalletTable<RefundId, RefundRequest> PAID_REFUNDS =
       createJsonTable(23, RefundId::toBytes, RefundRequest.class);
-  static final Table<String, Long> STATEMENT_REFUNDS = createSums(24, key -> key.getBytes(UTF_8));
-  static final Table<PaymentId, Long> STATEMENT_REFUND_TOTALS = createSums(25, PaymentId::toBytes);
+  static final WalletTable<String, Long> STATEMENT_REFUNDS =
+      createSums(24, key -> key.getBytes(UTF_8));
+  static final WalletTable<PaymentId, Long> STATEMENT_REFUND_TOTALS =
+      createSums(25, PaymentId::toBytes);
 
-  static final Table<AllowanceId, TicketBooks.StoredBook> TICKET_BOOKS =
-      new Table<>(
+  static final WalletTable<AllowanceId, TicketBooks.StoredBook> TICKET_BOOKS =
+      new WalletTable<>(
           64,
           AllowanceId::toBytes,
           TicketBooks.StoredBook::encode,
@@ -90,39 +93,42 @@ final class Schema {
   static final Cell<DenyList> DENY_LIST = new Cell<>(65, DenyList::encode, DenyList::readFrom);
 
   // For the recovery from a restore of the bank's ledger.
-  static final Table<Long, Long> APPLIED_EPOCHS = createSums(80, Schema::encodeLong);
-  static final Table<PaymentId, Long> SETTLEMENT_TIMES = createSums(81, PaymentId::toBytes);
-  static final Table<String, EpochRollback.TimedRefund> REFUND_TIMES =
+  static final WalletTable<Long, Long> APPLIED_EPOCHS = createSums(80, Schema::encodeLong);
+  static final WalletTable<PaymentId, Long> SETTLEMENT_TIMES = createSums(81, PaymentId::toBytes);
+  static final WalletTable<String, EpochRollback.TimedRefund> REFUND_TIMES =
       createJsonTable(82, key -> key.getBytes(UTF_8), EpochRollback.TimedRefund.class);
-  static final Table<RefundId, RefundRequest> LOST_REFUNDS =
+  static final WalletTable<RefundId, RefundRequest> LOST_REFUNDS =
       createJsonTable(83, RefundId::toBytes, RefundRequest.class);
-  static final Table<AllowanceId, AllowanceCertificate> RECEIVED_ALLOWANCES =
-      new Table<>(
+  static final WalletTable<AllowanceId, AllowanceCertificate> RECEIVED_ALLOWANCES =
+      new WalletTable<>(
           84,
           AllowanceId::toBytes,
           certificate -> new ByteWriter().writeSizedBytes(certificate.encode()).toBytes(),
           reader -> AllowanceCertificate.decode(reader.readSizedBytes()));
-  static final Table<PaymentId, ClaimRecord> CLAIMS =
-      new Table<>(85, PaymentId::toBytes, ClaimRecord::encode, ClaimRecord::readFrom);
-  static final Table<PaymentId, PaymentId> UNCONFIRMED_VERDICTS =
+  static final WalletTable<PaymentId, ClaimRecord> CLAIMS =
+      new WalletTable<>(85, PaymentId::toBytes, ClaimRecord::encode, ClaimRecord::readFrom);
+  static final WalletTable<PaymentId, PaymentId> UNCONFIRMED_VERDICTS =
       createIndex(86, PaymentId::toBytes);
 
   // Only PaymentHistory writes the tables below.
-  static final Table<PaymentId, PaymentRecord> PAYMENTS =
-      new Table<>(32, PaymentId::toBytes, PaymentRecord::encode, PaymentRecord::readFrom);
-  static final Table<Long, PaymentId> PAYMENTS_NEWEST_FIRST =
+  static final WalletTable<PaymentId, PaymentRecord> PAYMENTS =
+      new WalletTable<>(32, PaymentId::toBytes, PaymentRecord::encode, PaymentRecord::readFrom);
+  static final WalletTable<Long, PaymentId> PAYMENTS_NEWEST_FIRST =
       createIndex(33, number -> encodeLong(Long.MAX_VALUE - number));
-  static final Table<RequestId, PaymentId> PAYMENTS_BY_REQUEST =
+  static final WalletTable<RequestId, PaymentId> PAYMENTS_BY_REQUEST =
       createIndex(34, RequestId::toBytes);
-  static final Table<PacketDigest, PaymentId> PENDING_PAYMENTS =
+  static final WalletTable<PacketDigest, PaymentId> PENDING_PAYMENTS =
       createIndex(35, PacketDigest::toBytes);
-  static final Table<PaymentState, Long> SENT_TOTALS = createSums(36, Schema::encodeState);
-  static final Table<PaymentState, Long> RECEIVED_TOTALS = createSums(37, Schema::encodeState);
-  static final Table<WalletId, Long> UNSETTLED_BY_PAYER =
+  static final WalletTable<PaymentState, Long> SENT_TOTALS = createSums(36, Schema::encodeState);
+  static final WalletTable<PaymentState, Long> RECEIVED_TOTALS =
+      createSums(37, Schema::encodeState);
+  static final WalletTable<WalletId, Long> UNSETTLED_BY_PAYER =
       createSums(38, payer -> encodeLong(payer.value()));
-  static final Table<PaymentId, PaymentId> DUE_REFUNDS = createIndex(39, PaymentId::toBytes);
-  static final Table<Direction, Long> REFUNDED_TOTALS = createSums(40, Schema::encodeDirection);
-  static final Table<Direction, Long> REFUND_DUE_TOTALS = createSums(41, Schema::encodeDirection);
+  static final WalletTable<PaymentId, PaymentId> DUE_REFUNDS = createIndex(39, PaymentId::toBytes);
+  static final WalletTable<Direction, Long> REFUNDED_TOTALS =
+      createSums(40, Schema::encodeDirection);
+  static final WalletTable<Direction, Long> REFUND_DUE_TOTALS =
+      createSums(41, Schema::encodeDirection);
 
   private Schema() {}
 
@@ -164,21 +170,23 @@ final class Schema {
     return new ByteWriter().writeSizedBytes(ApiJson.write(value)).toBytes();
   }
 
-  private static <K, V> Table<K, V> createJsonTable(
+  private static <K, V> WalletTable<K, V> createJsonTable(
       int prefix, Function<K, byte[]> keyEncoder, Class<V> type) {
-    return new Table<>(prefix, keyEncoder, Schema::encodeJson, reader -> readJson(reader, type));
+    return new WalletTable<>(
+        prefix, keyEncoder, Schema::encodeJson, reader -> readJson(reader, type));
   }
 
   private static Cell<Long> createLongCell(int prefix) {
     return new Cell<>(prefix, Schema::encodeLong, ByteReader::readInt64);
   }
 
-  private static <K> Table<K, Long> createSums(int prefix, Function<K, byte[]> keyEncoder) {
-    return new Table<>(prefix, keyEncoder, Schema::encodeLong, ByteReader::readInt64);
+  private static <K> WalletTable<K, Long> createSums(int prefix, Function<K, byte[]> keyEncoder) {
+    return new WalletTable<>(prefix, keyEncoder, Schema::encodeLong, ByteReader::readInt64);
   }
 
-  private static <K> Table<K, PaymentId> createIndex(int prefix, Function<K, byte[]> keyEncoder) {
-    return new Table<>(
+  private static <K> WalletTable<K, PaymentId> createIndex(
+      int prefix, Function<K, byte[]> keyEncoder) {
+    return new WalletTable<>(
         prefix,
         keyEncoder,
         PaymentId::toBytes,

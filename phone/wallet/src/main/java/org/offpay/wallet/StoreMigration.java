@@ -26,7 +26,7 @@ final class StoreMigration {
           .scanAll(rows)
           .forEach(record -> Schema.ALLOWANCES.put(rows, record.getTerms().id(), record));
       Schema.FORMAT_VERSION.put(rows, Schema.VERSION);
-      new Settlement(device, rows).reopenVoidVerdicts();
+      new VerdictApplier(device, rows).reopenVoidVerdicts();
     } else if (version != Schema.VERSION) {
       throw new IllegalStateException(
           "wallet store has unsupported version " + version + ", expected " + Schema.VERSION);

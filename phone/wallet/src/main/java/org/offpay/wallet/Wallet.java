@@ -49,7 +49,7 @@ public final class Wallet {
   }
 
   public static boolean isEnrolled(Device device) {
-    return device.store().runTransaction(rows -> new Account(device, rows).isEnrolled());
+    return device.store().runTransaction(rows -> new StoredAccount(device, rows).isEnrolled());
   }
 
   /** Opens an enrolled wallet, without any network. */
@@ -58,7 +58,7 @@ public final class Wallet {
         device,
         device
             .store()
-            .runTransaction(rows -> new Account(device, rows).requireEnrolment())
+            .runTransaction(rows -> new StoredAccount(device, rows).requireEnrolment())
             .address()
             .wallet());
   }
@@ -69,7 +69,7 @@ public final class Wallet {
   public static Wallet create(
       Device device, BankKeys keys, Currency currency, PayeeCertificate certificate) {
     device.updateStore(
-        rows -> new Account(device, rows).storeEnrolment(keys, currency, certificate));
+        rows -> new StoredAccount(device, rows).storeEnrolment(keys, currency, certificate));
     return open(device);
   }
 
@@ -146,14 +146,15 @@ public final class Wallet {
    * the payments that changed. The verdicts may come from anyone.
    */
   public List<PaymentRecord> applyVerdicts(Collection<Verdict> verdicts) {
-    return applyVerdicts(verdicts, Settlement::applyVerdict);
+    return applyVerdicts(verdicts, VerdictApplier::applyVerdict);
   }
 
   List<PaymentRecord> applyVerdicts(
-      Collection<Verdict> verdicts, BiFunction<Settlement, Verdict, Optional<PaymentRecord>> rule) {
+      Collection<Verdict> verdicts,
+      BiFunction<VerdictApplier, Verdict, Optional<PaymentRecord>> rule) {
     return runTransaction(
         rows -> {
-          Settlement settlement = new Settlement(device, rows);
+          VerdictApplier settlement = new VerdictApplier(device, rows);
           List<PaymentRecord> changed = new ArrayList<>();
           verdicts.forEach(verdict -> rule.apply(settlement, verdict).ifPresent(changed::add));
           return changed;
@@ -163,7 +164,7 @@ public final class Wallet {
   /** Adds key statements from anyone. It fails unless the bank's root key signed them all. */
   public void addKeys(
       Collection<KeyCertificate> certificates, Collection<KeyRevocation> revocations) {
-    device.updateStore(rows -> new Settlement(device, rows).addKeys(certificates, revocations));
+    device.updateStore(rows -> new VerdictApplier(device, rows).addKeys(certificates, revocations));
   }
 
   /** Caps the sum of the pending and rejected payments that this wallet holds from one payer. */
@@ -199,7 +200,7 @@ public final class Wallet {
   }
 
   public WalletSummary getSummary() {
-    return runTransaction(rows -> new Account(device, rows).getSummary());
+    return runTransaction(rows -> new StoredAccount(device, rows).getSummary());
   }
 
   public WalletId getId() {

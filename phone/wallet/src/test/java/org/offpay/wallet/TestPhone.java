@@ -69,7 +69,7 @@ final class TestPhone {
   static TestPhone createWithCounter(TestBank bank, String name, WalletStore store) {
     TestPhone phone = new TestPhone(bank, name, store, deriveKey(name), new MemoryCounter());
     phone.device.updateStore(
-        rows -> new Account(phone.device, rows).storeBankTerms(bank.getInfo()));
+        rows -> new StoredAccount(phone.device, rows).storeBankTerms(bank.getInfo()));
     return phone;
   }
 
@@ -113,7 +113,8 @@ final class TestPhone {
                 .scanAll(rows)
                 .forEach(
                     record ->
-                        new Account(device, rows).storeIssuedAllowance(record.signedAllowance())));
+                        new StoredAccount(device, rows)
+                            .storeIssuedAllowance(record.signedAllowance())));
   }
 
   /** Enrols this phone's store again with a new key. */

@@ -20,14 +20,14 @@ import org.offpay.io.FileIo;
  */
 @Execution(ExecutionMode.CONCURRENT)
 abstract class ClusterTestBase {
-  TestCluster cluster;
+  TestReplicaGroup cluster;
   TestNode node1;
   TestNode node2;
   TestNode node3;
 
   @BeforeEach
   void createCluster(@TempDir Path directory) throws IOException {
-    cluster = new TestCluster(directory);
+    cluster = new TestReplicaGroup(directory);
     node1 = cluster.getNode(1);
     node2 = cluster.getNode(2);
     node3 = cluster.getNode(3);
@@ -41,7 +41,7 @@ abstract class ClusterTestBase {
   static void assertRefused(
       CompletableFuture<?> result, ReplicaUnavailableException.Reason reason) {
     assertThat(result)
-        .failsWithin(TestCluster.TIMEOUT)
+        .failsWithin(TestReplicaGroup.TIMEOUT)
         .withThrowableThat()
         .havingCause()
         .isInstanceOfSatisfying(

@@ -139,7 +139,7 @@ class FailoverTest extends ClusterTestBase {
 
     assertThat(node2.getStatus().role()).isEqualTo(ReplicaRole.FAILED);
     assertThat(node2.getStatus().detail()).contains("No space left on device");
-    assertThat(node2.process.stateMachine().failure).succeedsWithin(TestCluster.TIMEOUT);
+    assertThat(node2.process.stateMachine().failure).succeedsWithin(TestReplicaGroup.TIMEOUT);
   }
 
   @Test

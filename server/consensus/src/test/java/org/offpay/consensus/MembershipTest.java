@@ -45,7 +45,7 @@ class MembershipTest extends ClusterTestBase {
     cluster.setMembership(1, 2, 4);
 
     BooleanSupplier hasChanged = () -> !node3.getStatus().memberIds().equals(List.of(1, 2, 3));
-    assertThat(TestCluster.becomesTrue(hasChanged, Duration.ofSeconds(3))).isFalse();
+    assertThat(TestReplicaGroup.becomesTrue(hasChanged, Duration.ofSeconds(3))).isFalse();
     cluster.commitValues(1);
   }
 

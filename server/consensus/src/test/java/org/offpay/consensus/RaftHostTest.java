@@ -86,6 +86,6 @@ class RaftHostTest {
   }
 
   private static void waitUntil(BooleanSupplier condition) {
-    assertThat(TestCluster.becomesTrue(condition, TestCluster.TIMEOUT)).isTrue();
+    assertThat(TestReplicaGroup.becomesTrue(condition, TestReplicaGroup.TIMEOUT)).isTrue();
   }
 }

@@ -55,7 +55,7 @@ public final class ReplicationBenchmark {
       }
     }
     BooleanSupplier isReady = () -> leaders.stream().allMatch(RaftGroup::isLeader);
-    assertThat(TestCluster.becomesTrue(isReady, TestCluster.TIMEOUT)).isTrue();
+    assertThat(TestReplicaGroup.becomesTrue(isReady, TestReplicaGroup.TIMEOUT)).isTrue();
   }
 
   public static void main(String[] arguments) throws IOException {

@@ -81,7 +81,7 @@ class ReplicationTest extends ClusterTestBase {
 
     node1.getGroup().proposeEntry(ByteBuffer.allocate(1), new ValueListStateMachine.Write());
 
-    assertThat(node1.process.stateMachine().failure).succeedsWithin(TestCluster.TIMEOUT);
+    assertThat(node1.process.stateMachine().failure).succeedsWithin(TestReplicaGroup.TIMEOUT);
     assertThat(node1.getStatus().role()).isEqualTo(ReplicaRole.FAILED);
     assertThat(node1.getStatus().detail()).contains("BufferUnderflowException");
     assertRefused(node1.readValues(), Reason.NOT_LEADER);
@@ -114,6 +114,6 @@ class ReplicationTest extends ClusterTestBase {
 
     node3.kill();
     BooleanSupplier isAhead = () -> majorityTime.getAsLong() > System.currentTimeMillis();
-    assertThat(TestCluster.becomesTrue(isAhead, Duration.ofMillis(5500))).isFalse();
+    assertThat(TestReplicaGroup.becomesTrue(isAhead, Duration.ofMillis(5500))).isFalse();
   }
 }

@@ -31,7 +31,7 @@ class SnapshotTest extends ClusterTestBase {
 
     node1.kill();
     assertThat(PathUtils.sizeOfDirectory(node1.directory.resolve("current/log")))
-        .isLessThan(2400L * TestCluster.ENTRY_BYTES / 2);
+        .isLessThan(2400L * TestReplicaGroup.ENTRY_BYTES / 2);
     assertThat(node1.listFiles("snapshots"))
         .filteredOn(file -> file.endsWith("manifest"))
         .hasSize(1);
@@ -78,7 +78,7 @@ class SnapshotTest extends ClusterTestBase {
     node3.kill();
     cluster.commitValues(10 * ValueListStateMachine.VALUES_PER_FILE - 1);
     discardLog(node1);
-    TestNetwork network = cluster.network;
+    InMemoryPeerNetwork network = cluster.network;
     network.dropRequests(
         type -> type == MessageType.READ_CHUNK && network.getRequestCount(type) == 6);
     node3.start();

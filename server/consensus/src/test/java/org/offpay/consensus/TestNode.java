@@ -37,9 +37,9 @@ final class TestNode {
       RaftGroup<ValueListStateMachine.Write> group,
       ValueListStateMachine stateMachine) {}
 
-  private final TestCluster cluster;
+  private final TestReplicaGroup cluster;
 
-  TestNode(TestCluster cluster, int id, Path directory) {
+  TestNode(TestReplicaGroup cluster, int id, Path directory) {
     this.cluster = cluster;
     this.id = id;
     this.directory = directory;

@@ -37,7 +37,7 @@ import org.offpay.gateway.packets.PacketPipeline;
 import org.offpay.gateway.routes.JsonApi;
 import org.offpay.gateway.spool.Spool;
 import org.offpay.gateway.warmup.BackgroundWarmUp;
-import org.offpay.gateway.warmup.WarmUp;
+import org.offpay.gateway.warmup.GatewayWarmUp;
 import org.offpay.gateway.web.WebWalletRoutes;
 import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.ledgerclient.document.DocumentWatcher;
@@ -136,7 +136,7 @@ public final class GatewayServer implements AutoCloseable {
     BackgroundWarmUp warmUp =
         addResource(
             new BackgroundWarmUp(
-                new WarmUp(
+                new GatewayWarmUp(
                     listeners,
                     workers,
                     crypto,

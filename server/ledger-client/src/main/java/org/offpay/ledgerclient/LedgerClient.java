@@ -126,11 +126,12 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   /** Reads a balance that reflects every receipt issued before this call, and nothing unsettled. */
-  public CompletableFuture<WalletBalance> readBalance(WalletId wallet, Consistency consistency) {
+  public CompletableFuture<WalletBalance> readBalance(
+      WalletId wallet, ReadConsistency consistency) {
     return requireHomeShard(wallet)
         .thenCompose(
             unused ->
-                new BalanceRead(this, wallet, consistency)
+                new BalanceReader(this, wallet, consistency)
                     .execute(getTopology().getActiveShardCount()));
   }
 

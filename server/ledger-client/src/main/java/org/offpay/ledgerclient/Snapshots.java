@@ -31,12 +31,12 @@ public final class Snapshots {
   }
 
   /** Takes a snapshot that reflects every receipt issued before this call. */
-  public CompletableFuture<Snapshot> takeSnapshot() {
+  public CompletableFuture<LedgerSnapshot> takeSnapshot() {
     return takeSnapshot(MAX_ATTEMPTS);
   }
 
-  private CompletableFuture<Snapshot> takeSnapshot(int attemptCount) {
-    CompletableFuture<Snapshot> attempt =
+  private CompletableFuture<LedgerSnapshot> takeSnapshot(int attemptCount) {
+    CompletableFuture<LedgerSnapshot> attempt =
         readAllShards(
                 new ReadShard(),
                 ShardState::shardCount,
@@ -53,17 +53,18 @@ public final class Snapshots {
   /**
    * Reads an earlier snapshot, or fails with {@code SNAPSHOT_MISSING} if a shard no longer has it.
    */
-  public CompletableFuture<Snapshot> readSnapshot(long epoch) {
+  public CompletableFuture<LedgerSnapshot> readSnapshot(long epoch) {
     return readAllShards(
             new ReadSnapshotSummary(epoch),
             summary -> summary.appliedSequences().length,
             SCAN_TIMEOUT_MILLIS,
             List.of())
-        .thenApply(summaries -> new Snapshot(epoch, summaries, SnapshotTotals.combine(summaries)));
+        .thenApply(
+            summaries -> new LedgerSnapshot(epoch, summaries, SnapshotTotals.combine(summaries)));
   }
 
   /** Loads the credits in transit to {@code shard}, which every page of its rows needs. */
-  public CompletableFuture<SnapshotExport> openExport(Snapshot snapshot, int shard) {
+  public CompletableFuture<SnapshotExport> openExport(LedgerSnapshot snapshot, int shard) {
     SnapshotSummary destination = snapshot.shards().get(shard);
     List<CompletableFuture<TransferBatch>> batches = new ArrayList<>();
     for (SnapshotSummary source : snapshot.shards()) {
@@ -82,7 +83,7 @@ public final class Snapshots {
         .thenApply(inTransit -> new SnapshotExport(ledger, snapshot.epoch(), shard, inTransit));
   }
 
-  private CompletableFuture<Snapshot> cutShards(List<ShardState> states) {
+  private CompletableFuture<LedgerSnapshot> cutShards(List<ShardState> states) {
     long epoch = states.stream().mapToLong(ShardState::snapshotEpoch).max().orElseThrow() + 1;
     return Futures.collectResults(
             states.stream()

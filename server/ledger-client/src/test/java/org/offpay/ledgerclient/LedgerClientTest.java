@@ -85,7 +85,7 @@ class LedgerClientTest {
 
   @Test
   void readBalance_staleTopology_addsUnappliedCreditsOfAllShards() {
-    WalletBalance balance = awaitResult(ledger.readBalance(WALLET, Consistency.CONSISTENT));
+    WalletBalance balance = awaitResult(ledger.readBalance(WALLET, ReadConsistency.CONSISTENT));
     assertThat(balance.balance()).isEqualTo(1_000 + 10 + 20);
     assertThat(balance.isLowerBound()).isFalse();
     assertThat(calls).last().isEqualTo(new Call(0, new ReadWallet(WALLET)));
@@ -93,11 +93,11 @@ class LedgerClientTest {
 
   @Test
   void readBalance_shardDown_failsOrReturnsLowerBound() {
-    awaitResult(ledger.readBalance(WALLET, Consistency.CONSISTENT));
+    awaitResult(ledger.readBalance(WALLET, ReadConsistency.CONSISTENT));
     cluster.leaders.set(1, -1);
     CompletableFuture<WalletBalance> consistent =
-        ledger.readBalance(WALLET, Consistency.CONSISTENT);
-    WalletBalance available = awaitResult(ledger.readBalance(WALLET, Consistency.AVAILABLE));
+        ledger.readBalance(WALLET, ReadConsistency.CONSISTENT);
+    WalletBalance available = awaitResult(ledger.readBalance(WALLET, ReadConsistency.AVAILABLE));
     assertThat(available.balance()).isEqualTo(1_000 + 20);
     assertThat(available.unavailableShards()).containsExactly(1);
     assertThat(awaitFailure(consistent, ShardUnavailableException.class).getShard()).isEqualTo(1);
@@ -107,7 +107,7 @@ class LedgerClientTest {
   void readBalance_nonexistentShard_isUnknownWallet() {
     assertThat(
             awaitFailure(
-                    ledger.readBalance(WalletId.of(3, 1), Consistency.CONSISTENT),
+                    ledger.readBalance(WalletId.of(3, 1), ReadConsistency.CONSISTENT),
                     RefusalException.class)
                 .getCode())
         .isEqualTo(RefusalCode.UNKNOWN_WALLET);
@@ -167,7 +167,7 @@ class LedgerClientTest {
 
   @Test
   void takeSnapshot_cutMissing_retriesAndCountsCreditsInTransit() {
-    Snapshot snapshot = awaitResult(ledger.getSnapshots().takeSnapshot());
+    LedgerSnapshot snapshot = awaitResult(ledger.getSnapshots().takeSnapshot());
     assertThat(snapshot.epoch()).isEqualTo(2);
     assertThat(snapshot.shards()).hasSize(3);
     assertThat(snapshot.totals().inTransitTotal()).isEqualTo(30);

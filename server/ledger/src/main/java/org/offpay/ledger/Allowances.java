@@ -96,7 +96,7 @@ final class Allowances {
     feed.pin(position);
     AllowanceRow row = new AllowanceRow(terms);
     live.add(row);
-    releaseQueue.add(createLiveKey(row), Cbor.encode(new IssuedAllowance(terms, position)));
+    releaseQueue.add(createLiveKey(row), Cbor.encode(new AllowanceTermsRow(terms, position)));
     return terms;
   }
 
@@ -136,7 +136,7 @@ final class Allowances {
                 ReleasedAllowance.class)
             .issued()
             .terms()
-        : readRequired(createLiveKey(row), IssuedAllowance.class).terms();
+        : readRequired(createLiveKey(row), AllowanceTermsRow.class).terms();
   }
 
   long getEscrow(WalletId wallet) {
@@ -165,7 +165,7 @@ final class Allowances {
   /** Releases and retires a bounded number of the allowances that are due. */
   void runMaintenanceStep() {
     for (RowQueue.Item item : releaseQueue.takeBelow(clock.getExpiryTimeMillis(), MAX_STEP_SIZE)) {
-      release(Cbor.decode(item.value(), IssuedAllowance.class));
+      release(Cbor.decode(item.value(), AllowanceTermsRow.class));
     }
     for (RowQueue.Item item :
         retirementQueue.takeBelow(clock.getExpiryTimeMillis(), MAX_STEP_SIZE)) {
@@ -176,7 +176,7 @@ final class Allowances {
     }
   }
 
-  private void release(IssuedAllowance issued) {
+  private void release(AllowanceTermsRow issued) {
     AllowanceTerms terms = issued.terms();
     AllowanceRow row = live.release(terms.wallet().value(), terms.firstSerial());
     wallets.updateAccount(terms.wallet(), account -> account.credit(row.getUnspent()));

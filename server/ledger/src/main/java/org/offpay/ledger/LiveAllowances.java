@@ -36,7 +36,7 @@ final class LiveAllowances {
         rows,
         Table.LIVE_ALLOWANCE,
         (key, value) ->
-            allowances.link(new AllowanceRow(Cbor.decode(value, IssuedAllowance.class).terms())));
+            allowances.link(new AllowanceRow(Cbor.decode(value, AllowanceTermsRow.class).terms())));
     long[] usageCount = {0};
     Rows.forEach(
         rows,

@@ -10,7 +10,7 @@ import org.offpay.bench.load.RunResult;
 import org.offpay.bench.plan.Plan;
 import org.offpay.bench.plan.Planner;
 import org.offpay.bench.setup.ClusterFixture;
-import org.offpay.bench.setup.Wallets;
+import org.offpay.bench.setup.GeneratorWallets;
 import org.offpay.bench.workload.Workload;
 
 /** The end-to-end benchmark: a workload through the gateways, with every check. */
@@ -46,7 +46,7 @@ public final class Benchmark {
     }
     try (ClusterFixture fixture = new ClusterFixture(target, generator, progress)) {
       long[] deposits = plan.computeDeposits(1);
-      Wallets wallets = fixture.createWallets(plan.workload(), deposits, null);
+      GeneratorWallets wallets = fixture.createWallets(plan.workload(), deposits, null);
       History history = History.create(plan, wallets.getIds(), deposits);
       return new PlanRunner(fixture, wallets, history).run(concurrentTask);
     }

@@ -17,7 +17,7 @@ import org.offpay.bench.plan.Plan;
 import org.offpay.bench.plan.Planner;
 import org.offpay.bench.report.Report;
 import org.offpay.bench.setup.ClusterFixture;
-import org.offpay.bench.setup.Wallets;
+import org.offpay.bench.setup.GeneratorWallets;
 import org.offpay.bench.workload.PaymentKind;
 import org.offpay.bench.workload.Workload;
 import org.offpay.bench.workload.WorkloadParser;
@@ -61,7 +61,7 @@ public final class GenerationsBenchmark {
     try (ClusterFixture fixture =
         new ClusterFixture(target, GeneratorId.createSingle(), progress)) {
       long[] balances = plan.computeDeposits(generationCount);
-      Wallets wallets = fixture.createWallets(workload, balances, RETENTION);
+      GeneratorWallets wallets = fixture.createWallets(workload, balances, RETENTION);
       NodeFootprint funded = fixture.getMeter().measureNodeFootprint();
       while (true) {
         History history = History.create(plan, wallets.getIds(), balances);

@@ -11,12 +11,12 @@ import java.util.stream.LongStream;
 import org.offpay.bench.check.HistoryChecker;
 import org.offpay.bench.check.LedgerModel;
 import org.offpay.bench.check.RunConditions;
-import org.offpay.bench.check.Violations;
+import org.offpay.bench.check.ViolationCollector;
 import org.offpay.bench.history.AllowanceLog.Issue;
 import org.offpay.bench.history.BalanceRead;
 import org.offpay.bench.history.History;
 import org.offpay.bench.history.HistoryClock;
-import org.offpay.bench.history.Snapshot;
+import org.offpay.bench.history.SnapshotRead;
 import org.offpay.bench.history.UploadLog;
 import org.offpay.bench.plan.PaymentTable;
 import org.offpay.bench.plan.Plan;
@@ -84,7 +84,7 @@ public class SimulatedRun {
   }
 
   public List<String> findViolations(RunConditions.Outage... outages) {
-    Violations violations = new Violations();
+    ViolationCollector violations = new ViolationCollector();
     new HistoryChecker(simulate().createModel(outages), wallet -> true)
         .checkHistory(verdict -> verdict.signature().equals(VALID_SIGNATURE), violations);
     HistoryChecker.checkSnapshots(history.snapshots(), history.sumDeposits(), violations);
@@ -125,8 +125,8 @@ public class SimulatedRun {
     return new BalanceRead(wallet, 0, micros, micros + 100, balances[wallet], escrows[wallet]);
   }
 
-  protected Snapshot takeSnapshot() {
-    return new Snapshot(
+  protected SnapshotRead takeSnapshot() {
+    return new SnapshotRead(
         END_MICROS, END_MICROS, Arrays.stream(balances).sum(), Arrays.stream(escrows).sum());
   }
 

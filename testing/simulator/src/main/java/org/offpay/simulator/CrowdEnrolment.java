@@ -43,7 +43,7 @@ final class CrowdEnrolment {
   private static final int SPARE_SERIAL_COUNT = 50;
   private static final Duration SPARE_LIFETIME = Duration.ofDays(1);
 
-  private final BankConnection bank;
+  private final BankClientPool bank;
   private final PhoneContext context;
   private final String runId;
   private final AllowanceRequest allowance;
@@ -51,7 +51,7 @@ final class CrowdEnrolment {
 
   private record Account(WalletId wallet, SigningKey key) {}
 
-  CrowdEnrolment(BankConnection bank, PhoneContext context, String runId, AllowanceLimits limits) {
+  CrowdEnrolment(BankClientPool bank, PhoneContext context, String runId, AllowanceLimits limits) {
     this.bank = bank;
     this.context = context;
     this.runId = runId;
@@ -74,7 +74,7 @@ final class CrowdEnrolment {
     return allowance.ceiling();
   }
 
-  List<Phone> enrolPhones(PhoneRange range, Progress progress) {
+  List<Phone> enrolPhones(PhoneRange range, ProgressLog progress) {
     Account[] accounts = new Account[range.getPhoneCount()];
     try (TaskPool batchPool = new TaskPool("registration", MAX_CONCURRENT_BATCH_COUNT)) {
       batchPool.runForEach(

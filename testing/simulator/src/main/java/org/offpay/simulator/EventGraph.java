@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import org.jspecify.annotations.Nullable;
-import org.offpay.simulator.concurrent.Pacer;
+import org.offpay.simulator.concurrent.FixedRatePacer;
 import org.offpay.simulator.concurrent.TaskWindow;
-import org.offpay.simulator.partition.Partition;
+import org.offpay.simulator.partition.CrowdPartition;
+import org.offpay.simulator.partition.NeighborConnections;
 import org.offpay.simulator.partition.PeerConnection;
-import org.offpay.simulator.partition.PeerNetwork;
 import org.offpay.simulator.phone.EncounterSide;
 import org.offpay.simulator.phone.Phone;
 import org.offpay.simulator.phone.PhoneContext;
@@ -38,19 +38,19 @@ final class EventGraph implements AutoCloseable {
           true);
   private final TaskWindow window;
   private final PhoneContext context;
-  private final Partition partition;
+  private final CrowdPartition partition;
   private final PhoneRange range;
   private final List<Phone> phones;
-  private final BankConnection bank;
-  private final PeerNetwork network;
+  private final BankClientPool bank;
+  private final NeighborConnections network;
   private final CompletableFuture<?>[] lastEvents;
 
   EventGraph(
       PhoneContext context,
-      Partition partition,
+      CrowdPartition partition,
       List<Phone> phones,
-      BankConnection bank,
-      PeerNetwork network) {
+      BankClientPool bank,
+      NeighborConnections network) {
     this.context = context;
     this.partition = partition;
     this.range = partition.getPhones(context.scenario().schedule());
@@ -63,7 +63,7 @@ final class EventGraph implements AutoCloseable {
   }
 
   /** Adds the events of {@code slot}, each when {@code pacer} reaches its simulated second. */
-  void addSlot(int slot, Pacer pacer) {
+  void addSlot(int slot, FixedRatePacer pacer) {
     int startSeconds = slot * Schedule.SLOT_SECONDS;
     pacer.waitUntilDue(startSeconds);
     for (int phone :

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.offpay.protocol.upload.UploadResult;
 import org.offpay.relay.upload.Uploader;
-import org.offpay.simulator.concurrent.Pacer;
+import org.offpay.simulator.concurrent.FixedRatePacer;
 import org.offpay.simulator.concurrent.TaskWindow;
 import org.offpay.simulator.phone.ObservedUplink;
 import org.offpay.simulator.phone.Phone;
@@ -22,23 +22,23 @@ import org.offpay.simulator.result.StormResult;
 final class ReconnectStorm {
   private static final Duration PHONE_TIMEOUT = Duration.ofMinutes(5);
 
-  private final BankConnection bank;
+  private final BankClientPool bank;
   private final double packetsPerSecond;
   private final StormRecorder recorder = new StormRecorder();
 
   /** With an infinite {@code packetsPerSecond}, phones start as fast as threads become free. */
-  ReconnectStorm(BankConnection bank, double packetsPerSecond) {
+  ReconnectStorm(BankClientPool bank, double packetsPerSecond) {
     this.bank = bank;
     this.packetsPerSecond = packetsPerSecond;
   }
 
-  StormResult drainPhones(List<Phone> phones, Progress progress) {
+  StormResult drainPhones(List<Phone> phones, ProgressLog progress) {
     List<Phone> senders =
         new ArrayList<>(phones.stream().filter(phone -> phone.getPacketCount() > 0).toList());
     Collections.shuffle(senders, new Random(phones.get(0).getIndex()));
     TaskWindow window = new TaskWindow(Math.max(1, senders.size()));
     AtomicInteger finishedCount = new AtomicInteger();
-    Pacer pacer = new Pacer(packetsPerSecond);
+    FixedRatePacer pacer = new FixedRatePacer(packetsPerSecond);
     long startedPacketCount = 0;
     for (Phone phone : senders) {
       PhoneUpload upload = new PhoneUpload(phone, pacer.waitUntilDue(startedPacketCount));

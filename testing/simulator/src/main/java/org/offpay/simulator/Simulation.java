@@ -9,17 +9,17 @@ import org.offpay.admin.GatewayClients;
 import org.offpay.api.wallet.BankInfo;
 import org.offpay.client.PublicCalls;
 import org.offpay.protocol.keys.BankKeys;
-import org.offpay.simulator.concurrent.Pacer;
+import org.offpay.simulator.concurrent.FixedRatePacer;
 import org.offpay.simulator.concurrent.TaskPool;
-import org.offpay.simulator.partition.Partition;
-import org.offpay.simulator.partition.PeerNetwork;
+import org.offpay.simulator.partition.CrowdPartition;
+import org.offpay.simulator.partition.NeighborConnections;
 import org.offpay.simulator.phone.CrowdCrypto;
 import org.offpay.simulator.phone.Phone;
 import org.offpay.simulator.phone.PhoneContext;
 import org.offpay.simulator.result.Counter;
 import org.offpay.simulator.result.Metrics;
 import org.offpay.simulator.result.RunDescription;
-import org.offpay.simulator.result.RunResult;
+import org.offpay.simulator.result.SimulationResult;
 import org.offpay.simulator.result.StormResult;
 import org.offpay.simulator.schedule.PhoneRange;
 import org.offpay.simulator.schedule.Scenario;
@@ -29,16 +29,16 @@ import org.offpay.simulator.schedule.Schedule;
 public final class Simulation {
   private final Scenario scenario;
   private final Schedule schedule;
-  private final Partition partition;
+  private final CrowdPartition partition;
   private final PhoneRange range;
   private final RunDescription run;
   private final Pace pace;
-  private final Progress progress;
+  private final ProgressLog progress;
   private final Metrics metrics = new Metrics();
 
   /** {@code runId} is part of the wallets' references, so it must be new to the cluster. */
   public Simulation(
-      Scenario scenario, Partition partition, String runId, Pace pace, Progress progress) {
+      Scenario scenario, CrowdPartition partition, String runId, Pace pace, ProgressLog progress) {
     this.scenario = scenario;
     this.schedule = scenario.schedule();
     this.partition = partition;
@@ -51,9 +51,9 @@ public final class Simulation {
   }
 
   /** Call it once. It deposits money that does not exist, so the cluster must be a test cluster. */
-  public RunResult runPartition(GatewayClients gateways) throws IOException {
-    try (PeerNetwork network = connectPeers();
-        BankConnection bank = new BankConnection(gateways)) {
+  public SimulationResult runPartition(GatewayClients gateways) throws IOException {
+    try (NeighborConnections network = connectPeers();
+        BankClientPool bank = new BankClientPool(gateways)) {
       BankInfo info = bank.getWalletApi(0).execute(PublicCalls.getKeys());
       BankKeys keys = info.verifyKeys(CrowdCrypto.INSTANCE, gateways.bankId());
       PhoneContext context =
@@ -71,7 +71,7 @@ public final class Simulation {
           phones,
           new WalletAudit(context, bank, enrolment.getDepositAmount(), progress),
           bank.getPool());
-      return new RunResult(
+      return new SimulationResult(
           run,
           List.of(partition.index()),
           progress.getElapsedMillis(),
@@ -83,18 +83,18 @@ public final class Simulation {
     }
   }
 
-  private PeerNetwork connectPeers() throws IOException {
+  private NeighborConnections connectPeers() throws IOException {
     Set<Integer> neighbors = partition.findNeighbors(schedule);
     if (!neighbors.isEmpty()) {
       progress.reportPhase("connecting to partitions " + neighbors);
     }
-    return new PeerNetwork(partition, neighbors, run);
+    return new NeighborConnections(partition, neighbors, run);
   }
 
   private void runSchedule(EventGraph events, List<Phone> phones, TransitAccount transit)
       throws IOException {
     progress.reportPhase("running: " + schedule.getDescription());
-    Pacer pacer = new Pacer(pace.speed());
+    FixedRatePacer pacer = new FixedRatePacer(pace.speed());
     for (int slot = 0; slot < schedule.getSlotCount(); slot++) {
       if (slot == schedule.getSlotCount() / 2) {
         revokeFirstGate(phones, transit);
@@ -122,7 +122,8 @@ public final class Simulation {
     }
   }
 
-  private StormResult runStorm(List<Phone> phones, BankConnection bank, PeerNetwork network) {
+  private StormResult runStorm(
+      List<Phone> phones, BankClientPool bank, NeighborConnections network) {
     phones.forEach(phone -> phone.advanceClock(schedule.getDurationSeconds()));
     progress.reportPhase("the schedule has ended");
     long packetCount = phones.stream().mapToLong(Phone::getPacketCount).sum();

@@ -13,7 +13,7 @@ import org.offpay.simulator.phone.Phone;
 import org.offpay.wallet.OnlineWallet;
 
 /** The transit operator's one wallet, of which each gate is a device with its own key. */
-record TransitAccount(BankConnection bank) {
+record TransitAccount(BankClientPool bank) {
   void addGate(WalletId wallet, int phone, SigningKey key) throws IOException {
     bank.getBankApi()
         .execute(

@@ -21,7 +21,7 @@ import org.offpay.wallet.Wallet;
 
 /** Compares each wallet's own records with the bank's, and adds the findings to the counters. */
 record WalletAudit(
-    PhoneContext context, BankConnection bank, long depositAmount, Progress progress) {
+    PhoneContext context, BankClientPool bank, long depositAmount, ProgressLog progress) {
   private static final int MAX_REPORTED_MISMATCH_COUNT = 20;
 
   void auditPhone(Phone phone) throws IOException {

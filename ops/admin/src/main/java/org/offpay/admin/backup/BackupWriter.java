@@ -31,7 +31,7 @@ import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ShardState;
 import org.offpay.ledger.api.query.SnapshotSummary;
 import org.offpay.ledgerclient.LedgerClient;
-import org.offpay.ledgerclient.Snapshot;
+import org.offpay.ledgerclient.LedgerSnapshot;
 import org.offpay.ledgerclient.admin.BackupListing;
 import org.offpay.ledgerclient.admin.NodeAdminClient;
 import org.offpay.ledgerclient.shard.NodeStatus;
@@ -96,7 +96,7 @@ public final class BackupWriter {
     for (Topology.Shard shard : topology.shards()) {
       sources.add(new NodeAdminClient(ledger.getShardClient(), selectSource(shard)));
     }
-    Snapshot snapshot = cutWithRetries();
+    LedgerSnapshot snapshot = cutWithRetries();
     if (snapshot.shards().size() != sources.size()
         || topology.getActiveShardCount() != sources.size()) {
       throw new IllegalStateException(
@@ -149,7 +149,7 @@ public final class BackupWriter {
                     "no reachable replica of shard " + shard.id() + " is intact", damage));
   }
 
-  private void writeLogPosition(Snapshot snapshot) throws IOException {
+  private void writeLogPosition(LedgerSnapshot snapshot) throws IOException {
     ChecksummedRecords.writeRecord(
         outputDirectory.resolve(BaseBackup.POSITION_FILE),
         new BaseBackup.LogPosition(
@@ -158,7 +158,7 @@ public final class BackupWriter {
   }
 
   /** A concurrent snapshot can take the chosen epoch before every source is prepared for it. */
-  private Snapshot cutWithRetries() {
+  private LedgerSnapshot cutWithRetries() {
     for (int attempt = 1; ; attempt++) {
       try {
         return cutShards();
@@ -170,7 +170,7 @@ public final class BackupWriter {
     }
   }
 
-  private Snapshot cutShards() {
+  private LedgerSnapshot cutShards() {
     long epoch =
         1
             + callAllShards(shardId -> ledger.callShard(shardId, new ReadShard())).stream()

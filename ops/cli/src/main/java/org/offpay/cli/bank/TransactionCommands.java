@@ -10,7 +10,7 @@ import org.offpay.api.bank.AccountStatus;
 import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.Transaction;
 import org.offpay.api.bank.TransactionRequest;
-import org.offpay.cli.common.Debit;
+import org.offpay.cli.common.DebitCall;
 import org.offpay.cli.common.OutputOption;
 import org.offpay.client.ApiCall;
 import org.offpay.client.BankCalls;
@@ -39,7 +39,7 @@ final class TransactionCommands {
     @Override
     Transaction callBank(BankSession bank, WalletId wallet) throws IOException {
       TransactionRequest request = createRequest(wallet, bank.getCurrency());
-      return Debit.executeDebit(
+      return DebitCall.executeDebit(
           bank.formatAmount(request.amount()),
           () -> bank.execute(BankCalls.withdrawFunds(request)));
     }

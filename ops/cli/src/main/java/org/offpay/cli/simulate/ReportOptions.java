@@ -8,7 +8,7 @@ import org.offpay.cli.common.OutputOption;
 import org.offpay.cli.common.TextTable;
 import org.offpay.simulator.report.HtmlReport;
 import org.offpay.simulator.report.Summary;
-import org.offpay.simulator.result.RunResult;
+import org.offpay.simulator.result.SimulationResult;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -27,9 +27,10 @@ final class ReportOptions {
   }
 
   /** Writes one partition's result, for {@code simulate merge}. */
-  void publishPartition(RunResult result, int partitionIndex) throws IOException {
+  void publishPartition(SimulationResult result, int partitionIndex) throws IOException {
     Path file =
-        createOutputDirectory().resolve("partition-" + partitionIndex + RunResult.FILE_SUFFIX);
+        createOutputDirectory()
+            .resolve("partition-" + partitionIndex + SimulationResult.FILE_SUFFIX);
     result.writeFile(file);
     output.printResult(
         Map.of("result_file", file.toString()),
@@ -37,7 +38,7 @@ final class ReportOptions {
   }
 
   /** Writes the report, prints the summary, and returns the exit code: 1 if the audit failed. */
-  int publishRun(RunResult result) throws IOException {
+  int publishRun(SimulationResult result) throws IOException {
     Summary summary = Summary.of(result);
     Path file =
         Files.writeString(

@@ -11,10 +11,10 @@ import org.offpay.cli.common.PartitionNumber;
 import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.simulator.Pace;
-import org.offpay.simulator.Progress;
+import org.offpay.simulator.ProgressLog;
 import org.offpay.simulator.Simulation;
-import org.offpay.simulator.partition.Partition;
-import org.offpay.simulator.result.RunResult;
+import org.offpay.simulator.partition.CrowdPartition;
+import org.offpay.simulator.result.SimulationResult;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -25,7 +25,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "simulate",
     description = "Run a crowd of simulated phones against a real cluster, and audit the result.",
-    subcommands = MergeCommand.class)
+    subcommands = MergeResultsCommand.class)
 public final class SimulateCommand implements Callable<Integer> {
   private static final int NODE_COUNT = 3;
   private static final int GATEWAY_COUNT = 2;
@@ -76,8 +76,8 @@ public final class SimulateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Progress progress = new Progress(command.commandLine().getErr()::println);
-    Partition partition = createPartition();
+    ProgressLog progress = new ProgressLog(command.commandLine().getErr()::println);
+    CrowdPartition partition = createPartition();
     Simulation simulation =
         new Simulation(
             scenario.createScenario(),
@@ -86,7 +86,7 @@ public final class SimulateCommand implements Callable<Integer> {
             new Pace(speed, uploadsPerSecond),
             progress);
     report.createOutputDirectory();
-    RunResult result = runSimulation(simulation, progress);
+    SimulationResult result = runSimulation(simulation, progress);
     if (partitionNumber == null) {
       return report.publishRun(result);
     }
@@ -94,18 +94,19 @@ public final class SimulateCommand implements Callable<Integer> {
     return 0;
   }
 
-  private Partition createPartition() throws IOException {
+  private CrowdPartition createPartition() throws IOException {
     if (partitionNumber == null && peerFile == null) {
-      return Partition.WHOLE_RUN;
+      return CrowdPartition.WHOLE_RUN;
     }
     if (partitionNumber == null || peerFile == null || clusterPath == null || runId == null) {
       throw new IllegalArgumentException(
           "a partitioned run requires all of --partition, --peers, --cluster and --run-id");
     }
-    return Partition.load(partitionNumber.index(), partitionNumber.count(), peerFile);
+    return CrowdPartition.load(partitionNumber.index(), partitionNumber.count(), peerFile);
   }
 
-  private RunResult runSimulation(Simulation simulation, Progress progress) throws IOException {
+  private SimulationResult runSimulation(Simulation simulation, ProgressLog progress)
+      throws IOException {
     if (clusterPath != null) {
       return simulation.runPartition(
           GatewayClients.load(ClusterOption.resolveConfigFile(clusterPath)));

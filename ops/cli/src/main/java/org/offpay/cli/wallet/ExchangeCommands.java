@@ -74,9 +74,9 @@ final class ExchangeCommands {
       String message = PeerText.formatMessage(wallet.payRequest(request));
       PaymentRecord record = wallet.findPayment(terms.requestId()).orElseThrow();
 
-      record Result(PaymentView payment, String message) {}
+      record Result(PaymentOutput payment, String message) {}
       printNotice(text.describePayment(record));
-      output.printResult(new Result(PaymentView.of(record), message), qr.renderMessage(message));
+      output.printResult(new Result(PaymentOutput.of(record), message), qr.renderMessage(message));
     }
 
     @SuppressWarnings("SystemConsoleNull") // Console.isTerminal does not exist in Java 17.
@@ -105,7 +105,7 @@ final class ExchangeCommands {
       String reason =
           record.isDeclined() ? " (" + acknowledgement.status().getDescription() + ")" : "";
       output.printResult(
-          PaymentView.of(record),
+          PaymentOutput.of(record),
           new WalletText(wallet.getCurrency()).describePayment(record) + reason);
     }
   }

@@ -26,7 +26,7 @@ final class ListCommand extends WalletSubcommand {
             ? wallet.listPendingPayments().stream().limit(limit).toList()
             : wallet.listPayments(Long.MAX_VALUE, limit);
     output.printResult(
-        PaymentView.ofAll(records),
+        PaymentOutput.ofAll(records),
         new WalletText(wallet.getCurrency())
             .formatPayments(records, wallet.getSummary().timeMillis()));
   }

@@ -17,7 +17,7 @@ import org.offpay.api.history.StatementPage;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.api.wallet.RefundResult;
-import org.offpay.cli.common.Debit;
+import org.offpay.cli.common.DebitCall;
 import org.offpay.protocol.Allowance;
 import org.offpay.protocol.PaymentId;
 import org.offpay.relay.Relay;
@@ -60,7 +60,7 @@ final class OnlineCommands {
       AllowanceRequest request =
           new AllowanceRequest(currency.parseAmount(amount), serialCount, null, null, null);
       Allowance allowance =
-          Debit.executeDebit(
+          DebitCall.executeDebit(
               currency.formatAmount(request.ceiling()), () -> online.loadAllowance(request));
       if (findRecord(earlier, allowance).isPresent()) {
         printNotice(REPEAT_NOTICE);
@@ -138,11 +138,11 @@ final class OnlineCommands {
 
       record Result(
           int uploadedCount,
-          List<PaymentView> decidedPayments,
+          List<PaymentOutput> decidedPayments,
           int pendingCount,
           String resumedWrite) {}
       output.printResult(
-          new Result(uploadedCount, PaymentView.ofAll(decided), pendingCount, resumedWrite),
+          new Result(uploadedCount, PaymentOutput.ofAll(decided), pendingCount, resumedWrite),
           new WalletText(wallet.getCurrency()).describePayments(decided)
               + (result.resumedWrite() == SyncResult.ResumedWrite.NONE
                   ? ""
@@ -198,7 +198,7 @@ final class OnlineCommands {
       RefundRequest request =
           new RefundRequest(whole.payer(), whole.serial(), whole.paymentId(), refundAmount);
       try {
-        return Debit.executeDebit(
+        return DebitCall.executeDebit(
             currency.formatAmount(refundAmount), () -> online.refundPayment(request));
       } catch (ApiException refusal) {
         if (refusal.hasCode(ErrorCode.LIMIT_EXCEEDED)) {

@@ -39,7 +39,7 @@ final class RelayCommand {
 
   /** A command that receives packets and verdicts, and reports what changed. */
   abstract static class Transfer extends WalletSubcommand {
-    record Result(ContactSummary transferred, List<PaymentView> decidedPayments) {}
+    record Result(ContactSummary transferred, List<PaymentOutput> decidedPayments) {}
 
     final void runTransfer(
         WalletDirectory directory, WalletDirectory.RelayWork<OffpayPhone.TransferResult> transfer)
@@ -47,7 +47,7 @@ final class RelayCommand {
       OffpayPhone.TransferResult result = directory.runWithRelay(transfer);
       ContactSummary summary = result.transferred();
       output.printResult(
-          new Result(summary, PaymentView.ofAll(result.decidedPayments())),
+          new Result(summary, PaymentOutput.ofAll(result.decidedPayments())),
           "Packets: %d received, %d sent. Verdicts: %d received, %d sent.%n%s"
               .formatted(
                   summary.receivedPacketCount(),

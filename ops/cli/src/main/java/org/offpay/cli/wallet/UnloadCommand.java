@@ -11,7 +11,7 @@ import picocli.CommandLine.Command;
 
 @Command(name = "unload", description = "Return the unspent money on this phone to the balance.")
 final class UnloadCommand extends WalletSubcommand {
-  record Result(long unloadedAmount, long remainingAmount, List<PaymentView> payments) {}
+  record Result(long unloadedAmount, long remainingAmount, List<PaymentOutput> payments) {}
 
   @Override
   void runCommand(WalletDirectory directory) throws IOException {
@@ -26,7 +26,7 @@ final class UnloadCommand extends WalletSubcommand {
             wallet.getSummary().allowances().stream()
                 .mapToLong(AllowanceRecord::getRemainingAmount)
                 .sum(),
-            PaymentView.ofAll(unloads));
+            PaymentOutput.ofAll(unloads));
     output.printResult(result, "Unloaded " + currency.formatAmount(result.unloadedAmount()) + ".");
     if (!failures.isEmpty()) {
       throw new IllegalArgumentException(

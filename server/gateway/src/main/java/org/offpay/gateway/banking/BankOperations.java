@@ -5,15 +5,15 @@ public record BankOperations(
     BatchPacer batches,
     BankContext context,
     Policies policies,
-    Wallets wallets,
+    WalletService wallets,
     WalletDevices devices,
     Enrolments enrolments,
     Transactions transactions,
-    Allowances allowances,
+    AllowanceService allowances,
     Payments payments,
     PaymentRefunds refunds,
     Statements statements,
-    History history,
+    FeedService history,
     ConsumerRegistry consumers,
     LedgerSnapshots snapshots,
     Audits audits,
@@ -23,7 +23,7 @@ public record BankOperations(
     Claims claims) {
   public static BankOperations create(BankContext context) {
     Policies policies = new Policies(context);
-    Wallets wallets = new Wallets(context);
+    WalletService wallets = new WalletService(context);
     WalletDevices devices = new WalletDevices(context.ledger());
     Payments payments = new Payments(context);
     Claims claims = new Claims(context);
@@ -36,11 +36,11 @@ public record BankOperations(
         devices,
         new Enrolments(context, wallets, devices),
         new Transactions(context.ledger()),
-        new Allowances(context, policies),
+        new AllowanceService(context, policies),
         payments,
         new PaymentRefunds(context.ledger(), payments, claims),
         new Statements(context, wallets),
-        new History(context),
+        new FeedService(context),
         new ConsumerRegistry(context),
         new LedgerSnapshots(context),
         new Audits(context.ledger()),

@@ -137,7 +137,7 @@ public final class Compensations {
 
   private static void checkAllowance(Payment claim, List<AllowanceState> candidates) {
     requireEligible(!candidates.isEmpty(), claim, "has no retained allowance");
-    Allowance allowance = Allowances.toAllowance(candidates.get(0).terms());
+    Allowance allowance = AllowanceService.toAllowance(candidates.get(0).terms());
     requireEligible(
         FraudProof.isUnderAllowance(claim, allowance), claim, "has no retained allowance");
     requireEligible(

@@ -25,10 +25,10 @@ import org.offpay.protocol.WalletKey;
 /** Binds a phone's key to a wallet, and certifies that key to payers. */
 public final class Enrolments {
   private final BankContext bank;
-  private final Wallets wallets;
+  private final WalletService wallets;
   private final WalletDevices devices;
 
-  Enrolments(BankContext bank, Wallets wallets, WalletDevices devices) {
+  Enrolments(BankContext bank, WalletService wallets, WalletDevices devices) {
     this.bank = bank;
     this.wallets = wallets;
     this.devices = devices;

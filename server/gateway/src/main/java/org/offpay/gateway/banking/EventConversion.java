@@ -46,7 +46,7 @@ record EventConversion(
           null);
     }
     if (event instanceof AllowanceIssued issue) {
-      Allowance allowance = Allowances.toAllowance(issue.terms());
+      Allowance allowance = AllowanceService.toAllowance(issue.terms());
       return createEvent(EventType.ALLOWANCE, null, allowance.id().toString(), null, allowance);
     }
     if (event instanceof Deposited deposit) {

@@ -63,7 +63,7 @@ public final class FraudProofs {
                     evidence.timeMillis(),
                     bank.getKeys()
                         .getSigner()
-                        .signAllowance(Allowances.toAllowance(evidence.allowance())),
+                        .signAllowance(AllowanceService.toAllowance(evidence.allowance())),
                     SignedPayment.decode(evidence.rejectedPayment()),
                     others.stream().map(SignedPayment::decode).toList()),
             bank.workers());

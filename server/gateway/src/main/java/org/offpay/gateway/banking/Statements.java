@@ -19,9 +19,9 @@ public final class Statements {
   private static final int MAX_WALLET_PAGE_SIZE = 1_000;
 
   private final BankContext bank;
-  private final Wallets wallets;
+  private final WalletService wallets;
 
-  Statements(BankContext bank, Wallets wallets) {
+  Statements(BankContext bank, WalletService wallets) {
     this.bank = bank;
     this.wallets = wallets;
   }

@@ -30,7 +30,7 @@ public final class WalletDevices {
   public CompletableFuture<WalletDevice> addDevice(WalletId wallet, DeviceRegistration device) {
     AddDevice command =
         new AddDevice(
-            wallet, device.name(), device.mayRefund(), Wallets.encodeKey(device.publicKey()));
+            wallet, device.name(), device.mayRefund(), WalletService.encodeKey(device.publicKey()));
     return ledger.callHomeShard(wallet, command).thenApply(WalletDevices::describeDevice);
   }
 

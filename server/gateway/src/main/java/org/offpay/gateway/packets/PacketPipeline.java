@@ -49,7 +49,7 @@ public final class PacketPipeline implements AutoCloseable {
   private final ShardCircuitBreaker breaker = new ShardCircuitBreaker();
   private final PacketMetrics metrics;
   private final PacketScheduler packets;
-  private final RetrySchedule retrySchedule;
+  private final RetryAfterScheduler retrySchedule;
   private final BacklogReporter reporter;
 
   /** The uploads that are neither answered nor spooled, oldest first. Guarded by this. */
@@ -75,7 +75,7 @@ public final class PacketPipeline implements AutoCloseable {
             new VerdictTable(cacheCapacity, scheduler::getNowMillis),
             breaker,
             metrics);
-    retrySchedule = new RetrySchedule(scheduler.getNowNanos());
+    retrySchedule = new RetryAfterScheduler(scheduler.getNowNanos());
     reporter =
         new BacklogReporter(
             gatewayId, cluster.getShardClient(), breaker, this::findOldestReceivedAtNanos);

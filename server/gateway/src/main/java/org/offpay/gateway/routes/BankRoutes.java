@@ -16,7 +16,7 @@ import org.offpay.gateway.banking.Enrolments;
 import org.offpay.gateway.banking.LedgerSnapshots;
 import org.offpay.gateway.banking.Transactions;
 import org.offpay.gateway.banking.WalletDevices;
-import org.offpay.gateway.banking.Wallets;
+import org.offpay.gateway.banking.WalletService;
 
 /** Binds {@link BankEndpoints} to their operations. */
 final class BankRoutes {
@@ -49,7 +49,7 @@ final class BankRoutes {
   }
 
   private static void addWalletRoutes(
-      RouteTable routes, Wallets wallets, Enrolments enrolments, BatchPacer pacer) {
+      RouteTable routes, WalletService wallets, Enrolments enrolments, BatchPacer pacer) {
     routes.addRoute(
         BankEndpoints.REGISTER_WALLET, request -> wallets.registerWallet(request.parseBody()));
     routes.addRoute(

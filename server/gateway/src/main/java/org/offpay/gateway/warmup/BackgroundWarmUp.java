@@ -32,7 +32,7 @@ public final class BackgroundWarmUp implements AutoCloseable {
 
   /** A {@code maxDuration} of zero skips the warm-up. */
   public BackgroundWarmUp(
-      WarmUp warmUp, BatchVerifier verifier, Duration maxDuration, HttpListener listener) {
+      GatewayWarmUp warmUp, BatchVerifier verifier, Duration maxDuration, HttpListener listener) {
     this.listener = listener;
     deadlineNanos = System.nanoTime() + maxDuration.toNanos();
     thread = new Thread(() -> runWarmUp(warmUp, verifier), "warm-up");
@@ -57,7 +57,7 @@ public final class BackgroundWarmUp implements AutoCloseable {
     }
   }
 
-  private void runWarmUp(WarmUp warmUp, BatchVerifier verifier) {
+  private void runWarmUp(GatewayWarmUp warmUp, BatchVerifier verifier) {
     try {
       // The requests must take the verification path that real ones will.
       while (verifier.getState() == BatchVerifier.State.WARMING_UP && !isPreempted()) {

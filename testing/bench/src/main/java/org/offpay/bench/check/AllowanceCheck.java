@@ -10,9 +10,9 @@ import org.offpay.protocol.Outcome;
 final class AllowanceCheck {
   private final LedgerModel model;
   private final PaymentTable payments;
-  private final Violations violations;
+  private final ViolationCollector violations;
 
-  AllowanceCheck(LedgerModel model, Violations violations) {
+  AllowanceCheck(LedgerModel model, ViolationCollector violations) {
     this.model = model;
     this.payments = model.history.plan().payments();
     this.violations = violations;

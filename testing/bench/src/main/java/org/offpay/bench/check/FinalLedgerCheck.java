@@ -40,7 +40,7 @@ public final class FinalLedgerCheck implements Consumer<Movement> {
                     || finalReads.get(wallet).escrow() != expectedEscrows[wallet]);
   }
 
-  public void reportViolations(long[] walletIds, Violations violations) {
+  public void reportViolations(long[] walletIds, ViolationCollector violations) {
     for (int wallet : findMismatchedWallets().toArray()) {
       BalanceRead read = finalReads.get(wallet);
       violations.add(

@@ -5,7 +5,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.offpay.bench.history.BalanceRead;
 import org.offpay.bench.history.History;
-import org.offpay.bench.history.Snapshot;
+import org.offpay.bench.history.SnapshotRead;
 import org.offpay.protocol.Verdict;
 
 /** Applies the checks to the history of one load generator. */
@@ -28,8 +28,8 @@ public final class HistoryChecker {
 
   /** Applies check 6. */
   public static void checkSnapshots(
-      List<Snapshot> snapshots, long depositTotal, Violations violations) {
-    for (Snapshot snapshot : snapshots) {
+      List<SnapshotRead> snapshots, long depositTotal, ViolationCollector violations) {
+    for (SnapshotRead snapshot : snapshots) {
       if (snapshot.balanceTotal() + snapshot.escrowTotal() != depositTotal) {
         violations.add(
             Check.SNAPSHOT,
@@ -40,7 +40,7 @@ public final class HistoryChecker {
   }
 
   /** Applies every check except 6, which needs the deposits of all generators. */
-  public void checkHistory(Predicate<Verdict> signatureVerifier, Violations violations) {
+  public void checkHistory(Predicate<Verdict> signatureVerifier, ViolationCollector violations) {
     new VerdictCheck(model, signatureVerifier, violations).checkVerdicts();
     new AllowanceCheck(model, violations).checkAllowances();
     ReadCheck readCheck = createReadCheck(history.timedReads().listReads());
@@ -50,7 +50,7 @@ public final class HistoryChecker {
   }
 
   /** Checks that {@code reads} reflect the delivered payments whose every copy hung up. */
-  public void checkUnansweredPayments(List<BalanceRead> reads, Violations violations) {
+  public void checkUnansweredPayments(List<BalanceRead> reads, ViolationCollector violations) {
     ReadCheck readCheck = createReadCheck(reads);
     model.forEachMovement(0, readCheck);
     readCheck.reportViolations(Check.FINAL_LEDGER, history.walletIds(), violations);

@@ -44,7 +44,7 @@ public final class ReadCheck implements Consumer<Movement> {
   }
 
   /** Reports the reads outside their bounds. Call it once, after the last movement. */
-  public void reportViolations(Check check, long[] walletIds, Violations violations) {
+  public void reportViolations(Check check, long[] walletIds, ViolationCollector violations) {
     for (WalletReads wallet : readsByWallet.values()) {
       wallet.certain.accumulate();
       wallet.possible.accumulate();

@@ -17,9 +17,10 @@ final class VerdictCheck {
   private final PaymentResults results;
   private final PaymentTable payments;
   private final Predicate<Verdict> signatureVerifier;
-  private final Violations violations;
+  private final ViolationCollector violations;
 
-  VerdictCheck(LedgerModel model, Predicate<Verdict> signatureVerifier, Violations violations) {
+  VerdictCheck(
+      LedgerModel model, Predicate<Verdict> signatureVerifier, ViolationCollector violations) {
     this.model = model;
     this.results = model.results;
     this.payments = model.history.plan().payments();

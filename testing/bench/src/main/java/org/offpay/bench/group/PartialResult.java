@@ -21,7 +21,7 @@ import java.util.List;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.HdrHistogram.Histogram;
-import org.offpay.bench.history.Snapshot;
+import org.offpay.bench.history.SnapshotRead;
 import org.offpay.bench.report.Report;
 import org.offpay.bench.report.TrafficStatistics;
 
@@ -36,7 +36,7 @@ public record PartialResult(
     Report report,
     TrafficStatistics statistics,
     long exclusiveDepositTotal,
-    List<Snapshot> snapshots,
+    List<SnapshotRead> snapshots,
     PayeeHistory payees) {
   private static final int FORMAT_VERSION = 1;
   private static final ObjectMapper MAPPER =

@@ -22,7 +22,7 @@ import org.offpay.bench.check.FinalLedgerCheck;
 import org.offpay.bench.check.HistoryChecker;
 import org.offpay.bench.check.Movement;
 import org.offpay.bench.check.ReadCheck;
-import org.offpay.bench.check.Violations;
+import org.offpay.bench.check.ViolationCollector;
 import org.offpay.bench.history.BalanceRead;
 import org.offpay.bench.report.Report;
 import org.offpay.bench.report.TrafficStatistics;
@@ -119,7 +119,7 @@ public final class ResultMerger {
     }
   }
 
-  private Violations checkSharedState() {
+  private ViolationCollector checkSharedState() {
     PayeeHistory payees = first.payees();
     List<BalanceRead> reads =
         parts.stream()
@@ -131,7 +131,7 @@ public final class ResultMerger {
     payees.forEachDeposit(checks);
     parts.forEach(part -> part.payees().forEachCredit(checks));
 
-    Violations violations = new Violations();
+    ViolationCollector violations = new ViolationCollector();
     readCheck.reportViolations(Check.READ, payees.walletIds(), violations);
     finalCheck.reportViolations(payees.walletIds(), violations);
     long depositTotal =

@@ -26,7 +26,7 @@ public record History(
     List<UploadLog> uploadLogs,
     ReadLog timedReads,
     List<BalanceRead> hangupReads,
-    List<Snapshot> snapshots,
+    List<SnapshotRead> snapshots,
     ReadLog finalReads) {
 
   /** Creates the empty history of a plan. */

@@ -211,7 +211,7 @@ public final class HistoryWriter {
   }
 
   private void addSnapshot(List<Record> lines, int index) {
-    Snapshot snapshot = history.snapshots().get(index);
+    SnapshotRead snapshot = history.snapshots().get(index);
     lines.add(
         new SnapshotLine(
             "snapshot",

@@ -11,7 +11,7 @@ import org.offpay.bench.http.GatewayClient.Reply;
 import org.offpay.client.ApiCall;
 
 /** A JSON API call that ends with its result or with a definitive refusal. */
-final class CallOperation<R> implements Operation {
+final class CallOperation<R> implements RetriedRequest {
   final CompletableFuture<Reply<R>> reply = new CompletableFuture<>();
   private final Supplier<ApiCall<R>> callFactory;
   private @Nullable ApiCall<R> call;

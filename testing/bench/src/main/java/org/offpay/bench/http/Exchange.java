@@ -10,14 +10,14 @@ import org.offpay.bench.http.Attempt.Response;
 
 /** An attempt in progress. It ends exactly once. Confined to one event loop. */
 final class Exchange {
-  final Operation operation;
+  final RetriedRequest operation;
   private final int gateway;
   private final Consumer<Attempt> listener;
   private final long startMicros = HistoryClock.getMicros();
   private @Nullable Future<?> timer;
   private long sentMicros = HistoryClock.NEVER;
 
-  Exchange(Operation operation, int gateway, Consumer<Attempt> listener) {
+  Exchange(RetriedRequest operation, int gateway, Consumer<Attempt> listener) {
     this.operation = operation;
     this.gateway = gateway;
     this.listener = listener;

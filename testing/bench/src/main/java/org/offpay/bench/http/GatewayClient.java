@@ -67,7 +67,7 @@ public final class GatewayClient implements AutoCloseable {
             .toList();
   }
 
-  public void submit(Operation operation) {
+  public void submit(RetriedRequest operation) {
     activity.recordStart();
     drawLoop().submit(operation);
   }
@@ -75,7 +75,7 @@ public final class GatewayClient implements AutoCloseable {
   /**
    * Repeats {@code operation} without pause on a connection of its own, until this client closes.
    */
-  public void repeatOperation(Operation operation) {
+  public void repeatOperation(RetriedRequest operation) {
     drawLoop().repeatOperation(operation);
   }
 

@@ -25,7 +25,7 @@ import org.offpay.protocol.upload.UploadResult;
  * One connection that sends full requests of new, undecryptable packets without pause, and checks
  * their verdicts. The packets name the current sealing key, so each costs a key agreement.
  */
-public final class JunkSender implements Operation {
+public final class JunkSender implements RetriedRequest {
   private final BankKeys keys;
   private final Consumer<String> violationListener;
   private final byte[] header;

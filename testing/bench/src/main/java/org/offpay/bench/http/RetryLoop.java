@@ -49,12 +49,12 @@ final class RetryLoop {
     }
   }
 
-  void submit(Operation operation) {
+  void submit(RetriedRequest operation) {
     eventLoop.execute(
         () -> startAttempt(operation, gatewaySampler.drawIndex(random), operation.isSlow(), null));
   }
 
-  void repeatOperation(Operation operation) {
+  void repeatOperation(RetriedRequest operation) {
     eventLoop.execute(() -> connectAndRepeat(operation));
   }
 
@@ -69,13 +69,14 @@ final class RetryLoop {
   }
 
   private void startAttempt(
-      Operation operation, int gateway, boolean isSlow, @Nullable Failover failover) {
+      RetriedRequest operation, int gateway, boolean isSlow, @Nullable Failover failover) {
     Exchange exchange =
         new Exchange(operation, gateway, attempt -> handleAttempt(operation, attempt, failover));
     (isSlow ? slowPools : fastPools).get(gateway).startExchange(exchange);
   }
 
-  private void handleAttempt(Operation operation, Attempt attempt, @Nullable Failover failover) {
+  private void handleAttempt(
+      RetriedRequest operation, Attempt attempt, @Nullable Failover failover) {
     boolean isComplete = operation.handleAttempt(attempt);
     activity.recordAttempt(attempt, isComplete);
     if (isComplete) {
@@ -94,7 +95,7 @@ final class RetryLoop {
     }
   }
 
-  private void connectAndRepeat(Operation operation) {
+  private void connectAndRepeat(RetriedRequest operation) {
     int gateway = gatewaySampler.drawIndex(random);
     repeatAttempt(
         operation,
@@ -103,7 +104,7 @@ final class RetryLoop {
             eventLoop, targets.get(gateway), ConnectionProfile.UNTIMED, false, 1, abandoned));
   }
 
-  private void repeatAttempt(Operation operation, int gateway, ConnectionPool pool) {
+  private void repeatAttempt(RetriedRequest operation, int gateway, ConnectionPool pool) {
     Consumer<Attempt> listener =
         attempt -> {
           operation.handleAttempt(attempt);

@@ -20,7 +20,7 @@ import org.offpay.client.PublicCalls;
 import org.offpay.protocol.upload.UploadResult;
 
 /** One upload request. Each retry carries the packets that still have no verdict. */
-public final class UploadOperation implements Operation {
+public final class UploadOperation implements RetriedRequest {
   private static final int MAX_UNTIMED_REQUESTS_IN_FLIGHT = 32;
 
   private final CompletableFuture<Void> completion = new CompletableFuture<>();

@@ -9,7 +9,7 @@ import org.offpay.bench.check.Check;
 import org.offpay.bench.check.HistoryChecker;
 import org.offpay.bench.check.LedgerModel;
 import org.offpay.bench.check.RunConditions;
-import org.offpay.bench.check.Violations;
+import org.offpay.bench.check.ViolationCollector;
 import org.offpay.bench.history.History;
 import org.offpay.bench.history.HistoryClock;
 import org.offpay.bench.history.ReadLog;
@@ -88,7 +88,7 @@ final class LedgerAudit {
     while (true) {
       long roundMicros = HistoryClock.getMicros();
       boolean isLastRound = roundMicros > deadlineMicros;
-      Violations violations = isLastRound ? context.violations() : new Violations();
+      ViolationCollector violations = isLastRound ? context.violations() : new ViolationCollector();
       ReadLog reads = ReadLog.createForAllWallets(plan.activeWalletCount());
       context.wallets().readBalances(wallets.stream().toArray(), reads);
       createChecker().checkUnansweredPayments(reads.listReads(), violations);

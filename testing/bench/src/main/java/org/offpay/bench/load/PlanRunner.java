@@ -13,7 +13,7 @@ import org.offpay.bench.BackgroundTasks.Task;
 import org.offpay.bench.BenchmarkException;
 import org.offpay.bench.check.LedgerModel;
 import org.offpay.bench.check.RunConditions;
-import org.offpay.bench.check.Violations;
+import org.offpay.bench.check.ViolationCollector;
 import org.offpay.bench.cluster.BankConnection;
 import org.offpay.bench.cluster.FaultInjector;
 import org.offpay.bench.cluster.MeasurementWindow;
@@ -28,9 +28,9 @@ import org.offpay.bench.plan.UploadSchedule;
 import org.offpay.bench.report.Report;
 import org.offpay.bench.report.TrafficStatistics;
 import org.offpay.bench.setup.ClusterFixture;
+import org.offpay.bench.setup.GeneratorWallets;
 import org.offpay.bench.setup.PolicyOverride;
 import org.offpay.bench.setup.RunPreparation;
-import org.offpay.bench.setup.Wallets;
 import org.offpay.bench.workload.Fault;
 import org.offpay.bench.workload.Workload;
 import org.offpay.ledgerclient.shard.ReplicaStatus;
@@ -47,10 +47,10 @@ public final class PlanRunner {
   private final History history;
   private final Workload workload;
 
-  public PlanRunner(ClusterFixture fixture, Wallets wallets, History history) {
+  public PlanRunner(ClusterFixture fixture, GeneratorWallets wallets, History history) {
     this.fixture = fixture;
     this.history = history;
-    context = new RunContext(fixture, wallets, history, new Violations());
+    context = new RunContext(fixture, wallets, history, new ViolationCollector());
     connection = fixture.getConnection();
     workload = history.plan().workload();
   }

@@ -1,14 +1,18 @@
 package org.offpay.bench.load;
 
 import org.offpay.bench.check.Check;
-import org.offpay.bench.check.Violations;
+import org.offpay.bench.check.ViolationCollector;
 import org.offpay.bench.history.History;
 import org.offpay.bench.setup.ClusterFixture;
-import org.offpay.bench.setup.Wallets;
+import org.offpay.bench.setup.GeneratorWallets;
 import org.offpay.transport.Futures;
 
 /** What the stages of one run share. */
-record RunContext(ClusterFixture fixture, Wallets wallets, History history, Violations violations) {
+record RunContext(
+    ClusterFixture fixture,
+    GeneratorWallets wallets,
+    History history,
+    ViolationCollector violations) {
   interface Step {
     void run() throws InterruptedException;
   }

@@ -4,7 +4,7 @@ import static org.offpay.bench.check.RunConditions.SETTLEMENT_TIMEOUT_MICROS;
 
 import java.util.concurrent.atomic.AtomicLong;
 import org.offpay.bench.check.Check;
-import org.offpay.bench.check.Violations;
+import org.offpay.bench.check.ViolationCollector;
 import org.offpay.bench.history.HistoryClock;
 import org.offpay.bench.report.TrafficStatistics;
 import org.offpay.ledger.api.Decision;
@@ -21,14 +21,14 @@ final class BatchSubmitter {
 
   private final ShardClient client;
   private final TrafficStatistics statistics;
-  private final Violations violations;
+  private final ViolationCollector violations;
   private final long loadStartMicros;
   private final InFlightWindow window;
 
   BatchSubmitter(
       ShardClient client,
       TrafficStatistics statistics,
-      Violations violations,
+      ViolationCollector violations,
       long loadStartMicros) {
     this.client = client;
     this.statistics = statistics;

@@ -6,7 +6,7 @@ import org.offpay.bench.history.AllowanceLog.Issue;
 import org.offpay.bench.history.History;
 import org.offpay.bench.history.RecordArray;
 import org.offpay.bench.plan.PaymentSampler.PayerSerial;
-import org.offpay.bench.setup.Wallets;
+import org.offpay.bench.setup.GeneratorWallets;
 import org.offpay.ledger.api.Decision;
 import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.Protocol;
@@ -17,12 +17,12 @@ import org.offpay.protocol.WalletId;
  * verifies it, but it must be as incompressible as a real one. Thread-safe.
  */
 final class PaymentEncoder {
-  private final Wallets wallets;
+  private final GeneratorWallets wallets;
 
   /** For each payer, a payment with its first serial and the fields that never vary. */
   private final RecordArray templates;
 
-  PaymentEncoder(Wallets wallets, History history, int signingKeyId) {
+  PaymentEncoder(GeneratorWallets wallets, History history, int signingKeyId) {
     this.wallets = wallets;
     int payerCount = history.plan().workload().payerCount();
     templates = new RecordArray(payerCount, Decision.PAYMENT_LENGTH);

@@ -14,7 +14,7 @@ import org.offpay.bench.check.FinalLedgerCheck;
 import org.offpay.bench.check.HistoryChecker;
 import org.offpay.bench.check.LedgerModel;
 import org.offpay.bench.check.RunConditions;
-import org.offpay.bench.check.Violations;
+import org.offpay.bench.check.ViolationCollector;
 import org.offpay.bench.cluster.MeasurementWindow;
 import org.offpay.bench.cluster.TargetCluster;
 import org.offpay.bench.group.GeneratorId;
@@ -27,8 +27,8 @@ import org.offpay.bench.report.Report.ShardFigures;
 import org.offpay.bench.report.ResourceFigures;
 import org.offpay.bench.report.TrafficStatistics;
 import org.offpay.bench.setup.ClusterFixture;
+import org.offpay.bench.setup.GeneratorWallets;
 import org.offpay.bench.setup.RunPreparation;
-import org.offpay.bench.setup.Wallets;
 import org.offpay.bench.workload.Workload;
 import org.offpay.bench.workload.WorkloadParser;
 import org.offpay.cluster.config.Topology;
@@ -60,7 +60,7 @@ public final class SettlementBenchmark {
   private final Progress progress;
   private final Plan setupPlan;
   private final TrafficStatistics statistics;
-  private final Violations violations = new Violations();
+  private final ViolationCollector violations = new ViolationCollector();
 
   /** Plans the set-up, or refuses the workload. */
   public SettlementBenchmark(Workload workload, Progress progress) {
@@ -83,7 +83,7 @@ public final class SettlementBenchmark {
     try (ClusterFixture fixture =
         new ClusterFixture(target, GeneratorId.createSingle(), progress)) {
       long[] deposits = setupPlan.computeDeposits(1);
-      Wallets wallets = fixture.createWallets(workload, deposits, null);
+      GeneratorWallets wallets = fixture.createWallets(workload, deposits, null);
       History history = History.create(setupPlan, wallets.getIds(), deposits);
       new RunPreparation(fixture, wallets, history).prepareLastingPayers();
       List<PaymentStream> streams = createStreams(fixture, wallets, history);
@@ -106,7 +106,7 @@ public final class SettlementBenchmark {
   }
 
   private List<PaymentStream> createStreams(
-      ClusterFixture fixture, Wallets wallets, History history) {
+      ClusterFixture fixture, GeneratorWallets wallets, History history) {
     int signingKeyId =
         fixture
             .getConnection()
@@ -172,7 +172,10 @@ public final class SettlementBenchmark {
   }
 
   private void auditLedger(
-      ClusterFixture fixture, Wallets wallets, History history, List<PaymentStream> streams)
+      ClusterFixture fixture,
+      GeneratorWallets wallets,
+      History history,
+      List<PaymentStream> streams)
       throws InterruptedException {
     progress.reportStep("reading the final ledger: " + setupPlan.activeWalletCount());
     wallets.readAllBalances(history.finalReads());

@@ -17,7 +17,7 @@ import org.offpay.bench.plan.AllowanceTable;
 
 /** Requests the allowances of a plan, one at a time for each wallet. Thread-safe. */
 public final class AllowanceIssuer {
-  private final Wallets wallets;
+  private final GeneratorWallets wallets;
   private final History history;
   private final AllowanceTable allowances;
   private final GatewayClient client;
@@ -27,7 +27,10 @@ public final class AllowanceIssuer {
 
   /** Creates an issuer that aims the expiring allowances at {@code expiringDeadlineMicros}. */
   public AllowanceIssuer(
-      Wallets wallets, History history, GatewayClient client, long expiringDeadlineMicros) {
+      GeneratorWallets wallets,
+      History history,
+      GatewayClient client,
+      long expiringDeadlineMicros) {
     this.wallets = wallets;
     this.history = history;
     this.allowances = history.plan().allowances();

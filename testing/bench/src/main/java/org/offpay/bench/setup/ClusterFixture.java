@@ -12,7 +12,7 @@ import org.offpay.bench.cluster.TargetCluster;
 import org.offpay.bench.group.GeneratorGroup;
 import org.offpay.bench.group.GeneratorId;
 import org.offpay.bench.history.HistoryClock;
-import org.offpay.bench.history.Snapshot;
+import org.offpay.bench.history.SnapshotRead;
 import org.offpay.bench.workload.Workload;
 import org.offpay.client.BankCalls;
 import org.offpay.crypto.CryptoRoofline;
@@ -30,7 +30,7 @@ public final class ClusterFixture implements AutoCloseable {
   private final CryptoRoofline cryptoRoofline = new CryptoRoofline();
   private final double cryptoRooflineMicros;
   private Optional<PolicyOverride> policyOverride = Optional.empty();
-  private Snapshot baseline = new Snapshot(0, 0, 0, 0);
+  private SnapshotRead baseline = new SnapshotRead(0, 0, 0, 0);
 
   public ClusterFixture(TargetCluster target, GeneratorId generator, Progress progress)
       throws IOException {
@@ -49,14 +49,16 @@ public final class ClusterFixture implements AutoCloseable {
    *
    * @param retention null keeps the bank's retention
    */
-  public Wallets createWallets(Workload workload, long[] deposits, @Nullable Duration retention)
+  public GeneratorWallets createWallets(
+      Workload workload, long[] deposits, @Nullable Duration retention)
       throws InterruptedException {
     if (generator.isFirst()) {
       policyOverride = Optional.of(new PolicyOverride(connection, workload, retention));
       baseline = takeSnapshot();
     }
     group.waitForAll("connected");
-    Wallets wallets = new Wallets(connection, workload, generator, deposits.length);
+    GeneratorWallets wallets =
+        new GeneratorWallets(connection, workload, generator, deposits.length);
     progress.reportStep("registering wallets: " + workload.walletCount());
     wallets.registerAll();
     progress.reportStep("funding wallets: " + deposits.length);
@@ -65,10 +67,10 @@ public final class ClusterFixture implements AutoCloseable {
   }
 
   /** Takes a snapshot, and subtracts what the cluster held before {@link #createWallets}. */
-  public Snapshot takeSnapshot() {
+  public SnapshotRead takeSnapshot() {
     long requestMicros = HistoryClock.getMicros();
     var totals = connection.callBank(BankCalls.takeSnapshot()).value();
-    return new Snapshot(
+    return new SnapshotRead(
         requestMicros,
         HistoryClock.getMicros(),
         totals.balanceTotal() - baseline.balanceTotal(),

@@ -38,7 +38,7 @@ final class PacketFactory {
 
   private record HintedPayment(SignedPayment signed, ParityHint hint) {}
 
-  private final Wallets wallets;
+  private final GeneratorWallets wallets;
   private final History history;
   private final Plan plan;
   private final PaymentTable payments;
@@ -47,7 +47,7 @@ final class PacketFactory {
   private final PlannedTickets tickets;
   private final long createdAtMillis;
 
-  PacketFactory(Wallets wallets, History history, BankKeys keys, PlannedTickets tickets) {
+  PacketFactory(GeneratorWallets wallets, History history, BankKeys keys, PlannedTickets tickets) {
     this.tickets = tickets;
     this.wallets = wallets;
     this.history = history;

@@ -25,7 +25,7 @@ public final class RunPreparation {
   private static final long ESTIMATE_MARGIN_MICROS = 10 * HistoryClock.MICROS_PER_SECOND;
 
   private final BankConnection connection;
-  private final Wallets wallets;
+  private final GeneratorWallets wallets;
   private final History history;
   private final Plan plan;
   private final Progress progress;
@@ -69,7 +69,7 @@ public final class RunPreparation {
     }
   }
 
-  public RunPreparation(ClusterFixture fixture, Wallets wallets, History history) {
+  public RunPreparation(ClusterFixture fixture, GeneratorWallets wallets, History history) {
     this.connection = fixture.getConnection();
     this.meter = fixture.getMeter();
     this.progress = fixture.getProgress();

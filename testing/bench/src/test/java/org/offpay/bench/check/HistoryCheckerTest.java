@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.bench.SimulatedRun;
 import org.offpay.bench.history.BalanceRead;
-import org.offpay.bench.history.Snapshot;
+import org.offpay.bench.history.SnapshotRead;
 import org.offpay.bench.workload.PaymentKind;
 import org.offpay.bench.workload.Workload;
 import org.offpay.protocol.Outcome;
@@ -164,7 +164,7 @@ class HistoryCheckerTest {
     SimulatedRun run =
         new SimulatedRun(WORKLOAD) {
           @Override
-          protected Snapshot takeSnapshot() {
+          protected SnapshotRead takeSnapshot() {
             balances[0]--;
             return super.takeSnapshot();
           }
@@ -206,7 +206,7 @@ class HistoryCheckerTest {
   }
 
   private static List<String> checkUnansweredPayments(SimulatedRun run) {
-    Violations violations = new Violations();
+    ViolationCollector violations = new ViolationCollector();
     new HistoryChecker(run.simulate().createModel(), wallet -> true)
         .checkUnansweredPayments(run.history.finalReads().listReads(), violations);
     return violations.listMessages();

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.offpay.bench.TestReports;
 import org.offpay.bench.history.BalanceRead;
-import org.offpay.bench.history.Snapshot;
+import org.offpay.bench.history.SnapshotRead;
 import org.offpay.bench.report.Report;
 import org.offpay.bench.report.TrafficStatistics;
 
@@ -111,7 +111,7 @@ class ResultMergerTest {
             TestReports.createReport(createWorkload(""), List.of(), statistics),
             statistics,
             500,
-            List.of(new Snapshot(0, 0, snapshotTotal, 0)),
+            List.of(new SnapshotRead(0, 0, snapshotTotal, 0)),
             payees)
         .writeBeside(reportFile);
     return reportFile;

@@ -46,13 +46,13 @@ public final class ClusterNetwork implements Closeable {
   }
 
   /** Blocks all traffic between {@code server} and the other servers. */
-  public Partition isolateServer(ServerId server) {
+  public NetworkPartition isolateServer(ServerId server) {
     return blockTraffic(
         traffic -> traffic.sender().equals(server) || traffic.receiver().equals(server));
   }
 
   /** Blocks the selected directions. */
-  public Partition blockTraffic(Predicate<Direction> selector) {
+  public NetworkPartition blockTraffic(Predicate<DirectedLink> selector) {
     return proxies.blockTraffic(selector);
   }
 

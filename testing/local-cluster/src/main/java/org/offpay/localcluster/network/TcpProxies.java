@@ -37,7 +37,7 @@ final class TcpProxies implements AutoCloseable {
           Math.max(1, Runtime.getRuntime().availableProcessors() / 8),
           new DefaultThreadFactory("proxy", true),
           NioIoHandler.newFactory());
-  private final List<Predicate<Direction>> blockRules = new CopyOnWriteArrayList<>();
+  private final List<Predicate<DirectedLink>> blockRules = new CopyOnWriteArrayList<>();
   private final Set<Forwarder> forwarders = ConcurrentHashMap.newKeySet();
 
   /** Forwards the connections that {@code client} opens to {@code proxyPort} to the server. */
@@ -58,7 +58,7 @@ final class TcpProxies implements AutoCloseable {
   }
 
   /** Blocks the selected directions, and returns once every connection obeys. */
-  Partition blockTraffic(Predicate<Direction> selector) {
+  NetworkPartition blockTraffic(Predicate<DirectedLink> selector) {
     blockRules.add(selector);
     applyBlockRules();
     return () -> {
@@ -90,15 +90,15 @@ final class TcpProxies implements AutoCloseable {
     connection.addListener(
         result -> {
           if (result.isSuccess()) {
-            forwardTraffic(clientChannel, connection.channel(), new Direction(client, server));
-            forwardTraffic(connection.channel(), clientChannel, new Direction(server, client));
+            forwardTraffic(clientChannel, connection.channel(), new DirectedLink(client, server));
+            forwardTraffic(connection.channel(), clientChannel, new DirectedLink(server, client));
           } else {
             clientChannel.close();
           }
         });
   }
 
-  private void forwardTraffic(Channel source, Channel destination, Direction direction) {
+  private void forwardTraffic(Channel source, Channel destination, DirectedLink direction) {
     Forwarder forwarder = new Forwarder(source, destination, direction);
     forwarders.add(forwarder);
     source.pipeline().addLast(forwarder);
@@ -109,9 +109,9 @@ final class TcpProxies implements AutoCloseable {
   private final class Forwarder extends ChannelInboundHandlerAdapter {
     private final Channel source;
     private final Channel destination;
-    private final Direction direction;
+    private final DirectedLink direction;
 
-    Forwarder(Channel source, Channel destination, Direction direction) {
+    Forwarder(Channel source, Channel destination, DirectedLink direction) {
       this.source = source;
       this.destination = destination;
       this.direction = direction;

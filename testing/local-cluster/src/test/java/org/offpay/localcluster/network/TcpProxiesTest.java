@@ -44,7 +44,7 @@ class TcpProxiesTest {
 
   @Test
   void blockTraffic_oneDirection_delaysOnlyThatDirectionUntilHealed() throws IOException {
-    Partition partition = proxies.blockTraffic(new Direction(CLIENT, SERVER)::equals);
+    NetworkPartition partition = proxies.blockTraffic(new DirectedLink(CLIENT, SERVER)::equals);
     client.getOutputStream().write(1);
     server.getOutputStream().write(2);
 
@@ -56,8 +56,8 @@ class TcpProxiesTest {
 
   @Test
   void blockTraffic_overlappingPartitions_hideTheEndOfStreamUntilBothHeal() throws IOException {
-    Partition first = proxies.blockTraffic(traffic -> traffic.sender().equals(CLIENT));
-    Partition second = proxies.blockTraffic(traffic -> traffic.receiver().equals(SERVER));
+    NetworkPartition first = proxies.blockTraffic(traffic -> traffic.sender().equals(CLIENT));
+    NetworkPartition second = proxies.blockTraffic(traffic -> traffic.receiver().equals(SERVER));
     client.close();
 
     first.heal();

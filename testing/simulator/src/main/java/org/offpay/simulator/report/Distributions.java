@@ -5,16 +5,16 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.offpay.simulator.result.PaymentTrace;
-import org.offpay.simulator.result.RunResult;
+import org.offpay.simulator.result.SimulationResult;
 
 /** The distributions of a run. Those of payments cover the accepted ones that got a verdict. */
 record Distributions(
     List<PaymentTrace> payments,
-    Distribution settlementMinutes,
-    Distribution notificationMinutes,
-    Distribution copyCounts,
-    Distribution radioKilobytes) {
-  static Distributions of(RunResult result) {
+    SampleDistribution settlementMinutes,
+    SampleDistribution notificationMinutes,
+    SampleDistribution copyCounts,
+    SampleDistribution radioKilobytes) {
+  static Distributions of(SimulationResult result) {
     List<PaymentTrace> accepted =
         result.payments().stream()
             .filter(trace -> trace.acceptedSeconds() != PaymentTrace.NEVER)
@@ -23,8 +23,8 @@ record Distributions(
         accepted,
         computeDelayMinutes(accepted, PaymentTrace::decidedSeconds),
         computeDelayMinutes(accepted, PaymentTrace::knownSeconds),
-        Distribution.of(accepted.stream().mapToDouble(PaymentTrace::copyCount)),
-        Distribution.of(
+        SampleDistribution.of(accepted.stream().mapToDouble(PaymentTrace::copyCount)),
+        SampleDistribution.of(
             Arrays.stream(result.radioBytesByPhone())
                 .mapToDouble(byteCount -> byteCount / 1000.0)));
   }
@@ -33,9 +33,9 @@ record Distributions(
     return payments.stream().filter(condition).count() / (double) Math.max(1, payments.size());
   }
 
-  private static Distribution computeDelayMinutes(
+  private static SampleDistribution computeDelayMinutes(
       List<PaymentTrace> traces, ToLongFunction<PaymentTrace> endSeconds) {
-    return Distribution.of(
+    return SampleDistribution.of(
         traces.stream()
             .filter(trace -> endSeconds.applyAsLong(trace) != PaymentTrace.NEVER)
             .mapToDouble(

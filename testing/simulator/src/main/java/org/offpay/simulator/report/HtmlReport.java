@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.apache.commons.io.IOUtils;
 import org.offpay.simulator.result.AuditCheck;
-import org.offpay.simulator.result.RunResult;
+import org.offpay.simulator.result.SimulationResult;
 
 /** Renders a run as one HTML page with no scripts and no external resources. */
 public final class HtmlReport {
@@ -20,7 +20,7 @@ public final class HtmlReport {
 
   private HtmlReport() {}
 
-  public static String renderPage(RunResult result, Summary summary) throws IOException {
+  public static String renderPage(SimulationResult result, Summary summary) throws IOException {
     Map<String, String> sections =
         Map.of(
             "run", escapeText(summary.run().runId()),
@@ -40,7 +40,7 @@ public final class HtmlReport {
             match -> Matcher.quoteReplacement(requireNonNull(sections.get(match.group(1)))));
   }
 
-  private static Stream<Plot> createPlots(RunResult result) {
+  private static Stream<Plot> createPlots(SimulationResult result) {
     Distributions distributions = Distributions.of(result);
     Histogram latencyMicros = result.storm().decodeLatencyMicros();
     return Stream.of(

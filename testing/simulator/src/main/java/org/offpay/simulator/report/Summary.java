@@ -11,7 +11,7 @@ import org.offpay.api.ApiJson;
 import org.offpay.simulator.result.AuditCheck;
 import org.offpay.simulator.result.Counter;
 import org.offpay.simulator.result.RunDescription;
-import org.offpay.simulator.result.RunResult;
+import org.offpay.simulator.result.SimulationResult;
 
 /**
  * The figures and the audit of a whole run.
@@ -63,7 +63,7 @@ public record Summary(
   }
 
   /** Summarizes the merged result of all partitions. */
-  public static Summary of(RunResult result) {
+  public static Summary of(SimulationResult result) {
     Distributions distributions = Distributions.of(result);
     List<AuditCheck> audit = AuditCheck.auditRun(result);
     int durationSeconds = result.run().durationSeconds();

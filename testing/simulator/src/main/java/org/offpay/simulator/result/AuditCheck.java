@@ -6,7 +6,7 @@ import java.util.Locale;
 /** One check of a whole run, with the figures that it compared. */
 public record AuditCheck(String name, boolean passed, String detail) {
   /** Audits the merged result of all partitions. */
-  public static List<AuditCheck> auditRun(RunResult result) {
+  public static List<AuditCheck> auditRun(SimulationResult result) {
     return List.of(
         checkEqual(
             result,
@@ -83,7 +83,7 @@ public record AuditCheck(String name, boolean passed, String detail) {
   }
 
   private static AuditCheck checkEqual(
-      RunResult result, String name, Counter actual, Counter expected, String detailFormat) {
+      SimulationResult result, String name, Counter actual, Counter expected, String detailFormat) {
     long actualValue = result.getCounter(actual);
     long expectedValue = result.getCounter(expected);
     return new AuditCheck(
@@ -93,7 +93,11 @@ public record AuditCheck(String name, boolean passed, String detail) {
   }
 
   private static AuditCheck checkZero(
-      RunResult result, String name, Counter violations, Counter total, String detailFormat) {
+      SimulationResult result,
+      String name,
+      Counter violations,
+      Counter total,
+      String detailFormat) {
     long violationCount = result.getCounter(violations);
     return new AuditCheck(
         name,

@@ -52,7 +52,7 @@ public final class Festival implements Schedule {
   }
 
   @Override
-  public Role getRole(int phone) {
+  public OwnerRole getRole(int phone) {
     return grounds.getRole(phone);
   }
 
@@ -113,7 +113,7 @@ public final class Festival implements Schedule {
       List<Integer> sellers =
           isNight
               ? List.of()
-              : phones.stream().filter(phone -> getRole(phone) != Role.VISITOR).toList();
+              : phones.stream().filter(phone -> getRole(phone) != OwnerRole.VISITOR).toList();
       for (int phone : phones) {
         if (random.nextDouble() < (isNight ? NIGHT_CONTACT_PROBABILITY : DAY_CONTACT_PROBABILITY)) {
           addEncounter(phone, drawPhone(phones), false);

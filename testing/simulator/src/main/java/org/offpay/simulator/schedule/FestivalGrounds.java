@@ -61,12 +61,12 @@ record FestivalGrounds(int phoneCount, long seed) {
         .map(offset -> Math.floorMod(firstArea - 1 + offset, getAreaCount()));
   }
 
-  Role getRole(int phone) {
+  OwnerRole getRole(int phone) {
     int offset = phone - getResidents(getHomeArea(phone)).start();
     if (offset == 0) {
-      return Role.TRANSIT_GATE;
+      return OwnerRole.TRANSIT_GATE;
     }
-    return offset % PHONES_PER_STALL == 1 ? Role.STALL : Role.VISITOR;
+    return offset % PHONES_PER_STALL == 1 ? OwnerRole.STALL : OwnerRole.VISITOR;
   }
 
   Location locatePhone(int phone, int slot) {

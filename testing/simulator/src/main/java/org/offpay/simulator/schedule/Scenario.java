@@ -72,7 +72,7 @@ public record Scenario(
   }
 
   public boolean isVisitor(int phone) {
-    return schedule.getRole(phone) == Role.VISITOR;
+    return schedule.getRole(phone) == OwnerRole.VISITOR;
   }
 
   /** Returns the gate that the operator revokes midway, and that audits the gates' account. */
@@ -81,7 +81,7 @@ public record Scenario(
   }
 
   public boolean isGate(int phone) {
-    return schedule.getRole(phone) == Role.TRANSIT_GATE;
+    return schedule.getRole(phone) == OwnerRole.TRANSIT_GATE;
   }
 
   public boolean isCloned(int phone) {

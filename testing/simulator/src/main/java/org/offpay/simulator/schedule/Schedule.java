@@ -17,7 +17,7 @@ public interface Schedule {
 
   int getSlotCount();
 
-  Role getRole(int phone);
+  OwnerRole getRole(int phone);
 
   boolean hasCoverage(int phone, int slot);
 

@@ -90,11 +90,13 @@ public final class Trace implements Schedule {
   }
 
   @Override
-  public Role getRole(int phone) {
+  public OwnerRole getRole(int phone) {
     if (phone % PHONES_PER_SELLER != 0) {
-      return Role.VISITOR;
+      return OwnerRole.VISITOR;
     }
-    return phone / PHONES_PER_SELLER % SELLERS_PER_GATE == 1 ? Role.TRANSIT_GATE : Role.STALL;
+    return phone / PHONES_PER_SELLER % SELLERS_PER_GATE == 1
+        ? OwnerRole.TRANSIT_GATE
+        : OwnerRole.STALL;
   }
 
   @Override
@@ -143,7 +145,7 @@ public final class Trace implements Schedule {
   }
 
   private boolean isSeller(int phone) {
-    return getRole(phone) != Role.VISITOR;
+    return getRole(phone) != OwnerRole.VISITOR;
   }
 
   private int getPhone(String id) {

@@ -28,11 +28,11 @@ class PeerNetworkTest {
 
   private final PortAllocator ports = new PortAllocator();
   private final TaskPool pool = new TaskPool("test", PARTITION_COUNT);
-  private final Map<Integer, PeerNetwork> networks = new ConcurrentHashMap<>();
+  private final Map<Integer, NeighborConnections> networks = new ConcurrentHashMap<>();
 
   @AfterEach
   void closeNetworks() throws IOException {
-    for (PeerNetwork network : networks.values()) {
+    for (NeighborConnections network : networks.values()) {
       network.close();
     }
     pool.close();
@@ -76,10 +76,10 @@ class PeerNetworkTest {
       throws IOException {
     Path file = Files.writeString(directory.resolve("peers"), text);
 
-    assertThat(Partition.load(1, 2, file).addresses())
+    assertThat(CrowdPartition.load(1, 2, file).addresses())
         .containsExactly(new Address("a", 1), new Address("b", 2));
-    assertThatThrownBy(() -> Partition.load(1, 3, file)).hasMessageContaining("must list 3");
-    assertThatThrownBy(() -> Partition.load(2, 2, file)).hasMessageContaining("at most 1");
+    assertThatThrownBy(() -> CrowdPartition.load(1, 3, file)).hasMessageContaining("must list 3");
+    assertThatThrownBy(() -> CrowdPartition.load(2, 2, file)).hasMessageContaining("at most 1");
   }
 
   private void connectNetworks(int count, IntFunction<String> runIds) throws IOException {
@@ -90,12 +90,12 @@ class PeerNetworkTest {
     pool.runForEach(
         count,
         index -> {
-          Partition partition = new Partition(index, count, addresses);
+          CrowdPartition partition = new CrowdPartition(index, count, addresses);
           Set<Integer> neighbors = new HashSet<>(partition.listChildren());
           partition.findParent().ifPresent(neighbors::add);
           networks.put(
               index,
-              new PeerNetwork(
+              new NeighborConnections(
                   partition,
                   neighbors,
                   new RunDescription(runIds.apply(index), count, 600, Map.of())));

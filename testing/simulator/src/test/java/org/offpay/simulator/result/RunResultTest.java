@@ -24,8 +24,8 @@ class RunResultTest {
 
   @Test
   void mergeResults_paymentUploadedInAnotherPartition_joinsItsTraces() throws IOException {
-    RunResult merged =
-        RunResult.mergeResults(
+    SimulationResult merged =
+        SimulationResult.mergeResults(
             List.of(
                 createResult(RUN, 0, List.of(new PaymentTrace(8, 60, 3600, 3600, 1))),
                 createResult(
@@ -48,14 +48,15 @@ class RunResultTest {
 
   @Test
   void mergeResults_notExactlyTheRunsPartitions_namesTheCause() {
-    RunResult first = createResult(RUN, 0, List.of());
-    RunResult foreign = createResult(new RunDescription("other", 2, 3600, Map.of()), 1, List.of());
+    SimulationResult first = createResult(RUN, 0, List.of());
+    SimulationResult foreign =
+        createResult(new RunDescription("other", 2, 3600, Map.of()), 1, List.of());
 
-    assertThatThrownBy(() -> RunResult.mergeResults(List.of(first)))
+    assertThatThrownBy(() -> SimulationResult.mergeResults(List.of(first)))
         .hasMessageContaining("[1] are missing");
-    assertThatThrownBy(() -> RunResult.mergeResults(List.of(first, first)))
+    assertThatThrownBy(() -> SimulationResult.mergeResults(List.of(first, first)))
         .hasMessageContaining("more than one result");
-    assertThatThrownBy(() -> RunResult.mergeResults(List.of(first, foreign)))
+    assertThatThrownBy(() -> SimulationResult.mergeResults(List.of(first, foreign)))
         .hasMessageContaining("different runs");
   }
 
@@ -74,14 +75,15 @@ class RunResultTest {
                         random.nextInt(40)))
             .limit(60_000)
             .toList();
-    RunResult result = createResult(new RunDescription("run", 950, 259_200, Map.of()), 0, traces);
+    SimulationResult result =
+        createResult(new RunDescription("run", 950, 259_200, Map.of()), 0, traces);
     result.counters().put(Counter.PAYER_RECEIPT_CHECKSUM, Long.MAX_VALUE - 1);
     Path file = directory.resolve("result");
 
     result.writeFile(file);
 
     assertThat(Files.size(file)).isLessThan(50_000);
-    RunResult read = RunResult.readFile(file);
+    SimulationResult read = SimulationResult.readFile(file);
     assertThat(read.counters()).isEqualTo(result.counters());
     assertThat(read.payments())
         .hasSizeBetween(1000, 2000)
@@ -104,7 +106,7 @@ class RunResultTest {
         "SNAPSHOT_FUNDS"
       })
   void auditRun_counterOffByOne_fails(Counter counter) {
-    RunResult result = createResult(RUN, 0, List.of());
+    SimulationResult result = createResult(RUN, 0, List.of());
     assertThat(Summary.of(result).passed()).isTrue();
 
     result.counters().put(counter, 1L);
@@ -112,11 +114,11 @@ class RunResultTest {
     assertThat(Summary.of(result).passed()).isFalse();
   }
 
-  private static RunResult createResult(
+  private static SimulationResult createResult(
       RunDescription run, int partitionIndex, List<PaymentTrace> traces) {
     StormRecorder storm = new StormRecorder();
     storm.recordAnswer(System.nanoTime() - TimeUnit.SECONDS.toNanos(partitionIndex), 7);
-    return new RunResult(
+    return new SimulationResult(
         run,
         List.of(partitionIndex),
         1,

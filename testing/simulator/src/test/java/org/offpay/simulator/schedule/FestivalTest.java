@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.relay.routing.Routing;
-import org.offpay.simulator.partition.Partition;
+import org.offpay.simulator.partition.CrowdPartition;
 
 class FestivalTest {
   private static final Activity ACTIVITY = new Activity(1, 2, 0.3);
@@ -52,10 +52,10 @@ class FestivalTest {
         .allMatch(
             sale ->
                 sale.timeSeconds() < 16 * 3600
-                    && festival.getRole(sale.responder()) == Role.VISITOR);
+                    && festival.getRole(sale.responder()) == OwnerRole.VISITOR);
     long transitCount =
         sales.stream()
-            .filter(sale -> festival.getRole(sale.initiator()) == Role.TRANSIT_GATE)
+            .filter(sale -> festival.getRole(sale.initiator()) == OwnerRole.TRANSIT_GATE)
             .count();
     assertThat((double) transitCount / sales.size()).isBetween(0.33, 0.37);
   }
@@ -65,11 +65,13 @@ class FestivalTest {
   void findNeighbors_950Partitions_areFewAndMutual(int index) {
     Festival festival = new Festival(400_000, Duration.ofHours(4), ACTIVITY);
 
-    assertThat(new Partition(index, 950, List.of()).findNeighbors(festival))
+    assertThat(new CrowdPartition(index, 950, List.of()).findNeighbors(festival))
         .hasSizeBetween(2, 7)
         .allMatch(
             neighbor ->
-                new Partition(neighbor, 950, List.of()).findNeighbors(festival).contains(index));
+                new CrowdPartition(neighbor, 950, List.of())
+                    .findNeighbors(festival)
+                    .contains(index));
   }
 
   @Test

@@ -20,8 +20,8 @@ import org.offpay.ledgerclient.shard.ReplicaStatus;
 import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.LocalClusterOptions;
-import org.offpay.localcluster.network.Direction;
-import org.offpay.localcluster.network.Partition;
+import org.offpay.localcluster.network.DirectedLink;
+import org.offpay.localcluster.network.NetworkPartition;
 import org.offpay.localcluster.sample.SamplePayer;
 import org.offpay.localcluster.sample.SamplePayment;
 import org.offpay.localcluster.sample.SampleWallet;
@@ -57,7 +57,7 @@ class QuorumFaultTest {
     assertThat(callOldLeader(new ReadWallet(payee.id())).join().homeBalance()).isZero();
     cluster.pauseServer(leader);
     // Without the partition, the first message from its successor would depose it.
-    Partition partition = cluster.getNetwork().isolateServer(leader);
+    NetworkPartition partition = cluster.getNetwork().isolateServer(leader);
     SamplePayment payment = payer.createPayment(0, payee, 100);
     Verdict receipt = test.settlePayment(payment);
 
@@ -99,17 +99,17 @@ class QuorumFaultTest {
 
   @Test
   void oneWayPartitions_ofTheLeader_doNotStopSettlement() throws IOException {
-    List<Predicate<Direction>> blockedTraffic =
+    List<Predicate<DirectedLink>> blockedTraffic =
         List.of(
             traffic -> traffic.sender().equals(leader),
             traffic -> traffic.receiver().equals(leader),
             traffic -> traffic.sender().equals(leader) && traffic.receiver().isNode(),
             traffic -> traffic.receiver().equals(leader) && traffic.sender().isNode(),
-            new Direction(leader, replicas.get(1))::equals,
-            new Direction(replicas.get(1), leader)::equals);
+            new DirectedLink(leader, replicas.get(1))::equals,
+            new DirectedLink(replicas.get(1), leader)::equals);
 
     for (int index = 0; index < blockedTraffic.size(); index++) {
-      Partition partition = cluster.getNetwork().blockTraffic(blockedTraffic.get(index));
+      NetworkPartition partition = cluster.getNetwork().blockTraffic(blockedTraffic.get(index));
       SamplePayment payment = payer.createPayment(index, payee, 1);
       Verdict receipt = test.settlePayment(payment);
       test.assertTransferred(payer, payee, index + 1L);

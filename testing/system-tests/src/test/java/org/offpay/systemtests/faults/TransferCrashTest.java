@@ -26,7 +26,7 @@ import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.LocalClusterOptions;
-import org.offpay.localcluster.network.Partition;
+import org.offpay.localcluster.network.NetworkPartition;
 import org.offpay.localcluster.sample.SamplePayer;
 import org.offpay.localcluster.sample.SampleWallet;
 import org.offpay.systemtests.support.TestCluster;
@@ -43,7 +43,7 @@ class TransferCrashTest {
   @RegisterExtension
   final TestCluster test = new TestCluster(new LocalClusterOptions(6, 1).withPartitionSupport());
 
-  private final List<Partition> partitions = new ArrayList<>();
+  private final List<NetworkPartition> partitions = new ArrayList<>();
   private LocalCluster cluster;
   private SamplePayer payer;
   private SampleWallet payee;
@@ -95,7 +95,7 @@ class TransferCrashTest {
   }
 
   private boolean holdBeforeDestinationCommit() throws IOException {
-    Partition delivery = holdSealedBatch();
+    NetworkPartition delivery = holdSealedBatch();
     PendingCredits.Credit credit = readPendingCredits().get(0);
     byte[] batch =
         Cbor.encode(
@@ -110,10 +110,10 @@ class TransferCrashTest {
   }
 
   /** Returns the partition that holds the acknowledgement of an applied batch. */
-  private Partition holdAcknowledgement() throws IOException {
+  private NetworkPartition holdAcknowledgement() throws IOException {
     // A first transfer opens the connection, whose handshake needs both directions.
     completeTransfer();
-    Partition acknowledgement = blockTraffic(destinationNodes, sourceNodes);
+    NetworkPartition acknowledgement = blockTraffic(destinationNodes, sourceNodes);
     settlePayment();
     waitUntilAsserted(() -> assertThat(readHomeBalance()).isEqualTo(settledAmount));
     assertThat(readPendingCredits()).hasSize(1);
@@ -122,7 +122,7 @@ class TransferCrashTest {
   }
 
   private boolean holdBeforeSourceCommit() throws IOException {
-    Partition acknowledgement = holdAcknowledgement();
+    NetworkPartition acknowledgement = holdAcknowledgement();
     long sequence = readPendingCredits().get(0).sequence();
     long epoch = callShard(DESTINATION_SHARD, new ReadShard()).snapshotEpoch();
     byte[] command =
@@ -133,8 +133,8 @@ class TransferCrashTest {
   }
 
   /** Returns the partition that holds a sealed batch. A later credit is in the open outbox. */
-  private Partition holdSealedBatch() throws IOException {
-    Partition delivery = blockTraffic(sourceNodes, destinationNodes);
+  private NetworkPartition holdSealedBatch() throws IOException {
+    NetworkPartition delivery = blockTraffic(sourceNodes, destinationNodes);
     waitUntilAsserted(
         () -> {
           settlePayment();
@@ -148,7 +148,7 @@ class TransferCrashTest {
    * Releases the held message to a leader that can append it but hears no follower, and waits until
    * that leader steps down. On a slow machine it may step down first and refuse the message.
    */
-  private void deliverToLeaderWithoutQuorum(Partition held, int shardId, ServerId leader) {
+  private void deliverToLeaderWithoutQuorum(NetworkPartition held, int shardId, ServerId leader) {
     held.heal();
     waitUntilAsserted(
         () ->
@@ -175,7 +175,7 @@ class TransferCrashTest {
     test.assertTransferred(payer, payee, settledAmount);
     assertThat(test.getBank().takeSnapshot().balanced()).isTrue();
 
-    partitions.forEach(Partition::heal);
+    partitions.forEach(NetworkPartition::heal);
     waitUntilAsserted(() -> assertThat(readPendingCredits()).isEmpty());
     assertThat(readHomeBalance()).isEqualTo(settledAmount);
 
@@ -198,8 +198,8 @@ class TransferCrashTest {
     settledAmount += amount;
   }
 
-  private Partition blockTraffic(List<ServerId> senders, List<ServerId> receivers) {
-    Partition partition =
+  private NetworkPartition blockTraffic(List<ServerId> senders, List<ServerId> receivers) {
+    NetworkPartition partition =
         cluster
             .getNetwork()
             .blockTraffic(

@@ -1,0 +1,181 @@
+package org.offpay.wallet;
+
+import static java.util.stream.Collectors.toList;
+
+import java.math.BigDecimal;
+import java.util.Comparator;
+import java.util.List;
+import org.offpay.api.Currency;
+import org.offpay.api.policy.AllowanceLimits;
+import org.offpay.api.wallet.AllowancePage.AllowanceUsage;
+import org.offpay.api.wallet.BankInfo;
+import org.offpay.api.wallet.PayeeIdentity;
+import org.offpay.protocol.AllowanceId;
+import org.offpay.protocol.BankId;
+import org.offpay.protocol.BankSigned;
+import org.offpay.protocol.PayeeCertificate;
+import org.offpay.protocol.SignedAllowance;
+import org.offpay.protocol.WalletId;
+import org.offpay.protocol.WalletKey;
+import org.offpay.protocol.keys.BankKeys;
+import org.offpay.wallet.WalletException.Code;
+import org.offpay.wallet.store.StoreTransaction;
+
+/** The wallet's identity and allowances as the bank issued them, within one store transaction. */
+record StoredAccount(Device device, StoreTransaction rows) {
+  boolean isEnrolled() {
+    StoreMigration.upgradeStore(device, rows);
+    return Schema.FORMAT_VERSION.find(rows).isPresent();
+  }
+
+  /** Returns the stored certificate, after checking that it is for the device's key. */
+  PayeeCertificate requireEnrolment() {
+    if (!isEnrolled()) {
+      throw new WalletException(Code.NOT_ENROLLED, "the wallet is not enrolled");
+    }
+    PayeeCertificate certificate = Schema.CERTIFICATE.get(rows);
+    if (!isDeviceKey(certificate.key())) {
+      throw new WalletException(
+          Code.WRONG_KEY,
+          "the signing key is not the key of wallet "
+              + certificate.address().wallet()
+              + "; enrol again");
+    }
+    return certificate;
+  }
+
+  /** Stores an enrolment. Enrolling the same wallet again, with any key, keeps every payment. */
+  void storeEnrolment(BankKeys keys, Currency currency, PayeeCertificate certificate) {
+    if (isEnrolled()) {
+      requireSameWallet(keys.getBankId(), certificate.address().wallet());
+      if (!isDeviceKey(Schema.CERTIFICATE.get(rows).key())) {
+        WriteSender.discardSequencedWrite(rows);
+      }
+      new VerdictApplier(device, rows).addKeys(keys.getCertificates(), keys.getRevocations());
+      Schema.ALLOWANCES
+          .scanAll(rows)
+          .filter(record -> !isDeviceKey(record.getTerms().payerKey()))
+          .forEach(record -> putAllowance(record.withoutSpending()));
+    } else {
+      Schema.FORMAT_VERSION.put(rows, Schema.VERSION);
+      Schema.BANK_KEYS.put(rows, keys);
+    }
+    storeCurrency(currency);
+    storeCertificate(certificate);
+  }
+
+  void storeBankTerms(BankInfo bank) {
+    storeCurrency(bank.currency());
+    AllowanceLimits limits = bank.allowanceLimits();
+    Schema.MAX_PAYMENT_AMOUNT.put(rows, Math.min(limits.maxPaymentAmount(), limits.maxCeiling()));
+  }
+
+  void storeIdentity(PayeeIdentity identity) {
+    storeCertificate(identity.certificate());
+    if (identity.device() == null) {
+      Schema.ADDED_DEVICE.delete(rows);
+    } else {
+      Schema.ADDED_DEVICE.put(rows, identity.device());
+    }
+  }
+
+  private void storeCertificate(PayeeCertificate certificate) {
+    requireBankSignature(certificate);
+    Schema.CERTIFICATE.put(rows, certificate);
+    requireEnrolment();
+  }
+
+  /** Stores the answer to this store's own request: the only source of a spendable allowance. */
+  void storeIssuedAllowance(SignedAllowance allowance) {
+    requireBankSignature(allowance);
+    boolean isSpendable = isDeviceKey(allowance.allowance().payerKey());
+    putAllowance(
+        new AllowanceRecord(
+            allowance, 0, 0, isSpendable, isSpendable && device.hasSigningCounter()));
+  }
+
+  void storeListedAllowance(AllowanceUsage usage) {
+    SignedAllowance allowance = usage.allowance().signedAllowance();
+    AllowanceId id = allowance.allowance().id();
+    if (usage.released()) {
+      Schema.ALLOWANCES.delete(rows, id);
+      return;
+    }
+    requireBankSignature(allowance);
+    putAllowance(
+        Schema.ALLOWANCES
+            .find(rows, id)
+            .orElse(new AllowanceRecord(allowance, 0, 0, false, false))
+            .withBankUsage(allowance, usage.spent(), usage.decidedCount()));
+  }
+
+  WalletSummary getSummary() {
+    long nowMillis = new BankClock(device.clock(), rows).estimateTimeMillis();
+    List<AllowanceRecord> allowances =
+        Schema.ALLOWANCES
+            .scanAll(rows)
+            .filter(record -> nowMillis <= record.getTerms().uploadDeadlineMillis())
+            .sorted(Comparator.comparingLong(record -> record.getTerms().expiresAtMillis()))
+            .collect(toList());
+    PaymentHistory history = new PaymentHistory(rows);
+    return new WalletSummary(
+        nowMillis,
+        allowances,
+        history.getTotals(Direction.SENT),
+        history.getTotals(Direction.RECEIVED),
+        Payee.getPayerLimit(rows));
+  }
+
+  /** A bank may change its currency until its first deposit, so no stored payment is affected. */
+  private void storeCurrency(Currency currency) {
+    Currency previous = Schema.CURRENCY.find(rows).orElse(currency);
+    Schema.CURRENCY.put(rows, currency);
+    if (previous.equals(currency)) {
+      return;
+    }
+    Requests requests = new Requests(device, rows);
+    requests.findOpenRequestId().ifPresent(requests::cancelRequest);
+    long payerLimit = Payee.getPayerLimit(rows);
+    if (payerLimit != Wallet.NO_PAYER_LIMIT) {
+      BigDecimal scaled =
+          BigDecimal.valueOf(payerLimit, previous.minorUnitDigits())
+              .movePointRight(currency.minorUnitDigits());
+      Schema.PAYER_LIMIT.put(
+          rows, scaled.min(BigDecimal.valueOf(Wallet.NO_PAYER_LIMIT)).longValue());
+    }
+  }
+
+  private void requireSameWallet(BankId bankId, WalletId wallet) {
+    WalletId storedWallet = Schema.CERTIFICATE.get(rows).address().wallet();
+    BankId storedBankId = Schema.BANK_KEYS.get(rows).getBankId();
+    if (!storedWallet.equals(wallet) || !storedBankId.equals(bankId)) {
+      throw new WalletException(
+          Code.ALREADY_ENROLLED,
+          "the store holds wallet "
+              + storedWallet
+              + " of bank "
+              + storedBankId
+              + "; wallet "
+              + wallet
+              + " needs its own store");
+    }
+  }
+
+  private void requireBankSignature(BankSigned message) {
+    if (!Schema.BANK_KEYS.get(rows).verifySignature(device.crypto(), message)) {
+      throw new WalletException(
+          Code.SYNCHRONIZATION_REQUIRED,
+          message.getDomain()
+              + " does not verify under bank signing key "
+              + message.signingKeyId());
+    }
+  }
+
+  private void putAllowance(AllowanceRecord record) {
+    Schema.ALLOWANCES.put(rows, record.getTerms().id(), record);
+  }
+
+  private boolean isDeviceKey(WalletKey key) {
+    return key.equals(WalletKey.of(device.key()));
+  }
+}

@@ -1,0 +1,49 @@
+package org.offpay.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.offpay.protocol.Outcome;
+
+/** Set {@code -Dsimulation.seeds} and {@code -Dsimulation.firstSeed} for a long or a single run. */
+class LedgerSimulationTest {
+  private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 1);
+  private static final long SEED_COUNT = Long.getLong("simulation.seeds", 200);
+
+  @Test
+  void run_seededFaults_agreesWithTheReferenceModel() {
+    Set<Outcome> outcomes = ConcurrentHashMap.newKeySet();
+    LongAdder readCount = new LongAdder();
+    LongAdder snapshotCount = new LongAdder();
+
+    LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+        .parallel()
+        .forEach(
+            seed -> {
+              LedgerSimulation simulation = new LedgerSimulation(seed);
+              try {
+                simulation.run();
+              } catch (RuntimeException | AssertionError failure) {
+                throw new AssertionError(
+                    "seed " + seed + " failed: " + failure.getMessage(), failure);
+              }
+              outcomes.addAll(simulation.cluster.seenOutcomes);
+              readCount.add(simulation.readers.checkedReadCount);
+              snapshotCount.add(simulation.readers.checkedSnapshotCount);
+            });
+
+    System.out.printf(
+        "%d seeds: %s balance reads and %s snapshots checked%n",
+        SEED_COUNT, readCount, snapshotCount);
+    // A simulation that stopped reaching these cases would pass without checking them.
+    if (SEED_COUNT >= 100) {
+      assertThat(outcomes).hasSize(Outcome.values().length - 1).doesNotContain(Outcome.TAMPERED);
+      assertThat(readCount.sum()).isGreaterThan(10 * SEED_COUNT);
+      assertThat(snapshotCount.sum()).isGreaterThan(SEED_COUNT);
+    }
+  }
+}

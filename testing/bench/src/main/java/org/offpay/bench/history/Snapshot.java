@@ -1,4 +1,0 @@
-package org.offpay.bench.history;
-
-/** The totals of a snapshot, less those that the cluster held before set-up. */
-public record Snapshot(long startMicros, long endMicros, long balanceTotal, long escrowTotal) {}

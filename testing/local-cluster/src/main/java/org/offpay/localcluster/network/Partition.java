@@ -1,6 +1,0 @@
-package org.offpay.localcluster.network;
-
-/** Blocked traffic. Partitions may overlap, and each is healed separately. */
-public interface Partition {
-  void heal();
-}
