@@ -14,7 +14,7 @@ record ExpiryHold(RowStore rows, ShardClock clock) {
   /** A leader advances expiry every second, so most of a longer gap was an outage. */
   private static final long MAX_COUNTED_GAP_MILLIS = 2_000;
 
-  /** {@code heldMillis} is at least the time with a leader since the expiry time. */
+  /** {@code heldMillis} is at most the time with a leader since the expiry time. */
   record State(long updatedAtMillis, long heldMillis) {}
 
   Done advanceExpiry(AdvanceExpiry command) {
@@ -22,12 +22,15 @@ record ExpiryHold(RowStore rows, ShardClock clock) {
     byte[] key = Table.EXPIRY_HOLD.createKey();
     State state =
         Objects.requireNonNullElse(Rows.read(rows, key, State.class), new State(nowMillis, 0));
+    long previousExpiryMillis = clock.getExpiryTimeMillis();
     // A new shard has nothing that could expire, and its lag must not count from 1970.
     clock.advanceExpiryTo(clock.getExpiryTimeMillis() == 0 ? nowMillis : command.limitMillis());
+    long elapsedMillis = Math.min(MAX_COUNTED_GAP_MILLIS, nowMillis - state.updatedAtMillis());
+    // All of the released interval may have had a leader, and all of the rest may be an outage.
+    long releasedMillis = clock.getExpiryTimeMillis() - previousExpiryMillis;
     long heldMillis =
         Math.min(
-            state.heldMillis()
-                + Math.min(MAX_COUNTED_GAP_MILLIS, nowMillis - state.updatedAtMillis()),
+            Math.max(0, state.heldMillis() + elapsedMillis - releasedMillis),
             nowMillis - clock.getExpiryTimeMillis());
     long excessMillis = Math.max(0, heldMillis - command.maxHoldMillis());
     clock.advanceExpiryTo(clock.getExpiryTimeMillis() + excessMillis);

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.offpay.ledger.TestShard.START_MILLIS;
 
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Random;
+import java.util.TreeSet;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.offpay.ledger.api.EntryFormat;
@@ -53,6 +56,38 @@ class ExpiryHoldTest {
     shard.timeMillis += OUTAGE_MILLIS;
 
     assertThat(runTicks(50, 0)).isLessThan(outageStartMillis);
+  }
+
+  @Test
+  void advanceExpiry_packetOfLongOutageAfterCapWasUsedUp_getsWholeCap() {
+    runTicks(100, 0);
+    long receivedAtMillis = shard.timeMillis + OUTAGE_MILLIS / 2;
+    shard.timeMillis += OUTAGE_MILLIS;
+
+    assertThat(runTicks(50, receivedAtMillis)).isEqualTo(receivedAtMillis);
+    assertThat(runTicks(20, receivedAtMillis)).isGreaterThan(receivedAtMillis);
+  }
+
+  @Test
+  void advanceExpiry_randomOutagesAndReports_passesLimitOnlyAfterCap() {
+    Random random = new Random(1);
+    NavigableSet<Long> tickTimesMillis = new TreeSet<>();
+    long limitMillis = START_MILLIS;
+    int cappedTickCount = 0;
+    for (int tick = 0; tick < 5_000; tick++) {
+      shard.timeMillis += random.nextInt(100) == 0 ? random.nextLong(OUTAGE_MILLIS) : 0;
+      if (random.nextInt(80) == 0) {
+        limitMillis = random.nextLong(limitMillis, shard.timeMillis + 1);
+      }
+      long expiryMillis = runTicks(1, limitMillis);
+      tickTimesMillis.add(shard.timeMillis);
+      if (expiryMillis > limitMillis) {
+        cappedTickCount++;
+        // Each outage counts as one more second.
+        assertThat(tickTimesMillis.tailSet(expiryMillis)).hasSizeGreaterThanOrEqualTo(55);
+      }
+    }
+    assertThat(cappedTickCount).isPositive();
   }
 
   private long runTicks(int count, long limitMillis) {
