@@ -14,8 +14,8 @@ import org.offpay.transport.Scheduler;
 
 /**
  * Tells each shard, once a second, when this gateway received its oldest undecided packet that may
- * be for that shard. The time is the shard's, derived from its last response, so neither this
- * gateway's wall clock nor a delayed report can make it too late. Runs on the client's scheduler.
+ * be for that shard. The time is the shard's, derived from its responses, so neither this gateway's
+ * wall clock nor a delayed report can make it too late. Runs on the client's scheduler.
  */
 final class BacklogReporter {
   private static final long INTERVAL_MILLIS = 1_000;
@@ -27,10 +27,7 @@ final class BacklogReporter {
   private final ShardCircuitBreaker breaker;
   private final IntToLongFunction oldestReceivedAtNanos;
   private final Set<Integer> reportingShards = new HashSet<>();
-
-  /** By shard, a lower bound of its time minus the monotonic time. */
-  private final Map<Integer, Long> clockOffsetsMillis = new HashMap<>();
-
+  private final Map<Integer, ShardTimeConverter> convertersByShard = new HashMap<>();
   private volatile boolean isStopped;
 
   BacklogReporter(
@@ -65,12 +62,11 @@ final class BacklogReporter {
   }
 
   private void sendReport(int shard) {
-    Long offsetMillis = clockOffsetsMillis.get(shard);
+    ShardTimeConverter converter =
+        convertersByShard.computeIfAbsent(shard, unused -> new ShardTimeConverter());
     long oldestMillis =
-        offsetMillis == null
-            ? 0
-            : offsetMillis
-                + TimeUnit.NANOSECONDS.toMillis(oldestReceivedAtNanos.applyAsLong(shard));
+        converter.convertToShardTime(
+            TimeUnit.NANOSECONDS.toMillis(oldestReceivedAtNanos.applyAsLong(shard)));
     client
         .call(shard, new ReportBacklog(gatewayId, oldestMillis), TIMEOUT_MILLIS)
         .whenComplete(
@@ -84,7 +80,7 @@ final class BacklogReporter {
               // Any other error is a response too: a leader of release 0.4.0 knows no reports.
               breaker.recordResponse(shard);
               if (error == null) {
-                clockOffsetsMillis.put(shard, result.timeMillis() - scheduler.getNowMillis());
+                converter.recordResponse(result.timeMillis(), scheduler.getNowMillis());
               }
             });
   }

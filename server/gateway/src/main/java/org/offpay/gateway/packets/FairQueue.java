@@ -53,9 +53,9 @@ final class FairQueue {
 
   /** Returns false if the copy's submission has used its share of the capacity. */
   boolean offerCopy(Copy copy, long nowNanos) {
-    Flow flow = copy.submission().flow;
+    Flow flow = copy.submission.flow;
     if (flow.quantumMicros == 0) {
-      boolean isOverdue = nowNanos - copy.submission().receivedAtNanos > TIMEOUT_NANOS;
+      boolean isOverdue = nowNanos - copy.submission.receivedAtNanos > TIMEOUT_NANOS;
       int share = (capacity - size) / FREE_CAPACITY_DIVISOR / ADMISSION_UNIT * ADMISSION_UNIT;
       flow.quota = isOverdue ? Integer.MAX_VALUE : share;
       flow.quantumMicros = isOverdue ? OVERDUE_QUANTUM_MICROS : QUANTUM_MICROS;
@@ -83,7 +83,7 @@ final class FairQueue {
       return null;
     }
     Copy copy = flow.copies.remove();
-    flow.deficitMicros -= copy.task().isQueued ? copy.task().costMicros : 0;
+    flow.deficitMicros -= copy.task.isQueued ? copy.task.costMicros : 0;
     if (flow.copies.isEmpty()) {
       flows.remove();
     }
@@ -93,9 +93,9 @@ final class FairQueue {
 
   /** Makes the rest of an invalid packet's submission yield, and returns whether that is junk. */
   static boolean recordRejection(Copy copy) {
-    Flow flow = copy.submission().flow;
+    Flow flow = copy.submission.flow;
     flow.deficitMicros -= REJECTION_PENALTY_MICROS;
-    return copy.index() < JUNK_PREFIX_LENGTH
+    return copy.index < JUNK_PREFIX_LENGTH
         && ++flow.rejectedPrefixCount == JUNK_PREFIX_LENGTH
         && flow.quantumMicros == QUANTUM_MICROS;
   }

@@ -53,9 +53,13 @@ record PacketProcessor(
     try {
       checks = crypto.checkPackets(keys, tasks.stream().map(task -> task.packet).toList());
     } catch (RuntimeException e) {
-      // Any phone chooses these bytes, so a defect in their handling must not halt the gateway.
-      logger.error("Checking a batch of {} packets failed", tasks.size(), e);
-      deferTasks(tasks, Partition.UNOPENED);
+      // Any phone chooses these bytes, so a defect in their handling must cost only that packet.
+      if (tasks.size() > 1) {
+        tasks.forEach(task -> processBatch(List.of(task)));
+      } else {
+        logger.error("Checking a packet failed", e);
+        deferTasks(tasks, Partition.UNOPENED);
+      }
       return;
     }
     Map<Integer, List<VerifiedTask>> paymentsByShard = new HashMap<>();

@@ -99,8 +99,7 @@ final class PacketScheduler {
                 submission.packets.get(index), digests[index], submission.receivedAtNanos);
         PacketTask task =
             Objects.requireNonNullElse(activeTasks.putIfAbsent(created.digest, created), created);
-        Copy copy = new Copy(task, submission, index);
-        task.copies.add(copy);
+        Copy copy = task.addCopy(submission, index);
         if (task == created) {
           newTasks.add(task);
         } else if (task.isQueued) {
@@ -136,10 +135,10 @@ final class PacketScheduler {
   }
 
   private void refuseCopy(Copy copy) {
-    PacketTask task = copy.task();
+    PacketTask task = copy.task;
     if (task.isQueued) {
       answerCopy(copy);
-      task.copies.remove(copy);
+      task.removeCopy(copy);
       if (task.copies.isEmpty()) {
         queuedMicros -= task.costMicros;
         activeTasks.remove(task.digest);
@@ -166,16 +165,16 @@ final class PacketScheduler {
   }
 
   private void answerCopy(Copy copy) {
-    PacketTask task = copy.task();
-    Submission submission = copy.submission();
-    submission.verdicts[copy.index()] = task.verdict;
+    PacketTask task = copy.task;
+    Submission submission = copy.submission;
+    submission.verdicts[copy.index] = task.verdict;
     submission.countPackets(
         copy.equals(task.copies.get(0)) || task.isQueued ? task.handling : Handling.JOINED, 1);
     if (task.verdict == null) {
       submission
           .undecidedIndexes
           .computeIfAbsent(task.awaitedPartition, unused -> new ArrayList<>())
-          .add(copy.index());
+          .add(copy.index);
     }
     if (task.isRejected
         && FairQueue.recordRejection(copy)
@@ -240,7 +239,7 @@ final class PacketScheduler {
     long initialMicros = queuedMicros;
     for (Copy copy;
         initialMicros - queuedMicros < BATCH_MICROS && (copy = queue.pollCopy()) != null; ) {
-      PacketTask task = copy.task();
+      PacketTask task = copy.task;
       if (task.isQueued) {
         task.isQueued = false;
         task.handling = Handling.PROCESSED;

@@ -13,7 +13,19 @@ import org.offpay.protocol.PacketHeader;
  */
 final class PacketTask {
   /** A position in a submission that waits for {@code task}. */
-  record Copy(PacketTask task, Submission submission, int index) {}
+  static final class Copy {
+    final PacketTask task;
+    final Submission submission;
+    final int index;
+    private int indexInTask;
+
+    private Copy(PacketTask task, Submission submission, int index) {
+      this.task = task;
+      this.submission = submission;
+      this.index = index;
+      indexInTask = task.copies.size();
+    }
+  }
 
   final byte[] packet;
   final PacketDigest digest;
@@ -40,6 +52,21 @@ final class PacketTask {
     this.packet = packet;
     this.digest = digest;
     this.receivedAtNanos = receivedAtNanos;
+  }
+
+  Copy addCopy(Submission submission, int index) {
+    Copy copy = new Copy(this, submission, index);
+    copies.add(copy);
+    return copy;
+  }
+
+  /** Swaps in the last copy, because a client can make the list too long to search. */
+  void removeCopy(Copy copy) {
+    Copy last = copies.remove(copies.size() - 1);
+    if (last != copy) {
+      last.indexInTask = copy.indexInTask;
+      copies.set(copy.indexInTask, last);
+    }
   }
 
   boolean hasTicket() {

@@ -55,6 +55,7 @@ public final class FakeCluster implements Cluster, NodeCaller {
   /** Decisions are returned only once this has completed. */
   public volatile CompletableFuture<Void> commitGate = CompletableFuture.completedFuture(null);
 
+  volatile long clockOffsetMillis;
   volatile int shardCount = 2;
   volatile boolean isCacheUp;
   final VerdictCacheService cacheService = new VerdictCacheService(1 << 14, SCHEDULER);
@@ -150,10 +151,12 @@ public final class FakeCluster implements Cluster, NodeCaller {
       throw new RpcException(RpcException.Reason.UNREACHABLE, "the shard is down");
     }
     if (service == Service.SHARD) {
-      reportedMillisByShard.put(
-          shard, ((ReportBacklog) ShardCodec.decodeRequest(body)).oldestReceivedAtMillis());
+      if (!(ShardCodec.decodeRequest(body) instanceof ReportBacklog report)) {
+        return new CompletableFuture<>(); // Like a request that waits for another shard.
+      }
+      reportedMillisByShard.put(shard, report.oldestReceivedAtMillis());
       return CompletableFuture.completedFuture(
-          ShardFrames.encodeReportResult(System.currentTimeMillis()));
+          ShardFrames.encodeReportResult(System.currentTimeMillis() + clockOffsetMillis));
     }
     if (saturatedShards.contains(shard)) {
       throw new RpcException(RpcException.Reason.OVERLOADED, "the queue is full");

@@ -6,6 +6,7 @@ import static org.offpay.protocol.upload.UploadResult.Undecided.PENDING;
 import static org.offpay.protocol.upload.UploadResult.Undecided.RETRY;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -20,11 +21,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.crypto.keyring.KeyKind;
+import org.offpay.crypto.keyring.OnlineKeys;
+import org.offpay.gateway.spool.Partition;
+import org.offpay.gateway.spool.Spool;
 import org.offpay.ledger.api.Decision;
+import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.Verdict;
+import org.offpay.protocol.upload.PacketCheck;
 import org.offpay.protocol.upload.UploadResult;
 
 class PacketPipelineTest {
@@ -179,14 +185,80 @@ class PacketPipelineTest {
       if (report == 3) {
         restartGateway();
       }
-      cluster.reportedMillisByShard.clear();
-      waitUntil(() -> cluster.reportedMillisByShard.containsKey(1));
-      assertThat(cluster.reportedMillisByShard.get(1)).isLessThanOrEqualTo(deliveredAtMillis);
+      assertThat(waitForReport(1)).isLessThanOrEqualTo(deliveredAtMillis);
     }
     cluster.downShards.clear();
 
     waitUntil(() -> cluster.reportedMillisByShard.get(1) > deliveredAtMillis);
     assertThat(cluster.decisions).hasSize(1);
+  }
+
+  /** A suspended machine's monotonic clock stops, so the shard's time seems to jump. */
+  @Test
+  void backlogReport_shardTimeJumpsAhead_keepsDeliveryTimeOfPendingPacket() {
+    waitUntil(() -> cluster.reportedMillisByShard.getOrDefault(1, 0L) > 0);
+    cluster.rotateKey(KeyKind.SEALING);
+    cluster.downShards.add(0);
+    assertThat(gateway.uploadPackets(cluster.createPackets(1, 1))).containsOnly(PENDING);
+    long deliveredAtMillis = System.currentTimeMillis();
+
+    cluster.clockOffsetMillis = 600_000;
+
+    for (int report = 0; report < 4; report++) {
+      assertThat(waitForReport(1)).isBetween(1L, deliveredAtMillis);
+    }
+    cluster.downShards.clear();
+    waitUntil(
+        () -> cluster.reportedMillisByShard.get(1) > deliveredAtMillis + cluster.clockOffsetMillis);
+  }
+
+  @Test
+  void backlogReport_slowRequestsUseAllTheirCredit_continuesAndShardStaysAvailable() {
+    for (int index = 0; index < 2_000; index++) {
+      cluster.getShardClient().call(1, new ReadShard(), 600_000);
+    }
+
+    for (int report = 0; report < 5; report++) {
+      waitForReport(1);
+    }
+
+    assertThat(getVerdicts(cluster.createPackets(1, 1))).allMatch(Verdict::isReceipt);
+    cluster.getShardClient().close();
+  }
+
+  @Test
+  void replay_checkOfOnePacketThrows_decidesRestOfItsFile() throws IOException {
+    List<byte[]> packets = cluster.createPackets(1, 20);
+    gateway.close();
+    gateway =
+        new PipelineFixture(
+            cluster,
+            directory,
+            MAX_PARTITION_BYTES,
+            new FailingCrypto(ByteBuffer.wrap(packets.get(7))));
+
+    gateway
+        .spool
+        .appendPackets(new Partition(1), packets, System.nanoTime(), Spool.Limit.CAPACITY)
+        .join();
+
+    waitUntil(() -> cluster.decisions.size() == 19);
+    assertThat(gateway.uploadPackets(packets)).containsOnlyOnce(RETRY);
+  }
+
+  private record FailingCrypto(ByteBuffer failingPacket) implements PacketCrypto {
+    @Override
+    public int getPreferredBatchSize() {
+      return 1;
+    }
+
+    @Override
+    public PacketCheck[] checkPackets(OnlineKeys keys, List<byte[]> packets) {
+      if (packets.stream().map(ByteBuffer::wrap).anyMatch(failingPacket::equals)) {
+        throw new IllegalStateException("injected defect");
+      }
+      return PipelineFixture.CRYPTO.checkPackets(keys, packets);
+    }
   }
 
   @Test
@@ -262,11 +334,34 @@ class PacketPipelineTest {
     assertThat(cluster.submittedPaymentCount).hasValue(2);
   }
 
+  @Test
+  void uploadPackets_moreCopiesOfOnePacketThanQueueHolds_answersEachAndDecidesOnce() {
+    List<byte[]> copies = Collections.nCopies(1_024, cluster.createPackets(1, 1).get(0));
+    CompletableFuture<Void> overload = gateway.overloadWorkers();
+    var uploads = Stream.generate(() -> gateway.startUpload(copies)).limit(64).toList();
+    overload.complete(null);
+
+    assertThat(
+            uploads.stream()
+                .flatMap(upload -> upload.join().stream())
+                .map(RETRY::equals)
+                .distinct())
+        .containsOnly(true, false);
+    assertThat(getVerdicts(copies.subList(0, 1))).allMatch(Verdict::isReceipt);
+    assertThat(cluster.submittedPaymentCount).hasValue(1);
+  }
+
   private List<UploadResult> uploadRequests(int requestCount, int packetCount) {
     return Stream.generate(() -> gateway.uploadPackets(cluster.createPackets(1, packetCount)))
         .limit(requestCount)
         .flatMap(List::stream)
         .toList();
+  }
+
+  private long waitForReport(int shard) {
+    cluster.reportedMillisByShard.remove(shard);
+    waitUntil(() -> cluster.reportedMillisByShard.containsKey(shard));
+    return cluster.reportedMillisByShard.get(shard);
   }
 
   private void restartGateway() throws IOException {

@@ -33,8 +33,13 @@ public final class PipelineFixture implements Workers, AutoCloseable {
 
   public PipelineFixture(Cluster cluster, Path directory, long maxPartitionBytes)
       throws IOException {
+    this(cluster, directory, maxPartitionBytes, CRYPTO);
+  }
+
+  PipelineFixture(Cluster cluster, Path directory, long maxPartitionBytes, PacketCrypto crypto)
+      throws IOException {
     spool = Spool.open(directory.resolve("spool"), maxPartitionBytes, registry);
-    pipeline = new PacketPipeline(0, cluster, this, CRYPTO, spool, 1 << 14, registry);
+    pipeline = new PacketPipeline(0, cluster, this, crypto, spool, 1 << 14, registry);
   }
 
   /**

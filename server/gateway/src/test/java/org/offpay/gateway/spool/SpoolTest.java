@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -135,6 +136,30 @@ class SpoolTest {
     assertThat(decidedNumbers)
         .containsExactlyElementsOf(IntStream.range(1, 1_500).boxed().toList());
     assertThat(registry.counter("offpay.gateway.spool.errors").count()).isEqualTo(1);
+  }
+
+  @Test
+  void replay_failsAndThenDecidesPart_keepsRestWithItsAge() throws IOException {
+    new SpoolFile(directory, SHARD, 1, System.currentTimeMillis() - 61_000, 0)
+        .appendPackets(createPackets(0, 5));
+    AtomicInteger attemptCount = new AtomicInteger();
+    try (Spool spool = openSpool()) {
+      long oldestNanos = spool.findOldestReceivedAtNanos(SHARD, System.nanoTime());
+      spool.startReplay(
+          partition -> true,
+          (partition, packets, receivedAtNanos) ->
+              attemptCount.incrementAndGet() == 1
+                  ? CompletableFuture.failedFuture(new IOException("the shard is down"))
+                  : createReplayer(number -> number == 0)
+                      .replayPackets(partition, packets, receivedAtNanos));
+      waitUntil(() -> attemptCount.get() > 2);
+
+      assertThat(registry.get("offpay.gateway.spool.age").gauge().value()).isGreaterThan(60);
+      assertThat(spool.findOldestReceivedAtNanos(SHARD, System.nanoTime())).isEqualTo(oldestNanos);
+    }
+    drainSpool();
+
+    assertThat(decidedNumbers).containsExactly(0, 1, 2, 3, 4);
   }
 
   private Spool openSpool() throws IOException {

@@ -88,6 +88,7 @@ final class Dispatcher {
     int requestCount = 0;
     for (ShardRoute route : routes) {
       int previousCount = paymentCount + requestCount;
+      requestCount += route.getQueue(TrafficClass.REPORTS).sendOperations();
       requestCount += route.getQueue(TrafficClass.REQUESTS).sendOperations();
       paymentCount += route.getQueue(TrafficClass.PAYMENTS).sendOperations();
       if (paymentCount + requestCount > previousCount) {

@@ -14,6 +14,7 @@ import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.Topology;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Decision;
+import org.offpay.ledger.api.ReportBacklog;
 import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.ShardRequest;
 import org.offpay.protocol.PacketDigest;
@@ -141,7 +142,7 @@ public final class ShardClient implements AutoCloseable {
   public <R> CompletableFuture<R> call(int shard, ShardRequest<R> request, long timeoutMillis) {
     return submitOperation(
         shard,
-        TrafficClass.REQUESTS,
+        request instanceof ReportBacklog ? TrafficClass.REPORTS : TrafficClass.REQUESTS,
         createOperation(
             ShardCodec.encodeRequest(request),
             scheduler.getNowNanos(),
