@@ -8,6 +8,7 @@ import static org.offpay.protocol.Examples.TICKET_PROOF;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -67,6 +68,43 @@ class TicketProofTest {
       assertThat(isAccepted(Examples.flipBit(encoded, index))).as("byte %d", index).isFalse();
     }
     assertThat(isAccepted(encoded)).isTrue();
+  }
+
+  /** Whatever a payee accepts, the bank opens as the same payment. */
+  @Test
+  void sealPacket_anyHintAndNonceThatPayeeAccepts_opensAsSamePayment() {
+    Random random = new Random(1);
+    byte[] encoded = TICKET_PROOF.encode();
+    int hintOffset = encoded.length - 1 - TicketNonce.LENGTH;
+    int acceptedCount = 0;
+    for (int hint = 0; hint < 256; hint++) {
+      ByteBuffer.wrap(encoded, hintOffset, 1 + TicketNonce.LENGTH)
+          .put((byte) hint)
+          .put(TicketNonce.generate(random).toBytes());
+      if (isAccepted(encoded)) {
+        acceptedCount++;
+        PacketCheck check =
+            Examples.VERIFIER.verifyPacket(TicketProof.decode(encoded).sealPacket(CRYPTO, BANK_ID));
+        assertThat(((PacketCheck.Verified) check).signedPayment())
+            .isEqualTo(TICKET_PROOF.payment().encode());
+      }
+    }
+    assertThat(acceptedCount).isEqualTo(3);
+  }
+
+  @Test
+  void verifyChain_everyPairOfPaymentAndTicket_agreesWithBank() {
+    int serialCount = 5;
+    for (int pair = 0; pair < serialCount * serialCount; pair++) {
+      byte[] encoded = createProof(serialCount, pair / serialCount).encode();
+      ByteBuffer.wrap(encoded).put(createProof(serialCount, pair % serialCount).payment().encode());
+      PacketCheck check =
+          Examples.VERIFIER.verifyPacket(TicketProof.decode(encoded).sealPacket(CRYPTO, BANK_ID));
+
+      assertThat(isAccepted(encoded))
+          .isEqualTo(check instanceof PacketCheck.Verified)
+          .isEqualTo(pair / serialCount == pair % serialCount);
+    }
   }
 
   @ParameterizedTest
