@@ -66,6 +66,7 @@ public final class LocalServers {
     if (!warmedUp) {
       options.add("-Doffpay.warmUp.maxSeconds=0");
     }
+    options.add(System.getenv().getOrDefault("OFFPAY_" + server.kind() + "_JAVA_OPTS", ""));
     options.addAll(extraJavaOptions);
     getProcess(server).start(options, capacity.pinnedCpus());
   }

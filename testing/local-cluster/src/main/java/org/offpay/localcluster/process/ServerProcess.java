@@ -160,7 +160,6 @@ public final class ServerProcess {
     cpus.ifPresent(list -> builder.command().addAll(0, List.of("taskset", "-c", list.text())));
     List<String> allOptions = new ArrayList<>(javaOptions);
     allOptions.add("-Djava.io.tmpdir=" + directory.relativize(temporaryDirectory));
-    allOptions.add(System.getenv().getOrDefault("OFFPAY_" + id.kind() + "_JAVA_OPTS", ""));
     builder.environment().put("OFFPAY_JAVA_OPTS", String.join(" ", allOptions));
     return builder
         .directory(directory.toFile())

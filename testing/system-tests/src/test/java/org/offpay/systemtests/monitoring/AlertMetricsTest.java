@@ -15,7 +15,6 @@ import org.offpay.admin.ServerId;
 import org.offpay.admin.provision.CertificateAuthority;
 import org.offpay.api.snapshot.AuditResult;
 import org.offpay.client.BankCalls;
-import org.offpay.cluster.config.Topology;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.systemtests.support.FollowerProcess;
 import org.offpay.systemtests.support.TestCluster;
@@ -35,14 +34,14 @@ class AlertMetricsTest {
         new FollowerProcess(test.getCluster(), directory.resolve("backup"))) {
       waitUntilAsserted(
           () -> assertThat(follower.fetchMetrics()).doesNotContain("lag_seconds +Inf"));
-      metrics = fetchMetrics(NODE) + fetchMetrics(GATEWAY) + follower.fetchMetrics();
+      metrics = test.fetchMetrics(NODE) + test.fetchMetrics(GATEWAY) + follower.fetchMetrics();
     }
 
     assertThat(Pattern.compile("offpay_\\w+").matcher(Files.readString(RULES_FILE)).results())
         .isNotEmpty()
         .allSatisfy(
             name -> assertThat(metrics).containsPattern("(?m)^" + name.group() + "(\\{.*})? \\d"));
-    assertThat(MonitoringClient.sumSeries(fetchMetrics(GATEWAY), "offpay_disk_free_bytes"))
+    assertThat(MonitoringClient.sumSeries(test.fetchMetrics(GATEWAY), "offpay_disk_free_bytes"))
         .isPositive();
     assertThat(
             new CertificateAuthority(test.getCluster().getDirectory().getPath()).listCertificates())
@@ -50,7 +49,7 @@ class AlertMetricsTest {
         .extracting(certificate -> certificate.expiresAtMillis() / 1000.0)
         .containsExactly(
             MonitoringClient.sumSeries(
-                fetchMetrics(NODE), "offpay_tls_certificate_expiry_timestamp_seconds"));
+                test.fetchMetrics(NODE), "offpay_tls_certificate_expiry_timestamp_seconds"));
   }
 
   @Test
@@ -63,22 +62,12 @@ class AlertMetricsTest {
 
     waitUntilAsserted(
         () ->
-            assertThat(fetchMetrics(GATEWAY))
+            assertThat(test.fetchMetrics(GATEWAY))
                 .contains(
                     "offpay_audit_violations{scope=\"full\"} 3.0",
                     "offpay_audit_violations{scope=\"totals\"} 0.0"));
 
     test.runCommand("audit", "--full");
-    assertThat(fetchMetrics(GATEWAY)).contains("offpay_audit_violations{scope=\"full\"} 0.0");
-  }
-
-  private String fetchMetrics(ServerId server) {
-    Topology topology = test.getCluster().getDirectory().readTopology();
-    return test.getCluster()
-        .getAdmin()
-        .getMonitoring()
-        .fetchMetrics(server.getMonitoringAddress(topology))
-        .join()
-        .orElseThrow();
+    assertThat(test.fetchMetrics(GATEWAY)).contains("offpay_audit_violations{scope=\"full\"} 0.0");
   }
 }

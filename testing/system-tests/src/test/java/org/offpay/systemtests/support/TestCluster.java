@@ -17,6 +17,7 @@ import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
+import org.offpay.admin.MonitoringClient;
 import org.offpay.admin.ServerId;
 import org.offpay.admin.provision.ClusterProvisioner;
 import org.offpay.api.snapshot.ReplicaDigests.ReplicaDigest;
@@ -170,6 +171,22 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
     return Stream.concat(Stream.of(leader), shard.replicas().stream().map(ServerId::ofNode))
         .distinct()
         .toList();
+  }
+
+  public String fetchMetrics(ServerId server) {
+    return cluster
+        .getAdmin()
+        .getMonitoring()
+        .fetchMetrics(server.getMonitoringAddress(cluster.getDirectory().readTopology()))
+        .join()
+        .orElseThrow();
+  }
+
+  /** Returns the sum of the series of a metric, which {@code server} must export. */
+  public double sumMetric(ServerId server, String name) {
+    String metrics = fetchMetrics(server);
+    assertThat(metrics).contains(name);
+    return MonitoringClient.sumSeries(metrics, name);
   }
 
   /** Asserts that exactly {@code amount} has moved from the payer's escrow to the payee. */

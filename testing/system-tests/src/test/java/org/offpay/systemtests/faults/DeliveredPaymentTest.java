@@ -1,0 +1,245 @@
+package org.offpay.systemtests.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.offpay.protocol.upload.UploadResult.Undecided.PENDING;
+import static org.offpay.systemtests.support.TestCluster.ESCROW_AMOUNT;
+import static org.offpay.systemtests.support.TestCluster.waitUntilAsserted;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.offpay.admin.ServerId;
+import org.offpay.api.policy.AllowanceLimits;
+import org.offpay.api.policy.Policy;
+import org.offpay.api.wallet.AllowanceRequest;
+import org.offpay.api.wallet.Balance;
+import org.offpay.api.wallet.Consistency;
+import org.offpay.client.BankCalls;
+import org.offpay.ledger.api.query.ReadShard;
+import org.offpay.localcluster.LocalCluster;
+import org.offpay.localcluster.LocalClusterOptions;
+import org.offpay.localcluster.sample.SamplePayer;
+import org.offpay.localcluster.sample.SamplePayment;
+import org.offpay.localcluster.sample.SampleWallet;
+import org.offpay.protocol.PacketHeader;
+import org.offpay.protocol.Verdict;
+import org.offpay.systemtests.support.FlippedBit;
+import org.offpay.systemtests.support.TestCluster;
+
+/** A payment that got {@code pending} settles, and the wait for it does not lock escrow forever. */
+class DeliveredPaymentTest {
+  private static final Duration ALLOWANCE_LIFETIME = Duration.ofSeconds(10);
+  private static final Duration REPLAY_DELAY = Duration.ofSeconds(8);
+  private static final int MAX_HOLD_SECONDS = 5;
+  private static final String HOLD_METRIC = "offpay_shard_expiry_hold_seconds";
+  private static final long AMOUNT = 100;
+  private static final ServerId NODE = ServerId.ofNode(0);
+  private static final ServerId GATEWAY = ServerId.ofGateway(1);
+
+  private TestCluster test;
+  private LocalCluster cluster;
+  private SampleWallet wallet;
+  private SampleWallet payee;
+
+  @Nested
+  class OneShard {
+    @RegisterExtension final TestCluster oneNode = new TestCluster(new LocalClusterOptions(1, 2));
+
+    @BeforeEach
+    void prepareCluster() throws IOException {
+      createWallets(oneNode, 0);
+    }
+
+    @Test
+    void pendingPayment_gatewayStartsAfterShardAndDeadline_settles() throws IOException {
+      SamplePayer payer = createShortLivedPayer();
+      SamplePayment payment = payer.createPayment(0, payee, AMOUNT);
+      cluster.killServer(NODE);
+      assertPending(List.of(payment.packet()));
+      cluster.killServer(GATEWAY);
+
+      cluster.startServer(NODE);
+      cluster.waitForLeader(0);
+      waitPastDeadline(payer);
+      cluster.getServers().startAll();
+
+      assertSettledFromSpool(payment);
+    }
+
+    @Test
+    void escrow_gatewayStaysDown_isReleasedAfterCapAndHoldIsReported() throws IOException {
+      cluster.killServer(NODE);
+      cluster
+          .getServers()
+          .startServer(NODE, List.of("-Doffpay.expiry.maxHoldSeconds=" + MAX_HOLD_SECONDS));
+      cluster.waitUntilCaughtUp(NODE);
+      cluster.killServer(GATEWAY);
+      SamplePayer payer = createShortLivedPayer();
+
+      waitUntilAsserted(() -> assertThat(readAvailableFunds().escrow()).isZero());
+
+      assertThat(readShardTimeMillis() - payer.allowance().uploadDeadlineMillis())
+          .isGreaterThanOrEqualTo(Duration.ofSeconds(MAX_HOLD_SECONDS).toMillis());
+      assertThat(test.sumMetric(NODE, HOLD_METRIC)).isGreaterThanOrEqualTo(MAX_HOLD_SECONDS);
+      cluster.startServer(GATEWAY);
+      waitUntilAsserted(
+          () -> assertThat(test.sumMetric(NODE, HOLD_METRIC)).isLessThan(MAX_HOLD_SECONDS));
+    }
+
+    @Test
+    void spool_oneBitFlipped_losesOnePacketUntilItsNextUpload() throws IOException {
+      int packetCount = 1_500;
+      SamplePayer payer =
+          test.getBank()
+              .createPayer(
+                  wallet,
+                  ESCROW_AMOUNT,
+                  new AllowanceRequest(ESCROW_AMOUNT, packetCount, null, null, null));
+      List<byte[]> packets = createPackets(payer, packetCount);
+      List<List<byte[]>> requests =
+          List.of(packets.subList(0, 750), packets.subList(750, packetCount));
+      cluster.killServer(NODE);
+      requests.forEach(DeliveredPaymentTest.this::assertPending);
+      cluster.killServer(GATEWAY);
+      var damage =
+          new FlippedBit(cluster.getDataDirectory(GATEWAY), "spool/*.spool", new Random(1));
+
+      cluster.getServers().startAll();
+
+      damage.waitUntilRepaired();
+      waitUntilSpoolIsEmpty();
+      test.assertTransferred(payer, payee, packetCount - 1);
+      assertThat(test.sumMetric(GATEWAY, "offpay_gateway_spool_errors_total")).isEqualTo(1);
+      for (List<byte[]> request : requests) {
+        assertThat(test.getBank().uploadUntilDecided(0, request)).allMatch(Verdict::isReceipt);
+      }
+      test.assertTransferred(payer, payee, packetCount);
+    }
+
+    @Test
+    void escrow_junkIsSpooledAndReplayedRepeatedly_isReleased() throws IOException {
+      SamplePayer payer = createShortLivedPayer();
+      // Its packets pass a gateway's checks, but name an allowance that their wallet lacks.
+      SamplePayer forger =
+          new SamplePayer(
+              new SampleWallet(payee.name(), payee.id(), payee.address(), wallet.key()),
+              payer.allowance(),
+              payer.bankId(),
+              payer.sealer());
+
+      waitUntilAsserted(
+          () -> {
+            cluster.pauseServer(NODE);
+            try {
+              assertPending(createPackets(forger, 10));
+            } finally {
+              cluster.resumeServer(NODE);
+            }
+            waitUntilSpoolIsEmpty();
+            assertThat(readAvailableFunds().balance()).isEqualTo(ESCROW_AMOUNT);
+          });
+    }
+  }
+
+  /** Shards 0 and 3 have no node in common. */
+  @Nested
+  class TwoCopysets {
+    @RegisterExtension final TestCluster sixNodes = new TestCluster(new LocalClusterOptions(6, 2));
+
+    @BeforeEach
+    void prepareCluster() throws IOException {
+      createWallets(sixNodes, 3);
+    }
+
+    @Test
+    void pendingPayment_shard0ConfirmsItsKeyAfterDeadline_settles() throws IOException {
+      cluster.killServer(GATEWAY);
+      test.runCommand("keys", "rotate", "sealing");
+      test.reconnectBank();
+      for (ServerId node : test.waitForReplicas(0)) {
+        cluster.killServer(node);
+      }
+      cluster.startServer(GATEWAY);
+      waitUntilAsserted(() -> test.getBank().uploadPackets(GATEWAY.index(), List.of(new byte[0])));
+      SamplePayer payer = createShortLivedPayer();
+      SamplePayment payment = payer.resealPayment(payer.createPayment(0, payee, AMOUNT));
+      assertThat(PacketHeader.tryParse(payment.packet()).sealingKeyId()).isEqualTo(2);
+      assertPending(List.of(payment.packet()));
+
+      waitPastDeadline(payer);
+      cluster.getServers().startAll();
+
+      assertSettledFromSpool(payment);
+    }
+  }
+
+  private void createWallets(TestCluster started, int shard) throws IOException {
+    test = started;
+    cluster = test.getCluster();
+    Policy policy = Policy.DEFAULT.withAllowanceLimits(AllowanceLimits.UNRESTRICTED);
+    test.getBank().getBankApi().execute(BankCalls.updatePolicy(0, policy));
+    wallet = test.createWallet(shard);
+    payee = test.createWallet(shard);
+  }
+
+  private void waitUntilSpoolIsEmpty() {
+    waitUntilAsserted(
+        () ->
+            assertThat(cluster.getDataDirectory(GATEWAY).resolve("spool"))
+                .isDirectoryNotContaining("glob:**.spool"));
+  }
+
+  private SamplePayer createShortLivedPayer() throws IOException {
+    return test.getBank()
+        .createPayer(
+            wallet,
+            ESCROW_AMOUNT,
+            new AllowanceRequest(ESCROW_AMOUNT, null, ALLOWANCE_LIFETIME.toMillis(), 0L, null));
+  }
+
+  private List<byte[]> createPackets(SamplePayer payer, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> payer.createPayment(index, payee, 1).packet())
+        .toList();
+  }
+
+  private void assertPending(List<byte[]> packets) {
+    assertThat(test.getBank().uploadPackets(GATEWAY.index(), packets)).containsOnly(PENDING);
+  }
+
+  private void waitPastDeadline(SamplePayer payer) {
+    long endMillis =
+        Math.max(System.currentTimeMillis(), payer.allowance().uploadDeadlineMillis())
+            + REPLAY_DELAY.toMillis();
+    waitUntilAsserted(() -> assertThat(readShardTimeMillis()).isGreaterThan(endMillis));
+  }
+
+  private void assertSettledFromSpool(SamplePayment payment) throws IOException {
+    waitUntilAsserted(() -> assertThat(readAvailableFunds().escrow()).isZero());
+    assertThat(test.getBank().readBalance(payee).balance()).isEqualTo(AMOUNT);
+    assertThat(test.getBank().readBalance(wallet).balance()).isEqualTo(ESCROW_AMOUNT - AMOUNT);
+    test.settlePayment(payment);
+    test.assertLedgerConsistent();
+  }
+
+  private Balance readAvailableFunds() throws IOException {
+    return test.getBank()
+        .createWalletClient(wallet)
+        .execute(calls -> calls.getBalance(Consistency.AVAILABLE));
+  }
+
+  private long readShardTimeMillis() {
+    return cluster
+        .getAdmin()
+        .getLedger()
+        .callShard(wallet.id().shard(), new ReadShard())
+        .join()
+        .timeMillis();
+  }
+}
