@@ -92,7 +92,11 @@ class KeyRotationTest {
           bank.createPayer(bank.createWallet("new payer"), 10, AllowanceRequest.of(10));
       SamplePayment payment = payer.createPayment(0, bank.createWallet("new payee"), 10);
       Verdict receipt = bank.uploadUntilDecided(1, List.of(payment.packet())).get(0);
-      assertThat(PacketHeader.tryParse(payment.packet()).sealingKeyId()).isEqualTo(2);
+      SamplePayment hpkeCopy = payer.resealPayment(payment);
+      assertThat(PacketHeader.tryParse(payment.packet()).sealingKeyId())
+          .isEqualTo(PacketHeader.TICKET_FLAG | 2);
+      assertThat(PacketHeader.tryParse(hpkeCopy.packet()).sealingKeyId()).isEqualTo(2);
+      assertThat(bank.uploadUntilDecided(1, List.of(hpkeCopy.packet()))).containsExactly(receipt);
       assertThat(payment.body().payee().keyVersion()).isEqualTo(2);
       assertThat(receipt.signingKeyId()).isEqualTo(2);
       assertThat(test.settlePayment(payment)).isEqualTo(receipt);
