@@ -81,10 +81,9 @@ public final class Proposer implements AutoCloseable {
    * a read index does.
    */
   public <T> CompletableFuture<T> submitRead(Supplier<T> read) {
-    CompletableFuture<Void> barrier = new CompletableFuture<>();
-    CompletableFuture<T> result = barrier.thenApply(unused -> read.get());
-    queue.addReadBarrier(barrier);
-    return result;
+    PendingRead<T> pending = new PendingRead<>(read, new CompletableFuture<>());
+    queue.addReadBarrier(pending);
+    return pending.result();
   }
 
   /** Ensures that another entry is proposed, which advances time and runs one maintenance step. */
@@ -156,14 +155,16 @@ public final class Proposer implements AutoCloseable {
     group.proposeEntry(entry.getEncodedEntry(), entry);
   }
 
-  private void releaseReadsAfter(
-      CompletableFuture<?> confirmation, List<CompletableFuture<Void>> barriers) {
+  /** All reads run before any is answered, so that their responses share socket writes. */
+  private void releaseReadsAfter(CompletableFuture<?> confirmation, List<PendingRead<?>> barriers) {
     if (!barriers.isEmpty()) {
       confirmation
-          .thenRunAsync(() -> barriers.forEach(barrier -> barrier.complete(null)), readExecutor)
+          .thenRunAsync(
+              () -> barriers.stream().map(PendingRead::executeRead).toList().forEach(Runnable::run),
+              readExecutor)
           .exceptionally(
               error -> {
-                barriers.forEach(barrier -> barrier.completeExceptionally(error));
+                barriers.forEach(barrier -> barrier.result().completeExceptionally(error));
                 return null;
               });
     }

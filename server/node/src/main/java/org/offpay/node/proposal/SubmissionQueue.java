@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
@@ -30,7 +29,7 @@ final class SubmissionQueue {
       List<PendingCommand> commands,
       List<PendingPayments> payments,
       int paymentCount,
-      List<CompletableFuture<Void>> readBarriers,
+      List<PendingRead<?>> readBarriers,
       boolean isTick) {}
 
   private final ReentrantLock lock = new ReentrantLock();
@@ -38,7 +37,7 @@ final class SubmissionQueue {
   private final LingerPolicy lingerPolicy = new LingerPolicy(System.nanoTime());
   private final Deque<PendingCommand> commands = new ArrayDeque<>();
   private final Queue<PendingPayments> payments = new ArrayDeque<>();
-  private List<CompletableFuture<Void>> readBarriers = new ArrayList<>();
+  private List<PendingRead<?>> readBarriers = new ArrayList<>();
   private int paymentCount;
   private int transferCount;
   private boolean isTickRequested;
@@ -73,7 +72,7 @@ final class SubmissionQueue {
         });
   }
 
-  void addReadBarrier(CompletableFuture<Void> barrier) {
+  void addReadBarrier(PendingRead<?> barrier) {
     updateState(
         () -> {
           requireOpen();
