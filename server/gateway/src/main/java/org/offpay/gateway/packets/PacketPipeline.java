@@ -35,6 +35,7 @@ public final class PacketPipeline implements AutoCloseable {
   private static final long REFUSED_PACKET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private static final long SHUTDOWN_TIMEOUT_MILLIS = 5_000;
+  private static final long SHUTDOWN_POLL_MILLIS = 10;
 
   /** The client of one upload request. Its methods are called on any thread. */
   public interface Sender {
@@ -141,9 +142,7 @@ public final class PacketPipeline implements AutoCloseable {
     long nowNanos = scheduler.getNowNanos();
     retrySchedule.recordAnswers(results.size() - refusedCount, nowNanos);
     synchronized (this) {
-      if (uploads.remove(upload) && uploads.isEmpty()) {
-        notifyAll();
-      }
+      uploads.remove(upload);
     }
     sender.handleResults(
         results, refusedCount == 0 ? 0 : retrySchedule.scheduleRetry(refusedCount, nowNanos));
@@ -208,16 +207,22 @@ public final class PacketPipeline implements AutoCloseable {
     return oldestNanos;
   }
 
-  /** Waits a few seconds for the uploads in progress to be answered or spooled. */
+  private synchronized boolean hasUploads() {
+    return !uploads.isEmpty();
+  }
+
+  /** Waits a few seconds for the uploads in progress, and for the sharing of their verdicts. */
   @Override
-  public synchronized void close() {
+  public void close() {
     reporter.stop();
-    long deadlineNanos =
-        scheduler.getNowNanos() + TimeUnit.MILLISECONDS.toNanos(SHUTDOWN_TIMEOUT_MILLIS);
+    long deadlineMillis = scheduler.getNowMillis() + SHUTDOWN_TIMEOUT_MILLIS;
     try {
-      while (!uploads.isEmpty() && deadlineNanos - scheduler.getNowNanos() > 0) {
-        TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - scheduler.getNowNanos());
+      while ((hasUploads() || packets.hasQueuedStores())
+          && scheduler.getNowMillis() < deadlineMillis) {
+        Thread.sleep(SHUTDOWN_POLL_MILLIS);
       }
+      // The last call has left the queue, and its socket write follows.
+      Thread.sleep(SHUTDOWN_POLL_MILLIS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -80,6 +80,10 @@ final class PacketScheduler {
     sharedCache.resolveTasks(joinTasks(submission, digests));
   }
 
+  boolean hasQueuedStores() {
+    return sharedCache.hasQueuedStores();
+  }
+
   synchronized int getActiveCount() {
     return activeTasks.size();
   }

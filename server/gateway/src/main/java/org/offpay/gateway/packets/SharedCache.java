@@ -28,7 +28,7 @@ final class SharedCache {
   private static final long CALL_TIMEOUT_MILLIS = 1_500;
 
   /** How long a task polls, and how long a node is skipped after a failure. */
-  private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(350);
 
   private static final int MAX_LOOKUPS_PER_NODE = CacheRequest.MAX_ITEM_COUNT;
 
@@ -95,6 +95,12 @@ final class SharedCache {
 
   static boolean isSampled(PacketDigest digest) {
     return (digest.hashCode() & SAMPLE_MASK) == 0;
+  }
+
+  /** Returns whether verdicts that other gateways wait for are still to be sent. */
+  synchronized boolean hasQueuedStores() {
+    return nodesById.values().stream()
+        .anyMatch(node -> node.isCallQueued && !node.stores.isEmpty());
   }
 
   /** Stores the verdicts of the tasks that this gateway has claimed. */
