@@ -108,6 +108,42 @@ class RepairTest extends ClusterTestBase {
     cluster.waitUntilConverged();
   }
 
+  @Test
+  void start_everyMemberHasDamageThatReadsDetect_servesTheRest() throws IOException {
+    for (TestNode node : cluster.listStartedNodes()) {
+      node.process.stateMachine().savesUnreadFile = true;
+      node.getGroup().takeSnapshot().join();
+    }
+
+    restartAllWithDamagedSnapshots();
+
+    cluster.commitValues(1);
+    cluster.waitUntilConverged();
+  }
+
+  @Test
+  void start_noMemberCanLoadItsSnapshot_keepsAllFilesUntilOneIsIntact() throws IOException {
+    restartAllWithDamagedSnapshots();
+    cluster.waitUntil(
+        () ->
+            cluster.listStartedNodes().stream()
+                .allMatch(node -> node.getStatus().detail().contains("is damaged")));
+
+    node1.kill();
+    flipByte(node1.listFiles("snapshots").get(0), 0);
+    node1.start();
+
+    cluster.waitUntilConverged();
+  }
+
+  private void restartAllWithDamagedSnapshots() throws IOException {
+    for (TestNode node : cluster.listStartedNodes()) {
+      node.kill();
+      flipByte(node.listFiles("snapshots").get(0), 0);
+    }
+    cluster.listStartedNodes().forEach(TestNode::start);
+  }
+
   private void restartAfterPrefetch(TestNode node) {
     cluster.waitUntil(() -> node.getStatus().detail().contains("must restart"));
     node.kill();

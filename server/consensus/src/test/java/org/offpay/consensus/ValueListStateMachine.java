@@ -14,6 +14,7 @@ import org.offpay.io.FileIo;
 /** Appends the first 8 bytes of each entry to a list. Snapshots hold one file per 100 values. */
 final class ValueListStateMachine implements ReplicatedStateMachine<ValueListStateMachine.Write> {
   static final int VALUES_PER_FILE = 100;
+  private static final String UNREAD_FILE = "archive";
 
   static final class Write extends CompletableFuture<Void> implements Proposal {
     @Override
@@ -27,6 +28,8 @@ final class ValueListStateMachine implements ReplicatedStateMachine<ValueListSta
 
   /** If set, the first file of every snapshot is a hard link to it, as a sealed segment is. */
   volatile Path linkedFile;
+
+  volatile boolean savesUnreadFile;
 
   private final List<Long> values = new ArrayList<>();
   private final int latestEntryFormat;
@@ -65,6 +68,9 @@ final class ValueListStateMachine implements ReplicatedStateMachine<ValueListSta
   private void writeFiles(Path directory, List<String> lines) {
     try {
       Files.createDirectory(directory);
+      if (savesUnreadFile) {
+        Files.writeString(directory.resolveSibling(UNREAD_FILE), "history");
+      }
       for (int start = 0; start <= lines.size(); start += VALUES_PER_FILE) {
         int end = Math.min(start + VALUES_PER_FILE, lines.size());
         Path file = directory.resolve("%09d".formatted(start));
@@ -85,6 +91,11 @@ final class ValueListStateMachine implements ReplicatedStateMachine<ValueListSta
     for (Path file : FileIo.listDirectory(directory.resolve("values"))) {
       Files.readAllLines(file).forEach(line -> values.add(Long.valueOf(line)));
     }
+  }
+
+  @Override
+  public boolean isVerifiedOnRead(String name) {
+    return name.equals(UNREAD_FILE);
   }
 
   @Override
