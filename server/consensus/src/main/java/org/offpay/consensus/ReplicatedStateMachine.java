@@ -39,6 +39,12 @@ public interface ReplicatedStateMachine<P extends Proposal> extends SnapshotForm
   default void finishBatch() {}
 
   /**
+   * Called on another thread before {@link #saveSnapshot}, while entries are still applied. It may
+   * block, to do in small steps what would otherwise pause the replica.
+   */
+  default void prepareSnapshot() {}
+
+  /**
    * Captures the state as of the last applied entry before returning, and writes it to the empty
    * {@code directory} in the background. Subdirectories are allowed.
    *

@@ -145,6 +145,14 @@ public final class Ledger {
     return decisions;
   }
 
+  /**
+   * Does part of the work of the next {@link #flush}, and returns how many allowances are left to
+   * it.
+   */
+  public int flushAllowances(int maxCount) {
+    return callLocked(() -> shard.live.flushOldest(rows, maxCount));
+  }
+
   /** Writes all state to the store, then calls {@code capture} before anything can change it. */
   public <T> T flush(Supplier<T> capture) {
     return callLocked(

@@ -123,12 +123,19 @@ final class LiveAllowances {
   }
 
   void flush(RowStore rows) {
-    for (int start = 0; start < dirtyRows.size(); start += PREFETCH_COUNT) {
+    flushOldest(rows, dirtyRows.size());
+  }
+
+  /** Writes the up to {@code maxCount} rows that changed first, and returns how many remain. */
+  int flushOldest(RowStore rows, int maxCount) {
+    List<AllowanceRow> oldest = dirtyRows.subList(0, Math.min(maxCount, dirtyRows.size()));
+    for (int start = 0; start < oldest.size(); start += PREFETCH_COUNT) {
       List<AllowanceRow> batch =
-          dirtyRows.subList(start, Math.min(dirtyRows.size(), start + PREFETCH_COUNT));
+          oldest.subList(start, Math.min(oldest.size(), start + PREFETCH_COUNT));
       flushRows(batch.toArray(AllowanceRow[]::new), rows);
     }
-    dirtyRows.clear();
+    oldest.clear();
+    return dirtyRows.size();
   }
 
   private void flushRows(AllowanceRow[] batch, RowStore rows) {

@@ -77,7 +77,7 @@ final class Shard {
   private final ShardClock clock;
   private final WalletRequests requests;
   private final WalletKeys keys;
-  private final LiveAllowances live;
+  final LiveAllowances live;
   private final FraudEvidence evidence;
   private final ExternalTransactions transactions;
   private final Reimbursements reimbursements;

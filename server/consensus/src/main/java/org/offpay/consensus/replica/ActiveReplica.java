@@ -67,7 +67,7 @@ final class ActiveReplica<P extends Proposal> {
     inbound = new InboundMessages(context, node, storage, electionFilter, catchUp);
     balancer = new LeadershipBalancer(groupId, node, followers);
     reconciler = new MembershipReconciler(groupId, node, followers, balancer);
-    snapshots = new SnapshotScheduler(context, node);
+    snapshots = new SnapshotScheduler(context, node, stateMachine);
   }
 
   /** The library uses {@code initialMembers} only until the log holds a configuration. */

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.offpay.consensus.GroupOptions;
 import org.offpay.consensus.ReplicaUnavailableException;
+import org.offpay.consensus.ReplicatedStateMachine;
 import org.offpay.consensus.jraft.JraftNode;
 
 /** Starts snapshots, which compact the log, by replay cost, by time and on request. */
@@ -19,15 +20,18 @@ final class SnapshotScheduler {
 
   private final ReplicaContext context;
   private final JraftNode node;
+  private final ReplicatedStateMachine<?> stateMachine;
   private final Queue<CompletableFuture<Void>> requests = new ArrayBlockingQueue<>(64);
   private final IdleSnapshotTrigger idleTrigger = new IdleSnapshotTrigger();
   private final CompletableFuture<Void> stopFailure = new CompletableFuture<>();
   private volatile boolean isSaving;
   private long lastStartNanos = System.nanoTime();
 
-  SnapshotScheduler(ReplicaContext context, JraftNode node) {
+  SnapshotScheduler(
+      ReplicaContext context, JraftNode node, ReplicatedStateMachine<?> stateMachine) {
     this.context = context;
     this.node = node;
+    this.stateMachine = stateMachine;
   }
 
   /** Completes with the first snapshot that starts after this call. */
@@ -58,13 +62,18 @@ final class SnapshotScheduler {
       isSaving = true;
       lastStartNanos = System.nanoTime();
       List<CompletableFuture<Void>> served = drainRequests();
-      context.workers().execute(() -> node.snapshot(status -> finishSnapshot(served, status)));
+      context.workers().execute(() -> saveSnapshot(served));
     }
   }
 
   /** Fails the running, waiting and later requests. */
   void failAll(ReplicaUnavailableException error) {
     stopFailure.completeExceptionally(error);
+  }
+
+  private void saveSnapshot(List<CompletableFuture<Void>> served) {
+    context.failureHandler().runOrFail(stateMachine::prepareSnapshot);
+    node.snapshot(status -> finishSnapshot(served, status));
   }
 
   private List<CompletableFuture<Void>> drainRequests() {

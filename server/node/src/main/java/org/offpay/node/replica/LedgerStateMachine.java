@@ -5,6 +5,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.ReplicaUnavailableException;
@@ -19,12 +22,18 @@ import org.offpay.storage.ShardStore;
 import org.offpay.storage.SnapshotVerifier;
 import org.offpay.storage.StoreLimits;
 import org.offpay.storage.engine.DatabaseEnvironment;
+import org.offpay.storage.engine.StorageException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Connects a ledger and its store to a Raft group. */
 final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LedgerStateMachine.class);
+
+  /** A step holds the ledger's lock for about a millisecond. */
+  private static final int FLUSH_STEP_ALLOWANCES = 4096;
+
+  private static final long FLUSH_STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
   private final int shard;
   private final int foundingShardCount;
@@ -105,6 +114,22 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
     state = ledger.getState();
     if (isLeader && ledger.isMaintenanceDue()) {
       proposer.requestTick();
+    }
+  }
+
+  @Override
+  public void prepareSnapshot() {
+    try {
+      // Ends early if payments change allowances faster than this writes them.
+      int previousCount = Integer.MAX_VALUE;
+      int remainingCount;
+      while ((remainingCount = ledger.flushAllowances(FLUSH_STEP_ALLOWANCES)) > 0
+          && remainingCount < previousCount) {
+        previousCount = remainingCount;
+        LockSupport.parkNanos(FLUSH_STEP_INTERVAL_NANOS);
+      }
+    } catch (StorageException | RejectedExecutionException e) {
+      LOGGER.debug("The store of shard {} is being replaced, or has failed", shard, e);
     }
   }
 
