@@ -51,3 +51,7 @@ Each mechanism was broken in a scratch copy, and the unchanged test was run once
 
 b18e54f changed `TransferCrashTest` to repeat a step until the message is found in the leader's log. A second model, which did
 not write it, read the change: every attempt still crashes both leaders and verifies the balances, so it is stricter than before.
+
+## Size of a local cluster
+
+On a shared 32-core machine, an idle local cluster of 12 nodes and 30 gateways started in 24 s and used 10 GiB of memory, before 0.5.0.
