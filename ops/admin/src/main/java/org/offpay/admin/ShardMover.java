@@ -86,7 +86,7 @@ public final class ShardMover {
     return admin.getLedger().callShard(shardId, request, COMMAND_TIMEOUT_MILLIS).join();
   }
 
-  void evacuateNode(Node node) throws IOException {
+  void drainNode(Node node) throws IOException {
     Topology topology = admin.fetchTopology();
     List<Node> remainingNodes =
         topology.nodes().stream().filter(other -> !other.equals(node)).toList();

@@ -64,7 +64,7 @@ public final class TopologyEditor {
     UnaryOperator<Topology> change;
     if (server.isNode()) {
       Node node = current.getNode(server.index());
-      mover.evacuateNode(node);
+      mover.drainNode(node);
       change = topology -> topology.withNodes(remove(topology.nodes(), node));
     } else {
       Gateway gateway = current.getGateway(server.index());

@@ -4,7 +4,7 @@ import org.offpay.ledger.api.Decision;
 
 /**
  * A payment in a log entry of format 2, about half as long as the signed one. See
- * docs/concepts/ledger.md for the fields, and journal/settlement-tier.md for the reason.
+ * docs/concepts/ledger.md for the fields.
  *
  * <p>It starts with a varint whose lowest bit says that the allowance id and the payer key are
  * omitted. The other bits are 0 if the payee address follows. Otherwise they are the distance from

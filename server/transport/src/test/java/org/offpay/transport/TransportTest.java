@@ -78,7 +78,9 @@ class TransportTest {
   void call_anyPayloadSize_returnsSameBytes(int size) {
     byte[] payload = new byte[size];
     new Random(size).nextBytes(payload);
-    assertThat(Arrays.mismatch(awaitResult(callUntilHeard(link, Service.STATUS, payload)), payload))
+    assertThat(
+            Arrays.mismatch(
+                awaitResult(callUntilResponsive(link, Service.STATUS, payload)), payload))
         .isEqualTo(-1);
   }
 
@@ -121,7 +123,8 @@ class TransportTest {
     server.register(service, ECHO);
     NodeLink otherLink =
         network.createTransport(new Identity(role, "other")).createLink(0, server.getAddress());
-    assertFailure(callUntilHeard(otherLink, service, PAYLOAD), Reason.FORBIDDEN, "role " + role);
+    assertFailure(
+        callUntilResponsive(otherLink, service, PAYLOAD), Reason.FORBIDDEN, "role " + role);
   }
 
   @Test
@@ -140,7 +143,8 @@ class TransportTest {
     try {
       call(link, Service.PAYMENTS, PAYLOAD);
       awaitResult(blocked);
-      assertThat(awaitResult(callUntilHeard(peerLink, Service.STATUS, PAYLOAD))).isEqualTo(PAYLOAD);
+      assertThat(awaitResult(callUntilResponsive(peerLink, Service.STATUS, PAYLOAD)))
+          .isEqualTo(PAYLOAD);
     } finally {
       release.complete(PAYLOAD);
     }
@@ -149,7 +153,8 @@ class TransportTest {
   @Test
   void call_otherNodeAtAddress_isRefused() {
     assertFailure(
-        callUntilHeard(clientTransport.createLink(1, server.getAddress()), Service.STATUS, PAYLOAD),
+        callUntilResponsive(
+            clientTransport.createLink(1, server.getAddress()), Service.STATUS, PAYLOAD),
         Reason.UNREACHABLE,
         "got node-0");
   }
@@ -161,7 +166,8 @@ class TransportTest {
         (caller, request) -> {
           throw new IllegalArgumentException("invalid request");
         });
-    assertFailure(callUntilHeard(link, Service.SHARD, PAYLOAD), Reason.FAILED, "invalid request");
+    assertFailure(
+        callUntilResponsive(link, Service.SHARD, PAYLOAD), Reason.FAILED, "invalid request");
     assertThat(isEchoed(link)).isTrue();
   }
 
@@ -232,7 +238,7 @@ class TransportTest {
   void call_serverRestarted_reconnects() throws IOException {
     server.close();
     assertFailure(
-        callUntilHeard(link, Service.STATUS, PAYLOAD),
+        callUntilResponsive(link, Service.STATUS, PAYLOAD),
         Reason.UNREACHABLE,
         server.getAddress().toString());
     serverTransport.listen(server.getAddress()).register(Service.STATUS, ECHO);
@@ -385,20 +391,20 @@ class TransportTest {
   }
 
   /** Repeats a call while the server is silent, which a busy machine can cause at any time. */
-  private static CompletableFuture<byte[]> callUntilHeard(
+  private static CompletableFuture<byte[]> callUntilResponsive(
       NodeLink link, Service service, byte[] payload) {
     return call(link, service, payload)
         .exceptionallyComposeAsync(
             error ->
                 RpcException.from(error).getReason() == Reason.UNRESPONSIVE
-                    ? callUntilHeard(link, service, payload)
+                    ? callUntilResponsive(link, service, payload)
                     : CompletableFuture.failedFuture(error),
             CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS));
   }
 
   private static boolean isEchoed(NodeLink link) {
     return awaitResult(
-        callUntilHeard(link, Service.STATUS, PAYLOAD)
+        callUntilResponsive(link, Service.STATUS, PAYLOAD)
             .handle((response, error) -> Arrays.equals(response, PAYLOAD)));
   }
 

@@ -155,13 +155,14 @@ final class DemoScenario {
     int unusedSerialIndex = PAYMENTS_PER_VISITOR;
     byte[] damagedPacket = payments.get(0).packet().clone();
     damagedPacket[damagedPacket.length / 2] ^= 1;
-    SamplePayment theft = alice.createPayment(unusedSerialIndex, attacker.wallet(), PRICE_STEP);
+    SamplePayment forgedPayment =
+        alice.createPayment(unusedSerialIndex, attacker.wallet(), PRICE_STEP);
     return List.of(
         new InvalidPacket(
             "A relay flips one bit of Alice's packet", damagedPacket, Outcome.TAMPERED),
         new InvalidPacket(
             "A thief signs a payment from Alice's allowance",
-            alice.sealPayment(theft.body(), attacker.wallet().key()),
+            alice.sealPayment(forgedPayment.body(), attacker.wallet().key()),
             Outcome.FORGED),
         new InvalidPacket(
             "A cloned phone uses a serial number twice",

@@ -59,7 +59,7 @@ public final class RecoveryRounds {
     Finish round = summarizeRound(reports.values(), desired);
     discoveredIds.addAll(round.members().getAllIds());
     Finish previous = previousRound;
-    Wait wait = isOverridden ? null : findObstacle(reports, round);
+    Wait wait = isOverridden ? null : findWaitReason(reports, round);
     previousRound = wait == null ? round : null;
     if (wait != null) {
       return wait;
@@ -82,7 +82,7 @@ public final class RecoveryRounds {
     return new Finish(term, longest.logTail(), members);
   }
 
-  private @Nullable Wait findObstacle(Map<Integer, MemberReport> reports, Finish round) {
+  private @Nullable Wait findWaitReason(Map<Integer, MemberReport> reports, Finish round) {
     List<Integer> memberIds = round.members().getAllIds();
     List<Integer> missingIds = memberIds.stream().filter(id -> !reports.containsKey(id)).toList();
     // A quorum shows that no commit or election has depended on a replica outside the group,

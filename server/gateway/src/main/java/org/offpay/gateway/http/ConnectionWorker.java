@@ -77,8 +77,8 @@ final class ConnectionWorker {
     return queuedCount.get() >= maxQueuedCount;
   }
 
-  /** Takes over {@code channel}. {@code vacancyListener} runs if that unblocks a full queue. */
-  void queueConnection(Channel channel, Runnable vacancyListener) {
+  /** Takes over {@code channel}. {@code capacityListener} runs if that unblocks a full queue. */
+  void queueConnection(Channel channel, Runnable capacityListener) {
     queuedCount.incrementAndGet();
     eventLoop.execute(
         () -> {
@@ -86,7 +86,7 @@ final class ConnectionWorker {
             openConnection(channel);
           } finally {
             if (queuedCount.getAndDecrement() == maxQueuedCount) {
-              vacancyListener.run();
+              capacityListener.run();
             }
           }
         });

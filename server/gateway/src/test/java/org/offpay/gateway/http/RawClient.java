@@ -28,10 +28,6 @@ final class RawClient implements Closeable {
     socket.setTcpNoDelay(true);
   }
 
-  Socket getSocket() {
-    return socket;
-  }
-
   RawClient writeText(String text) throws IOException {
     socket.getOutputStream().write(text.getBytes(US_ASCII));
     return this;

@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.store.Archive;
 import org.offpay.ledger.store.RowReader;
 import org.offpay.storage.engine.BackgroundWriter;
+import org.offpay.storage.engine.ColumnFamily;
 import org.offpay.storage.engine.Database;
 import org.offpay.storage.engine.Generations;
-import org.offpay.storage.engine.Table;
 
 /**
  * An {@link Archive} of records in a {@link RecordLog}, indexed in memory first and then in
@@ -38,18 +38,18 @@ public final class DiskArchive implements Archive {
     this.sweeper = sweeper;
     this.writer = writer;
     this.maxGenerationEntries = maxGenerationEntries;
-    storedSerials = database.createReader(Table.SERIALS);
-    storedPostings = database.createReader(Table.POSTINGS);
+    storedSerials = database.createReader(ColumnFamily.SERIALS);
+    storedPostings = database.createReader(ColumnFamily.POSTINGS);
     recentSerials =
         new Generations<>(
             writer,
             () -> new SerialGeneration(maxGenerationEntries),
-            generation -> database.ingestRows(Table.SERIALS, generation::writeSorted));
+            generation -> database.ingestRows(ColumnFamily.SERIALS, generation::writeSorted));
     recentPostings =
         new Generations<>(
             writer,
             () -> new PostingGeneration(maxGenerationEntries),
-            generation -> database.ingestRows(Table.POSTINGS, generation::writeSorted));
+            generation -> database.ingestRows(ColumnFamily.POSTINGS, generation::writeSorted));
   }
 
   @Override

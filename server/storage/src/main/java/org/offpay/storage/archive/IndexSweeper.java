@@ -4,10 +4,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import org.offpay.ledger.store.RowReader;
 import org.offpay.storage.engine.BackgroundWriter;
+import org.offpay.storage.engine.ColumnFamily;
 import org.offpay.storage.engine.Database;
 import org.offpay.storage.engine.SortedFileWriter;
 import org.offpay.storage.engine.StoreHealth;
-import org.offpay.storage.engine.Table;
 
 /**
  * Deletes the index rows of truncated records. A sweep reads both indexes whole, so it starts only
@@ -46,23 +46,23 @@ public final class IndexSweeper implements AutoCloseable {
               "sweep the archive indexes",
               () -> {
                 sweepTable(
-                    Table.SERIALS,
+                    ColumnFamily.SERIALS,
                     (key, value) -> SerialRows.decodeLastPosition(key, value) < startPosition);
                 sweepTable(
-                    Table.POSTINGS,
+                    ColumnFamily.POSTINGS,
                     (key, value) -> IndexCodec.decodeLastPosition(value) < startPosition);
                 sweptPosition = startPosition;
               });
     }
   }
 
-  private void sweepTable(Table table, BiPredicate<byte[], byte[]> isObsolete) {
+  private void sweepTable(ColumnFamily table, BiPredicate<byte[], byte[]> isObsolete) {
     database.ingestRows(table, tombstones -> writeTombstones(table, isObsolete, tombstones));
     database.compactTable(table);
   }
 
   private void writeTombstones(
-      Table table, BiPredicate<byte[], byte[]> isObsolete, SortedFileWriter tombstones) {
+      ColumnFamily table, BiPredicate<byte[], byte[]> isObsolete, SortedFileWriter tombstones) {
     RowReader rows = database.createReader(table);
     rows.scan(
         new byte[0],

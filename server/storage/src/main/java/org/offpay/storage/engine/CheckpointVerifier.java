@@ -73,7 +73,7 @@ public final class CheckpointVerifier {
             RocksDB.openReadOnly(
                 options,
                 directory.toString(),
-                Table.listDescriptors(table -> tableOptions),
+                ColumnFamily.listDescriptors(table -> tableOptions),
                 handles)) {
       Set<String> names = new TreeSet<>();
       database

@@ -59,7 +59,7 @@ public final class Database implements AutoCloseable {
   private final Path directory;
   private final StoreHealth health;
   private final RocksDB database;
-  private final Map<Table, ColumnFamilyHandle> handles = new EnumMap<>(Table.class);
+  private final Map<ColumnFamily, ColumnFamilyHandle> handles = new EnumMap<>(ColumnFamily.class);
   private final ReadOptions latestReadOptions = new ReadOptions();
   private final CompactRangeOptions compactionOptions = new CompactRangeOptions();
   private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
@@ -71,7 +71,8 @@ public final class Database implements AutoCloseable {
     this.environment = environment;
     this.directory = directory;
     this.health = health;
-    List<ColumnFamilyDescriptor> descriptors = Table.listDescriptors(environment::getTableOptions);
+    List<ColumnFamilyDescriptor> descriptors =
+        ColumnFamily.listDescriptors(environment::getTableOptions);
     List<ColumnFamilyHandle> openedHandles = new ArrayList<>();
     try {
       database =
@@ -80,7 +81,7 @@ public final class Database implements AutoCloseable {
     } catch (RocksDBException e) {
       throw new IOException("cannot open the database in " + directory + ": " + e.getMessage(), e);
     }
-    for (Table table : Table.values()) {
+    for (ColumnFamily table : ColumnFamily.values()) {
       handles.put(table, openedHandles.remove(0));
     }
     // This allocates the flag that close sets, before any compaction copies the options.
@@ -104,17 +105,17 @@ public final class Database implements AutoCloseable {
   }
 
   /** Returns a reader of the latest rows of {@code table}. */
-  public RowReader createReader(Table table) {
+  public RowReader createReader(ColumnFamily table) {
     return new TableReader(table, latestReadOptions, null);
   }
 
   /** Pins the current rows of {@code table} until the result is closed. */
-  public PinnedRows pinRows(Table table) {
+  public PinnedRows pinRows(ColumnFamily table) {
     return callNative("pin rows", () -> new PinnedRows(table, database.getSnapshot()));
   }
 
   /** Atomically adds the rows that {@code rowSource} writes. */
-  public void ingestRows(Table table, Consumer<SortedFileWriter> rowSource) {
+  public void ingestRows(ColumnFamily table, Consumer<SortedFileWriter> rowSource) {
     Path file = directory.resolve("ingest-" + Thread.currentThread().getName() + ".tmp");
     runNative(
         "write rows",
@@ -146,7 +147,7 @@ public final class Database implements AutoCloseable {
   }
 
   /** Rewrites {@code table} as one sorted run, without its deleted rows. */
-  public void compactTable(Table table) {
+  public void compactTable(ColumnFamily table) {
     runNative(
         "compact rows",
         () -> database.compactRange(handles.get(table), null, null, compactionOptions));
@@ -224,7 +225,7 @@ public final class Database implements AutoCloseable {
 
   /** The rows of a table as they were at {@link #pinRows}. */
   public final class PinnedRows extends TableReader implements AutoCloseable {
-    private PinnedRows(Table table, Snapshot snapshot) {
+    private PinnedRows(ColumnFamily table, Snapshot snapshot) {
       super(table, new ReadOptions().setSnapshot(snapshot), snapshot);
       snapshots.add(snapshot);
     }
@@ -247,7 +248,7 @@ public final class Database implements AutoCloseable {
     final @Nullable Snapshot snapshot;
     private final ColumnFamilyHandle handle;
 
-    TableReader(Table table, ReadOptions readOptions, @Nullable Snapshot snapshot) {
+    TableReader(ColumnFamily table, ReadOptions readOptions, @Nullable Snapshot snapshot) {
       this.handle = requireNonNull(handles.get(table));
       this.readOptions = readOptions;
       this.snapshot = snapshot;

@@ -54,10 +54,11 @@ public final class DatabaseEnvironment implements AutoCloseable {
           .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
           .setMaxLogFileSize(1 << 20)
           .setKeepLogFileNum(2);
-  private final Map<Table, ColumnFamilyOptions> tableOptions = new EnumMap<>(Table.class);
+  private final Map<ColumnFamily, ColumnFamilyOptions> tableOptions =
+      new EnumMap<>(ColumnFamily.class);
 
   public DatabaseEnvironment() {
-    for (Table table : Table.values()) {
+    for (ColumnFamily table : ColumnFamily.values()) {
       tableOptions.put(table, createTableOptions(table));
     }
   }
@@ -66,18 +67,18 @@ public final class DatabaseEnvironment implements AutoCloseable {
     return databaseOptions;
   }
 
-  ColumnFamilyOptions getTableOptions(Table table) {
+  ColumnFamilyOptions getTableOptions(ColumnFamily table) {
     return requireNonNull(tableOptions.get(table));
   }
 
-  private ColumnFamilyOptions createTableOptions(Table table) {
+  private ColumnFamilyOptions createTableOptions(ColumnFamily table) {
     BlockBasedTableConfig format = new BlockBasedTableConfig().setBlockCache(blockCache);
-    if (table != Table.POSTINGS) {
+    if (table != ColumnFamily.POSTINGS) {
       format.setFilterPolicy(bloomFilter);
     }
     // The archive indexes grow with every payment, so their filters are paged through the cache.
     // Those of the rows stay resident, because a registration looks up several absent keys.
-    if (table != Table.ROWS) {
+    if (table != ColumnFamily.ROWS) {
       format
           .setCacheIndexAndFilterBlocks(true)
           .setIndexType(IndexType.kTwoLevelIndexSearch)
@@ -97,7 +98,9 @@ public final class DatabaseEnvironment implements AutoCloseable {
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
         .setLevel0FileNumCompactionTrigger(MIN_MERGE_WIDTH)
         .setCompressionType(
-            table == Table.ROWS ? CompressionType.LZ4_COMPRESSION : CompressionType.NO_COMPRESSION);
+            table == ColumnFamily.ROWS
+                ? CompressionType.LZ4_COMPRESSION
+                : CompressionType.NO_COMPRESSION);
   }
 
   @Override

@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.store.RowReader;
 import org.offpay.ledger.store.RowStore;
 import org.offpay.storage.engine.BackgroundWriter;
+import org.offpay.storage.engine.ColumnFamily;
 import org.offpay.storage.engine.Database;
 import org.offpay.storage.engine.Generations;
-import org.offpay.storage.engine.Table;
 
 /** A {@link RowStore} whose writes collect in memory and reach RocksDB one generation at a time. */
 public final class DiskRowStore implements RowStore {
@@ -31,7 +31,7 @@ public final class DiskRowStore implements RowStore {
     this.database = database;
     this.writer = writer;
     this.maxGenerationBytes = maxGenerationBytes;
-    storedRows = database.createReader(Table.ROWS);
+    storedRows = database.createReader(ColumnFamily.ROWS);
     generations =
         new Generations<>(writer, RowGeneration::new, generation -> generation.writeTo(database));
   }
@@ -72,7 +72,8 @@ public final class DiskRowStore implements RowStore {
     startFlush();
     CompletableFuture<Database.PinnedRows> rows = new CompletableFuture<>();
     CompletableFuture<Void> pinning =
-        writer.submitWrite("cut epoch " + epoch, () -> rows.complete(database.pinRows(Table.ROWS)));
+        writer.submitWrite(
+            "cut epoch " + epoch, () -> rows.complete(database.pinRows(ColumnFamily.ROWS)));
     cuts.addCut(epoch, pinning.thenCompose(unused -> rows));
     cutListener.accept(epoch);
   }

@@ -1,8 +1,8 @@
 package org.offpay.storage.rows;
 
 import org.jspecify.annotations.Nullable;
+import org.offpay.storage.engine.ColumnFamily;
 import org.offpay.storage.engine.Database;
-import org.offpay.storage.engine.Table;
 
 /** The row writes between two freezes. */
 final class RowGeneration {
@@ -33,6 +33,6 @@ final class RowGeneration {
       deferredRows.addAll(rows);
       rows = deferredRows;
     }
-    database.ingestRows(Table.ROWS, rows::writeSorted);
+    database.ingestRows(ColumnFamily.ROWS, rows::writeSorted);
   }
 }

@@ -14,13 +14,13 @@ class DatabaseTest {
     byte[] key = {1};
     try (DatabaseEnvironment environment = new DatabaseEnvironment();
         Database database = new Database(environment, directory, new StoreHealth())) {
-      database.ingestRows(Table.ROWS, writer -> writer.writeRow(key, new byte[] {2}));
-      try (Database.PinnedRows pinned = database.pinRows(Table.ROWS)) {
-        database.ingestRows(Table.ROWS, writer -> writer.writeRow(key, null));
-        database.compactTable(Table.ROWS);
+      database.ingestRows(ColumnFamily.ROWS, writer -> writer.writeRow(key, new byte[] {2}));
+      try (Database.PinnedRows pinned = database.pinRows(ColumnFamily.ROWS)) {
+        database.ingestRows(ColumnFamily.ROWS, writer -> writer.writeRow(key, null));
+        database.compactTable(ColumnFamily.ROWS);
 
         assertThat(pinned.get(key)).containsExactly(2);
-        assertThat(database.createReader(Table.ROWS).get(key)).isNull();
+        assertThat(database.createReader(ColumnFamily.ROWS).get(key)).isNull();
       }
     }
   }

@@ -16,7 +16,7 @@ import org.offpay.admin.ServerId;
 class TcpProxiesTest {
   private static final ServerId CLIENT = ServerId.ofGateway(0);
   private static final ServerId SERVER = ServerId.ofNode(0);
-  private static final int SILENCE_MILLIS = 300;
+  private static final int BLOCKED_READ_TIMEOUT_MILLIS = 300;
   private static final int TIMEOUT_MILLIS = 30_000;
 
   private final TcpProxies proxies = new TcpProxies();
@@ -49,7 +49,7 @@ class TcpProxiesTest {
     server.getOutputStream().write(2);
 
     assertThat(readByte(client, TIMEOUT_MILLIS)).isEqualTo(2);
-    assertSilent(server);
+    assertReadTimesOut(server);
     partition.heal();
     assertThat(readByte(server, TIMEOUT_MILLIS)).isEqualTo(1);
   }
@@ -61,13 +61,13 @@ class TcpProxiesTest {
     client.close();
 
     first.heal();
-    assertSilent(server);
+    assertReadTimesOut(server);
     second.heal();
     assertThat(readByte(server, TIMEOUT_MILLIS)).isEqualTo(-1);
   }
 
-  private static void assertSilent(Socket socket) {
-    assertThatThrownBy(() -> readByte(socket, SILENCE_MILLIS))
+  private static void assertReadTimesOut(Socket socket) {
+    assertThatThrownBy(() -> readByte(socket, BLOCKED_READ_TIMEOUT_MILLIS))
         .isInstanceOf(SocketTimeoutException.class);
   }
 

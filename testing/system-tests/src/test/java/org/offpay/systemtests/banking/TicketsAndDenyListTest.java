@@ -110,14 +110,14 @@ class TicketsAndDenyListTest {
     cluster.callBank(
         BankCalls.depositFunds(TransactionRequest.of(clone.wallet().id(), 1_000, "second")));
     Wallet payer = createPayer(clone.wallet());
-    Wallet courier = createPayee();
+    Wallet carrier = createPayee();
     Wallet gate = createPayee();
-    SampleWallet victim = cluster.test.createWallet(0);
-    cluster.settlePayment(clone, 0, victim, 1);
-    cluster.uploadPayment(clone, 0, victim, 2, Outcome.SERIAL_CONFLICT);
-    waitForStatus(payer, courier, AcceptanceStatus.ALLOWANCE_DENIED);
+    SampleWallet payee = cluster.test.createWallet(0);
+    cluster.settlePayment(clone, 0, payee, 1);
+    cluster.uploadPayment(clone, 0, payee, 2, Outcome.SERIAL_CONFLICT);
+    waitForStatus(payer, carrier, AcceptanceStatus.ALLOWANCE_DENIED);
 
-    gate.addDenyList(relayDenyList(courier));
+    gate.addDenyList(relayDenyList(carrier));
 
     assertThat(offerPayment(payer, gate).getStatus()).isEqualTo(AcceptanceStatus.ALLOWANCE_DENIED);
     assertThat(uploadPacket(0, payer.listPayments(Long.MAX_VALUE, 1).get(0).packet()).isReceipt())
@@ -171,7 +171,7 @@ class TicketsAndDenyListTest {
         new Relay(RelayStore.VOLATILE, source.getBankKeys(), RelayOptions.createDefault());
     sender.addDenyList(source.findDenyList().orElseThrow());
     try (Contact first = sender.initiateContact("gate", Fragmenter.MAX_MTU);
-        Contact second = receiver.acceptContact("courier", Fragmenter.MAX_MTU)) {
+        Contact second = receiver.acceptContact("carrier", Fragmenter.MAX_MTU)) {
       while (!first.isFinished() || !second.isFinished()) {
         byte[] frame = first.pollFrame();
         if (frame == null) {

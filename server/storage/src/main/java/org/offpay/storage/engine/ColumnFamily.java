@@ -9,19 +9,19 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 
 /** The RocksDB column families of a store. */
-public enum Table {
+public enum ColumnFamily {
   ROWS("default"),
   SERIALS("serials"),
   POSTINGS("postings");
 
   private final String columnFamilyName;
 
-  Table(String columnFamilyName) {
+  ColumnFamily(String columnFamilyName) {
     this.columnFamilyName = columnFamilyName;
   }
 
   static List<ColumnFamilyDescriptor> listDescriptors(
-      Function<Table, ColumnFamilyOptions> options) {
+      Function<ColumnFamily, ColumnFamilyOptions> options) {
     return Stream.of(values())
         .map(
             table ->

@@ -18,7 +18,7 @@ import org.offpay.wallet.WalletSummary.Totals;
 import org.offpay.wallet.store.SqliteWalletStore;
 
 /** One test for each failure that merchants report about other offline payment systems. */
-class MerchantComplaintsTest extends TwoPhoneFixture {
+class MerchantScenarioTest extends TwoPhoneFixture {
   @Test
   void payRequest_eightOrdersInNineteenAttempts_chargesEightTimes() throws IOException {
     List<AcceptanceStatus> statuses = new ArrayList<>();
