@@ -3,10 +3,13 @@ package org.offpay.ledger;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Done;
+import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
+import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.command.RemoveFeedConsumer;
 import org.offpay.ledger.api.command.SetFeedCursor;
 import org.offpay.ledger.api.feed.FeedCodec;
@@ -20,6 +23,8 @@ import org.offpay.protocol.WalletId;
 final class Feed {
   private static final int MAX_CONSUMER_COUNT = 64;
 
+  private final RowStore rows;
+  private final ShardFormat format;
   private final Archive archive;
   private final RowQueue pins;
   private final NavigableMap<String, FeedCursor> cursors = new TreeMap<>();
@@ -30,7 +35,9 @@ final class Feed {
   /** The records before this position are past retention. */
   private long expiredPosition;
 
-  Feed(RowStore rows, Archive archive, State state) {
+  Feed(RowStore rows, ShardFormat format, Archive archive, State state) {
+    this.rows = rows;
+    this.format = format;
     this.archive = archive;
     this.pins = new RowQueue(rows, Table.ARCHIVE_PIN);
     this.startPosition = state.startPosition();
@@ -116,9 +123,8 @@ final class Feed {
   FeedCursor setCursor(SetFeedCursor command) {
     Limits.requireRange("position", command.position(), 0, endPosition);
     FeedCursor previous = cursors.get(command.consumer());
-    if (previous == null && cursors.size() == MAX_CONSUMER_COUNT) {
-      throw new RefusalException(
-          RefusalCode.LIMIT_EXCEEDED, "the feed already has " + MAX_CONSUMER_COUNT + " consumers");
+    if (previous == null) {
+      requireRegistrable(command.consumer());
     }
     long minPosition = previous == null ? startPosition : previous.position();
     FeedCursor cursor =
@@ -129,7 +135,37 @@ final class Feed {
 
   Done removeConsumer(RemoveFeedConsumer command) {
     cursors.remove(command.consumer());
+    closeName(
+        command.consumer(),
+        new Reply.Refusal(
+            RefusalCode.REFERENCE_CONFLICT,
+            "consumer " + command.consumer() + " was removed; register under a new name"));
     return new Done();
+  }
+
+  private void requireRegistrable(String consumer) {
+    Reply.Refusal refusal =
+        Rows.read(rows, Table.CLOSED_CONSUMER.createKey(consumer), Reply.Refusal.class);
+    if (refusal == null && cursors.size() == MAX_CONSUMER_COUNT) {
+      refusal =
+          new Reply.Refusal(
+              RefusalCode.LIMIT_EXCEEDED,
+              "the feed already has "
+                  + MAX_CONSUMER_COUNT
+                  + " consumers; remove one, then use a new name");
+      closeName(consumer, refusal);
+    }
+    if (refusal != null) {
+      throw new RefusalException(refusal.code(), refusal.message());
+    }
+  }
+
+  /** A name is used once, so a delayed registration or removal cannot undo a later request. */
+  private void closeName(String consumer, Reply.Refusal refusal) {
+    byte[] key = Table.CLOSED_CONSUMER.createKey(consumer);
+    if (format.isAtLeast(EntryFormat.V3) && rows.get(key) == null) {
+      rows.put(key, Cbor.encode(refusal));
+    }
   }
 
   private long appendRecord(byte[] record, WalletId wallet) {

@@ -96,7 +96,7 @@ final class Shard {
     requests = new WalletRequests(rows, clock, wallets);
     registrations = new Registrations(number, rows, wallets, restore, stored.walletCount());
     keys = new WalletKeys(rows, format, clock, wallets, requests, devices);
-    feed = new Feed(rows, archive, stored.feed());
+    feed = new Feed(rows, format, archive, stored.feed());
     transfers = new Transfers(number, format, clock, wallets, stored.transfers());
     live = LiveAllowances.load(rows);
     allowances = new Allowances(rows, clock, wallets, feed, live, restore);
@@ -234,11 +234,11 @@ final class Shard {
   }
 
   private void addKeyHandlers() {
-    handlers.add(ReplaceKey.class, keys::replaceKey);
+    handlers.add(ReplaceKey.class, keys::decideReplacement);
     handlers.add(ReadFormerKey.class, keys::readFormerKey);
     handlers.add(EnrolKey.class, keys::enrolKey);
     handlers.add(AddDevice.class, keys::addDevice);
-    handlers.add(RevokeDevice.class, devices::revoke);
+    handlers.add(RevokeDevice.class, keys::revokeDevice);
     handlers.add(FindDevice.class, devices::find);
     handlers.add(ListDevices.class, devices::list);
   }

@@ -75,6 +75,10 @@ enum Table {
   DEVICE_NAME(38),
   /** Wallet, name: marks a name that was revoked before any device had it. */
   RESERVED_DEVICE_NAME(39),
+  /** Consumer name: the refusal of every later {@code SetFeedCursor}. */
+  CLOSED_CONSUMER(40),
+  /** Digest of a key replacement, or of a wallet and a device name: the refusal. */
+  REFUSED_KEY_CHANGE(41),
   /** No fields: the state of the {@link ExpiryHold}. */
   EXPIRY_HOLD(21);
 

@@ -2,6 +2,7 @@ package org.offpay.ledger;
 
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.Cbor;
@@ -9,10 +10,13 @@ import org.offpay.ledger.api.DeviceRecord;
 import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
+import org.offpay.ledger.api.Reply;
+import org.offpay.ledger.api.ShardRequest;
 import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.command.AddDevice;
 import org.offpay.ledger.api.command.EnrolKey;
 import org.offpay.ledger.api.command.ReplaceKey;
+import org.offpay.ledger.api.command.RevokeDevice;
 import org.offpay.ledger.api.command.WalletAuthorization;
 import org.offpay.ledger.api.query.ReadFormerKey;
 import org.offpay.ledger.store.RowStore;
@@ -47,7 +51,29 @@ final class WalletKeys {
     this.devices = devices;
   }
 
-  WalletProfile replaceKey(ReplaceKey command) {
+  /**
+   * Stores the refusal of a key for a future version, which a delayed attempt would otherwise set.
+   * That of a removal is not stored: the same request must be able to lock out a stolen phone
+   * later.
+   */
+  WalletProfile decideReplacement(ReplaceKey command) {
+    if (command.publicKey() == null || !format.isAtLeast(EntryFormat.V3)) {
+      return replaceKey(command);
+    }
+    requireFinally(
+        command,
+        command,
+        "use a new key",
+        () -> {
+          WalletProfile profile = wallets.getProfile(command.wallet());
+          if (profile.keyVersion() < command.expectedKeyVersion()) {
+            WalletRequests.requireKeyVersion(profile, command.expectedKeyVersion());
+          }
+        });
+    return replaceKey(command);
+  }
+
+  private WalletProfile replaceKey(ReplaceKey command) {
     WalletId wallet = command.wallet();
     byte[] publicKey = command.publicKey();
     WalletProfile old = wallets.getProfile(wallet);
@@ -107,7 +133,13 @@ final class WalletKeys {
     return new ReadFormerKey.Result(former.publicKey());
   }
 
+  DeviceRecord revokeDevice(RevokeDevice command) {
+    requireDeviceOwner(command, command.wallet(), command.name());
+    return devices.revoke(command);
+  }
+
   DeviceRecord addDevice(AddDevice command) {
+    requireDeviceOwner(command, command.wallet(), command.name());
     requireNeverPrimary(command.wallet(), command.publicKey());
     return devices.add(command);
   }
@@ -134,6 +166,31 @@ final class WalletKeys {
       device = devices.setKey(command.wallet(), device, command.publicKey());
     }
     return new EnrolKey.Result(profile, device);
+  }
+
+  /** An interrupted or lost registration may be repeated before a delayed attempt arrives. */
+  private void requireDeviceOwner(ShardRequest<?> request, WalletId wallet, String deviceName) {
+    requireFinally(
+        request,
+        List.of(wallet.value(), deviceName),
+        "use another device name",
+        () -> wallets.getProfile(wallet));
+  }
+
+  /**
+   * Runs {@code precondition}. Once it has refused, every write with {@code identity} is refused.
+   */
+  private void requireFinally(
+      ShardRequest<?> request, Object identity, String remedy, Runnable precondition) {
+    AnswerRow answer = AnswerRow.ofDigest(rows, Table.REFUSED_KEY_CHANGE, identity);
+    answer.replayAnswer(request);
+    try {
+      precondition.run();
+    } catch (RefusalException e) {
+      answer.storeAnswer(
+          request,
+          new Reply.Refusal(e.getCode(), e.getMessage() + "; this refusal is final, so " + remedy));
+    }
   }
 
   private static boolean isApplied(ReplaceKey command, WalletProfile profile) {

@@ -70,6 +70,18 @@ class FeedTest {
     assertThat(shard.store.getRecordCount()).isZero();
   }
 
+  @Test
+  void setCursor_repeatedAfterTheLimitRefusedIt_staysRefused() {
+    for (int index = 0; index < 64; index++) {
+      shard.call(new SetFeedCursor("consumer-" + index, 0));
+    }
+    shard.assertRefused(new SetFeedCursor("excess", 0), RefusalCode.LIMIT_EXCEEDED);
+    shard.call(new RemoveFeedConsumer("consumer-0"));
+
+    shard.assertRefused(new SetFeedCursor("excess", 0), RefusalCode.LIMIT_EXCEEDED);
+    assertThat(shard.call(new SetFeedCursor("new-name", 2)).position()).isEqualTo(2);
+  }
+
   private List<Long> readAmounts(Function<Long, Query<FeedPage>> createQuery) {
     List<Long> amounts = new ArrayList<>();
     FeedPage page = new FeedPage(List.of(), 0, 0, Long.MAX_VALUE);

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.FeedConsumers;
@@ -16,6 +18,7 @@ import org.offpay.ledger.api.feed.FeedCursor;
 import org.offpay.ledger.api.query.ListFeedConsumers;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ShardState;
+import org.offpay.transport.Futures;
 
 /** The feed's consumers. Each shard stores its own component of a consumer's cursor. */
 public final class ConsumerRegistry {
@@ -35,22 +38,35 @@ public final class ConsumerRegistry {
   /** Checks the whole cursor first, because a shard never moves its component back. */
   public CompletableFuture<FeedConsumers> commitCursor(String consumer, @Nullable Cursor cursor) {
     return readEndPositions()
-        .thenAccept(endPositions -> PageRange.checkCursor(cursor, endPositions))
         .thenCompose(
-            unused ->
-                bank.mapShards(
-                    shard ->
-                        bank.ledger()
-                            .callShard(
-                                shard,
-                                new SetFeedCursor(
-                                    consumer, cursor == null ? 0 : cursor.getPosition(shard)))))
+            endPositions -> {
+              PageRange.checkCursor(cursor, endPositions);
+              return setCursors(
+                  consumer, cursor == null ? new Cursor(List.of()) : cursor, endPositions.size());
+            })
         .thenCompose(committed -> listConsumers());
   }
 
   public CompletableFuture<FeedConsumers> removeConsumer(String consumer) {
-    return bank.callAllShards(new RemoveFeedConsumer(consumer))
+    RemoveFeedConsumer command = new RemoveFeedConsumer(consumer);
+    return bank.ledger()
+        .callShard(0, command)
+        .thenCompose(closed -> bank.callAllShards(command))
         .thenCompose(done -> listConsumers());
+  }
+
+  /** Shard 0 decides first, because a shard that was added later does not know removed names. */
+  private CompletableFuture<List<FeedCursor>> setCursors(
+      String consumer, Cursor cursor, int shardCount) {
+    IntFunction<CompletableFuture<FeedCursor>> setCursor =
+        shard ->
+            bank.ledger().callShard(shard, new SetFeedCursor(consumer, cursor.getPosition(shard)));
+    return setCursor
+        .apply(0)
+        .thenCompose(
+            accepted ->
+                Futures.collectResults(
+                    IntStream.range(1, shardCount).mapToObj(setCursor).toList()));
   }
 
   private CompletableFuture<List<Long>> readEndPositions() {

@@ -17,10 +17,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.admin.ServerId;
 import org.offpay.api.ErrorCode;
+import org.offpay.api.bank.DeviceRegistration;
 import org.offpay.api.bank.KeyReplacement;
+import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.Transaction;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.api.bank.WalletDetails;
+import org.offpay.api.history.FeedConsumers;
 import org.offpay.api.policy.AllowanceLimits;
 import org.offpay.api.policy.Guarantee;
 import org.offpay.api.policy.VersionedPolicy;
@@ -32,6 +35,8 @@ import org.offpay.client.ApiCall;
 import org.offpay.client.ApiClient;
 import org.offpay.client.BankCalls;
 import org.offpay.client.WalletCalls;
+import org.offpay.ledger.api.command.RegisterWallet;
+import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.sample.SamplePayer;
 import org.offpay.localcluster.sample.SamplePayment;
@@ -163,6 +168,64 @@ class FinalAnswersTest {
 
     assertThat(replaceKey(second, 0).publicKey()).isEqualTo(WalletKey.of(third.key()));
     assertRefused(ErrorCode.STALE_KEY_VERSION, () -> replaceKey(withNewKey(second), 0));
+  }
+
+  @Test
+  void replaceKey_futureVersionReachedLater_setsNoKeyButCanLockOut() throws IOException {
+    SampleWallet second = withNewKey(cluster.test.createWallet(2));
+    SampleWallet refused = withNewKey(second);
+    ApiCall<WalletDetails> lockout = BankCalls.replaceKey(second.id(), new KeyReplacement(1, null));
+    assertRefused(ErrorCode.STALE_KEY_VERSION, () -> replaceKey(refused, 1));
+    assertRefused(ErrorCode.STALE_KEY_VERSION, () -> cluster.callBank(lockout));
+    replaceKey(second, 0);
+
+    assertRefused(ErrorCode.STALE_KEY_VERSION, () -> replaceKey(refused, 1));
+    assertThat(cluster.callBank(lockout).publicKey()).isNull();
+  }
+
+  @Test
+  void changeKeys_repeatedAfterAnInterruptedRegistrationCompletes_isRefused() throws IOException {
+    LedgerClient ledger = cluster.test.getCluster().getAdmin().getLedger();
+    int directoryShard = ledger.getDirectoryShard("interrupted");
+    WalletId wallet =
+        ledger
+            .callShard(
+                directoryShard,
+                new RegisterWallet("interrupted", directoryShard == 1 ? 2 : 1, "", null))
+            .join()
+            .wallet();
+    List<ApiCall<?>> writes =
+        List.of(
+            BankCalls.addDevice(wallet, new DeviceRegistration("till", true, null)),
+            BankCalls.revokeDevice(wallet, "gate"),
+            BankCalls.replaceKey(
+                wallet, new KeyReplacement(0, WalletKey.of(SharedCluster.generateKey()))));
+    writes.forEach(write -> assertRefused(ErrorCode.UNKNOWN_WALLET, () -> cluster.callBank(write)));
+
+    assertThat(
+            cluster
+                .callBank(BankCalls.registerWallet(new Registration("interrupted", null, null)))
+                .wallet())
+        .isEqualTo(wallet);
+
+    writes.forEach(write -> assertRefused(ErrorCode.UNKNOWN_WALLET, () -> cluster.callBank(write)));
+    assertThat(cluster.callBank(BankCalls.listDevices(wallet, null)).devices()).isEmpty();
+  }
+
+  @Test
+  void feedConsumer_attemptsRepeatedAfterLaterRequests_undoNothing() throws IOException {
+    ApiCall<FeedConsumers> registration = BankCalls.commitCursor("core", null);
+    cluster.callBank(registration);
+    cluster.callBank(BankCalls.removeConsumer("core"));
+    cluster.callBank(BankCalls.commitCursor("core-2", null));
+    try {
+      assertRefused(ErrorCode.REFERENCE_CONFLICT, () -> cluster.callBank(registration));
+      assertThat(cluster.callBank(BankCalls.removeConsumer("core")).consumers())
+          .extracting(FeedConsumers.FeedConsumer::name)
+          .containsExactly("core-2");
+    } finally {
+      cluster.callBank(BankCalls.removeConsumer("core-2"));
+    }
   }
 
   @Test
