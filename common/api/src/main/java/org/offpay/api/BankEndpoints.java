@@ -25,6 +25,7 @@ import org.offpay.api.claim.ClaimPayout;
 import org.offpay.api.fraud.Compensation;
 import org.offpay.api.fraud.CompensationRequest;
 import org.offpay.api.fraud.FraudProofPage;
+import org.offpay.api.fraud.RejectedPaymentPage;
 import org.offpay.api.history.CursorCommit;
 import org.offpay.api.history.EventPage;
 import org.offpay.api.history.FeedConsumers;
@@ -192,6 +193,18 @@ public final class BankEndpoints {
           "Look up a payment by its payer and serial",
           Parameter.WALLET,
           Parameter.SERIAL);
+  public static final Endpoint<Void, RejectedPaymentPage> LIST_REJECTED_PAYMENTS =
+      TABLE.addRead(
+          "listRejectedPayments",
+          Access.AUDITOR,
+          "/v1/bank/wallets/{wallet}/rejected-payments",
+          RejectedPaymentPage.class,
+          "List the double spends and overspends by or to a wallet",
+          Parameter.WALLET,
+          Parameter.ROLE,
+          Parameter.FROM_WALLET,
+          Parameter.FROM_SERIAL,
+          Parameter.CONSISTENCY);
   public static final Endpoint<Void, StatementPage> GET_STATEMENT =
       TABLE.addRead(
           "getStatement",
@@ -199,7 +212,7 @@ public final class BankEndpoints {
           "/v1/bank/wallets/{wallet}/statement",
           StatementPage.class,
           "Read a page of a wallet's statement",
-          Parameter.listStatementParameters());
+          Parameter.listStatementParameters(Parameter.PAYMENT_ID, Parameter.CONSISTENCY));
   public static final Endpoint<Void, String> GET_STATEMENT_CSV =
       TABLE.addRead(
           "getStatementCsv",

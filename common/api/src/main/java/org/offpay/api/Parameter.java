@@ -1,6 +1,11 @@
 package org.offpay.api;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
 import java.util.function.Function;
+import org.offpay.api.fraud.PaymentRole;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.StatementOrder;
 import org.offpay.api.wallet.Consistency;
@@ -23,7 +28,7 @@ public record Parameter<T>(
       ofEnum(
           "consistency",
           Consistency.class,
-          "strong (default) fails if a shard is unreachable; available returns a lower bound.");
+          "strong (default) fails if a shard is unreachable; available omits that shard and says so.");
   public static final Parameter<String> EXTERNAL_REFERENCE =
       new Parameter<>(
           "external_reference",
@@ -53,6 +58,17 @@ public record Parameter<T>(
           DeviceId.class,
           DeviceId::parse,
           "Only the payments that this device received, their refunds and its refunds.");
+  public static final Parameter<String> PAYMENT_ID =
+      new Parameter<>(
+          "payment_id",
+          String.class,
+          Parameter::parsePaymentIdPrefix,
+          "Only payments whose id starts with these digits, their refunds and compensations.");
+  public static final Parameter<PaymentRole> ROLE =
+      ofEnum(
+          "role",
+          PaymentRole.class,
+          "The wallet's part in the payments: payer (default) or payee.");
   public static final Parameter<Boolean> SIGNED_PAYMENTS =
       new Parameter<>(
           "signed_payments",
@@ -103,10 +119,21 @@ public record Parameter<T>(
     }
   }
 
-  static Parameter<?>[] listStatementParameters() {
-    return new Parameter<?>[] {
-      WALLET, CURSOR, UNTIL, LIMIT, FROM_MILLIS, TO_MILLIS, ORDER, DEVICE_ID, SIGNED_PAYMENTS
-    };
+  static Parameter<?>[] listStatementParameters(Parameter<?>... additional) {
+    List<Parameter<?>> parameters = new ArrayList<>();
+    Collections.addAll(
+        parameters,
+        WALLET,
+        CURSOR,
+        UNTIL,
+        LIMIT,
+        FROM_MILLIS,
+        TO_MILLIS,
+        ORDER,
+        DEVICE_ID,
+        SIGNED_PAYMENTS);
+    Collections.addAll(parameters, additional);
+    return parameters.toArray(new Parameter<?>[0]);
   }
 
   private static Parameter<Long> ofInteger(String name, long min, long max, String description) {
@@ -133,6 +160,12 @@ public record Parameter<T>(
   private static String parseReference(String text) {
     Validation.checkReference("the value", text);
     return text;
+  }
+
+  private static String parsePaymentIdPrefix(String text) {
+    Validation.check(
+        text.matches("[0-9a-fA-F]{8,64}"), "expected 8 to 64 hexadecimal digits", text);
+    return text.toLowerCase(Locale.ROOT);
   }
 
   private static String parseConsumer(String text) {

@@ -32,6 +32,8 @@ import org.offpay.api.claim.ClaimPayout;
 import org.offpay.api.fraud.Compensation;
 import org.offpay.api.fraud.CompensationRequest;
 import org.offpay.api.fraud.FraudProofPage;
+import org.offpay.api.fraud.PaymentRole;
+import org.offpay.api.fraud.RejectedPaymentPage;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.CursorCommit;
 import org.offpay.api.history.EventPage;
@@ -226,6 +228,20 @@ public final class BankCalls {
     return CallBuilder.of(BankEndpoints.LIST_FRAUD_PROOFS)
         .with(Parameter.FROM_WALLET, fromWallet)
         .with(Parameter.FROM_SERIAL, fromSerial)
+        .build();
+  }
+
+  public static ApiCall<RejectedPaymentPage> listRejectedPayments(
+      WalletId wallet,
+      PaymentRole role,
+      @Nullable WalletId fromWallet,
+      long fromSerial,
+      Consistency consistency) {
+    return startCall(BankEndpoints.LIST_REJECTED_PAYMENTS, wallet)
+        .with(Parameter.ROLE, role)
+        .with(Parameter.FROM_WALLET, fromWallet)
+        .with(Parameter.FROM_SERIAL, fromSerial)
+        .with(Parameter.CONSISTENCY, consistency)
         .build();
   }
 

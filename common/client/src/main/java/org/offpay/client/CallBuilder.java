@@ -11,6 +11,7 @@ import org.offpay.api.Parameter;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.StatementOrder;
 import org.offpay.api.history.StatementQuery;
+import org.offpay.api.wallet.Consistency;
 
 /** Builds the {@link ApiCall} of an endpoint. */
 final class CallBuilder<Q, R> {
@@ -62,6 +63,10 @@ final class CallBuilder<Q, R> {
             Parameter.ORDER,
             statement.order() == StatementOrder.OLDEST_FIRST ? null : statement.order())
         .with(Parameter.DEVICE_ID, statement.device())
+        .with(Parameter.PAYMENT_ID, statement.paymentIdPrefix())
+        .with(
+            Parameter.CONSISTENCY,
+            statement.consistency() == Consistency.STRONG ? null : statement.consistency())
         .with(Parameter.SIGNED_PAYMENTS, statement.hasSignedPayments() ? true : null);
   }
 

@@ -55,6 +55,7 @@ record ArchiveQueries(Archive archive, long startPosition, long endPosition) {
             0,
             Long.MAX_VALUE,
             null,
+            null,
             false,
             query.limit());
     return new StatementScan(this, unfiltered).readPage().page();

@@ -7,6 +7,7 @@ import org.offpay.ledger.api.ExternalTransaction;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
+import org.offpay.ledger.api.StatusCause;
 import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.SetWalletStatus;
@@ -74,7 +75,11 @@ final class ExternalTransactions {
         command.externalReference(),
         command.getKind(),
         0,
-        () -> wallets.setStatus(command.wallet(), command.status()));
+        () ->
+            wallets.setStatus(
+                command.wallet(),
+                new StatusCause(
+                    command.status(), clock.getTimeMillis(), null, command.externalReference())));
   }
 
   ExternalTransaction refuse(RecordRefusal.OfTransaction command) {

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Evidence;
+import org.offpay.ledger.api.StatusCause;
 import org.offpay.ledger.api.WalletStatus;
 import org.offpay.ledger.api.query.ListEvidence;
 import org.offpay.ledger.store.RowStore;
@@ -52,7 +53,9 @@ final class FraudEvidence {
         new Evidence(outcome, clock.getTimeMillis(), terms, rejectedPayment, recordedPayment));
     rows.put(key, Cbor.encode(proofs));
     if (wallets.getProfile(terms.wallet()).status() == WalletStatus.ACTIVE) {
-      wallets.setStatus(terms.wallet(), WalletStatus.BLOCKED);
+      wallets.setStatus(
+          terms.wallet(),
+          new StatusCause(WalletStatus.BLOCKED, clock.getTimeMillis(), outcome, null));
     }
   }
 

@@ -50,6 +50,7 @@ import org.offpay.ledger.api.query.ReadEntryFormat;
 import org.offpay.ledger.api.query.ReadFormerKey;
 import org.offpay.ledger.api.query.ReadPendingCredits;
 import org.offpay.ledger.api.query.ReadShard;
+import org.offpay.ledger.api.query.ReadStatusCause;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledger.api.query.ShardState;
 import org.offpay.ledger.api.query.WalletState;
@@ -89,7 +90,7 @@ final class Shard {
     format = new ShardFormat(rows);
     snapshotEpoch = stored.snapshotEpoch();
     clock = new ShardClock(stored.timeMillis(), stored.expiryTimeMillis());
-    wallets = new Wallets(rows);
+    wallets = new Wallets(rows, format);
     devices = new Devices(rows, wallets);
     restore = new RestoreState(rows);
     clock.holdExpiryUntil(restore.getPoint().graceEndMillis());
@@ -279,6 +280,7 @@ final class Shard {
     handlers.add(SetWalletStatus.class, transactions::setStatus);
     handlers.add(FindExternalTransaction.class, transactions::find);
     handlers.add(ListEvidence.class, evidence::list);
+    handlers.add(ReadStatusCause.class, query -> wallets.getStatusCause(query.wallet()));
     claims.addHandlers(handlers);
     handlers.add(SetFeedCursor.class, feed::setCursor);
     handlers.add(RemoveFeedConsumer.class, feed::removeConsumer);

@@ -7,16 +7,19 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.offpay.ledger.api.feed.FeedCodec;
+import org.offpay.ledger.api.feed.FeedEvent;
 import org.offpay.ledger.api.feed.FeedPage;
 import org.offpay.ledger.api.feed.FeedRecord;
 import org.offpay.ledger.api.feed.RefundOrigin;
 import org.offpay.ledger.api.query.ScanStatement;
 import org.offpay.ledger.store.Archive;
+import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.PaymentLayout;
+import org.offpay.protocol.encoding.ByteText;
 
 /** Reads one page of a wallet's records from the archive, without the ledger's lock. */
 final class StatementScan {
-  /** Bounds the records that one page of a device's statement examines. */
+  /** Bounds the records that one page of a filtered statement examines. */
   static final int MAX_FILTERED_COUNT = 16_384;
 
   private final ArchiveQueries retained;
@@ -41,7 +44,10 @@ final class StatementScan {
   }
 
   ScanStatement.Result readPage() {
-    int maxCount = query.deviceId() == null ? query.limit() : MAX_FILTERED_COUNT;
+    int maxCount =
+        query.deviceId() == null && query.paymentIdPrefix() == null
+            ? query.limit()
+            : MAX_FILTERED_COUNT;
     long[] positions = listPositions(maxCount + 1);
     List<FeedRecord> records = new ArrayList<>();
     int index = 0;
@@ -49,7 +55,7 @@ final class StatementScan {
         index < Math.min(positions.length, maxCount) && records.size() < query.limit();
         index++) {
       byte[] record = archive.read(positions[index]);
-      if (record != null && isSelected(record)) {
+      if (record != null && matchesDevice(record) && matchesPaymentId(record)) {
         records.add(new FeedRecord(positions[index], record));
       }
     }
@@ -127,7 +133,26 @@ final class StatementScan {
     return found.longStream();
   }
 
-  private boolean isSelected(byte[] record) {
+  private boolean matchesPaymentId(byte[] record) {
+    String prefix = query.paymentIdPrefix();
+    return prefix == null || formatPaymentId(record).startsWith(prefix);
+  }
+
+  /** Returns an empty string for a record that concerns no payment. */
+  private static String formatPaymentId(byte[] record) {
+    if (record[0] == FeedCodec.PAYMENT_TAG) {
+      return PaymentId.compute(record, FeedCodec.PAYMENT_OFFSET).toString();
+    }
+    FeedEvent event = FeedCodec.decode(record);
+    if (event instanceof FeedEvent.Refunded refund) {
+      return ByteText.encodeHex(refund.paymentId());
+    }
+    return event instanceof FeedEvent.Compensated payout
+        ? ByteText.encodeHex(payout.paymentId())
+        : "";
+  }
+
+  private boolean matchesDevice(byte[] record) {
     byte[] deviceId = query.deviceId();
     if (deviceId == null) {
       return true;

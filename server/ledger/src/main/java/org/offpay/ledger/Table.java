@@ -79,6 +79,8 @@ enum Table {
   CLOSED_CONSUMER(40),
   /** Digest of a key replacement, or of a wallet and a device name: the refusal. */
   REFUSED_KEY_CHANGE(41),
+  /** Wallet: its latest {@code StatusCause}. */
+  STATUS_CAUSE(42),
   /** No fields: the state of the {@link ExpiryHold}. */
   EXPIRY_HOLD(21);
 

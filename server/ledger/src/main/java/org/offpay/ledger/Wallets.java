@@ -4,8 +4,10 @@ import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.Cbor;
+import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
+import org.offpay.ledger.api.StatusCause;
 import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.WalletStatus;
 import org.offpay.ledger.store.RowStore;
@@ -14,6 +16,7 @@ import org.offpay.protocol.WalletId;
 /** The profile and account rows of a shard's wallets. */
 final class Wallets {
   private final RowStore rows;
+  private final ShardFormat format;
   private BiConsumer<WalletId, WalletProfile> profileListener = (wallet, profile) -> {};
 
   /** One command checks a profile in several steps, so the latest one is kept decoded. */
@@ -21,8 +24,9 @@ final class Wallets {
 
   private record CachedProfile(WalletId wallet, WalletProfile profile) {}
 
-  Wallets(RowStore rows) {
+  Wallets(RowStore rows, ShardFormat format) {
     this.rows = rows;
+    this.format = format;
   }
 
   /** Sets the listener that sees each profile before it is stored. */
@@ -69,12 +73,29 @@ final class Wallets {
     rows.put(Table.PROFILE.createKey(wallet.value()), Cbor.encode(profile));
   }
 
-  void setStatus(WalletId wallet, WalletStatus status) {
+  StatusCause getStatusCause(WalletId wallet) {
+    StatusCause cause =
+        Rows.read(rows, Table.STATUS_CAUSE.createKey(wallet.value()), StatusCause.class);
+    if (cause == null) {
+      throw new RefusalException(
+          RefusalCode.NOT_FOUND, "wallet " + wallet + " has no recorded status change");
+    }
+    return cause;
+  }
+
+  void setStatus(WalletId wallet, StatusCause cause) {
     WalletProfile old = getProfile(wallet);
+    if (format.isAtLeast(EntryFormat.V3)) {
+      rows.put(Table.STATUS_CAUSE.createKey(wallet.value()), Cbor.encode(cause));
+    }
     putProfile(
         wallet,
         new WalletProfile(
-            old.externalReference(), old.displayName(), old.publicKey(), old.keyVersion(), status));
+            old.externalReference(),
+            old.displayName(),
+            old.publicKey(),
+            old.keyVersion(),
+            cause.status()));
   }
 
   Account getAccount(WalletId wallet) {

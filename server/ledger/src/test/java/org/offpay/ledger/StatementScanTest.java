@@ -40,6 +40,7 @@ class StatementScanTest {
                 fromMillis,
                 toMillis,
                 filtersDevice ? DEVICE_ID : null,
+                null,
                 isNewestFirst,
                 1 + random.nextInt(9)));
 
@@ -72,7 +73,15 @@ class StatementScanTest {
             readPositions(
                 shard,
                 new ScanStatement(
-                    wallet, 0, Long.MAX_VALUE, 0, Long.MAX_VALUE, DEVICE_ID, isNewestFirst, 10)))
+                    wallet,
+                    0,
+                    Long.MAX_VALUE,
+                    0,
+                    Long.MAX_VALUE,
+                    DEVICE_ID,
+                    null,
+                    isNewestFirst,
+                    10)))
         .hasSize(2);
   }
 
@@ -116,6 +125,7 @@ class StatementScanTest {
                   first.fromMillis(),
                   first.toMillis(),
                   first.deviceId(),
+                  first.paymentIdPrefix(),
                   first.newestFirst(),
                   first.limit()));
       assertThat(result.page().records()).hasSizeLessThanOrEqualTo(first.limit());

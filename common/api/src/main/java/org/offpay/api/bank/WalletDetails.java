@@ -16,4 +16,6 @@ public record WalletDetails(
     AccountStatus status,
     @JsonPropertyDescription("Absent until a phone enrols.") @Nullable WalletKey publicKey,
     int keyVersion,
-    Balance funds) {}
+    Balance funds,
+    @JsonPropertyDescription("Absent if the wallet is active, or its status was set before 0.5.0.")
+        @Nullable StatusReason statusReason) {}

@@ -1,6 +1,7 @@
 package org.offpay.api.history;
 
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
+import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.AllowanceId;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PaymentId;
@@ -19,4 +20,5 @@ public record PaymentDetails(
     long createdAtMillis,
     long decidedAtMillis,
     SignedPayment signedPayment,
-    @JsonPropertyDescription("The bytes that an upload of the payment returns.") byte[] verdict) {}
+    @JsonPropertyDescription("The bytes that an upload of the payment returns; absent in lists.")
+        byte @Nullable [] verdict) {}

@@ -1,6 +1,7 @@
 package org.offpay.api.history;
 
 import org.jspecify.annotations.Nullable;
+import org.offpay.api.wallet.Consistency;
 import org.offpay.protocol.DeviceId;
 
 /**
@@ -11,6 +12,9 @@ import org.offpay.protocol.DeviceId;
  * @param fromMillis the earliest booking time
  * @param toMillis the booking time before which the statement ends
  * @param device selects the payments that a device received, their refunds and its refunds
+ * @param paymentIdPrefix selects payments by id, with their refunds and compensations; bank API
+ *     only
+ * @param consistency {@code AVAILABLE} omits the records of unreachable shards; bank API only
  */
 public record StatementQuery(
     @Nullable Cursor cursor,
@@ -20,45 +24,148 @@ public record StatementQuery(
     @Nullable Long toMillis,
     StatementOrder order,
     @Nullable DeviceId device,
-    boolean hasSignedPayments) {
+    boolean hasSignedPayments,
+    @Nullable String paymentIdPrefix,
+    Consistency consistency) {
 
   /** Returns the query of an unfiltered page, oldest first. */
   public static StatementQuery of(@Nullable Cursor cursor, int limit) {
     return new StatementQuery(
-        cursor, null, limit, null, null, StatementOrder.OLDEST_FIRST, null, false);
+        cursor,
+        null,
+        limit,
+        null,
+        null,
+        StatementOrder.OLDEST_FIRST,
+        null,
+        false,
+        null,
+        Consistency.STRONG);
   }
 
   public StatementQuery withCursor(@Nullable Cursor next) {
     return new StatementQuery(
-        next, until, limit, fromMillis, toMillis, order, device, hasSignedPayments);
+        next,
+        until,
+        limit,
+        fromMillis,
+        toMillis,
+        order,
+        device,
+        hasSignedPayments,
+        paymentIdPrefix,
+        consistency);
   }
 
   public StatementQuery withUntil(@Nullable Cursor end) {
     return new StatementQuery(
-        cursor, end, limit, fromMillis, toMillis, order, device, hasSignedPayments);
+        cursor,
+        end,
+        limit,
+        fromMillis,
+        toMillis,
+        order,
+        device,
+        hasSignedPayments,
+        paymentIdPrefix,
+        consistency);
   }
 
   public StatementQuery withTimeRange(@Nullable Long startMillis, @Nullable Long endMillis) {
     return new StatementQuery(
-        cursor, until, limit, startMillis, endMillis, order, device, hasSignedPayments);
+        cursor,
+        until,
+        limit,
+        startMillis,
+        endMillis,
+        order,
+        device,
+        hasSignedPayments,
+        paymentIdPrefix,
+        consistency);
   }
 
   public StatementQuery withOrder(StatementOrder newOrder) {
     return new StatementQuery(
-        cursor, until, limit, fromMillis, toMillis, newOrder, device, hasSignedPayments);
+        cursor,
+        until,
+        limit,
+        fromMillis,
+        toMillis,
+        newOrder,
+        device,
+        hasSignedPayments,
+        paymentIdPrefix,
+        consistency);
   }
 
   public StatementQuery withDevice(@Nullable DeviceId id) {
     return new StatementQuery(
-        cursor, until, limit, fromMillis, toMillis, order, id, hasSignedPayments);
+        cursor,
+        until,
+        limit,
+        fromMillis,
+        toMillis,
+        order,
+        id,
+        hasSignedPayments,
+        paymentIdPrefix,
+        consistency);
   }
 
   public StatementQuery withSignedPayments() {
-    return new StatementQuery(cursor, until, limit, fromMillis, toMillis, order, device, true);
+    return new StatementQuery(
+        cursor,
+        until,
+        limit,
+        fromMillis,
+        toMillis,
+        order,
+        device,
+        true,
+        paymentIdPrefix,
+        consistency);
   }
 
   public StatementQuery withLimit(int newLimit) {
     return new StatementQuery(
-        cursor, until, newLimit, fromMillis, toMillis, order, device, hasSignedPayments);
+        cursor,
+        until,
+        newLimit,
+        fromMillis,
+        toMillis,
+        order,
+        device,
+        hasSignedPayments,
+        paymentIdPrefix,
+        consistency);
+  }
+
+  public StatementQuery withPaymentIdPrefix(String prefix) {
+    return new StatementQuery(
+        cursor,
+        until,
+        limit,
+        fromMillis,
+        toMillis,
+        order,
+        device,
+        hasSignedPayments,
+        prefix,
+        consistency);
+  }
+
+  public StatementQuery withConsistency(Consistency newConsistency) {
+    return new StatementQuery(
+        cursor,
+        until,
+        limit,
+        fromMillis,
+        toMillis,
+        order,
+        device,
+        hasSignedPayments,
+        paymentIdPrefix,
+        newConsistency);
   }
 }

@@ -1,13 +1,9 @@
 package org.offpay.admin.bank;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -15,13 +11,9 @@ import org.offpay.admin.GatewayClients;
 import org.offpay.api.ApiException;
 import org.offpay.api.Currency;
 import org.offpay.api.ErrorCode;
-import org.offpay.api.Parameter;
 import org.offpay.api.Validation;
 import org.offpay.api.bank.WalletDetails;
 import org.offpay.api.history.Cursor;
-import org.offpay.api.history.EventType;
-import org.offpay.api.history.PaymentDetails;
-import org.offpay.api.history.StatementEntry;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.history.StatementQuery;
 import org.offpay.api.policy.VersionedPolicy;
@@ -31,15 +23,14 @@ import org.offpay.api.wallet.Consistency;
 import org.offpay.client.ApiCall;
 import org.offpay.client.ApiClient;
 import org.offpay.client.BankCalls;
-import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.WalletId;
 
 /** A command's connection to the bank API, with the policy as it was when the command started. */
 public record BankSession(GatewayClients gateways, ApiClient client, VersionedPolicy policy) {
   public static final String WALLET_DESCRIPTION = "A wallet's id or external reference.";
-  private static final String ID_PREFIX = "id:";
+  public static final String ID_PREFIX = "id:";
   private static final Pattern WALLET_ID = Pattern.compile("(" + ID_PREFIX + ")?(\\p{XDigit}{16})");
-  private static final int PAYMENT_ID_LENGTH = 64;
+
   private static final Duration SCAN_TIMEOUT = Duration.ofMinutes(6);
 
   /** Receives one page of a paginated read. */
@@ -81,19 +72,6 @@ public record BankSession(GatewayClients gateways, ApiClient client, VersionedPo
     } while (nextWallet != null);
   }
 
-  /** Returns the retained payments and overspends that {@code payer} signed, by payment id. */
-  public Map<String, StatementEntry> readPaymentsById(WalletId payer) throws IOException {
-    Map<String, StatementEntry> payments = new HashMap<>();
-    readStatement(
-        payer,
-        StatementQuery.of(null, Validation.MAX_BATCH_SIZE),
-        page ->
-            page.entries().stream()
-                .filter(BankSession::isOwnPayment)
-                .forEach(entry -> payments.put(entry.reference(), entry)));
-    return payments;
-  }
-
   /** Reads every page of {@code query}, and returns the cursor after the last. */
   public Cursor readStatement(
       WalletId wallet, StatementQuery query, PageHandler<StatementPage> handler)
@@ -132,30 +110,6 @@ public record BankSession(GatewayClients gateways, ApiClient client, VersionedPo
               .formatted(text, ID_PREFIX + text, ID_PREFIX + lastMatch));
     }
     return matches.get(0);
-  }
-
-  /** Returns the payer's payment with the serial or the payment id {@code paymentText}. */
-  public PaymentDetails resolvePayment(String payerText, String paymentText) throws IOException {
-    WalletId payer = resolveWallet(payerText).wallet();
-    long serial =
-        paymentText.length() == PAYMENT_ID_LENGTH
-            ? findSerial(payer, PaymentId.parse(paymentText))
-            : Parameter.SERIAL.parseValue(paymentText);
-    return execute(BankCalls.getPayment(payer, serial));
-  }
-
-  private long findSerial(WalletId payer, PaymentId paymentId) throws IOException {
-    StatementEntry entry = readPaymentsById(payer).get(paymentId.toString());
-    if (entry == null) {
-      throw new IllegalArgumentException(
-          "wallet " + payer + " has no recorded payment " + paymentId);
-    }
-    return requireNonNull(entry.serial());
-  }
-
-  private static boolean isOwnPayment(StatementEntry entry) {
-    return entry.type() == EventType.OVERSPEND
-        || (entry.type() == EventType.PAYMENT && entry.escrowChange() < 0);
   }
 
   private Optional<WalletDetails> findByReference(String reference) throws IOException {

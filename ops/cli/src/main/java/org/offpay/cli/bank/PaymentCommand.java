@@ -1,8 +1,10 @@
 package org.offpay.cli.bank;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import org.offpay.admin.bank.BankSession;
+import org.offpay.admin.bank.PaymentSearch;
 import org.offpay.api.ApiJson;
 import org.offpay.api.history.PaymentDetails;
 import org.offpay.cli.common.OutputOption;
@@ -12,19 +14,33 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** Shows one recorded payment. */
-@Command(name = "payment", description = "Look up a payment by its payer and its serial or id.")
+@Command(name = "payment", description = "Look up a payment through its payer or its payee.")
 final class PaymentCommand extends BankApiCommand {
-  @Parameters(index = "0", paramLabel = "PAYER", description = BankSession.WALLET_DESCRIPTION)
-  private String payerText;
+  private static final Duration SEARCH_TIMEOUT = Duration.ofMinutes(10);
 
-  @Parameters(index = "1", paramLabel = "PAYMENT", description = "The serial or the payment id.")
+  @Parameters(index = "0", paramLabel = "WALLET", description = BankSession.WALLET_DESCRIPTION)
+  private String walletText;
+
+  @Parameters(
+      index = "1",
+      paramLabel = "PAYMENT",
+      description = "The payment id, at least its first 8 digits, or the payer's serial.")
   private String paymentText;
 
   @Mixin private OutputOption output;
 
   @Override
   protected void runCommand(BankSession bank) throws IOException {
-    PaymentDetails payment = bank.resolvePayment(payerText, paymentText);
+    PaymentSearch.Match match =
+        new PaymentSearch(bank, SEARCH_TIMEOUT)
+            .findPayment(bank.resolveWallet(walletText).wallet(), paymentText);
+    PaymentDetails payment = match.details();
+    if (payment == null) {
+      throw new IllegalArgumentException(
+          "only a refund or compensation of payment "
+              + match.paymentId()
+              + " is on record; see the wallet's statement");
+    }
     output.printResult(
         payment,
         new TextTable("Payment", payment.paymentId().toString())

@@ -1,6 +1,7 @@
 package org.offpay.gateway.banking;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
@@ -8,11 +9,13 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
+import org.offpay.api.wallet.Consistency;
 import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.ledger.api.ShardRequest;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ShardState;
 import org.offpay.ledgerclient.LedgerClient;
+import org.offpay.ledgerclient.shard.ShardUnavailableException;
 import org.offpay.protocol.BankSigner;
 import org.offpay.protocol.crypto.CryptoProvider;
 import org.offpay.transport.Futures;
@@ -20,6 +23,8 @@ import org.offpay.transport.Futures;
 /** What every operation needs: the ledger, the bank's keys and threads for expensive work. */
 public record BankContext(
     LedgerClient ledger, Supplier<OnlineKeys> keys, CryptoProvider crypto, Executor workers) {
+  private static final long AVAILABLE_TIMEOUT_MILLIS = 2_000;
+
   public OnlineKeys getKeys() {
     return keys.get();
   }
@@ -37,6 +42,28 @@ public record BankContext(
   /** Reads the number of shards that may hold wallets. This gateway's topology could be stale. */
   CompletableFuture<Integer> readShardCount() {
     return ledger.callShard(0, new ReadShard()).thenApply(ShardState::shardCount);
+  }
+
+  /** With {@code AVAILABLE}, trusts this gateway's topology instead of depending on shard 0. */
+  CompletableFuture<Integer> readShardCount(Consistency consistency) {
+    return consistency == Consistency.STRONG
+        ? readShardCount()
+        : CompletableFuture.completedFuture(ledger.getTopology().getActiveShardCount());
+  }
+
+  /** With {@code AVAILABLE}, returns nothing if {@code shard} does not answer in time. */
+  <R> CompletableFuture<Optional<R>> readShard(
+      int shard, ShardRequest<R> query, Consistency consistency) {
+    if (consistency == Consistency.STRONG) {
+      return ledger.callShard(shard, query).thenApply(Optional::of);
+    }
+    CompletableFuture<Optional<R>> read =
+        ledger.callShard(shard, query, AVAILABLE_TIMEOUT_MILLIS).thenApply(Optional::of);
+    return read.exceptionallyCompose(
+        error ->
+            Futures.unwrapError(error) instanceof ShardUnavailableException
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : read);
   }
 
   /** Runs {@code operation} for every shard, and returns the results in order of shard. */

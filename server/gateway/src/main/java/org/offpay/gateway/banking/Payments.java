@@ -1,22 +1,55 @@
 package org.offpay.gateway.banking;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.offpay.api.Validation;
+import org.offpay.api.fraud.PaymentRole;
+import org.offpay.api.fraud.RejectedPaymentPage;
 import org.offpay.api.history.PaymentDetails;
+import org.offpay.api.wallet.Consistency;
+import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.Decision;
+import org.offpay.ledger.api.Evidence;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.feed.FeedEvent.PaymentDecided;
+import org.offpay.ledger.api.query.ListEvidence;
 import org.offpay.ledger.api.query.ListPayments;
+import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Payment;
-import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.WalletId;
 
 /** Looks up recorded payments. */
 public final class Payments {
+  /** A payer's evidence is contiguous and short, so a longer page would read other wallets'. */
+  private static final int ALLOWANCES_PER_PAYER_PAGE = 10;
+
   private final BankContext bank;
+
+  /** {@code fromWallet} and {@code fromSerial} are a position in the evidence of all payers. */
+  public record RejectionQuery(
+      WalletId wallet,
+      PaymentRole role,
+      WalletId fromWallet,
+      long fromSerial,
+      Consistency consistency) {
+    WalletId getFirstPayer() {
+      return role == PaymentRole.PAYER ? wallet : fromWallet;
+    }
+
+    int getAllowanceLimit() {
+      return role == PaymentRole.PAYER
+          ? ALLOWANCES_PER_PAYER_PAGE
+          : ListEvidence.MAX_ALLOWANCE_LIMIT;
+    }
+
+    boolean selects(PaymentDetails payment) {
+      return wallet.equals(role == PaymentRole.PAYER ? payment.payer() : payment.payee());
+    }
+  }
 
   Payments(BankContext bank) {
     this.bank = bank;
@@ -38,25 +71,75 @@ public final class Payments {
             bank.workers());
   }
 
+  /** Filters one page of one shard's evidence, which has no index by payee. */
+  public CompletableFuture<RejectedPaymentPage> listRejected(RejectionQuery query) {
+    WalletId payer = query.getFirstPayer();
+    ListEvidence request = new ListEvidence(payer, query.fromSerial(), query.getAllowanceLimit());
+    return bank.readShardCount(query.consistency())
+        .thenCompose(
+            shardCount -> {
+              if (payer.shard() >= shardCount) {
+                throw new RefusalException(
+                    RefusalCode.UNKNOWN_WALLET, "wallet " + payer + " does not exist");
+              }
+              return bank.readShard(payer.shard(), request, query.consistency())
+                  .thenApplyAsync(
+                      result -> createPage(query, result.orElse(null), shardCount), bank.workers());
+            });
+  }
+
+  private static RejectedPaymentPage createPage(
+      RejectionQuery query, ListEvidence.@Nullable Result result, int shardCount) {
+    List<Evidence> evidence = result == null ? List.of() : result.evidence();
+    List<PaymentDetails> payments =
+        evidence.stream().map(Payments::describeRejection).filter(query::selects).toList();
+    // Each allowance has at least one proof, so a shorter list ends the shard.
+    if (evidence.size() >= query.getAllowanceLimit()) {
+      AllowanceTerms last = evidence.get(evidence.size() - 1).allowance();
+      if (query.role() == PaymentRole.PAYEE || last.wallet().equals(query.wallet())) {
+        return new RejectedPaymentPage(
+            payments, last.wallet(), last.firstSerial() + last.serialCount(), null);
+      }
+    }
+    int shard = query.getFirstPayer().shard();
+    boolean hasNextShard = query.role() == PaymentRole.PAYEE && shard + 1 < shardCount;
+    return new RejectedPaymentPage(
+        payments,
+        hasNextShard ? WalletId.of(shard + 1, 0) : null,
+        0,
+        result == null ? shard : null);
+  }
+
+  private static PaymentDetails describeRejection(Evidence proof) {
+    return describePayment(
+        SignedPayment.decode(proof.rejectedPayment()), proof.outcome(), proof.timeMillis(), null);
+  }
+
   private PaymentDetails describePayment(PaymentDecided event) {
     SignedPayment signed = SignedPayment.decode(event.signedPayment());
-    Payment payment = signed.payment();
-    PaymentId paymentId = payment.computeId();
     Decision decision = event.decision();
     Verdict verdict =
         bank.getSigner(decision.signingKeyId())
-            .signVerdict(paymentId, decision.outcome(), decision.decidedAtMillis());
+            .signVerdict(
+                signed.payment().computeId(), decision.outcome(), decision.decidedAtMillis());
+    return describePayment(signed, decision.outcome(), decision.decidedAtMillis(), verdict);
+  }
+
+  @SuppressWarnings("NullAway") // javac 17 does not expose array annotations from class files.
+  private static PaymentDetails describePayment(
+      SignedPayment signed, Outcome outcome, long decidedAtMillis, @Nullable Verdict verdict) {
+    Payment payment = signed.payment();
     return new PaymentDetails(
-        paymentId,
-        decision.outcome(),
+        payment.computeId(),
+        outcome,
         payment.payer(),
         payment.serial(),
         payment.allowanceId(),
         payment.payee().wallet(),
         Validation.clampInteger(payment.amount()),
         Validation.clampInteger(payment.createdAtMillis()),
-        decision.decidedAtMillis(),
+        decidedAtMillis,
         signed,
-        verdict.encode());
+        verdict == null ? null : verdict.encode());
   }
 }

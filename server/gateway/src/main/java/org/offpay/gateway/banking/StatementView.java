@@ -41,9 +41,9 @@ final class StatementView {
     hasSignedPayments = query.hasSignedPayments();
   }
 
-  /** Makes at most one call to each shard. */
+  /** Makes at most one call to each shard, and omits the names on {@code unavailableShards}. */
   CompletableFuture<List<StatementEntry>> describeEvents(
-      BankContext bank, List<LedgerEvent> events) {
+      BankContext bank, List<LedgerEvent> events, List<Integer> unavailableShards) {
     List<DeviceId> devices =
         events.stream().flatMap(event -> findDevice(event).stream()).distinct().toList();
     Map<Integer, List<WalletId>> walletsByShard =
@@ -54,6 +54,7 @@ final class StatementView {
     if (!devices.isEmpty()) {
       walletsByShard.putIfAbsent(wallet.shard(), List.of());
     }
+    unavailableShards.forEach(walletsByShard::remove);
     List<CompletableFuture<Void>> reads = new ArrayList<>();
     walletsByShard.forEach(
         (shard, wallets) ->

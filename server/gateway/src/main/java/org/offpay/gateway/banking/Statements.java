@@ -1,8 +1,11 @@
 package org.offpay.gateway.banking;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.EventPage;
@@ -13,6 +16,7 @@ import org.offpay.ledger.api.feed.FeedPage;
 import org.offpay.ledger.api.query.ScanStatement;
 import org.offpay.protocol.DeviceId;
 import org.offpay.protocol.WalletId;
+import org.offpay.transport.Futures;
 
 /** Reads statements, which merge one wallet's records from the archives of all shards. */
 public final class Statements {
@@ -58,20 +62,49 @@ public final class Statements {
 
   private CompletableFuture<StatementPage> readPage(
       WalletId wallet, StatementQuery query, StatementView view) {
-    return bank.mapShards(shard -> bank.ledger().callShard(shard, createScan(wallet, query, shard)))
+    return scanShards(wallet, query)
         .thenComposeAsync(
-            scans -> {
+            answers -> {
+              List<ScanStatement.Result> scans = new ArrayList<>();
+              List<Integer> unavailableShards = new ArrayList<>();
+              for (int shard = 0; shard < answers.size(); shard++) {
+                scans.add(answers.get(shard).orElse(createEmptyScan(query, shard)));
+                if (answers.get(shard).isEmpty()) {
+                  unavailableShards.add(shard);
+                }
+              }
               EventPage merged = mergeScans(query, scans);
               boolean isTruncated =
                   reachesDeletedRecords(query, scans)
                       && !(isNewestFirst(query) && merged.hasMore());
-              return view.describeEvents(bank, merged.events())
+              return view.describeEvents(bank, merged.events(), unavailableShards)
                   .thenApply(
                       entries ->
                           new StatementPage(
-                              entries, merged.nextCursor(), merged.hasMore(), isTruncated));
+                              entries,
+                              merged.nextCursor(),
+                              merged.hasMore(),
+                              isTruncated,
+                              unavailableShards.isEmpty() ? null : unavailableShards));
             },
             bank.workers());
+  }
+
+  private CompletableFuture<List<Optional<ScanStatement.Result>>> scanShards(
+      WalletId wallet, StatementQuery query) {
+    IntFunction<CompletableFuture<Optional<ScanStatement.Result>>> scanShard =
+        shard -> bank.readShard(shard, createScan(wallet, query, shard), query.consistency());
+    return bank.readShardCount(query.consistency())
+        .thenCompose(
+            count ->
+                Futures.collectResults(IntStream.range(0, count).mapToObj(scanShard).toList()));
+  }
+
+  /** Stands in for an unreachable shard, and leaves its component of the cursor unchanged. */
+  private static ScanStatement.Result createEmptyScan(StatementQuery query, int shard) {
+    long position = query.cursor() == null ? 0 : query.cursor().getPosition(shard);
+    return new ScanStatement.Result(
+        new FeedPage(List.of(), position, 0, position), position, position);
   }
 
   @SuppressWarnings("NullAway") // javac 17 drops @Nullable from an array in a compact constructor.
@@ -87,6 +120,7 @@ public final class Statements {
         Objects.requireNonNullElse(query.fromMillis(), 0L),
         Objects.requireNonNullElse(query.toMillis(), Long.MAX_VALUE),
         query.device() == null ? null : query.device().toBytes(),
+        query.paymentIdPrefix(),
         isNewestFirst(query),
         query.limit());
   }

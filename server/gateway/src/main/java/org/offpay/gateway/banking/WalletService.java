@@ -5,6 +5,7 @@ import static org.offpay.ledgerclient.ReadConsistency.AVAILABLE;
 import static org.offpay.ledgerclient.ReadConsistency.CONSISTENT;
 
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,17 +15,21 @@ import org.offpay.api.bank.AccountStatus;
 import org.offpay.api.bank.KeyReplacement;
 import org.offpay.api.bank.RegisteredWallet;
 import org.offpay.api.bank.Registration;
+import org.offpay.api.bank.StatusReason;
 import org.offpay.api.bank.WalletDetails;
 import org.offpay.api.wallet.Balance;
 import org.offpay.api.wallet.Consistency;
 import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.StatusCause;
 import org.offpay.ledger.api.WalletProfile;
+import org.offpay.ledger.api.WalletStatus;
 import org.offpay.ledger.api.command.ReplaceKey;
 import org.offpay.ledger.api.query.FindDevice;
 import org.offpay.ledger.api.query.ReadEntryFormat;
 import org.offpay.ledger.api.query.ReadFormerKey;
+import org.offpay.ledger.api.query.ReadStatusCause;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledger.api.query.WalletState;
 import org.offpay.ledgerclient.WalletBalance;
@@ -63,7 +68,11 @@ public final class WalletService {
   }
 
   public CompletableFuture<WalletDetails> readWallet(WalletId wallet, Consistency consistency) {
-    return readBalance(wallet, consistency).thenApply(read -> describeWallet(wallet, read));
+    return readBalance(wallet, consistency)
+        .thenCompose(
+            read ->
+                readStatusReason(wallet, read.state().profile().status())
+                    .thenApply(reason -> describeWallet(wallet, read, reason.orElse(null))));
   }
 
   /** Works while other shards are down, because it locks out a stolen phone. */
@@ -158,7 +167,31 @@ public final class WalletService {
         .readBalance(wallet, consistency == Consistency.STRONG ? CONSISTENT : AVAILABLE);
   }
 
-  private WalletDetails describeWallet(WalletId wallet, WalletBalance read) {
+  private CompletableFuture<Optional<StatusReason>> readStatusReason(
+      WalletId wallet, WalletStatus status) {
+    CompletableFuture<Optional<StatusReason>> none =
+        CompletableFuture.completedFuture(Optional.empty());
+    if (status == WalletStatus.ACTIVE) {
+      return none;
+    }
+    return Futures.recoverRefusal(
+        bank.ledger()
+            .callHomeShard(wallet, new ReadStatusCause(wallet))
+            .thenApply(cause -> describeCause(cause, status)),
+        RefusalCode.NOT_FOUND,
+        () -> none);
+  }
+
+  /** Returns nothing if the status changed between the two reads. */
+  private static Optional<StatusReason> describeCause(StatusCause cause, WalletStatus status) {
+    return cause.status() == status
+        ? Optional.of(
+            new StatusReason(cause.timeMillis(), cause.fraud(), cause.externalReference()))
+        : Optional.empty();
+  }
+
+  private WalletDetails describeWallet(
+      WalletId wallet, WalletBalance read, @Nullable StatusReason reason) {
     WalletProfile profile = read.state().profile();
     byte[] publicKey = profile.publicKey();
     return new WalletDetails(
@@ -169,7 +202,8 @@ public final class WalletService {
         AccountStatus.valueOf(profile.status().name()),
         publicKey == null ? null : new WalletKey(publicKey),
         profile.keyVersion(),
-        describeBalance(wallet, read, null));
+        describeBalance(wallet, read, null),
+        reason);
   }
 
   private static Balance describeBalance(

@@ -112,7 +112,9 @@ record ApiRequest<Q>(
         toMillis,
         findParameter(Parameter.ORDER).orElse(StatementOrder.OLDEST_FIRST),
         findParameter(Parameter.DEVICE_ID).orElse(null),
-        findParameter(Parameter.SIGNED_PAYMENTS).orElse(false));
+        findParameter(Parameter.SIGNED_PAYMENTS).orElse(false),
+        findParameter(Parameter.PAYMENT_ID).orElse(null),
+        getConsistency());
   }
 
   /** Verifies that the key in the header signed this request for the wallet in the path. */

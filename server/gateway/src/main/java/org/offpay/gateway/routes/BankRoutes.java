@@ -7,6 +7,7 @@ import org.offpay.api.Parameter;
 import org.offpay.api.bank.DepositResults;
 import org.offpay.api.bank.LookupResults;
 import org.offpay.api.bank.RegistrationResults;
+import org.offpay.api.fraud.PaymentRole;
 import org.offpay.api.history.StatementPage;
 import org.offpay.gateway.banking.BankOperations;
 import org.offpay.gateway.banking.BatchPacer;
@@ -14,6 +15,7 @@ import org.offpay.gateway.banking.Claims;
 import org.offpay.gateway.banking.ConsumerRegistry;
 import org.offpay.gateway.banking.Enrolments;
 import org.offpay.gateway.banking.LedgerSnapshots;
+import org.offpay.gateway.banking.Payments;
 import org.offpay.gateway.banking.Transactions;
 import org.offpay.gateway.banking.WalletDevices;
 import org.offpay.gateway.banking.WalletService;
@@ -130,6 +132,17 @@ final class BankRoutes {
     routes.addRoute(
         BankEndpoints.LIST_ALLOWANCES,
         request -> bank.allowances().listAllowances(request.getWallet(), request.getFromSerial()));
+    routes.addRoute(
+        BankEndpoints.LIST_REJECTED_PAYMENTS,
+        request ->
+            bank.payments()
+                .listRejected(
+                    new Payments.RejectionQuery(
+                        request.getWallet(),
+                        request.findParameter(Parameter.ROLE).orElse(PaymentRole.PAYER),
+                        request.getFromWallet(),
+                        request.getFromSerial(),
+                        request.getConsistency())));
     routes.addRoute(
         BankEndpoints.GET_PAYMENT,
         request ->

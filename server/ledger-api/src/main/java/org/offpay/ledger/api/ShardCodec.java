@@ -55,6 +55,7 @@ import org.offpay.ledger.api.query.ReadSnapshotDigest;
 import org.offpay.ledger.api.query.ReadSnapshotRows;
 import org.offpay.ledger.api.query.ReadSnapshotSummary;
 import org.offpay.ledger.api.query.ReadStatement;
+import org.offpay.ledger.api.query.ReadStatusCause;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledger.api.query.ScanStatement;
 
@@ -125,7 +126,8 @@ public final class ShardCodec {
           PayRestoreClaim.class,
           ListRestoreClaims.class,
           ReportBacklog.class,
-          AdvanceExpiry.class);
+          AdvanceExpiry.class,
+          ReadStatusCause.class);
 
   private static final ClassValue<Class<?>> RESULT_TYPES =
       new ClassValue<>() {

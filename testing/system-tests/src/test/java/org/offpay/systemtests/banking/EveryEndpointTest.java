@@ -46,6 +46,7 @@ import org.offpay.api.bank.TransactionRequest;
 import org.offpay.api.bank.WalletDetails;
 import org.offpay.api.claim.Claim;
 import org.offpay.api.claim.ClaimRequest;
+import org.offpay.api.fraud.PaymentRole;
 import org.offpay.api.history.PaymentDetails;
 import org.offpay.api.history.StatementCsv;
 import org.offpay.api.policy.Guarantee;
@@ -338,6 +339,9 @@ class EveryEndpointTest {
         yield BankCalls.removeConsumer("removed");
       }
       case "listFraudProofs" -> BankCalls.listFraudProofs(reuseSerial().payment().payer(), 0);
+      case "listRejectedPayments" ->
+          BankCalls.listRejectedPayments(
+              reuseSerial().payment().payer(), PaymentRole.PAYER, null, 0, Consistency.STRONG);
       case "compensate" -> BankCalls.compensatePayee(reuseSerial());
       case "fileClaim" -> createClaimCall();
       case "listClaims" ->

@@ -12,6 +12,7 @@ public sealed interface Query<R> extends ShardRequest<R>
         FindDevice,
         ListDevices,
         ReadFormerKey,
+        ReadStatusCause,
         CheckClaim,
         ReadEntryFormat,
         ReadPendingCredits,

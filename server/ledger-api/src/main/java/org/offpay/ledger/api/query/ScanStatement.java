@@ -11,6 +11,8 @@ import org.offpay.protocol.WalletId;
  *
  * @param deviceId if present, selects the payments that this device received, their refunds and its
  *     refunds. A page may then be empty before the range is exhausted.
+ * @param paymentIdPrefix if present, selects in the same way the payments whose hexadecimal id
+ *     starts with it, their refunds and their compensations
  */
 public record ScanStatement(
     WalletId wallet,
@@ -19,6 +21,7 @@ public record ScanStatement(
     long fromMillis,
     long toMillis,
     byte @Nullable [] deviceId,
+    @Nullable String paymentIdPrefix,
     boolean newestFirst,
     int limit)
     implements ScanQuery<ScanStatement.Result> {
