@@ -1,5 +1,8 @@
 package org.offpay.audit;
 
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -26,6 +29,7 @@ final class FeedReplay {
   private final List<Long> nextPositions;
   private final AllowanceReplay allowances;
   private final RefundReplay refunds;
+  private final PaymentLog payments;
   private final WalletDifferences balances;
   private final WalletDifferences escrows = new WalletDifferences();
   private final LongAdder signatureCount = new LongAdder();
@@ -39,9 +43,11 @@ final class FeedReplay {
       BankId bankId,
       Cursor oldestCursor,
       WalletDifferences openingBalances,
+      PaymentLog payments,
       Violations violations) {
     this.bankId = bankId;
     this.balances = openingBalances;
+    this.payments = payments;
     this.violations = violations;
     nextPositions = new ArrayList<>(oldestCursor.positions());
     openingCursor = oldestCursor;
@@ -86,7 +92,7 @@ final class FeedReplay {
   }
 
   /** Call it after all rows and events of {@code snapshot} have been added. */
-  void compareWithSnapshot(Snapshot snapshot) {
+  void compareWithSnapshot(Snapshot snapshot) throws IOException {
     for (int shard = 0; shard < snapshot.feedCursor().positions().size(); shard++) {
       violations.checkEqual(
           "the end of the feed of shard " + shard,
@@ -99,14 +105,11 @@ final class FeedReplay {
     allowances.addUnspentEscrow(escrows);
     balances.reportDifferences("balance", violations);
     escrows.reportDifferences("escrow", violations);
+    refunds.checkAgainstPayments(payments);
   }
 
   Cursor getNextCursor() {
     return new Cursor(nextPositions);
-  }
-
-  RefundReplay getRefunds() {
-    return refunds;
   }
 
   long getEventCount() {
@@ -132,6 +135,7 @@ final class FeedReplay {
         "has an invalid signature");
     violations.checkEvent(
         payment.payer().equals(event.wallet())
+            && payment.computeId().toString().equals(event.reference())
             && Validation.clampInteger(payment.amount()) == event.amount()
             && Objects.equals(expectedRecipient, event.recipient()),
         event,
@@ -150,7 +154,11 @@ final class FeedReplay {
     }
     switch (event.type()) {
       case ALLOWANCE -> allowances.applyIssue(event);
-      case PAYMENT, OVERSPEND -> allowances.applyDecision(event);
+      case PAYMENT -> {
+        allowances.applyDecision(event);
+        payments.appendPayment(event.reference(), requireNonNull(event.signedPayment()).payment());
+      }
+      case OVERSPEND -> allowances.applyDecision(event);
       case ESCROW_RELEASE -> allowances.applyRelease(event);
       case REFUND -> refunds.applyRefund(event);
       case COMPENSATION -> refunds.applyCompensation(event);

@@ -17,7 +17,6 @@ import org.offpay.api.snapshot.Snapshot;
 import org.offpay.audit.AuditReport.BalanceOrigin;
 import org.offpay.audit.AuditReport.Coverage;
 import org.offpay.client.BankCalls;
-import org.offpay.protocol.WalletId;
 
 /** Fetches the feed, a snapshot's rows and its replicas' digests, and has them checked. */
 public final class FullAudit {
@@ -39,12 +38,19 @@ public final class FullAudit {
    * each is read as soon as it has been chosen.
    */
   public Result auditLedger(@Nullable Path baseline) throws IOException {
+    try (PaymentLog payments = new PaymentLog()) {
+      return auditLedger(baseline, payments);
+    }
+  }
+
+  private Result auditLedger(@Nullable Path baseline, PaymentLog payments) throws IOException {
     Snapshot initial = bank.executeScan(BankCalls.takeSnapshot());
     Opening opening =
         baseline == null ? loadOpeningRows(initial) : loadBaseline(new ExportDirectory(baseline));
     EventPage firstPage = readPage(null, initial);
     FeedReplay replay =
-        new FeedReplay(bank.gateways().bankId(), firstPage.oldestCursor(), balances, violations);
+        new FeedReplay(
+            bank.gateways().bankId(), firstPage.oldestCursor(), balances, payments, violations);
     replay.setOpeningCursor(opening.cursor());
     replay.applyEvents(firstPage.events());
     replayFeed(replay, initial);
@@ -56,9 +62,7 @@ public final class FullAudit {
     bank.readSnapshotRows(snapshot.epoch(), rows -> rows.forEach(replay::addClosingRow));
     replayFeed(replay, snapshot);
     replay.compareWithSnapshot(snapshot);
-    for (WalletId payer : replay.getRefunds().listRefundedPayers()) {
-      replay.getRefunds().checkRefunds(payer, bank.readPaymentsById(payer));
-    }
+
     return new Result(
         snapshot,
         new Coverage(

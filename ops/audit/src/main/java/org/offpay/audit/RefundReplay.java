@@ -2,30 +2,39 @@ package org.offpay.audit;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.LedgerEvent;
 import org.offpay.api.history.RefundDetails;
-import org.offpay.api.history.StatementEntry;
 import org.offpay.api.wallet.RefundId;
 import org.offpay.protocol.WalletId;
 
 /**
- * Checks refunds against their payments. Refunds are rare, so their payments are looked up
- * afterwards instead of keeping every payment in memory.
+ * Checks refunds and compensations against the payments in the feed. They are rare, and kept in
+ * memory.
  */
 final class RefundReplay {
   private final Cursor oldestCursor;
   private final Violations violations;
   private final Set<Map.Entry<WalletId, RefundId>> refundIds = new HashSet<>();
-  private final Map<WalletId, List<LedgerEvent>> refundsByPayer = new HashMap<>();
-  private final Map<String, LedgerEvent> compensationsByPaymentId = new HashMap<>();
+  private final Set<String> compensatedIds = new HashSet<>();
+  private final Map<PaymentKey, List<LedgerEvent>> refundsByPayer = new HashMap<>();
+  private final Map<PaymentKey, LedgerEvent> compensationsByPayee = new HashMap<>();
+
+  /** Among one wallet's payments, 64 bits of the id are unique. */
+  private record PaymentKey(WalletId wallet, long idPrefix) {
+    static PaymentKey ofRecipient(LedgerEvent event) {
+      return new PaymentKey(
+          requireNonNull(event.recipient()), PaymentLog.parseIdPrefix(event.reference()));
+    }
+  }
 
   RefundReplay(Cursor oldestCursor, Violations violations) {
     this.oldestCursor = oldestCursor;
@@ -41,42 +50,60 @@ final class RefundReplay {
           "reuses a refund id");
     }
     refundsByPayer
-        .computeIfAbsent(requireNonNull(refund.recipient()), payer -> new ArrayList<>())
+        .computeIfAbsent(PaymentKey.ofRecipient(refund), key -> new ArrayList<>())
         .add(refund);
   }
 
-  /** A compensation from the payer's own balance pays a claim, and can be refunded. */
   void applyCompensation(LedgerEvent compensation) {
     violations.checkEvent(
-        compensationsByPaymentId.put(compensation.reference(), compensation) == null,
-        compensation,
-        "is paid twice");
+        compensatedIds.add(compensation.reference()), compensation, "is paid twice");
+    compensationsByPayee.put(PaymentKey.ofRecipient(compensation), compensation);
   }
 
-  Set<WalletId> listRefundedPayers() {
-    return refundsByPayer.keySet();
+  /** Call it once, after the last event. */
+  void checkAgainstPayments(PaymentLog payments) throws IOException {
+    payments.readEntries(this::checkPayment);
+    // A compensation from the payer's own balance pays a restore claim, and can be refunded.
+    compensationsByPayee.forEach(
+        (key, claim) ->
+            checkRefunds(
+                removeRefunds(claim.wallet(), key.idPrefix()), key.wallet(), claim.amount()));
+    refundsByPayer.forEach(
+        (key, refunds) -> {
+          boolean mayBePastRetention = oldestCursor.getPosition(key.wallet().shard()) > 0;
+          refunds.forEach(
+              refund -> violations.checkEvent(mayBePastRetention, refund, "has no payment"));
+        });
   }
 
-  void checkRefunds(WalletId payer, Map<String, StatementEntry> paymentsById) {
-    Map<String, Long> totalsByPaymentId = new HashMap<>();
-    for (LedgerEvent refund : refundsByPayer.getOrDefault(payer, List.of())) {
-      StatementEntry payment = paymentsById.get(refund.reference());
-      long total = totalsByPaymentId.merge(refund.reference(), refund.amount(), Long::sum);
-      LedgerEvent claim = compensationsByPaymentId.get(refund.reference());
-      if (payment != null) {
-        checkRefund(refund, total, payment.counterparty(), payment.amount());
-      } else if (claim != null && claim.wallet().equals(payer)) {
-        checkRefund(refund, total, claim.recipient(), claim.amount());
-      } else {
-        violations.checkEvent(
-            oldestCursor.getPosition(payer.shard()) > 0, refund, "has no payment");
-      }
+  private void checkPayment(PaymentLog.SettledPayment payment) {
+    List<LedgerEvent> refunds = removeRefunds(payment.payer(), payment.idPrefix());
+    checkRefunds(refunds, payment.payee(), payment.amount());
+    for (LedgerEvent refund : refunds) {
+      RefundDetails details = refund.refund();
+      violations.checkEvent(
+          details == null || details.serial() == payment.serial(),
+          refund,
+          "names another serial than its payment");
+    }
+    LedgerEvent compensation =
+        compensationsByPayee.get(new PaymentKey(payment.payee(), payment.idPrefix()));
+    if (compensation != null) {
+      violations.checkEvent(false, compensation, "is for a payment that settled");
     }
   }
 
-  private void checkRefund(
-      LedgerEvent refund, long refundedTotal, @Nullable WalletId payee, long paidAmount) {
-    violations.checkEvent(refund.wallet().equals(payee), refund, "is not from the payee");
-    violations.checkEvent(refundedTotal <= paidAmount, refund, "exceeds its payment");
+  private List<LedgerEvent> removeRefunds(WalletId payer, long idPrefix) {
+    return Objects.requireNonNullElse(
+        refundsByPayer.remove(new PaymentKey(payer, idPrefix)), List.of());
+  }
+
+  private void checkRefunds(List<LedgerEvent> refunds, WalletId payee, long paidAmount) {
+    long refundedTotal = 0;
+    for (LedgerEvent refund : refunds) {
+      refundedTotal += refund.amount();
+      violations.checkEvent(refund.wallet().equals(payee), refund, "is not from the payee");
+      violations.checkEvent(refundedTotal <= paidAmount, refund, "exceeds its payment");
+    }
   }
 }

@@ -3,10 +3,11 @@ package org.offpay.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,13 +15,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.EventType;
 import org.offpay.api.history.LedgerEvent;
-import org.offpay.api.history.StatementEntry;
+import org.offpay.api.history.RefundDetails;
 import org.offpay.api.snapshot.ReplicaDigests.ReplicaDigest;
 import org.offpay.api.snapshot.Snapshot;
 import org.offpay.api.snapshot.SnapshotRow;
+import org.offpay.api.wallet.RefundId;
 import org.offpay.protocol.Allowance;
 import org.offpay.protocol.AllowanceId;
 import org.offpay.protocol.BankId;
+import org.offpay.protocol.DeviceId;
 import org.offpay.protocol.Nonce;
 import org.offpay.protocol.PayeeAddress;
 import org.offpay.protocol.Payment;
@@ -47,8 +50,11 @@ class FeedReplayTest {
   private final WalletDifferences openingBalances = new WalletDifferences();
   private final Violations violations = new Violations();
 
+  private PaymentLog payments;
+
   @BeforeEach
-  void settleFirstPayment() {
+  void settleFirstPayment() throws IOException {
+    payments = new PaymentLog();
     addEvent(EventType.DEPOSIT, 150, "deposit");
     feed.add(
         new LedgerEvent(
@@ -56,32 +62,37 @@ class FeedReplayTest {
     addPayment(signPayment(0, 30), 30);
   }
 
+  @AfterEach
+  void closeLog() throws IOException {
+    payments.close();
+  }
+
   @Test
-  void compareWithSnapshot_correctLedger_findsNothing() {
+  void compareWithSnapshot_correctLedger_findsNothing() throws IOException {
     addEvent(EventType.ESCROW_RELEASE, 70, allowance.id().toString());
     assertThat(auditRows(120, 0, 30)).isEmpty();
   }
 
   @Test
-  void compareWithSnapshot_misplacedMoneyWithEqualTotal_namesBothWallets() {
+  void compareWithSnapshot_misplacedMoneyWithEqualTotal_namesBothWallets() throws IOException {
     assertThat(auditRows(50, 69, 31))
         .contains("balance of wallet " + PAYEE, "by +1", "escrow of wallet " + PAYER, "by -1");
   }
 
   @Test
-  void applyEvents_serialSettledTwice_isViolation() {
+  void applyEvents_serialSettledTwice_isViolation() throws IOException {
     addPayment(feed.get(2).signedPayment(), 30);
     assertThat(auditRows(50, 40, 60)).contains("reuses a serial");
   }
 
   @Test
-  void applyEvents_ceilingExceeded_isViolation() {
+  void applyEvents_ceilingExceeded_isViolation() throws IOException {
     addPayment(signPayment(1, 71), 71);
     assertThat(auditRows(50, -1, 101)).contains("exceeds its allowance");
   }
 
   @Test
-  void applyEvents_paymentNotAsSigned_isViolation() {
+  void applyEvents_paymentNotAsSigned_isViolation() throws IOException {
     addPayment(new SignedPayment(signPayment(1, 5).payment(), signPayment(1, 6).signature()), 5);
     addPayment(signPayment(2, 5), 6);
     assertThat(auditRows(50, 60, 41))
@@ -89,7 +100,7 @@ class FeedReplayTest {
   }
 
   @Test
-  void applyEvents_wrongRelease_isViolation() {
+  void applyEvents_wrongRelease_isViolation() throws IOException {
     addEvent(EventType.ESCROW_RELEASE, 71, allowance.id().toString());
     addEvent(EventType.ESCROW_RELEASE, 70, allowance.id().toString());
     assertThat(auditRows(191, 0, 30))
@@ -97,7 +108,7 @@ class FeedReplayTest {
   }
 
   @Test
-  void applyEvents_missingEvent_isViolation() {
+  void applyEvents_missingEvent_isViolation() throws IOException {
     feed.remove(1);
     assertThat(auditRows(150, 0, 30)).contains("out of sequence", "has no allowance");
   }
@@ -105,8 +116,9 @@ class FeedReplayTest {
   @ParameterizedTest
   @CsvSource({"50,0", "51,1"})
   void compareWithSnapshot_truncatedFeed_startsFromOpeningBalances(
-      long openingBalance, int violationCount) {
-    FeedReplay replay = new FeedReplay(BANK, Cursor.parse("1"), openingBalances, violations);
+      long openingBalance, int violationCount) throws IOException {
+    FeedReplay replay =
+        new FeedReplay(BANK, Cursor.parse("1"), openingBalances, payments, violations);
     assertThatThrownBy(() -> replay.setOpeningCursor(Cursor.parse("0")))
         .hasMessageContaining("newer export");
     replay.setOpeningCursor(Cursor.parse("2"));
@@ -117,15 +129,49 @@ class FeedReplayTest {
   }
 
   @Test
-  void checkRefunds_totalAbovePayment_isViolation() {
-    RefundReplay refunds = new RefundReplay(Cursor.parse("0"), violations);
-    refunds.applyRefund(
-        new LedgerEvent(0, 3, 0, EventType.REFUND, PAYEE, 30, PAYER, "payment", null, null, null));
-    refunds.applyRefund(
-        new LedgerEvent(0, 4, 0, EventType.REFUND, PAYEE, 1, PAYER, "payment", null, null, null));
-    refunds.checkRefunds(PAYER, Map.of("payment", StatementEntry.of(PAYER, feed.get(2))));
-    assertThat(violations.getDescriptions())
-        .containsExactly("shard 0, position 4: refund payment exceeds its payment");
+  void checkRefunds_totalAbovePayment_isViolation() throws IOException {
+    String paymentId = feed.get(2).reference();
+    addTransfer(EventType.REFUND, PAYEE, PAYER, 30, paymentId, null);
+    addTransfer(EventType.REFUND, PAYEE, PAYER, 1, paymentId, null);
+    addPayment(signPayment(1, 1), 1);
+
+    assertThat(auditRows(81, 69, 0))
+        .isEqualTo("shard 0, position 4: refund " + paymentId + " exceeds its payment");
+  }
+
+  @Test
+  void checkRefunds_replayedBeforeItsPaymentOrClaim_findsNothing() throws IOException {
+    addTransfer(EventType.REFUND, PAYEE, PAYER, 5, computeId(signPayment(1, 5)), null);
+    addTransfer(EventType.COMPENSATION, PAYER, PAYEE, 5, feed.get(3).reference(), null);
+    SignedPayment payment = signPayment(2, 7);
+    addTransfer(EventType.REFUND, PAYEE, PAYER, 7, computeId(payment), createDetails(2));
+    addPayment(payment, 7);
+
+    assertThat(auditRows(57, 63, 30)).isEmpty();
+  }
+
+  @Test
+  void checkRefunds_wrongSenderPaymentIdOrSerial_isViolation() throws IOException {
+    String paymentId = feed.get(2).reference();
+    RefundDetails details = createDetails(9);
+    addTransfer(EventType.REFUND, PAYEE, PAYER, 1, paymentId, details);
+    addTransfer(EventType.REFUND, PAYEE, PAYER, 1, computeId(signPayment(1, 1)), details);
+    addTransfer(EventType.REFUND, PAYER, PAYER, 1, paymentId, null);
+
+    assertThat(auditRows(52, 70, 28))
+        .contains(
+            "names another serial",
+            "reuses a refund id",
+            "has no payment",
+            "is not from the payee");
+  }
+
+  @Test
+  void checkCompensations_repeatedOrForASettledPayment_isViolation() throws IOException {
+    addTransfer(EventType.COMPENSATION, PAYER, PAYEE, 1, feed.get(2).reference(), null);
+    addTransfer(EventType.COMPENSATION, PAYER, PAYEE, 1, feed.get(2).reference(), null);
+
+    assertThat(auditRows(48, 70, 32)).contains("is paid twice", "is for a payment that settled");
   }
 
   @Test
@@ -143,15 +189,16 @@ class FeedReplayTest {
             "the replica of shard 1 on node 0 could not be compared: down");
   }
 
-  private String auditRows(long payerBalance, long escrow, long payeeBalance) {
+  private String auditRows(long payerBalance, long escrow, long payeeBalance) throws IOException {
     return auditRows(
-        new FeedReplay(BANK, Cursor.parse("0"), openingBalances, violations),
+        new FeedReplay(BANK, Cursor.parse("0"), openingBalances, payments, violations),
         payerBalance,
         escrow,
         payeeBalance);
   }
 
-  private String auditRows(FeedReplay replay, long payerBalance, long escrow, long payeeBalance) {
+  private String auditRows(FeedReplay replay, long payerBalance, long escrow, long payeeBalance)
+      throws IOException {
     replay.addClosingRow(new SnapshotRow(PAYER, "payer", payerBalance, escrow));
     replay.addClosingRow(new SnapshotRow(PAYEE, "payee", payeeBalance, 0));
     replay.applyEvents(feed);
@@ -159,6 +206,31 @@ class FeedReplayTest {
     replay.compareWithSnapshot(
         new Snapshot(1, true, 2, payerBalance + payeeBalance, escrow, 0, 150, 0, end, List.of()));
     return String.join("\n", violations.getDescriptions());
+  }
+
+  private void addTransfer(
+      EventType type,
+      WalletId sender,
+      WalletId recipient,
+      long amount,
+      String paymentId,
+      RefundDetails details) {
+    feed.add(
+        new LedgerEvent(
+            0, feed.size(), 0, type, sender, amount, recipient, paymentId, null, null, details));
+  }
+
+  private RefundDetails createDetails(long serial) {
+    return new RefundDetails(
+        new RefundId(new byte[16]),
+        DeviceId.of(WalletKey.of(key)),
+        serial,
+        RequestId.generate(random),
+        1);
+  }
+
+  private static String computeId(SignedPayment signed) {
+    return signed.payment().computeId().toString();
   }
 
   private void addEvent(EventType type, long amount, String reference) {
@@ -176,7 +248,7 @@ class FeedReplayTest {
             PAYER,
             amount,
             PAYEE,
-            "payment",
+            computeId(signed),
             signed,
             null,
             null));

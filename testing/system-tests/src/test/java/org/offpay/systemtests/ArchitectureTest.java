@@ -21,6 +21,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
+import org.offpay.crypto.NativeCryptoProvider;
+import org.offpay.crypto.batch.BatchVerifier;
 import org.offpay.protocol.crypto.CryptoProvider;
 
 /** Maven makes every transitive dependency visible; these rules state which may be used. */
@@ -114,6 +116,20 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .areAssignableTo(CryptoProvider.class)
+        .check(CLASSES);
+  }
+
+  /** The audit must find a signature that the gateways' own batch arithmetic wrongly accepted. */
+  @Test
+  void audit_verifiesWithTheLibraryAlone() {
+    noClasses()
+        .that()
+        .resideInAPackage("org.offpay.audit..")
+        .or()
+        .belongToAnyOf(NativeCryptoProvider.class)
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(BatchVerifier.class.getPackageName() + "..")
         .check(CLASSES);
   }
 

@@ -201,6 +201,23 @@ class EveryEndpointTest {
   }
 
   @Test
+  void audit_claimUnloadAndRefundsByADevice_passes() throws IOException {
+    SampleWallet till = SharedCluster.withNewKey(payee);
+    cluster.callBank(
+        BankCalls.addDevice(
+            payee.id(), new DeviceRegistration("Till", true, WalletKey.of(till.key()))));
+    ClaimRequest claim = createClaim(5, 50);
+    cluster.callBank(
+        BankCalls.payClaim(cluster.publicApi.execute(PublicCalls.fileClaim(claim)), true));
+    cluster.refundPayment(till, SharedCluster.createRefund(claim.signedPayment().payment(), 5));
+    cluster.refundPayment(till, SharedCluster.createRefund(payment, 100));
+    cluster.settlePayment(payer, 1, payer.wallet(), TestCluster.ESCROW_AMOUNT - 100);
+
+    assertThat(cluster.readBalance(payer.wallet())).isEqualTo(TestCluster.ESCROW_AMOUNT + 5);
+    assertThat(cluster.runOffpayJson("audit --full").get("passed").asBoolean()).isTrue();
+  }
+
+  @Test
   void call_certificateRevokedDuringConnection_isRefused() throws IOException {
     ApiClient client =
         connectAs(createCertificateOperations().issueClientCertificate("temporary", Role.OPERATOR));
