@@ -7,7 +7,9 @@ import org.offpay.api.bank.DevicePage;
 import org.offpay.api.bank.DeviceRegistration;
 import org.offpay.api.bank.DeviceRevocation;
 import org.offpay.api.bank.EnrolmentCode;
+import org.offpay.api.bank.EnrolmentCodeBatch;
 import org.offpay.api.bank.EnrolmentCodeRequest;
+import org.offpay.api.bank.EnrolmentCodeResults;
 import org.offpay.api.bank.KeyReplacement;
 import org.offpay.api.bank.LookupBatch;
 import org.offpay.api.bank.LookupResults;
@@ -19,6 +21,8 @@ import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.Transaction;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.api.bank.WalletDetails;
+import org.offpay.api.bank.WithdrawalBatch;
+import org.offpay.api.bank.WithdrawalResults;
 import org.offpay.api.claim.Claim;
 import org.offpay.api.claim.ClaimPage;
 import org.offpay.api.claim.ClaimPayout;
@@ -89,6 +93,14 @@ public final class BankEndpoints {
           EnrolmentCode.class,
           "Create a one-time code that sets the key of a wallet or device that has none",
           Parameter.WALLET);
+  public static final Endpoint<EnrolmentCodeBatch, EnrolmentCodeResults> CREATE_ENROLMENT_CODES =
+      TABLE.addWrite(
+          "createEnrolmentCodes",
+          Access.OPERATOR,
+          "POST /v1/bank/enrolment-code-batches",
+          EnrolmentCodeBatch.class,
+          EnrolmentCodeResults.class,
+          "Create enrolment codes for up to 10000 wallets, each independently");
   public static final Endpoint<StatusChange, Transaction> CHANGE_STATUS =
       TABLE.addWrite(
           "changeStatus",
@@ -166,6 +178,14 @@ public final class BankEndpoints {
           TransactionRequest.class,
           Transaction.class,
           "Remove money from a wallet's balance");
+  public static final Endpoint<WithdrawalBatch, WithdrawalResults> WITHDRAW_BATCH =
+      TABLE.addWrite(
+          "withdrawBatch",
+          Access.OPERATOR,
+          "POST /v1/bank/withdrawal-batches",
+          WithdrawalBatch.class,
+          WithdrawalResults.class,
+          "Make up to 10000 withdrawals, each independently");
   public static final Endpoint<Void, Transaction> FIND_TRANSACTION =
       TABLE.addRead(
           "findTransaction",

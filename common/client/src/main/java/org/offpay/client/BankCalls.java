@@ -12,7 +12,9 @@ import org.offpay.api.bank.DevicePage;
 import org.offpay.api.bank.DeviceRegistration;
 import org.offpay.api.bank.DeviceRevocation;
 import org.offpay.api.bank.EnrolmentCode;
+import org.offpay.api.bank.EnrolmentCodeBatch;
 import org.offpay.api.bank.EnrolmentCodeRequest;
+import org.offpay.api.bank.EnrolmentCodeResults;
 import org.offpay.api.bank.KeyReplacement;
 import org.offpay.api.bank.Lookup;
 import org.offpay.api.bank.LookupBatch;
@@ -26,6 +28,8 @@ import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.Transaction;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.api.bank.WalletDetails;
+import org.offpay.api.bank.WithdrawalBatch;
+import org.offpay.api.bank.WithdrawalResults;
 import org.offpay.api.claim.Claim;
 import org.offpay.api.claim.ClaimPage;
 import org.offpay.api.claim.ClaimPayout;
@@ -98,6 +102,13 @@ public final class BankCalls {
         .build(new EnrolmentCodeRequest(lifetimeMillis, deviceName));
   }
 
+  public static ApiCall<List<BatchItem<EnrolmentCode>>> createEnrolmentCodes(
+      List<String> walletReferences, @Nullable Long lifetimeMillis) {
+    return CallBuilder.of(BankEndpoints.CREATE_ENROLMENT_CODES)
+        .build(new EnrolmentCodeBatch(walletReferences, lifetimeMillis))
+        .map(EnrolmentCodeResults::items);
+  }
+
   public static ApiCall<WalletDevice> addDevice(WalletId wallet, DeviceRegistration device) {
     return startCall(BankEndpoints.ADD_DEVICE, wallet).build(device);
   }
@@ -139,6 +150,13 @@ public final class BankCalls {
 
   public static ApiCall<Transaction> withdrawFunds(TransactionRequest request) {
     return CallBuilder.of(BankEndpoints.WITHDRAW).build(request);
+  }
+
+  public static ApiCall<List<BatchItem<Transaction>>> withdrawBatch(
+      List<TransactionRequest> withdrawals) {
+    return CallBuilder.of(BankEndpoints.WITHDRAW_BATCH)
+        .build(new WithdrawalBatch(withdrawals))
+        .map(WithdrawalResults::items);
   }
 
   public static ApiCall<Transaction> findTransaction(WalletId wallet, String externalReference) {

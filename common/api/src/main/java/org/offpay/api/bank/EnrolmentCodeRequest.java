@@ -18,6 +18,10 @@ public record EnrolmentCodeRequest(
     if (deviceName != null) {
       Validation.checkDeviceName("device_name", deviceName);
     }
+    checkLifetime(lifetimeMillis);
+  }
+
+  static void checkLifetime(@Nullable Long lifetimeMillis) {
     if (lifetimeMillis != null) {
       Protocol.requireRange("lifetime_millis", lifetimeMillis, 1, MAX_LIFETIME_MILLIS);
     }

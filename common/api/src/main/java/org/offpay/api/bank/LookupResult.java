@@ -13,5 +13,8 @@ public record LookupResult(
     int keyVersion,
     @JsonPropertyDescription("Whether it has a balance or escrow, apart from credits in transit.")
         boolean holdsMoney,
+    AccountStatus status,
+    @JsonPropertyDescription("The balance without credits in transit from other shards.")
+        long homeBalance,
     @JsonPropertyDescription("Absent unless it has been applied.")
         @Nullable Transaction transaction) {}

@@ -16,6 +16,8 @@ import picocli.CommandLine.Command;
       TransactionCommands.Find.class,
       ImportWalletsCommand.class,
       ImportDepositsCommand.class,
+      ImportPayoutsCommand.class,
+      EnrolmentCodesCommand.class,
       StatementCommand.class,
       PaymentCommand.class,
       FeedCommand.class,

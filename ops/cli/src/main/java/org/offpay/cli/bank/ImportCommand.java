@@ -84,7 +84,7 @@ abstract class ImportCommand<T> extends BankApiCommand {
     }
 
     ImportProgress.Summary summary = progress.getSummary(isDryRun);
-    output.printResult(summary, summary.formatTable(currency));
+    output.printResult(summary, summary.formatTable(currency, format.isDebit()));
     if (summary.refusedRowCount() > 0) {
       String message =
           isDryRun

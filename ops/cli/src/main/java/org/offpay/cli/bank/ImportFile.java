@@ -24,7 +24,7 @@ final class ImportFile<T> {
   private static final Column CURRENCY = Column.optional("currency");
 
   private final CsvTable table;
-  private final ImportFormat<T> format;
+  private final RowFormat<T> format;
   private final Currency currency;
   private final ToLongFunction<String> amountParser;
 
@@ -32,14 +32,13 @@ final class ImportFile<T> {
   record ParsedRow<T>(long lineNumber, long amount, @Nullable T value, @Nullable String error) {}
 
   /** Returns an outcome for each of a batch of rows. */
-  interface RowProcessor<T> {
-    List<RowOutcome> processRows(List<T> rows) throws IOException;
+  interface RowProcessor<T, R> {
+    List<R> processRows(List<T> rows) throws IOException;
   }
 
-  private record ProcessedBatch<T>(List<ParsedRow<T>> rows, List<RowOutcome> outcomes) {}
+  private record ProcessedBatch<T, R>(List<ParsedRow<T>> rows, List<R> outcomes) {}
 
-  ImportFile(
-      Path path, ImportFormat<T> format, Currency currency, ToLongFunction<String> amountParser)
+  ImportFile(Path path, RowFormat<T> format, Currency currency, ToLongFunction<String> amountParser)
       throws IOException {
     List<Column> columns = new ArrayList<>(format.getColumns());
     columns.add(CURRENCY);
@@ -53,7 +52,7 @@ final class ImportFile<T> {
     return table;
   }
 
-  ImportFormat<T> getFormat() {
+  RowFormat<T> getFormat() {
     return format;
   }
 
@@ -69,7 +68,7 @@ final class ImportFile<T> {
   }
 
   /** Passes the outcome and line number of each well-formed row to {@code consumer}, in order. */
-  void processValidRows(RowProcessor<T> processor, ObjLongConsumer<RowOutcome> consumer)
+  <R> void processValidRows(RowProcessor<T, R> processor, ObjLongConsumer<R> consumer)
       throws IOException {
     try {
       BatchPipeline.processTable(
@@ -85,7 +84,7 @@ final class ImportFile<T> {
     }
   }
 
-  private ProcessedBatch<T> processBatch(List<CsvRow> rows, RowProcessor<T> processor) {
+  private <R> ProcessedBatch<T, R> processBatch(List<CsvRow> rows, RowProcessor<T, R> processor) {
     List<ParsedRow<T>> validRows =
         rows.stream().map(this::parseRow).filter(row -> row.value() != null).toList();
     List<T> values = validRows.stream().map(ParsedRow::value).toList();
@@ -99,6 +98,9 @@ final class ImportFile<T> {
 
   private long parseAmount(CsvRow row) {
     Column column = format.getAmountColumn();
+    if (column == null) {
+      return 0;
+    }
     String text = row.getCell(column);
     long amount = text.isEmpty() && !column.isRequired() ? 0 : amountParser.applyAsLong(text);
     String code = row.getCell(CURRENCY);

@@ -16,6 +16,8 @@ final class ImportProgress {
   private long newWalletCount;
   private long newDepositCount;
   private long newDepositTotal;
+  private long newPayoutCount;
+  private long newPayoutTotal;
   private long refusedRowCount;
 
   /** The result, or a dry run's prediction. Rows that an earlier attempt applied are not new. */
@@ -26,14 +28,23 @@ final class ImportProgress {
       long newWalletCount,
       long newDepositCount,
       long newDepositTotal,
+      long newPayoutCount,
+      long newPayoutTotal,
       long refusedRowCount) {
-    TextTable formatTable(Currency currency) {
+    TextTable formatTable(Currency currency, boolean isDebit) {
       String suffix = dryRun ? " (dry run)" : "";
-      return new TextTable(
-              "Rows in the file", String.valueOf(rowCount), currency.formatAmount(fileTotal))
-          .addRow("New wallets" + suffix, newWalletCount, "")
-          .addRow("New deposits" + suffix, newDepositCount, currency.formatAmount(newDepositTotal))
-          .addRow("Refused rows" + suffix, refusedRowCount, "");
+      TextTable table =
+          new TextTable(
+              "Rows in the file", String.valueOf(rowCount), currency.formatAmount(fileTotal));
+      if (isDebit) {
+        table.addRow("New payouts" + suffix, newPayoutCount, currency.formatAmount(newPayoutTotal));
+      } else {
+        table
+            .addRow("New wallets" + suffix, newWalletCount, "")
+            .addRow(
+                "New deposits" + suffix, newDepositCount, currency.formatAmount(newDepositTotal));
+      }
+      return table.addRow("Refused rows" + suffix, refusedRowCount, "");
     }
   }
 
@@ -47,18 +58,25 @@ final class ImportProgress {
     if (outcome.isNewWallet()) {
       newWalletCount++;
     }
-    if (outcome.newDepositAmount() > 0) {
+    if (outcome.balanceChange() > 0) {
       newDepositCount++;
-      newDepositTotal += outcome.newDepositAmount();
+      newDepositTotal += outcome.balanceChange();
+    } else if (outcome.balanceChange() < 0) {
+      newPayoutCount++;
+      newPayoutTotal -= outcome.balanceChange();
     }
     Problem refusal = outcome.refusal();
     if (refusal != null) {
       refusedRowCount++;
-      noticePrinter.accept("line " + lineNumber + ": " + refusal.code() + ": " + refusal.detail());
+      noticePrinter.accept(describeRefusal(refusal, lineNumber));
     }
     if (++processedRowCount % ROWS_PER_NOTICE == 0) {
       noticePrinter.accept("Processed " + processedRowCount + " of " + rowCount + " rows");
     }
+  }
+
+  static String describeRefusal(Problem refusal, long lineNumber) {
+    return "line " + lineNumber + ": " + refusal.code() + ": " + refusal.detail();
   }
 
   Summary getSummary(boolean isDryRun) {
@@ -69,6 +87,8 @@ final class ImportProgress {
         newWalletCount,
         newDepositCount,
         newDepositTotal,
+        newPayoutCount,
+        newPayoutTotal,
         refusedRowCount);
   }
 }

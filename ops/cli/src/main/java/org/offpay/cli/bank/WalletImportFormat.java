@@ -124,9 +124,9 @@ record WalletImportFormat(BankSession bank) implements ImportFormat<WalletImport
     if (row.openingBalance() == 0) {
       return RowOutcome.UNCHANGED;
     }
-    RowOutcome outcome = DepositImportFormat.predictDeposit(bank, lookup, row.openingBalance());
+    RowOutcome outcome = RowOutcome.predictTransaction(bank, lookup, row.openingBalance());
     LookupResult wallet = lookup.requireResult();
-    if (outcome.newDepositAmount() > 0 && (wallet.holdsMoney() || wallet.keyVersion() > 0)) {
+    if (outcome.balanceChange() > 0 && (wallet.holdsMoney() || wallet.keyVersion() > 0)) {
       return RowOutcome.ofRefusal(
           ErrorCode.REFERENCE_CONFLICT,
           describeKey(row)

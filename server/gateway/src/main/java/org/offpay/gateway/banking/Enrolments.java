@@ -35,6 +35,13 @@ public final class Enrolments {
   }
 
   public CompletableFuture<EnrolmentCode> createCode(
+      String walletReference, EnrolmentCodeRequest request) {
+    return bank.ledger()
+        .findRegistration(walletReference)
+        .thenCompose(wallet -> createCode(wallet, request));
+  }
+
+  public CompletableFuture<EnrolmentCode> createCode(
       WalletId wallet, EnrolmentCodeRequest request) {
     long lifetimeMillis =
         requireNonNullElse(request.lifetimeMillis(), EnrolmentCodeRequest.DEFAULT_LIFETIME_MILLIS);

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.offpay.api.bank.AccountStatus;
 import org.offpay.api.bank.Lookup;
 import org.offpay.api.bank.LookupResult;
 import org.offpay.api.bank.StatusChange;
@@ -104,6 +105,8 @@ public final class Transactions {
                   publicKey == null ? null : new WalletKey(publicKey),
                   profile.keyVersion(),
                   state.homeBalance() != 0 || state.escrow() != 0,
+                  AccountStatus.valueOf(profile.status().name()),
+                  state.homeBalance(),
                   found.orElse(null));
             });
   }

@@ -5,8 +5,12 @@ import java.util.function.Function;
 import org.offpay.api.BankEndpoints;
 import org.offpay.api.Parameter;
 import org.offpay.api.bank.DepositResults;
+import org.offpay.api.bank.EnrolmentCodeBatch;
+import org.offpay.api.bank.EnrolmentCodeRequest;
+import org.offpay.api.bank.EnrolmentCodeResults;
 import org.offpay.api.bank.LookupResults;
 import org.offpay.api.bank.RegistrationResults;
+import org.offpay.api.bank.WithdrawalResults;
 import org.offpay.api.fraud.PaymentRole;
 import org.offpay.api.history.StatementPage;
 import org.offpay.gateway.banking.BankOperations;
@@ -74,6 +78,17 @@ final class BankRoutes {
     routes.addRoute(
         BankEndpoints.CREATE_ENROLMENT_CODE,
         request -> enrolments.createCode(request.getWallet(), request.parseBody()));
+    routes.addRoute(
+        BankEndpoints.CREATE_ENROLMENT_CODES,
+        request -> {
+          EnrolmentCodeBatch batch = request.parseBody();
+          EnrolmentCodeRequest terms = new EnrolmentCodeRequest(batch.lifetimeMillis(), null);
+          return ErrorMapping.executeBatch(
+                  pacer,
+                  batch.walletReferences(),
+                  reference -> enrolments.createCode(reference, terms))
+              .thenApply(EnrolmentCodeResults::new);
+        });
   }
 
   private static void addDeviceRoutes(RouteTable routes, WalletDevices devices) {
@@ -108,6 +123,12 @@ final class BankRoutes {
                 .thenApply(LookupResults::new));
     routes.addRoute(
         BankEndpoints.WITHDRAW, request -> transactions.withdrawFunds(request.parseBody()));
+    routes.addRoute(
+        BankEndpoints.WITHDRAW_BATCH,
+        request ->
+            ErrorMapping.executeBatch(
+                    pacer, request.parseBody().withdrawals(), transactions::withdrawFunds)
+                .thenApply(WithdrawalResults::new));
     routes.addRoute(
         BankEndpoints.CHANGE_STATUS,
         request -> transactions.changeStatus(request.getWallet(), request.parseBody()));

@@ -61,7 +61,10 @@ final class ErrorMapping {
       return new BatchItem<>(result, null);
     }
     Throwable cause = Futures.unwrapError(error);
-    if (!(cause instanceof RefusalException)) {
+    boolean isRefusal =
+        cause instanceof RefusalException
+            || (cause instanceof ApiException failure && !failure.isRetryable());
+    if (!isRefusal) {
       throw new CompletionException(cause);
     }
     return new BatchItem<>(null, toProblem(cause));

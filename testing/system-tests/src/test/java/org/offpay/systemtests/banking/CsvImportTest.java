@@ -6,19 +6,31 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.offpay.api.bank.AccountStatus;
 import org.offpay.api.bank.Registration;
+import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.client.BankCalls;
+import org.offpay.client.PublicCalls;
+import org.offpay.localcluster.sample.SampleWallet;
 import org.offpay.protocol.WalletId;
+import org.offpay.protocol.WalletKey;
+import org.offpay.systemtests.support.CommandResult;
 
 /** Files that would create money if they were read naively. */
 class CsvImportTest {
   private static final String WALLET_HEADER = "external_reference,display_name,opening_balance";
   private static final String DEPOSIT_HEADER = "wallet_reference,amount,deposit_reference";
+
+  private static final String PAYOUT_HEADER = "wallet_reference,amount,payout_reference";
 
   @RegisterExtension static final SharedCluster cluster = new SharedCluster();
 
@@ -147,6 +159,104 @@ class CsvImportTest {
     assertThat(actual).isEqualTo(predicted.put("dry_run", false));
     assertThat(actual.get("new_wallet_count").asLong()).isEqualTo(2);
     assertCredited(2_300);
+  }
+
+  @Test
+  void importPayouts_unsafeFiles_withdrawNothing() throws IOException {
+    String name = cluster.createFundedWallet(0, 10_000).name();
+    Path payouts =
+        writeFile(
+            PAYOUT_HEADER + ",currency,status",
+            name + ",1,a,EUR,",
+            name + ",2,b,USD,CANCELLED",
+            name + ",3,total,EUR,");
+
+    assertThat(cluster.runOffpay("bank import-payouts", payouts).requireFailure())
+        .contains(
+            "line 3: currency must be EUR",
+            "line 4: the amount is the sum",
+            "--ignore-column 'status'");
+    assertThat(
+            cluster
+                .runOffpay("bank import-payouts", writeFile(DEPOSIT_HEADER, name + ",1,a"))
+                .requireFailure())
+        .contains("payout_reference");
+    assertThat(
+            cluster
+                .runOffpay("bank import-deposits", writeFile(PAYOUT_HEADER, name + ",1,a"))
+                .requireFailure())
+        .contains("deposit_reference");
+    assertCredited(10_000);
+  }
+
+  @Test
+  void importPayouts_runAgainAfterFunding_paysEachRowOnceAndKeepsRefusals() throws IOException {
+    SampleWallet stall = cluster.createFundedWallet(1, 1_000);
+    SampleWallet frozen = cluster.createFundedWallet(2, 1_000);
+    cluster.callBank(
+        BankCalls.changeStatus(frozen.id(), new StatusChange(AccountStatus.FROZEN, "theft")));
+    String name = stall.name();
+    Path file =
+        writeFile(
+            PAYOUT_HEADER,
+            name + ",6,a",
+            name + ",6,b",
+            frozen.name() + ",1,c",
+            "unregistered,2,d",
+            name + ",10,funding");
+
+    CommandResult predicted = cluster.runOffpay("bank import-payouts --json --dry-run", file);
+    assertCredited(2_000);
+    CommandResult actual = cluster.runOffpay("bank import-payouts --json", file);
+
+    for (CommandResult result : List.of(predicted, actual)) {
+      assertThat(result.requireFailure())
+          .containsOnlyOnce("insufficient_funds")
+          .contains("line 4: wallet_frozen", "line 5: not_found", "line 6: reference_conflict");
+    }
+    assertThat(actual.output())
+        .contains("\"new_payout_total\" : 600")
+        .isEqualTo(predicted.output().replace("true", "false"));
+    cluster.callBank(BankCalls.depositFunds(TransactionRequest.of(stall.id(), 5_000, "more")));
+    assertThat(cluster.runOffpay("bank import-payouts", file).output())
+        .containsPattern("New payouts +0 ")
+        .containsPattern("Refused rows +4");
+    assertCredited(2_000 - 600 + 5_000);
+  }
+
+  @Test
+  void enrolmentCodes_fileOfImportedWallets_writesAWorkingCodeForEach() throws IOException {
+    List<String> lines = new ArrayList<>(List.of("external_reference;display_name"));
+    IntStream.range(0, 4_100).forEach(index -> lines.add("visitor-" + index + ";Visitor " + index));
+    cluster
+        .runOffpay("bank import-wallets", writeFile(lines.toArray(String[]::new)))
+        .requireSuccess();
+    lines.addAll(
+        1, List.of(cluster.test.createWallet(0).name() + ";Enrolled", "no-visitor;Unknown"));
+    Path input = writeFile(lines.toArray(String[]::new));
+    Path output = directory.resolve("codes.csv");
+
+    assertThat(
+            cluster
+                .runOffpay("bank enrolment-codes --lifetime=14d --output", output, input)
+                .requireFailure())
+        .contains("line 2: already_enrolled", "line 3: not_found");
+
+    List<String> rows = Files.readAllLines(output);
+    assertThat(rows).hasSize(4_101).last().asString().startsWith("\"visitor-4099\",");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(output)))
+        .isEqualTo("rw-------");
+    assertThat(
+            cluster
+                .publicApi
+                .execute(
+                    PublicCalls.enrolWallet(
+                        rows.get(4_100).split(",", -1)[2],
+                        WalletKey.of(SharedCluster.generateKey())))
+                .displayName())
+        .isEqualTo("Visitor 4099");
+    assertThat(cluster.runOffpay("bank enrolment-codes --output", output, input).requireFailure())
+        .contains("already exists");
   }
 
   private void assertCredited(long expectedAmount) throws IOException {

@@ -155,7 +155,8 @@ class EveryEndpointTest {
     boolean isWrite =
         !endpoint.method().equals("GET")
             && endpoint.access() != Access.AUDITOR
-            && !endpoint.equals(BankEndpoints.CREATE_ENROLMENT_CODE);
+            && !endpoint.equals(BankEndpoints.CREATE_ENROLMENT_CODE)
+            && !endpoint.equals(BankEndpoints.CREATE_ENROLMENT_CODES);
     assertThat(!finalState.equals(initialState)).as("whether the state changed").isEqualTo(isWrite);
   }
 
@@ -316,6 +317,11 @@ class EveryEndpointTest {
       case "getWallet" -> BankCalls.getWallet(wallet, Consistency.AVAILABLE);
       case "createEnrolmentCode" ->
           BankCalls.createEnrolmentCode(cluster.removeKey(payee), 60_000L);
+      case "createEnrolmentCodes" -> {
+        cluster.removeKey(payee);
+        yield BankCalls.createEnrolmentCodes(
+            List.of(payee.name(), payer.wallet().name(), "absent"), 60_000L);
+      }
       case "addDevice" -> BankCalls.addDevice(wallet, device);
       case "revokeDevice" ->
           BankCalls.revokeDevice(
@@ -334,6 +340,9 @@ class EveryEndpointTest {
           BankCalls.lookUpBatch(
               List.of(new Lookup(payee.name(), "funding"), new Lookup("absent", "funding")));
       case "withdraw" -> BankCalls.withdrawFunds(transaction);
+      case "withdrawBatch" ->
+          BankCalls.withdrawBatch(
+              List.of(transaction, TransactionRequest.of(wallet, 9_999, "excess")));
       case "findTransaction" -> BankCalls.findTransaction(wallet, "funding");
       case "listAllowances" -> BankCalls.listAllowances(payment.payer(), 0);
       case "getPayment" -> BankCalls.getPayment(payment.payer(), payment.serial());

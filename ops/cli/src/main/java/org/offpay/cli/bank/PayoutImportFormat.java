@@ -1,0 +1,84 @@
+package org.offpay.cli.bank;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.offpay.admin.bank.BankSession;
+import org.offpay.admin.csv.Column;
+import org.offpay.api.ErrorCode;
+import org.offpay.api.bank.AccountStatus;
+import org.offpay.api.bank.BatchItem;
+import org.offpay.api.bank.LookupResult;
+import org.offpay.api.bank.TransactionRequest;
+import org.offpay.client.BankCalls;
+import org.offpay.protocol.WalletId;
+
+/** Rows that each make one withdrawal from a wallet. */
+final class PayoutImportFormat implements TransactionImportFormat {
+  /** Shares no name with the column of deposits, so neither kind of file is read as the other. */
+  private static final Column PAYOUT_REFERENCE =
+      Column.required("payout_reference", "withdrawal_reference");
+
+  private final BankSession bank;
+  private final Map<WalletId, Long> predictedTotals = new HashMap<>();
+
+  PayoutImportFormat(BankSession bank) {
+    this.bank = bank;
+  }
+
+  @Override
+  public Column getReferenceColumn() {
+    return PAYOUT_REFERENCE;
+  }
+
+  @Override
+  public boolean isDebit() {
+    return true;
+  }
+
+  @Override
+  public String describeKey(TransactionRequest row) {
+    return "payout '" + row.externalReference() + "' from '" + row.walletReference() + "'";
+  }
+
+  /**
+   * Sends every row, so that each refusal is final. Otherwise a second run could apply a row that
+   * the bank has since repeated under a new reference.
+   */
+  @Override
+  public List<RowOutcome> importRows(List<TransactionRequest> rows) throws IOException {
+    return bank.executeBatch(BankCalls.withdrawBatch(rows)).stream()
+        .map(RowOutcome.UNCHANGED::withAnswer)
+        .toList();
+  }
+
+  @Override
+  public List<RowOutcome> predictOutcomes(List<TransactionRequest> rows) throws IOException {
+    List<BatchItem<LookupResult>> wallets = TransactionImportFormat.lookUpRows(bank, rows);
+    return IntStream.range(0, rows.size())
+        .mapToObj(index -> predictPayout(wallets.get(index), rows.get(index).amount()))
+        .toList();
+  }
+
+  private synchronized RowOutcome predictPayout(BatchItem<LookupResult> lookup, long amount) {
+    RowOutcome outcome = RowOutcome.predictTransaction(bank, lookup, -amount);
+    if (outcome.balanceChange() == 0) {
+      return outcome;
+    }
+    LookupResult wallet = lookup.requireResult();
+    if (wallet.status() == AccountStatus.FROZEN) {
+      return RowOutcome.ofRefusal(
+          ErrorCode.WALLET_FROZEN, "wallet " + wallet.wallet() + " is frozen");
+    }
+    long remaining = wallet.homeBalance() - predictedTotals.getOrDefault(wallet.wallet(), 0L);
+    if (amount > remaining) {
+      return RowOutcome.ofRefusal(
+          ErrorCode.INSUFFICIENT_FUNDS,
+          "the wallet has " + bank.formatAmount(remaining) + " left for this row");
+    }
+    predictedTotals.merge(wallet.wallet(), amount, Long::sum);
+    return outcome;
+  }
+}

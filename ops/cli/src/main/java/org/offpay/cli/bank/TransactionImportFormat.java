@@ -1,0 +1,49 @@
+package org.offpay.cli.bank;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.List;
+import org.offpay.admin.bank.BankSession;
+import org.offpay.admin.csv.Column;
+import org.offpay.admin.csv.CsvRow;
+import org.offpay.api.bank.BatchItem;
+import org.offpay.api.bank.Lookup;
+import org.offpay.api.bank.LookupResult;
+import org.offpay.api.bank.TransactionRequest;
+import org.offpay.client.BankCalls;
+
+/** Rows that each name a registered wallet, an amount and the reference of a transaction. */
+interface TransactionImportFormat extends ImportFormat<TransactionRequest> {
+  Column WALLET_REFERENCE = Column.required("wallet_reference");
+  Column AMOUNT = Column.required("amount");
+
+  Column getReferenceColumn();
+
+  @Override
+  default List<Column> getColumns() {
+    return List.of(WALLET_REFERENCE, AMOUNT, getReferenceColumn());
+  }
+
+  @Override
+  default Column getAmountColumn() {
+    return AMOUNT;
+  }
+
+  @Override
+  default TransactionRequest parseRow(CsvRow row, long amount) {
+    return new TransactionRequest(
+        null, row.getIdentifier(WALLET_REFERENCE), amount, row.getIdentifier(getReferenceColumn()));
+  }
+
+  static List<BatchItem<LookupResult>> lookUpRows(BankSession bank, List<TransactionRequest> rows)
+      throws IOException {
+    return bank.executeBatch(
+        BankCalls.lookUpBatch(
+            rows.stream()
+                .map(
+                    row ->
+                        new Lookup(requireNonNull(row.walletReference()), row.externalReference()))
+                .toList()));
+  }
+}
