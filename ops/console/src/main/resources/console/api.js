@@ -1,11 +1,11 @@
 const TOKEN_KEY = "access-token";
-const TIMEOUT_MILLIS = 60_000;
+const LOOKUP_TIMEOUT_MILLIS = 90_000;
 
-/** Moves the access token from the link to this tab's storage, so that copied URLs lack it. */
+/** Moves the access token from the link to storage that new tabs share, so that URLs lack it. */
 export function storeAccessToken() {
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
   if (token) {
-    sessionStorage.setItem(TOKEN_KEY, token);
+    localStorage.setItem(TOKEN_KEY, token);
     history.replaceState(null, "", "/");
   }
 }
@@ -15,13 +15,14 @@ export function storeAccessToken() {
  * @template T
  * @param {string} name
  * @param {Record<string, string>} [parameters]
+ * @param {number} [timeoutMillis]
  * @returns {Promise<T | Error>}
  */
-export async function fetchData(name, parameters) {
+export async function fetchData(name, parameters, timeoutMillis = LOOKUP_TIMEOUT_MILLIS) {
   try {
     const response = await fetch(`/api/${name}?${new URLSearchParams(parameters)}`, {
-      headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
-      signal: AbortSignal.timeout(TIMEOUT_MILLIS),
+      headers: { Authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}` },
+      signal: AbortSignal.timeout(timeoutMillis),
     });
     const body = JSON.parse(await response.text(), reviveLargeInteger);
     return response.ok ? body : new Error(body.detail);

@@ -30,6 +30,11 @@ export function renderAlert(content) {
 }
 
 /** @type {(content: unknown) => unknown} */
+export function renderWarning(content) {
+  return html`<div class="alert warning" role="note">${content}</div>`;
+}
+
+/** @type {(content: unknown) => unknown} */
 export function renderPlaceholder(content) {
   return html`<p class="placeholder">${content}</p>`;
 }

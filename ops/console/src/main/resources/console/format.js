@@ -32,3 +32,14 @@ export function formatTime(timeMillis) {
 export function formatEnum(name) {
   return name.charAt(0).toUpperCase() + name.slice(1).replaceAll("_", " ");
 }
+
+/** @type {(ageMillis: number) => string} */
+export function formatAge(ageMillis) {
+  const seconds = Math.max(0, Math.floor(ageMillis / 1000));
+  return seconds < 120 ? `${seconds} s` : `${formatCount(Math.floor(seconds / 60))} min`;
+}
+
+/** @type {(outcome: string) => string} */
+export function formatOutcome(outcome) {
+  return outcome === "serial_conflict" ? "Double spend" : formatEnum(outcome);
+}

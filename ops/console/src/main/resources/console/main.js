@@ -1,23 +1,34 @@
 /** @import { Overview, PaymentView, Statement, WalletView } from "./types.js" */
 import { fetchData, storeAccessToken } from "./api.js";
-import { renderAlert, renderBadge, renderPlaceholder } from "./components.js";
-import { formatDateTime } from "./format.js";
+import { renderAlert, renderBadge, renderPlaceholder, renderWarning } from "./components.js";
+import { formatAge, formatDateTime } from "./format.js";
 import { html, nothing, render } from "./lit-html.js";
-import { renderPayment, renderWallet } from "./lookup.js";
 import { listProblems, renderOverview } from "./overview.js";
+import { renderPayment } from "./payment.js";
+import { renderWallet } from "./wallet.js";
 
 const POLL_INTERVAL_MILLIS = 2000;
+const POLL_TIMEOUT_MILLIS = 8000;
+const RENDER_INTERVAL_MILLIS = 1000;
+/** A poll that waits for frozen servers, and both poll intervals, take up to 10 s. */
+const MAX_OVERVIEW_AGE_MILLIS = 12_000;
 
-/** @type {Overview | Error | undefined} */
-let overview;
+/** @type {{ overview: Overview, polledAtMillis: number } | Error | undefined} */
+let cluster;
 /**
  * Each navigation creates a new object, so that a late response does not replace a later page.
- * @type {{ result?: WalletView | PaymentView | Error } | undefined}
+ * @type {{ startMillis: number, result?: WalletView | PaymentView | Error } | undefined}
  */
 let lookup;
 
 async function pollOverview() {
-  overview = await fetchData("overview");
+  const startMillis = Date.now();
+  /** @type {{ overview: Overview, age_millis: number } | Error} */
+  const response = await fetchData("overview", {}, POLL_TIMEOUT_MILLIS);
+  cluster =
+    response instanceof Error
+      ? response
+      : { overview: response.overview, polledAtMillis: startMillis - response.age_millis };
   setTimeout(pollOverview, POLL_INTERVAL_MILLIS);
   renderPage();
 }
@@ -25,8 +36,11 @@ async function pollOverview() {
 async function openLocation() {
   storeAccessToken();
   const query = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
-  lookup = query.wallet ? {} : undefined;
+  lookup = "wallet" in query ? { startMillis: Date.now() } : undefined;
   renderPage();
+  document.querySelectorAll("input").forEach((input) => {
+    input.value = query[input.name] ?? "";
+  });
   const started = lookup;
   if (started) {
     started.result = await fetchData(query.payment ? "payment" : "wallet", query);
@@ -57,78 +71,95 @@ async function loadMoreEntries() {
     cursor: view.statement.next_cursor,
   });
   started.result =
-    page instanceof Error
-      ? page
-      : {
-          ...view,
-          statement: {
-            ...page,
-            entries: [...view.statement.entries, ...page.entries],
-            truncated: view.statement.truncated || page.truncated,
-          },
-        };
+    page instanceof Error ? page : { ...view, statement: appendPage(view.statement, page) };
   renderPage();
 }
 
+/** @type {(statement: Statement, page: Statement) => Statement} */
+function appendPage(statement, page) {
+  return {
+    ...page,
+    entries: [...statement.entries, ...page.entries],
+    truncated: statement.truncated || page.truncated,
+    unavailable_shards: [
+      ...new Set([statement, page].flatMap((part) => part.unavailable_shards ?? [])),
+    ],
+  };
+}
+
+/** @param {number} polledAtMillis */
+function isStale(polledAtMillis) {
+  return Date.now() - polledAtMillis > MAX_OVERVIEW_AGE_MILLIS;
+}
+
 function renderHealth() {
-  if (!overview) {
+  if (!cluster) {
     return nothing;
   }
-  if (overview instanceof Error) {
+  if (cluster instanceof Error) {
     return renderBadge("warning", "Disconnected");
   }
-  const count = listProblems(overview).length;
+  if (isStale(cluster.polledAtMillis)) {
+    return renderBadge("warning", "Stale");
+  }
+  const count = listProblems(cluster.overview).length;
   return count === 0
     ? renderBadge("ok", "Healthy")
     : renderBadge("error", count === 1 ? "1 problem" : `${count} problems`);
 }
 
-function renderContent() {
-  const data = lookup ? lookup.result : overview;
-  if (!data) {
-    return renderPlaceholder("Loading…");
+/** @param {Error | undefined} error undefined while the request runs */
+function renderWithoutData(error) {
+  return error ? renderAlert(error.message) : renderPlaceholder("Loading…");
+}
+
+function renderCluster() {
+  if (!cluster || cluster instanceof Error) {
+    return renderWithoutData(cluster);
   }
-  if (data instanceof Error) {
-    return renderAlert(data.message);
+  const { overview, polledAtMillis } = cluster;
+  return html`${isStale(polledAtMillis) ? renderWarning(`These figures are ${formatAge(Date.now() - polledAtMillis)} old: the cluster's present state is unknown.`) : nothing}
+    ${renderOverview(overview)}
+    <p class="note">
+      Cluster ${overview.cluster_id} · updated ${formatDateTime(overview.time_millis)}
+    </p>`;
+}
+
+/** @param {NonNullable<typeof lookup>} started */
+function renderLookup({ startMillis, result }) {
+  if (!result || result instanceof Error) {
+    return renderWithoutData(result);
   }
-  if ("status" in data) {
-    return renderOverview(data);
-  }
-  return "payment" in data ? renderPayment(data) : renderWallet(data, loadMoreEntries);
+  return html`<p class="note age">
+      Read ${formatAge(Date.now() - startMillis)} ago, at ${formatDateTime(startMillis)}
+      <button @click=${openLocation}>Refresh</button>
+    </p>
+    ${result.gaps.length > 0 ? renderWarning(`This page may be incomplete: ${result.gaps.join("; ")}.`) : nothing}
+    ${"statement" in result ? renderWallet(result, loadMoreEntries) : renderPayment(result)}`;
 }
 
 function renderPage() {
-  const footer =
-    overview && !(overview instanceof Error)
-      ? `Cluster ${overview.cluster_id} · updated ${formatDateTime(overview.time_millis)}`
-      : nothing;
   render(
     html` <nav>
         <strong>offpay</strong> <a href="#">Overview</a>
         <span role="status">${renderHealth()}</span>
         <form role="search" autocomplete="off" @submit=${submitLookup}>
-          <input
-            name="wallet"
-            aria-label="Wallet"
-            placeholder="Wallet id or reference"
-            required
-            maxlength="128"
-          />
-          <input
-            name="payment"
-            aria-label="Serial or payment id"
-            placeholder="Its serial or payment id (optional)"
-            maxlength="128"
-          />
+          <label
+            >Wallet <input name="wallet" placeholder="Reference or id, payer or payee"
+          /></label>
+          <label
+            >Payment <input name="payment" placeholder="Id, short id or serial (optional)"
+          /></label>
           <button>Look up</button>
         </form>
       </nav>
-      <main>${renderContent()}</main>
-      <footer class="note">${footer}</footer>`,
+      <main>${lookup ? renderLookup(lookup) : renderCluster()}</main>`,
     document.body,
   );
 }
 
 addEventListener("hashchange", openLocation);
+// Ages must advance while no response arrives.
+setInterval(renderPage, RENDER_INTERVAL_MILLIS);
 openLocation();
 pollOverview();

@@ -7,19 +7,21 @@ import {
   renderFigure,
   renderPlaceholder,
   renderTable,
+  renderWarning,
 } from "./components.js";
 import { formatAmount, formatCount, formatDateTime, formatEnum } from "./format.js";
 import { html, nothing } from "./lit-html.js";
 import { renderRejections, renderTrafficCharts, renderTrafficFigures } from "./traffic.js";
 
 /** @param {Overview} overview */
-export function listProblems({ audits, problems }) {
+export function listProblems({ audits, audits_confirmed: isConfirmed, problems }) {
   const failedAudits = audits.filter((audit) => audit.violation_count > 0);
   return [
     ...failedAudits.map(
       (audit) => `the last ${audit.scope} audit failed; violations: ${audit.violation_count}`,
     ),
     ...problems,
+    ...(isConfirmed ? [] : ["the last audit cannot be read from shard 0"]),
   ];
 }
 
@@ -62,13 +64,18 @@ function renderPaymentTotal(shards) {
 }
 
 /** @param {Overview} overview */
-function renderAudits({ audits, currency }) {
+function renderAudits({ audits, audits_confirmed: isConfirmed, currency }) {
   const [latest] = audits;
+  const warning = isConfirmed
+    ? undefined
+    : renderWarning(
+        `Cannot read the last audit: shard 0 does not answer.${latest ? " There may be a newer one than this." : ""}`,
+      );
   if (!latest) {
     return renderCard(
       "Last audit",
       nothing,
-      renderPlaceholder(html`No audit is recorded. Run <code>offpay audit</code>.`),
+      warning ?? renderPlaceholder(html`No audit is recorded. Run <code>offpay audit</code>.`),
     );
   }
   const difference =
@@ -88,7 +95,8 @@ function renderAudits({ audits, currency }) {
   return renderCard(
     "Last audit",
     `Snapshot ${latest.epoch}, ${formatCount(latest.wallet_count)} wallets`,
-    html`<div class="number">${fields}</div>`,
+    html`${warning}
+      <div class="number">${fields}</div>`,
   );
 }
 

@@ -60,6 +60,7 @@ export interface Overview {
   verdict_counts: Counts;
   currency: Currency;
   audits: Audit[];
+  audits_confirmed: boolean;
 }
 
 export interface StatementEntry {
@@ -69,7 +70,10 @@ export interface StatementEntry {
   escrow_change: Amount;
   counterparty?: string;
   reference: string;
-  serial?: number;
+  amount: Amount;
+  counterparty_name?: string;
+  created_at_millis?: number;
+  device_name?: string;
 }
 
 export interface Statement {
@@ -77,6 +81,7 @@ export interface Statement {
   next_cursor: string;
   has_more: boolean;
   truncated: boolean;
+  unavailable_shards?: number[];
 }
 
 export interface AllowanceUsage {
@@ -100,24 +105,36 @@ export interface WalletView {
     display_name: string;
     status: string;
     public_key?: string;
+    status_reason?: { time_millis: number; fraud?: string; external_reference?: string };
     funds: { balance: Amount; escrow: Amount; lower_bound: boolean };
   };
   allowances: { allowances: AllowanceUsage[]; next_serial?: number };
   statement: Statement;
+  rejected_payments: Payment[];
+  devices: { devices: { name: string; status: string; may_refund: boolean }[]; next_name?: string };
+  gaps: string[];
+}
+
+export interface Payment {
+  payment_id: string;
+  outcome: string;
+  payer: string;
+  payee: string;
+  serial: number;
+  allowance_id: string;
+  amount: Amount;
+  created_at_millis: number | bigint;
+  decided_at_millis: number;
+  verdict?: string;
 }
 
 export interface PaymentView {
   currency: Currency;
-  payment: {
-    payment_id: string;
-    outcome: string;
-    payer: string;
-    payee: string;
-    serial: number;
-    allowance_id: string;
-    amount: Amount;
-    created_at_millis: number | bigint;
-    decided_at_millis: number;
-    verdict: string;
-  };
+  payment_id: string;
+  payment?: Payment;
+  payer?: { name?: string };
+  payee?: { name?: string };
+  conflicts: Payment[];
+  reimbursements: StatementEntry[];
+  gaps: string[];
 }

@@ -5,9 +5,11 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -30,7 +32,13 @@ final class ClusterMonitor implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
   private static final int MAX_SAMPLE_COUNT = 300;
 
-  /** {@code verdictCounts} are by outcome, since the start of each gateway that answered. */
+  /**
+   * The result of one poll.
+   *
+   * @param verdictCounts by outcome, since the start of each gateway that answered
+   * @param auditsConfirmed whether shard 0 confirmed {@code audits}; otherwise they are a cached
+   *     copy
+   */
   record Overview(
       long timeMillis,
       String clusterId,
@@ -39,7 +47,13 @@ final class ClusterMonitor implements AutoCloseable {
       List<TrafficSample> samples,
       Map<String, Double> verdictCounts,
       Currency currency,
-      List<AuditResult> audits) {}
+      List<AuditResult> audits,
+      boolean auditsConfirmed) {}
+
+  /** The age lets a page detect a stalled poll without comparing two machines' clocks. */
+  record AgedOverview(Overview overview, long ageMillis) {}
+
+  private record Poll(Overview overview, Set<Integer> silentGatewayIds, long endNanos) {}
 
   private final ScheduledExecutorService poller =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("console-poll", true));
@@ -49,7 +63,7 @@ final class ClusterMonitor implements AutoCloseable {
   private final DocumentWatcher<Policy> policy;
   private final DocumentWatcher<LatestAudits> audits;
   private @Nullable TrafficCounters previousCounters;
-  private volatile CompletableFuture<Overview> overview;
+  private volatile CompletableFuture<Poll> lastPoll;
 
   ClusterMonitor(ClusterAdmin admin) {
     this.admin = admin;
@@ -57,18 +71,39 @@ final class ClusterMonitor implements AutoCloseable {
     ClusterDocuments documents = admin.getLedger().getDocuments();
     policy = documents.watchDocument(Policies.DOCUMENT_TYPE, Policy.DEFAULT);
     audits = documents.watchDocument(Audits.DOCUMENT_TYPE, LatestAudits.NONE);
-    overview = CompletableFuture.supplyAsync(this::readOverview, poller);
+    lastPoll = CompletableFuture.supplyAsync(this::pollCluster, poller);
     // The future carries a failure to the page, and keeps it from cancelling the schedule.
     poller.scheduleWithFixedDelay(
-        () -> overview = CompletableFuture.supplyAsync(this::readOverview, Runnable::run),
+        () -> lastPoll = CompletableFuture.supplyAsync(this::pollCluster, Runnable::run),
         POLL_INTERVAL.toMillis(),
         POLL_INTERVAL.toMillis(),
         TimeUnit.MILLISECONDS);
   }
 
   /** Returns the result of the last poll, or throws its error. Waits only for the first poll. */
-  Overview getOverview() {
-    return overview.join();
+  AgedOverview getOverview() {
+    Poll poll = lastPoll.join();
+    return new AgedOverview(
+        poll.overview(), TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - poll.endNanos()));
+  }
+
+  /** Returns the gateways that answered the last poll, or all if none did. */
+  List<Topology.Gateway> listResponsiveGateways() {
+    Set<Integer> silentIds = lastPoll.join().silentGatewayIds();
+    List<Topology.Gateway> all = admin.getLedger().getTopology().gateways();
+    List<Topology.Gateway> responsive =
+        all.stream().filter(gateway -> !silentIds.contains(gateway.id())).toList();
+    return responsive.isEmpty() ? all : responsive;
+  }
+
+  /** Returns whether the directory shard of {@code reference} had a leader in the last poll. */
+  boolean canResolveReference(String reference) {
+    return hasLeader(admin.getLedger().getDirectoryShard(reference));
+  }
+
+  boolean hasLeader(int shardId) {
+    return lastPoll.join().overview().status().shards().stream()
+        .anyMatch(shard -> shard.placement().id() == shardId && shard.leaderId() != null);
   }
 
   @Override
@@ -76,7 +111,12 @@ final class ClusterMonitor implements AutoCloseable {
     poller.shutdownNow();
   }
 
-  private Overview readOverview() {
+  private Poll pollCluster() {
+    // The audit's totals are formatted in the policy's currency.
+    CompletableFuture<Boolean> auditsConfirmed =
+        CompletableFuture.allOf(audits.refresh(), policy.refresh())
+            .handle((unused, error) -> error == null)
+            .completeOnTimeout(false, POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
     Map<Integer, CompletableFuture<Optional<String>>> scrapes = new HashMap<>();
     for (Topology.Gateway gateway : admin.getLedger().getTopology().gateways()) {
       // The status reports a refused token as a problem of that server.
@@ -90,21 +130,30 @@ final class ClusterMonitor implements AutoCloseable {
     // All counters are requested at once. readStatus may wait for an unresponsive server.
     TrafficCounters counters = new TrafficCounters(System.nanoTime(), admin.readNodeStatuses());
     ClusterStatus status = admin.readStatus();
+    Set<Integer> silentGatewayIds = new HashSet<>();
     scrapes.forEach(
         (gatewayId, scrape) ->
-            scrape.join().ifPresent(metrics -> counters.addGateway(gatewayId, metrics)));
+            scrape
+                .join()
+                .ifPresentOrElse(
+                    metrics -> counters.addGateway(gatewayId, metrics),
+                    () -> silentGatewayIds.add(gatewayId)));
+    boolean areAuditsConfirmed = auditsConfirmed.join();
 
     long timeMillis = System.currentTimeMillis();
     addSample(counters, timeMillis);
-    return new Overview(
-        timeMillis,
-        clusterId,
-        status.listProblems(),
-        status,
-        List.copyOf(samples),
-        counters.sumVerdicts(),
-        policy.getValue().currency(),
-        audits.getValue().audits());
+    Overview overview =
+        new Overview(
+            timeMillis,
+            clusterId,
+            status.listProblems(),
+            status,
+            List.copyOf(samples),
+            counters.sumVerdicts(),
+            policy.getValue().currency(),
+            audits.getValue().audits(),
+            areAuditsConfirmed);
+    return new Poll(overview, silentGatewayIds, System.nanoTime());
   }
 
   private void addSample(TrafficCounters counters, long timeMillis) {

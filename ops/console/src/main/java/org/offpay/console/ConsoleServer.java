@@ -65,7 +65,7 @@ public final class ConsoleServer implements AutoCloseable {
 
   private ConsoleServer(ClusterAdmin admin) {
     monitor = new ClusterMonitor(admin);
-    Lookups lookups = new Lookups(admin.getDirectory().configFile());
+    Lookups lookups = new Lookups(admin.getDirectory().configFile(), monitor);
 
     addDataRoute("/api/overview", request -> monitor.getOverview());
     addDataRoute("/api/wallet", request -> lookups.readWallet(getParameter(request, "wallet")));

@@ -3,67 +3,193 @@ package org.offpay.console;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.offpay.admin.GatewayClients;
 import org.offpay.admin.bank.BankSession;
+import org.offpay.admin.bank.PaymentSearch;
+import org.offpay.api.ApiException;
 import org.offpay.api.Currency;
+import org.offpay.api.ErrorCode;
+import org.offpay.api.Validation;
+import org.offpay.api.bank.DevicePage;
 import org.offpay.api.bank.WalletDetails;
+import org.offpay.api.fraud.PaymentRole;
 import org.offpay.api.history.Cursor;
+import org.offpay.api.history.EventType;
 import org.offpay.api.history.PaymentDetails;
+import org.offpay.api.history.StatementEntry;
+import org.offpay.api.history.StatementOrder;
 import org.offpay.api.history.StatementPage;
+import org.offpay.api.history.StatementQuery;
 import org.offpay.api.wallet.AllowancePage;
+import org.offpay.api.wallet.Consistency;
 import org.offpay.client.ApiClient;
 import org.offpay.client.BankCalls;
+import org.offpay.protocol.Outcome;
 import org.offpay.protocol.WalletId;
 
-/** Reads wallets and payments through the bank API. */
+/** Reads wallets and payments through the bank API. A wallet's page needs only its home shard. */
 final class Lookups {
-  private static final int STATEMENT_PAGE_SIZE = 50;
-  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(5);
+  private static final StatementQuery STATEMENT_QUERY =
+      StatementQuery.of(null, 50)
+          .withOrder(StatementOrder.NEWEST_FIRST)
+          .withConsistency(Consistency.AVAILABLE);
+
+  /** Exceeds a gateway's timeout for a shard, so that its error arrives and names the shard. */
+  private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(7);
+
+  private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(30);
+  private static final Pattern WALLET_ID = Pattern.compile("\\p{XDigit}{16}");
+  private static final String WALLET_ADVICE =
+      "Enter the customer's reference or the 16-character wallet id; names cannot be searched. To find a payment, enter its payer or payee under Wallet and its id under Payment";
 
   record WalletView(
-      Currency currency, WalletDetails wallet, AllowancePage allowances, StatementPage statement) {}
+      Currency currency,
+      WalletDetails wallet,
+      List<PaymentDetails> rejectedPayments,
+      DevicePage devices,
+      AllowancePage allowances,
+      StatementPage statement,
+      List<String> gaps) {}
 
-  record PaymentView(Currency currency, PaymentDetails payment) {}
+  /** {@code name} is null if the wallet's shard is unreachable. */
+  record Party(WalletId wallet, @Nullable String name) {}
+
+  /**
+   * A payment and what followed from it.
+   *
+   * @param payment null, as are both parties, if only {@code reimbursements} are on record
+   * @param conflicts the other payments with the same serial
+   * @param gaps the reasons why a list may be incomplete
+   */
+  record PaymentView(
+      Currency currency,
+      String paymentId,
+      @Nullable PaymentDetails payment,
+      @Nullable Party payer,
+      @Nullable Party payee,
+      List<PaymentDetails> conflicts,
+      List<StatementEntry> reimbursements,
+      List<String> gaps) {}
 
   private interface SessionReader<R> {
     R readData(BankSession bank) throws IOException;
   }
 
   private final Path configFile;
+  private final ClusterMonitor monitor;
 
-  Lookups(Path configFile) {
+  Lookups(Path configFile, ClusterMonitor monitor) {
     this.configFile = configFile;
+    this.monitor = monitor;
   }
 
   WalletView readWallet(String walletText) throws IOException {
     return runSession(
         bank -> {
-          WalletDetails details = bank.resolveWallet(walletText);
+          WalletDetails details = resolveWallet(bank, walletText);
+          WalletId wallet = details.wallet();
+          PaymentSearch search = new PaymentSearch(bank, SEARCH_TIMEOUT);
           return new WalletView(
               bank.getCurrency(),
               details,
-              bank.execute(BankCalls.listAllowances(details.wallet(), 0)),
-              bank.execute(
-                  BankCalls.getStatement(details.wallet(), null, null, STATEMENT_PAGE_SIZE)));
+              search.listRejected(wallet, PaymentRole.PAYER),
+              bank.execute(BankCalls.listDevices(wallet, null)),
+              bank.execute(BankCalls.listAllowances(wallet, 0)),
+              bank.execute(BankCalls.getStatement(wallet, STATEMENT_QUERY)),
+              search.listGaps());
         });
   }
 
   StatementPage readStatement(WalletId wallet, Cursor cursor) throws IOException {
     return runSession(
-        bank -> bank.execute(BankCalls.getStatement(wallet, cursor, null, STATEMENT_PAGE_SIZE)));
+        bank -> bank.execute(BankCalls.getStatement(wallet, STATEMENT_QUERY.withCursor(cursor))));
   }
 
-  PaymentView readPayment(String payerText, String paymentText) throws IOException {
+  PaymentView readPayment(String walletText, String paymentText) throws IOException {
     return runSession(
-        bank -> new PaymentView(bank.getCurrency(), bank.resolvePayment(payerText, paymentText)));
+        bank -> readPayment(bank, resolveWallet(bank, walletText).wallet(), paymentText));
+  }
+
+  private PaymentView readPayment(BankSession bank, WalletId wallet, String paymentText)
+      throws IOException {
+    PaymentSearch search = new PaymentSearch(bank, SEARCH_TIMEOUT);
+    PaymentSearch.Match match = search.findPayment(wallet, paymentText);
+    String paymentId = match.paymentId();
+    PaymentDetails payment = match.details();
+    if (payment == null) {
+      return new PaymentView(
+          bank.getCurrency(),
+          paymentId,
+          null,
+          null,
+          null,
+          List.of(),
+          search.listReimbursements(wallet, paymentId, entry -> false),
+          search.listGaps());
+    }
+    // The payer's statement has every refund and is the shorter one, but has no compensation.
+    List<StatementEntry> reimbursements =
+        payment.outcome() == Outcome.SETTLED
+            ? search.listReimbursements(payment.payer(), paymentId, entry -> false)
+            : search.listReimbursements(
+                payment.payee(), paymentId, entry -> entry.type() == EventType.COMPENSATION);
+    return new PaymentView(
+        bank.getCurrency(),
+        paymentId,
+        payment,
+        readParty(bank, payment.payer()),
+        readParty(bank, payment.payee()),
+        search.listConflicts(payment),
+        reimbursements,
+        search.listGaps());
+  }
+
+  private Party readParty(BankSession bank, WalletId wallet) throws IOException {
+    if (!monitor.hasLeader(wallet.shard())) {
+      return new Party(wallet, null);
+    }
+    WalletDetails details = bank.execute(BankCalls.getWallet(wallet, Consistency.AVAILABLE));
+    return new Party(
+        wallet,
+        details.displayName().isEmpty() ? details.externalReference() : details.displayName());
+  }
+
+  private WalletDetails resolveWallet(BankSession bank, String text) throws IOException {
+    if (text.isEmpty()) {
+      throw new IllegalArgumentException(WALLET_ADVICE);
+    }
+    // Also looking an id up as a reference would only wait for a shard that is known to be down.
+    boolean isIdOnly = WALLET_ID.matcher(text).matches() && !monitor.canResolveReference(text);
+    try {
+      Validation.checkReference("the wallet", text);
+      return bank.resolveWallet(isIdOnly ? BankSession.ID_PREFIX + text : text);
+    } catch (IllegalArgumentException e) {
+      if (isIdOnly) {
+        throw new ApiException(
+            ErrorCode.UNAVAILABLE,
+            "no wallet has the id "
+                + text
+                + ", and the shard that could know it as a reference is unreachable");
+      }
+      throw new IllegalArgumentException(e.getMessage() + ". " + WALLET_ADVICE, e);
+    }
   }
 
   /** Connects anew each time, so that a long-running console adopts renewed certificates. */
   private <R> R runSession(SessionReader<R> reader) throws IOException {
-    GatewayClients gateways = GatewayClients.load(configFile);
-    try (ApiClient client = gateways.createBankClient().withRetryTimeout(RETRY_TIMEOUT)) {
+    GatewayClients configured = GatewayClients.load(configFile);
+    GatewayClients gateways =
+        new GatewayClients(
+            configured.bankId(),
+            monitor.listResponsiveGateways(),
+            configured.publicTls(),
+            configured.bankTls());
+    try (ApiClient client = gateways.createBankClient().withResponseTimeout(RESPONSE_TIMEOUT)) {
       return reader.readData(
-          new BankSession(gateways, client, client.execute(BankCalls.getPolicy())));
+          new BankSession(gateways, client, client.execute(BankCalls.getCachedPolicy())));
     }
   }
 }

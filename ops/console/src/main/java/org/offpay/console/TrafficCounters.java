@@ -10,7 +10,8 @@ import org.offpay.ledgerclient.shard.ReplicaStatus;
 
 /**
  * One reading of the cluster's cumulative counters. Readings are subtracted for each gateway and
- * shard separately, so that a server that fails or returns does not look like a burst of traffic.
+ * shard separately, from the last value that it reported, so that a failure neither loses traffic
+ * nor counts it twice.
  */
 final class TrafficCounters {
   private static final String UPLOADS = "offpay_gateway_uploads_total";
@@ -28,6 +29,9 @@ final class TrafficCounters {
   private final long readAtNanos;
   private final Map<Integer, Long> paymentCountsByShard = new HashMap<>();
   private final Map<Series, Double> gatewayCounts = new HashMap<>();
+
+  /** The last reported values, including those of gateways that missed this reading. */
+  private final Map<Series, Double> gatewayBaselines = new HashMap<>();
 
   TrafficCounters(long readAtNanos, List<NodeStatus> nodes) {
     this.readAtNanos = readAtNanos;
@@ -55,17 +59,22 @@ final class TrafficCounters {
     return sumByLabel(gatewayCounts, VERDICTS);
   }
 
+  /** Also takes over the baselines of {@code previous}, so call it for each reading in order. */
   TrafficSample computeSample(TrafficCounters previous, long timeMillis) {
+    gatewayBaselines.putAll(previous.gatewayBaselines);
+    gatewayBaselines.putAll(previous.gatewayCounts);
     Map<Series, Double> increases = new HashMap<>();
     gatewayCounts.forEach(
-        (series, count) ->
-            increases.put(
-                series, Math.max(0, count - previous.gatewayCounts.getOrDefault(series, count))));
+        (series, count) -> {
+          double baseline = gatewayBaselines.getOrDefault(series, count);
+          // A gateway's counters restart at 0 with its process.
+          increases.put(series, count < baseline ? count : count - baseline);
+        });
     long paymentCount = 0;
-    for (Map.Entry<Integer, Long> shard : paymentCountsByShard.entrySet()) {
-      long previousCount =
-          previous.paymentCountsByShard.getOrDefault(shard.getKey(), shard.getValue());
-      paymentCount += Math.max(0, shard.getValue() - previousCount);
+    for (Map.Entry<Integer, Long> baseline : previous.paymentCountsByShard.entrySet()) {
+      paymentCount +=
+          paymentCountsByShard.merge(baseline.getKey(), baseline.getValue(), Math::max)
+              - baseline.getValue();
     }
     return new TrafficSample(
         timeMillis,

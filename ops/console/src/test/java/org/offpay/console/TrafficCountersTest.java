@@ -38,6 +38,23 @@ class TrafficCountersTest {
         .containsOnly(new TrafficSample(0, 1, 2, 0, Map.of("forged", 1.0), Map.of("+Inf", 1.0)));
   }
 
+  @Test
+  void computeSample_trafficAroundAFailover_isCountedOnce() {
+    TrafficCounters healthy = createCounters(1, Map.of(0, 100), createNode(500, true));
+    TrafficCounters lagging = createCounters(2, Map.of(), createNode(490, true));
+    TrafficCounters leaderless = createCounters(3, Map.of(), createNode(520, false));
+    TrafficCounters elected = createCounters(4, Map.of(0, 130), createNode(570, true));
+
+    List<TrafficSample> samples =
+        List.of(
+            lagging.computeSample(healthy, 0),
+            leaderless.computeSample(lagging, 0),
+            elected.computeSample(leaderless, 0));
+
+    assertThat(samples).extracting(TrafficSample::paymentCount).containsExactly(0L, 0L, 70L);
+    assertThat(samples).extracting(TrafficSample::uploadCount).containsExactly(0.0, 0.0, 60.0);
+  }
+
   private static TrafficCounters createCounters(
       int second, Map<Integer, Integer> countsByGateway, NodeStatus... nodes) {
     TrafficCounters counters =

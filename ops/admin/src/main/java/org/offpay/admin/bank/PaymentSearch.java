@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
@@ -28,6 +30,7 @@ import org.offpay.api.history.StatementPage;
 import org.offpay.api.history.StatementQuery;
 import org.offpay.api.wallet.Consistency;
 import org.offpay.client.BankCalls;
+import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.WalletId;
 
@@ -114,10 +117,31 @@ public final class PaymentSearch {
    */
   public List<StatementEntry> listReimbursements(
       WalletId wallet, String paymentId, Predicate<StatementEntry> isLast) throws IOException {
-    return readEntries(wallet, paymentId, isLast).stream()
-        .filter(entry -> entry.type() == EventType.REFUND || entry.type() == EventType.COMPENSATION)
-        .sorted(Comparator.comparingLong(StatementEntry::timeMillis))
-        .toList();
+    try {
+      return readEntries(wallet, paymentId, isLast).stream()
+          .filter(
+              entry -> entry.type() == EventType.REFUND || entry.type() == EventType.COMPENSATION)
+          .sorted(Comparator.comparingLong(StatementEntry::timeMillis))
+          .toList();
+    } catch (ApiException e) {
+      if (!e.hasCode(ErrorCode.UNAVAILABLE)) {
+        throw e;
+      }
+      addUnavailableShard(wallet.shard());
+      return List.of();
+    }
+  }
+
+  /** Returns the other payments that the payer signed with the serial of {@code payment}. */
+  public List<PaymentDetails> listConflicts(PaymentDetails payment) throws IOException {
+    Map<PaymentId, PaymentDetails> conflicts = new LinkedHashMap<>();
+    Stream.concat(
+            Stream.ofNullable(findBySerial(payment.payer(), payment.serial())),
+            listRejected(payment.payer(), PaymentRole.PAYER).stream())
+        .filter(other -> other.serial() == payment.serial())
+        .forEach(other -> conflicts.putIfAbsent(other.paymentId(), other));
+    conflicts.remove(payment.paymentId());
+    return List.copyOf(conflicts.values());
   }
 
   private Match findById(WalletId wallet, String prefix) throws IOException {

@@ -1,23 +1,44 @@
 package org.offpay.systemtests.banking;
 
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.microsoft.playwright.Page;
+import com.microsoft.playwright.options.AriaRole;
 import java.io.IOException;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.offpay.admin.ServerId;
 import org.offpay.cluster.config.Topology;
+import org.offpay.ledgerclient.LedgerClient;
+import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.localcluster.sample.SampleWallet;
+import org.offpay.protocol.Payment;
+import org.offpay.systemtests.support.ConsolePage;
+import org.offpay.systemtests.support.TestBrowser;
 import org.offpay.systemtests.support.TestCluster;
+import org.offpay.systemtests.support.Threads;
 
+/** Serves wallets on a healthy shard while shard 0, which holds the policy, has no majority. */
 class PolicyShardOutageTest {
-  @RegisterExtension final TestCluster test = new TestCluster(new LocalClusterOptions(4, 1));
+  @RegisterExtension
+  static final SharedCluster cluster =
+      new SharedCluster(new TestCluster(new LocalClusterOptions(4, 2)));
 
-  @Test
-  void bankCommands_shard0Down_serveAWalletOnAHealthyShard() throws IOException {
+  private static SampleWallet customer;
+  private static SampleWallet payee;
+  private static Payment readablePayment;
+  private static Payment paymentOnShard0;
+
+  @BeforeAll
+  static void stopShard0() throws IOException {
+    TestCluster test = cluster.test;
     Topology topology = test.getCluster().getAdmin().getLedger().getTopology();
     List<Integer> killedNodes = topology.getShard(0).replicas().subList(0, 2);
     int healthyShard =
@@ -25,22 +46,71 @@ class PolicyShardOutageTest {
             .filter(shard -> !topology.getShard(shard).replicas().containsAll(killedNodes))
             .findFirst()
             .orElseThrow();
-    SampleWallet wallet = test.createWallet(healthyShard);
-    // The command also looks an id up as a reference, on the shard that the id's text selects.
-    while (test.getCluster().getAdmin().getLedger().getDirectoryShard(wallet.id().toString())
-        != 0) {
-      wallet = test.createWallet(healthyShard);
-    }
-    test.runCommand("bank", "policy", "--currency=JPY", "--minor-unit-digits=0");
+    cluster.runOffpay("bank policy --currency=JPY --minor-unit-digits=0").requireSuccess();
+    customer = createWallet(healthyShard);
+    payee = createWallet(healthyShard);
+    readablePayment = cluster.settlePayment(test.createPayer(healthyShard), 0, payee, 30);
+    paymentOnShard0 = cluster.settlePayment(test.createPayer(0), 0, payee, 40);
+    cluster.waitForPolicy();
     for (int node : killedNodes) {
       test.getCluster().killServer(ServerId.ofNode(node));
     }
+  }
 
-    test.runCommand("bank", "deposit", wallet.name(), "500", "--reference=cash");
-    test.runCommand("bank", "freeze", wallet.name());
-    assertThat(test.runCommand("bank", "replace-key", wallet.name())).contains("Enrolment code");
-    assertThat(test.runCommand("bank", "show", wallet.id().toString()))
+  @Test
+  void bankCommands_shard0Down_serveAWalletOnAHealthyShard() throws Exception {
+    // Each command first waits for shard 0, so they run side by side.
+    List<String> commands =
+        List.of("bank deposit %s 500 --reference=cash", "bank freeze %s", "bank replace-key %s");
+    List<String> outputs =
+        Threads.callConcurrently(
+            commands.size(),
+            index ->
+                cluster.runOffpay(commands.get(index).formatted(customer.name())).requireSuccess());
+
+    assertThat(outputs.get(2)).contains("Enrolment code");
+    assertThat(cluster.runOffpay("bank show", customer.id()).requireSuccess())
         .contains("frozen", " 500 JPY or more")
         .containsPattern("Key +none");
+  }
+
+  @Nested
+  class InBrowser {
+    @RegisterExtension final TestBrowser browser = new TestBrowser();
+
+    @Test
+    void console_shard0DownAndOneGatewayFrozen_showsWhatItKnowsAndNamesTheRest()
+        throws IOException {
+      LocalCluster servers = cluster.test.getCluster();
+      servers.pauseServer(ServerId.ofGateway(0));
+      try (ConsolePage console = ConsolePage.start(browser, servers.getDirectory().getPath())) {
+        Page page = console.page();
+        page.navigate(console.link().toString());
+        assertThat(console.getCard("Last audit")).containsText("Cannot read the last audit");
+        assertThat(console.getCard("Last audit")).not().containsText("No audit is recorded");
+
+        console.submitLookup(payee.id().toString(), "");
+        assertThat(console.getFigure("Balance")).hasText(Pattern.compile("≥ [37]0 JPY"));
+        assertThat(console.getCard("Statement")).containsText("unreachable shard 0");
+        assertThat(console.getCard("Statement").locator("tbody tr")).containsText("+30 JPY");
+        TestBrowser.saveScreenshot(page, "console-partial-wallet");
+
+        console.submitLookup(payee.name(), readablePayment.computeId().toString());
+        assertThat(page.locator("h1")).hasText("Payment of 30 JPY Settled");
+        assertThat(console.getCard("Refunds and compensations")).containsText("Unknown");
+        console.submitLookup(payee.name(), paymentOnShard0.computeId().toString());
+        assertThat(page.getByRole(AriaRole.ALERT))
+            .containsText(Pattern.compile("cannot tell .* shard 0 is unreachable"));
+      } finally {
+        servers.resumeServer(ServerId.ofGateway(0));
+      }
+    }
+  }
+
+  /** An id is also looked up as a reference, so this selects one whose text hashes to shard 0. */
+  private static SampleWallet createWallet(int shard) throws IOException {
+    LedgerClient ledger = cluster.test.getCluster().getAdmin().getLedger();
+    SampleWallet wallet = cluster.test.createWallet(shard);
+    return ledger.getDirectoryShard(wallet.id().toString()) == 0 ? wallet : createWallet(shard);
   }
 }

@@ -61,7 +61,11 @@ final class SharedCluster implements BeforeAllCallback, AfterAllCallback {
   }
 
   SharedCluster(LocalCluster.Provisioning provisioning) {
-    test = new TestCluster(new LocalClusterOptions(3, 2), provisioning);
+    this(new TestCluster(new LocalClusterOptions(3, 2), provisioning));
+  }
+
+  SharedCluster(TestCluster test) {
+    this.test = test;
   }
 
   @Override

@@ -1,7 +1,6 @@
 package org.offpay.systemtests.monitoring;
 
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.microsoft.playwright.Browser.NewContextOptions;
@@ -9,6 +8,7 @@ import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.options.AriaRole;
 import com.microsoft.playwright.options.ColorScheme;
+import com.microsoft.playwright.options.MouseButton;
 import com.microsoft.playwright.options.RequestOptions;
 import java.io.IOException;
 import java.net.URI;
@@ -25,14 +25,22 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.admin.ServerId;
+import org.offpay.api.bank.AccountStatus;
+import org.offpay.api.bank.StatusChange;
+import org.offpay.api.bank.TransactionRequest;
+import org.offpay.api.policy.Guarantee;
+import org.offpay.api.policy.VersionedPolicy;
 import org.offpay.api.snapshot.AuditResult;
+import org.offpay.api.wallet.RefundRequest;
+import org.offpay.client.ApiClient;
 import org.offpay.client.BankCalls;
 import org.offpay.localcluster.LocalClusterOptions;
-import org.offpay.localcluster.process.Distribution;
 import org.offpay.localcluster.sample.SamplePayer;
 import org.offpay.localcluster.sample.SamplePayment;
 import org.offpay.localcluster.sample.SampleWallet;
 import org.offpay.protocol.Payment;
+import org.offpay.protocol.WalletId;
+import org.offpay.systemtests.support.ConsolePage;
 import org.offpay.systemtests.support.TestBrowser;
 import org.offpay.systemtests.support.TestCluster;
 
@@ -43,25 +51,22 @@ class ConsoleTest {
 
   @RegisterExtension final TestBrowser browser = new TestBrowser();
   @RegisterExtension final TestCluster test = new TestCluster(new LocalClusterOptions(2, 1));
-  private Process console;
+  private ConsolePage console;
   private URI link;
   private Page page;
 
   @BeforeEach
   void startConsole(@TempDir Path auditorDirectory) throws IOException {
     test.createAuditorDirectory("auditor", auditorDirectory);
-    console =
-        Distribution.createProcessBuilder(List.of("console", "--cluster=" + auditorDirectory))
-            .redirectError(ProcessBuilder.Redirect.INHERIT)
-            .start();
-    link = URI.create(console.inputReader(UTF_8).readLine());
-    page = browser.createContext(new NewContextOptions().setViewportSize(1360, 800)).newPage();
+    console = ConsolePage.start(browser, auditorDirectory);
+    link = console.link();
+    page = console.page();
   }
 
   @AfterEach
   void stopConsole() {
     if (console != null) {
-      console.destroyForcibly();
+      console.close();
     }
   }
 
@@ -74,9 +79,15 @@ class ConsoleTest {
         IntStream.range(0, PAYMENT_COUNT)
             .mapToObj(index -> payer.createPayment(index, payee, 12_50))
             .toList();
-    checkTraffic(payments, payer.createPayment(0, payee, 1));
+    SamplePayment doubleSpend = payer.createPayment(0, payee, 1);
+    checkTraffic(payments, doubleSpend);
     checkAudits();
     checkLookups(payments.get(7).body());
+    checkRefund(payee, payments.get(7).body());
+    checkDoubleSpend(payer, doubleSpend.body(), payments.get(0).body());
+    checkWrongInput(payments.get(7).body());
+    checkAges(payee);
+    checkChartAcrossOutage(payer.createPayment(PAYMENT_COUNT, payee, 1));
     checkFailures();
   }
 
@@ -98,33 +109,36 @@ class ConsoleTest {
     assertThat(page.getByRole(AriaRole.STATUS)).hasText("Healthy");
     assertThat(page.url()).doesNotContain("token");
     page.reload();
-    assertThat(getCard("Shards")).containsText("2 of 2 have a leader");
+    assertThat(console.getCard("Shards")).containsText("2 of 2 have a leader");
   }
 
   private void checkTraffic(List<SamplePayment> payments, SamplePayment doubleSpend)
       throws IOException {
-    assertThat(getFigure("New payments")).hasText("0/s");
+    assertThat(console.getFigure("New payments")).hasText("0/s");
     for (SamplePayment payment : payments) {
       test.getBank().uploadUntilDecided(0, Collections.nCopies(5, payment.packet()));
     }
     for (String label : List.of("Uploads", "New payments")) {
-      assertThat(getFigure(label)).hasText(Pattern.compile("[1-9].*/s"));
+      assertThat(console.getFigure(label)).hasText(Pattern.compile("[1-9].*/s"));
     }
-    assertThat(getFigure("Latency, p99")).containsText("ms");
+    assertThat(console.getFigure("Latency, p99")).containsText("ms");
 
     test.getBank().uploadUntilDecided(0, List.of(doubleSpend.packet(), new byte[1], new byte[2]));
-    assertThat(getFigure("Settled payments")).hasText(String.valueOf(PAYMENT_COUNT));
+    assertThat(console.getFigure("Settled payments")).hasText(String.valueOf(PAYMENT_COUNT));
     Map.of("Serial conflict", "1", "Tampered", "2", "Forged", "0")
         .forEach(
             (cause, count) ->
-                assertThat(getCard("Rejections").locator("tr:has-text('" + cause + "') .number"))
+                assertThat(
+                        console
+                            .getCard("Rejections")
+                            .locator("tr:has-text('" + cause + "') .number"))
                     .hasText(new String[] {count, count}));
   }
 
   private void checkAudits() throws IOException {
-    assertThat(getCard("Last audit")).containsText("No audit is recorded");
+    assertThat(console.getCard("Last audit")).containsText("No audit is recorded");
     test.runCommand("audit");
-    assertThat(getCard("Last audit").locator("dd"))
+    assertThat(console.getCard("Last audit").locator("dd"))
         .containsText(
             new String[] {
               "Passed", "1,000.00 EUR", "0.00 EUR", "750.00 EUR", "250.00 EUR", "0.00 EUR"
@@ -147,34 +161,157 @@ class ConsoleTest {
                     0,
                     0)));
     assertThat(page.getByRole(AriaRole.ALERT)).containsText("the last full audit failed");
-    assertThat(getCard("Last audit")).containsText("90,071,992,547,409.93 EUR");
+    assertThat(console.getCard("Last audit")).containsText("90,071,992,547,409.93 EUR");
   }
 
   private void checkLookups(Payment payment) {
-    submitLookup(" " + PAYEE_NAME + " ", "");
+    console.submitLookup(" " + PAYEE_NAME + " ", "");
     assertThat(page.locator("h1")).containsText(PAYEE_NAME);
     assertThat(page.locator("img")).hasCount(0);
-    assertThat(getFigure("Balance")).hasText("750.00 EUR");
+    assertThat(console.getFigure("Balance")).hasText("750.00 EUR");
     page.getByText("Load more").click();
-    assertThat(getCard("Statement").locator("tbody tr")).hasCount(PAYMENT_COUNT);
+    assertThat(console.getCard("Statement").locator("tbody tr")).hasCount(PAYMENT_COUNT);
 
     String paymentId = payment.computeId().toString();
     page.getByText(paymentId.substring(0, 16)).click();
-    assertThat(getCard("Payment")).containsText(paymentId);
+    assertThat(console.getCard("Payment")).containsText(paymentId);
     page.getByText(payment.payer().toString()).click();
     assertThat(page.locator("h1")).containsText("Blocked");
-    assertThat(getFigure("Escrow")).hasText("250.00 EUR");
+    assertThat(console.getFigure("Escrow")).hasText("250.00 EUR");
     TestBrowser.saveScreenshot(page, "console-wallet");
 
-    submitLookup(payment.payer().toString(), paymentId.toUpperCase(Locale.ROOT));
+    console.submitLookup(payment.payer().toString(), paymentId.toUpperCase(Locale.ROOT));
     assertThat(page.locator("h1")).hasText("Payment of 12.50 EUR Settled");
     TestBrowser.saveScreenshot(page, "console-payment");
 
-    submitLookup("unregistered", "");
+    console.submitLookup("unregistered", "");
     assertThat(page.getByRole(AriaRole.ALERT))
         .containsText("no wallet has the id or external reference 'unregistered'");
-    submitLookup(PAYEE_NAME, "seven");
+    console.submitLookup(PAYEE_NAME, "seven");
     assertThat(page.getByRole(AriaRole.ALERT)).containsText("seven");
+  }
+
+  private void checkRefund(SampleWallet payee, Payment payment) throws IOException {
+    test.getBank()
+        .createWalletClient(payee)
+        .execute(calls -> calls.refundPayment(RefundRequest.of(payment, 2_00), 1));
+
+    console.submitLookup(PAYEE_NAME, formatShortId(payment) + "…");
+    assertThat(page.locator("h1")).hasText("Payment of 12.50 EUR Settled Refunded 2.00 EUR");
+    assertThat(console.getCard("Payment")).containsText(PAYEE_NAME);
+    assertThat(console.getCard("Refunds and compensations")).containsText("Refund to the payer");
+    TestBrowser.saveScreenshot(page, "console-refund");
+
+    try (Page newTab =
+        page.context()
+            .waitForPage(
+                () ->
+                    page.getByText(PAYEE_NAME)
+                        .click(new Locator.ClickOptions().setButton(MouseButton.MIDDLE)))) {
+      assertThat(newTab.locator("tbody tr").first())
+          .containsText(Pattern.compile("Refund sent\\s*wallet-"));
+    }
+  }
+
+  private void checkDoubleSpend(SamplePayer payer, Payment rejected, Payment settled)
+      throws IOException {
+    ApiClient bank = test.getBank().getBankApi();
+    WalletId fund = test.createWallet(0).id();
+    bank.execute(BankCalls.depositFunds(TransactionRequest.of(fund, 100, "funding")));
+    VersionedPolicy policy = bank.execute(BankCalls.getPolicy());
+    bank.execute(
+        BankCalls.updatePolicy(
+            policy.version(), policy.policy().withGuarantee(new Guarantee(fund, 100, 100))));
+    bank.execute(BankCalls.compensatePayee(rejected.sign(payer.bankId(), payer.wallet().key())));
+
+    for (String wallet : List.of(PAYEE_NAME, payer.wallet().name())) {
+      console.submitLookup(wallet, formatShortId(rejected));
+      assertThat(page.locator("h1"))
+          .hasText("Payment of 0.01 EUR Double spend Compensated 0.01 EUR");
+      assertThat(console.getCard("Other payments with this serial"))
+          .containsText(formatShortId(settled));
+    }
+    TestBrowser.saveScreenshot(page, "console-double-spend");
+
+    console.submitLookup(payer.wallet().name(), "");
+    assertThat(console.getCard("Reason for the status"))
+        .containsText("automatically, after a double spend");
+    assertThat(console.getCard("Rejected payments")).containsText(formatShortId(rejected));
+    bank.execute(
+        BankCalls.changeStatus(
+            payer.wallet().id(), new StatusChange(AccountStatus.FROZEN, "ticket 81")));
+    page.getByText("Refresh").click();
+    assertThat(console.getCard("Reason for the status"))
+        .containsText("by the bank, under the reference “ticket 81”");
+  }
+
+  private void checkWrongInput(Payment payment) {
+    for (String wallet :
+        List.of("", formatShortId(payment), payment.computeId().toString(), "x".repeat(200))) {
+      console.submitLookup(wallet, "");
+      assertThat(page.getByRole(AriaRole.ALERT))
+          .containsText("enter its payer or payee under Wallet");
+    }
+    Map.of(
+            "7",
+            "If this wallet is the payee, enter the payment id",
+            "abc",
+            "at least the first 8 characters",
+            "abcdef012345",
+            "has no recorded payment abcdef012345 as payer or payee")
+        .forEach(
+            (text, advice) -> {
+              console.submitLookup(PAYEE_NAME, text);
+              assertThat(page.getByRole(AriaRole.ALERT)).containsText(advice);
+            });
+  }
+
+  /** Advances the page's clock while the console's answers are withheld. */
+  private void checkAges(SampleWallet payee) {
+    try (Page tab = browser.createContext(new NewContextOptions()).newPage()) {
+      tab.clock().setFixedTime("2030-01-01T00:00:00Z");
+      tab.navigate(link.toString());
+      assertThat(tab.getByRole(AriaRole.STATUS)).hasText("Healthy");
+      tab.navigate(link.resolve("/#wallet=" + payee.id()).toString());
+      assertThat(tab.locator("main")).containsText("Read 0 s ago");
+
+      tab.evaluate(
+          "() => new Promise((resolve) => { window.fetch = () => new Promise(() => resolve()); })");
+      tab.clock().setFixedTime("2030-01-01T00:01:01Z");
+
+      assertThat(tab.getByRole(AriaRole.STATUS)).hasText("Stale");
+      assertThat(tab.locator("main")).containsText("Read 61 s ago, at 2030-01-01 00:00:00 UTC");
+      assertThat(tab.locator("body")).not().containsText("updated");
+    }
+  }
+
+  private void checkChartAcrossOutage(SamplePayment payment) throws IOException {
+    page.getByText("Overview").click();
+    List<ServerId> nodes = List.of(ServerId.ofNode(0), ServerId.ofNode(1));
+    for (ServerId node : nodes) {
+      test.getCluster().pauseServer(node);
+    }
+    assertThat(console.getCard("Shards")).containsText("0 of 2 have a leader");
+    assertThat(console.getCard("Last audit")).containsText("There may be a newer one");
+    for (ServerId node : nodes) {
+      test.getCluster().resumeServer(node);
+    }
+    test.settlePayment(payment);
+
+    assertThat(console.getFigure("Settled payments")).hasText(String.valueOf(PAYMENT_COUNT + 1));
+    String sumChartedPayments =
+        """
+    async () => {
+      const { overview } = await (await import("/api.js")).fetchData("overview");
+      return overview.samples.reduce((sum, sample) => sum + sample.payment_count, 0);
+    }
+    """;
+    TestCluster.waitUntilAsserted(
+        () -> assertThat(page.evaluate(sumChartedPayments)).isEqualTo(PAYMENT_COUNT + 1));
+  }
+
+  private static String formatShortId(Payment payment) {
+    return payment.computeId().toString().substring(0, 16);
   }
 
   private void checkFailures() throws IOException {
@@ -183,27 +320,12 @@ class ConsoleTest {
     test.getCluster().killServer(ServerId.ofNode(1));
     test.getCluster().killServer(ServerId.ofGateway(0));
     assertThat(page.getByRole(AriaRole.ALERT)).containsText("shard 0: no leader");
-    assertThat(getCard("Servers")).containsText("0 of 3 are ready");
+    assertThat(console.getCard("Servers")).containsText("0 of 3 are ready");
     TestBrowser.saveScreenshot(page, "console-outage");
 
-    submitLookup(PAYEE_NAME, "");
+    console.submitLookup(PAYEE_NAME, "");
     assertThat(page.getByRole(AriaRole.ALERT)).containsText("cannot read from the cluster");
-    console.destroy();
+    console.process().destroy();
     assertThat(page.getByRole(AriaRole.STATUS)).hasText("Disconnected");
-  }
-
-  private void submitLookup(String wallet, String payment) {
-    page.locator("[name=wallet]").fill(wallet);
-    page.locator("[name=payment]").fill(payment);
-    page.getByText("Look up").click();
-  }
-
-  private Locator getCard(String title) {
-    return page.getByRole(
-        AriaRole.REGION, new Page.GetByRoleOptions().setName(title).setExact(true));
-  }
-
-  private Locator getFigure(String label) {
-    return getCard(label).locator("strong");
   }
 }
