@@ -13,8 +13,6 @@ import java.util.function.Function;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.admin.ServerId;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.bank.DeviceRegistration;
@@ -47,6 +45,7 @@ import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.WalletKey;
 import org.offpay.systemtests.support.TestCluster;
+import org.offpay.systemtests.support.Threads;
 
 /** Repeats each write after the state that decided it has changed. */
 class FinalAnswersTest {
@@ -95,12 +94,21 @@ class FinalAnswersTest {
     assertThat(cluster.readBalance(wallet)).isEqualTo(7);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void refund_repeatedAcrossSettlementAndRetirement_keepsItsAnswer(boolean hasId)
-      throws IOException {
+  @Test
+  void refund_repeatedAcrossSettlementAndRetirement_keepsItsAnswer() throws Exception {
     cluster.changePolicy(
         policy -> policy.withAllowanceLimits(AllowanceLimits.UNRESTRICTED).withRetentionMillis(0));
+
+    // Both kinds of refund wait for their allowances' retirement together.
+    Threads.callConcurrently(
+        2,
+        index -> {
+          checkRefundAcrossRetirement(/* hasId= */ index == 1);
+          return null;
+        });
+  }
+
+  private static void checkRefundAcrossRetirement(boolean hasId) throws IOException {
     SampleWallet payee = cluster.test.createWallet(1);
     // Only this test uses shard 0, so no other allowance retains its archive.
     SamplePayer payer =

@@ -43,6 +43,7 @@ import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Payment;
 import org.offpay.protocol.RequestId;
 import org.offpay.protocol.WalletKey;
+import org.offpay.systemtests.support.TestCluster;
 
 /** Several devices on one wallet, and the statement that tells them apart. */
 class MerchantAccountTest {
@@ -73,7 +74,8 @@ class MerchantAccountTest {
             cluster.publicApi.execute(
                 PublicCalls.enrolWallet(code, WalletKey.of(SharedCluster.generateKey()))));
 
-    cluster.runOffpay("bank device revoke", owner.name(), "गल्ला 1").requireSuccess();
+    // In its own process, to check that the script passes the name intact.
+    cluster.test.runCommand("bank", "device", "revoke", owner.name(), "गल्ला 1");
     assertRefused(ErrorCode.UNAUTHENTICATED, () -> cluster.readBalance(till));
     assertRefused(ErrorCode.INVALID_ENROLMENT_CODE, () -> cluster.publicApi.execute(enrolment));
     assertThat(cluster.readBalance(owner)).isEqualTo(100);
@@ -139,13 +141,14 @@ class MerchantAccountTest {
     List<Callable<RefundResult>> refunds = new ArrayList<>();
     CyclicBarrier start = new CyclicBarrier(GATE_COUNT);
     for (int index = 0; index < GATE_COUNT; index++) {
-      SampleWallet gate = addDevice(operator, "gate-" + index, true);
+      String name = "gate-" + index;
       SamplePayment payment = payer.createPayment(index, operator, 10);
       RefundRequest refund = createRefund(payment.body(), 4);
       packets.add(payment.packet());
       refunds.add(
           () -> {
-            start.await();
+            SampleWallet gate = addDevice(operator, name, true);
+            start.await(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
             return cluster.refundPayment(gate, refund);
           });
     }

@@ -7,10 +7,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
@@ -191,12 +192,12 @@ final class SharedCluster implements BeforeAllCallback, AfterAllCallback {
     }
   }
 
-  /** Runs {@code offpay} with the words of {@code command}, then {@code arguments}. */
+  /** Runs {@code offpay} in this JVM with the words of {@code command}, then {@code arguments}. */
   CommandResult runOffpay(String command, Object... arguments) throws IOException {
-    return test.tryCommand(
-        Stream.concat(
-                Arrays.stream(command.split(" ")), Arrays.stream(arguments).map(String::valueOf))
-            .toArray(String[]::new));
+    List<String> words = new ArrayList<>(List.of(command.split(" ")));
+    Arrays.stream(arguments).map(String::valueOf).forEach(words::add);
+    words.add("--cluster=" + test.getCluster().getDirectory().configFile());
+    return CommandResult.runInProcess(words.toArray(String[]::new));
   }
 
   JsonNode runOffpayJson(String command, Object... arguments) throws IOException {

@@ -4,14 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.offpay.cli.OffpayCommand;
 import org.offpay.localcluster.process.Distribution;
 
-/** The result of running the packaged {@code offpay} script in its own process. */
+/** The result of an {@code offpay} command. */
 public record CommandResult(int exitCode, String output, String errors) {
+  /** Runs the packaged script in its own process. */
   public static CommandResult runOffpay(String... arguments) throws IOException {
     Path errorFile = Files.createTempFile("offpay-errors", ".txt");
     try {
@@ -26,6 +30,18 @@ public record CommandResult(int exitCode, String output, String errors) {
     } finally {
       Files.delete(errorFile);
     }
+  }
+
+  /** Saves the start of a JVM. Use it for commands that only call an API and print. */
+  public static CommandResult runInProcess(String... arguments) {
+    StringWriter output = new StringWriter();
+    StringWriter errors = new StringWriter();
+    int exitCode =
+        OffpayCommand.createCommandLine()
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(errors))
+            .execute(arguments);
+    return new CommandResult(exitCode, output.toString(), errors.toString());
   }
 
   /** Runs {@code offpay} with {@code option} after the other arguments. */
