@@ -109,7 +109,7 @@ public final class ConsoleServer implements AutoCloseable {
   }
 
   private void addFileRoutes() throws IOException {
-    Map<String, byte[]> contents = ResourceTree.readFiles("/console");
+    Map<String, byte[]> contents = ResourceTree.readFiles("/web-console");
     contents.putAll(ResourceTree.readFiles("/web-wallet/lib/lit-html"));
     for (Map.Entry<String, byte[]> entry : contents.entrySet()) {
       String name = entry.getKey();

@@ -1,2 +1,2 @@
-/** The operator's read-only web console. Its page is in the resource directory {@code console}. */
+/** The read-only web console. Its page is in the resource directory {@code web-console}. */
 package org.offpay.console;

@@ -169,12 +169,13 @@ class CsvImportTest {
             PAYOUT_HEADER + ",currency,status",
             name + ",1,a,EUR,",
             name + ",2,b,USD,CANCELLED",
+            name + ",2,c,EUR,",
             name + ",3,total,EUR,");
 
     assertThat(cluster.runOffpay("bank import-payouts", payouts).requireFailure())
         .contains(
             "line 3: currency must be EUR",
-            "line 4: the amount is the sum",
+            "line 5: the amount is the sum",
             "--ignore-column 'status'");
     assertThat(
             cluster

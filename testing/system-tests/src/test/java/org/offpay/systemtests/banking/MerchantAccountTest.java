@@ -1,6 +1,7 @@
 package org.offpay.systemtests.banking;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.offpay.systemtests.banking.SharedCluster.assertRefused;
 import static org.offpay.systemtests.banking.SharedCluster.createRefund;
@@ -8,6 +9,7 @@ import static org.offpay.systemtests.banking.SharedCluster.withNewKey;
 
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,8 +22,11 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.offpay.admin.bank.BankSession;
+import org.offpay.admin.bank.PaymentSearch;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.bank.DeviceRegistration;
+import org.offpay.api.fraud.PaymentRole;
 import org.offpay.api.history.StatementEntry;
 import org.offpay.api.history.StatementOrder;
 import org.offpay.api.history.StatementPage;
@@ -35,6 +40,7 @@ import org.offpay.client.ApiCall;
 import org.offpay.client.BankCalls;
 import org.offpay.client.PublicCalls;
 import org.offpay.client.WalletCalls;
+import org.offpay.ledger.api.query.ListEvidence;
 import org.offpay.localcluster.sample.SamplePayer;
 import org.offpay.localcluster.sample.SamplePayment;
 import org.offpay.localcluster.sample.SampleWallet;
@@ -44,6 +50,7 @@ import org.offpay.protocol.Payment;
 import org.offpay.protocol.RequestId;
 import org.offpay.protocol.WalletKey;
 import org.offpay.systemtests.support.TestCluster;
+import org.offpay.systemtests.support.Threads;
 
 /** Several devices on one wallet, and the statement that tells them apart. */
 class MerchantAccountTest {
@@ -248,6 +255,38 @@ class MerchantAccountTest {
     Collections.reverse(expected);
     assertThat(readEntries(payee, range.withOrder(StatementOrder.NEWEST_FIRST)))
         .isEqualTo(expected);
+  }
+
+  @Test
+  void findPayment_throughAPayeeWithPagesOfDoubleSpends_findsEachOrSaysWhyNot() throws Exception {
+    SampleWallet payee = cluster.test.createWallet(0);
+    List<Payment> rejected =
+        Threads.callConcurrently(
+            ListEvidence.MAX_ALLOWANCE_LIMIT + 5,
+            index -> {
+              SamplePayer payer = cluster.test.createPayer(index == 0 ? 2 : 1);
+              cluster.settlePayment(payer, 0, payee, 1);
+              return cluster.uploadPayment(payer, 0, payee, 2, Outcome.SERIAL_CONFLICT).payment();
+            });
+    BankSession bank =
+        new BankSession(
+            cluster.gateways,
+            cluster.test.getBank().getBankApi(),
+            cluster.callBank(BankCalls.getPolicy()));
+    String lastId = rejected.get(0).computeId().toString();
+
+    assertThat(
+            new PaymentSearch(bank, TestCluster.TIMEOUT)
+                .listRejected(payee.id(), PaymentRole.PAYEE))
+        .extracting(details -> details.signedPayment().payment())
+        .containsExactlyInAnyOrderElementsOf(rejected);
+    assertThat(
+            cluster
+                .runOffpay("bank payment", payee.name(), lastId.substring(0, 8))
+                .requireSuccess())
+        .contains(lastId, "serial_conflict");
+    assertThatThrownBy(() -> new PaymentSearch(bank, Duration.ZERO).findPayment(payee.id(), lastId))
+        .hasMessageContainingAll("cannot tell", "timed out");
   }
 
   private static SampleWallet addDevice(SampleWallet owner, String name, boolean mayRefund)

@@ -51,7 +51,7 @@ import org.offpay.protocol.crypto.SigningKey;
 import org.offpay.systemtests.support.CommandResult;
 import org.offpay.systemtests.support.TestCluster;
 
-/** One cluster for all tests of a class, with shorthands for its APIs. */
+/** One cluster for all tests of a class and its nested classes, with shorthands for its APIs. */
 final class SharedCluster implements BeforeAllCallback, AfterAllCallback {
   final TestCluster test;
   GatewayClients gateways;
@@ -71,6 +71,9 @@ final class SharedCluster implements BeforeAllCallback, AfterAllCallback {
 
   @Override
   public void beforeAll(ExtensionContext context) throws IOException {
+    if (context.getRequiredTestClass().isMemberClass()) {
+      return;
+    }
     test.beforeEach(context);
     gateways = GatewayClients.load(test.getCluster().getDirectory().configFile());
     publicApi = gateways.createPublicClient().withRetryTimeout(TestCluster.TIMEOUT);
@@ -78,7 +81,9 @@ final class SharedCluster implements BeforeAllCallback, AfterAllCallback {
 
   @Override
   public void afterAll(ExtensionContext context) throws IOException {
-    test.afterEach(context);
+    if (!context.getRequiredTestClass().isMemberClass()) {
+      test.afterEach(context);
+    }
   }
 
   static SigningKey generateKey() {
