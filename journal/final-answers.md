@@ -51,3 +51,15 @@ record type would have made every 0.4.0 gateway fail on that page of a statement
 A 0.4.0 cluster was upgraded one server at a time, with an unload, refunds, a refused withdrawal and key replacements after each step.
 Each shard's three replicas had equal digests at every step. The unload was an overspend until the third node was upgraded. An old
 gateway repeated a refusal that a new one had stored; its own refusals stay repeatable until it is upgraded.
+
+## Consumers, future key versions and unknown wallets
+
+A delayed `DELETE` of a feed consumer could remove its successor, after which retention deletes unread events. A delayed `PUT` could
+register a removed one, after which the disks fill. A generation number in each request would protect only the clients that send it.
+Using each name once, as with devices, protects all of them and changes no request.
+
+Storing every refusal of a key replacement would be wrong. A removal has no key, so the refused request is identical to the one that
+must later lock out a stolen phone. Only refusals with a key are stored.
+
+A wrong guess: that wallet ids are consecutive, so a mistyped id would soon be a stranger's. They are hashes of the reference. An
+unknown id comes to exist when an interrupted or lost registration is repeated, and the test does that.
