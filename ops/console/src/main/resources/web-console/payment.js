@@ -1,4 +1,4 @@
-/** @import { Currency, Payment, PaymentView } from "./types.js" */
+/** @import { Payment, PaymentView, WalletView } from "./types.js" */
 import { renderBadge, renderCard, renderFields, renderTable, renderWarning } from "./components.js";
 import { formatAmount, formatDateTime, formatEnum, formatOutcome } from "./format.js";
 import { renderPaymentLink, renderWalletLink } from "./links.js";
@@ -29,8 +29,8 @@ export function renderPayment(view) {
     <section class="card" aria-label="Payment">
       ${renderFields({
         Result: OUTCOME_EXPLANATIONS[payment.outcome],
-        Payer: renderWalletLink(payment.payer, view.payer?.name),
-        Payee: renderWalletLink(payment.payee, view.payee?.name),
+        Payer: renderWalletLink(payment.payer, view.wallet_names[payment.payer]),
+        Payee: renderWalletLink(payment.payee, view.wallet_names[payment.payee]),
         "Time of sale, by the payer's clock": formatDateTime(payment.created_at_millis),
         "Decided by the bank": formatDateTime(payment.decided_at_millis),
         "Payment id": html`<code>${payment.payment_id}</code>`,
@@ -40,15 +40,15 @@ export function renderPayment(view) {
       })}
     </section>
     ${renderReimbursements(view)}
-    ${renderPaymentList("Other payments with this serial", view.conflicts, currency)}`;
+    ${renderPaymentList("Other payments with this serial", view.conflicts, view)}`;
 }
 
-/** @type {(title: string, payments: Payment[], currency: Currency) => unknown} */
-export function renderPaymentList(title, payments, currency) {
+/** @type {(title: string, payments: Payment[], view: PaymentView | WalletView) => unknown} */
+export function renderPaymentList(title, payments, { currency, wallet_names: names }) {
   const rows = payments.map((payment) => [
     formatDateTime(payment.decided_at_millis),
     renderOutcome(payment),
-    renderWalletLink(payment.payee),
+    renderWalletLink(payment.payee, names[payment.payee]),
     renderPaymentLink(payment.payer, payment.payment_id),
     payment.serial,
     formatAmount(payment.amount, currency),

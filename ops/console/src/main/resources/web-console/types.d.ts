@@ -111,6 +111,7 @@ export interface WalletView {
   allowances: { allowances: AllowanceUsage[]; next_serial?: number };
   statement: Statement;
   rejected_payments: Payment[];
+  wallet_names: Record<string, string>;
   devices: { devices: { name: string; status: string; may_refund: boolean }[]; next_name?: string };
   gaps: string[];
 }
@@ -132,8 +133,7 @@ export interface PaymentView {
   currency: Currency;
   payment_id: string;
   payment?: Payment;
-  payer?: { name?: string };
-  payee?: { name?: string };
+  wallet_names: Record<string, string>;
   conflicts: Payment[];
   reimbursements: StatementEntry[];
   gaps: string[];

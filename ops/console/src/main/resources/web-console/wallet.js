@@ -42,8 +42,8 @@ export function renderWallet(view, loadMoreEntries) {
         ${renderFields({ Wallet: html`<code>${wallet.wallet}</code>`, Reference: wallet.external_reference, Phone: wallet.public_key ? "Enrolled" : "Not enrolled" })}
       </section>
     </div>
-    ${renderPaymentList("Rejected payments", view.rejected_payments, currency)}
-    ${renderStatement(view, loadMoreEntries)} ${renderAllowances(view)} ${renderDevices(view)}`;
+    ${renderPaymentList("Rejected payments", view.rejected_payments, view)}
+    ${renderAllowances(view)} ${renderStatement(view, loadMoreEntries)} ${renderDevices(view)}`;
 }
 
 /** @param {WalletView} view */
@@ -125,7 +125,7 @@ function renderStatement({ wallet, statement, currency }, loadMoreEntries) {
     [
       missingShards.length > 0
         ? renderWarning(
-            `Incomplete: money received from wallets on unreachable shard ${missingShards.join(", ")} is not listed.`,
+            `Incomplete: money received from wallets on unreachable shard ${missingShards.join(" or ")} is not listed.`,
           )
         : nothing,
       renderTable(

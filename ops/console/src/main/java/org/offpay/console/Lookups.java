@@ -3,8 +3,11 @@ package org.offpay.console;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.admin.GatewayClients;
 import org.offpay.admin.bank.BankSession;
@@ -41,6 +44,7 @@ final class Lookups {
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(7);
 
   private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(30);
+  private static final int MAX_NAME_COUNT = 16;
   private static final Pattern WALLET_ID = Pattern.compile("\\p{XDigit}{16}");
   private static final String WALLET_ADVICE =
       "Enter the customer's reference or the 16-character wallet id; names cannot be searched. To find a payment, enter its payer or payee under Wallet and its id under Payment";
@@ -49,18 +53,16 @@ final class Lookups {
       Currency currency,
       WalletDetails wallet,
       List<PaymentDetails> rejectedPayments,
+      Map<String, String> walletNames,
       DevicePage devices,
       AllowancePage allowances,
       StatementPage statement,
       List<String> gaps) {}
 
-  /** {@code name} is null if the wallet's shard is unreachable. */
-  record Party(WalletId wallet, @Nullable String name) {}
-
   /**
    * A payment and what followed from it.
    *
-   * @param payment null, as are both parties, if only {@code reimbursements} are on record
+   * @param payment null if only {@code reimbursements} are on record
    * @param conflicts the other payments with the same serial
    * @param gaps the reasons why a list may be incomplete
    */
@@ -68,8 +70,7 @@ final class Lookups {
       Currency currency,
       String paymentId,
       @Nullable PaymentDetails payment,
-      @Nullable Party payer,
-      @Nullable Party payee,
+      Map<String, String> walletNames,
       List<PaymentDetails> conflicts,
       List<StatementEntry> reimbursements,
       List<String> gaps) {}
@@ -92,10 +93,12 @@ final class Lookups {
           WalletDetails details = resolveWallet(bank, walletText);
           WalletId wallet = details.wallet();
           PaymentSearch search = new PaymentSearch(bank, SEARCH_TIMEOUT);
+          List<PaymentDetails> rejected = search.listRejected(wallet, PaymentRole.PAYER);
           return new WalletView(
               bank.getCurrency(),
               details,
-              search.listRejected(wallet, PaymentRole.PAYER),
+              rejected,
+              readNames(bank, rejected.stream().map(PaymentDetails::payee)),
               bank.execute(BankCalls.listDevices(wallet, null)),
               bank.execute(BankCalls.listAllowances(wallet, 0)),
               bank.execute(BankCalls.getStatement(wallet, STATEMENT_QUERY)),
@@ -124,8 +127,7 @@ final class Lookups {
           bank.getCurrency(),
           paymentId,
           null,
-          null,
-          null,
+          Map.of(),
           List.of(),
           search.listReimbursements(wallet, paymentId, entry -> false),
           search.listGaps());
@@ -136,25 +138,39 @@ final class Lookups {
             ? search.listReimbursements(payment.payer(), paymentId, entry -> false)
             : search.listReimbursements(
                 payment.payee(), paymentId, entry -> entry.type() == EventType.COMPENSATION);
+    List<PaymentDetails> conflicts = search.listConflicts(payment);
+    Stream<WalletId> parties =
+        Stream.concat(
+            Stream.of(payment.payer(), payment.payee()),
+            conflicts.stream().map(PaymentDetails::payee));
     return new PaymentView(
         bank.getCurrency(),
         paymentId,
         payment,
-        readParty(bank, payment.payer()),
-        readParty(bank, payment.payee()),
-        search.listConflicts(payment),
+        readNames(bank, parties),
+        conflicts,
         reimbursements,
         search.listGaps());
   }
 
-  private Party readParty(BankSession bank, WalletId wallet) throws IOException {
-    if (!monitor.hasLeader(wallet.shard())) {
-      return new Party(wallet, null);
+  /**
+   * Returns names by wallet id. Each takes a request, so a page shows further wallets by id alone.
+   */
+  private Map<String, String> readNames(BankSession bank, Stream<WalletId> wallets)
+      throws IOException {
+    List<WalletId> readable =
+        wallets
+            .distinct()
+            .filter(wallet -> monitor.hasLeader(wallet.shard()))
+            .limit(MAX_NAME_COUNT)
+            .toList();
+    Map<String, String> names = new HashMap<>();
+    for (WalletId wallet : readable) {
+      names.put(
+          wallet.toString(),
+          bank.execute(BankCalls.getWallet(wallet, Consistency.AVAILABLE)).displayName());
     }
-    WalletDetails details = bank.execute(BankCalls.getWallet(wallet, Consistency.AVAILABLE));
-    return new Party(
-        wallet,
-        details.displayName().isEmpty() ? details.externalReference() : details.displayName());
+    return names;
   }
 
   private WalletDetails resolveWallet(BankSession bank, String text) throws IOException {

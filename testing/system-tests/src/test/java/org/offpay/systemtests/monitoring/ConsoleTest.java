@@ -81,12 +81,13 @@ class ConsoleTest {
             .toList();
     SamplePayment doubleSpend = payer.createPayment(0, payee, 1);
     checkTraffic(payments, doubleSpend);
+    checkAges(payee);
     checkAudits();
     checkLookups(payments.get(7).body());
     checkRefund(payee, payments.get(7).body());
     checkDoubleSpend(payer, doubleSpend.body(), payments.get(0).body());
     checkWrongInput(payments.get(7).body());
-    checkAges(payee);
+
     checkChartAcrossOutage(payer.createPayment(PAYMENT_COUNT, payee, 1));
     checkFailures();
   }
@@ -237,6 +238,7 @@ class ConsoleTest {
     assertThat(console.getCard("Reason for the status"))
         .containsText("automatically, after a double spend");
     assertThat(console.getCard("Rejected payments")).containsText(formatShortId(rejected));
+    assertThat(console.getCard("Rejected payments")).containsText(PAYEE_NAME);
     bank.execute(
         BankCalls.changeStatus(
             payer.wallet().id(), new StatusChange(AccountStatus.FROZEN, "ticket 81")));
