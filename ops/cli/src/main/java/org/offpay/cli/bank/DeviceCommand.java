@@ -6,7 +6,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.offpay.admin.bank.BankSession;
 import org.offpay.api.ApiJson;
 import org.offpay.api.bank.DevicePage;
@@ -14,7 +13,6 @@ import org.offpay.api.bank.DeviceRegistration;
 import org.offpay.api.bank.EnrolmentCode;
 import org.offpay.api.wallet.WalletDevice;
 import org.offpay.api.wallet.WebWalletLinks;
-import org.offpay.cli.common.DurationText;
 import org.offpay.cli.common.OutputOption;
 import org.offpay.cli.common.TextTable;
 import org.offpay.client.BankCalls;
@@ -57,12 +55,7 @@ final class DeviceCommand {
         description = "Deny refunds, including the return of a declined payment.")
     private boolean deniesRefunds;
 
-    @Option(
-        names = "--lifetime",
-        paramLabel = "DURATION",
-        converter = DurationText.class,
-        description = "How long the codes are valid (default: 1d).")
-    private @Nullable Long lifetimeMillis;
+    @Mixin private CodeLifetimeOption lifetime;
 
     record DeviceCode(String name, String code, URI link, long expiresAtMillis) {}
 
@@ -79,7 +72,8 @@ final class DeviceCommand {
       for (DeviceRegistration device : registrations) {
         bank.execute(BankCalls.addDevice(wallet, device));
         EnrolmentCode code =
-            bank.execute(BankCalls.createEnrolmentCode(wallet, lifetimeMillis, device.name()));
+            bank.execute(
+                BankCalls.createEnrolmentCode(wallet, lifetime.getMillis(), device.name()));
         URI link =
             WebWalletLinks.createEnrolmentLink(
                 bank.gateways().listPublicUris().get(0), code.code());

@@ -20,7 +20,6 @@ import org.offpay.api.Problem;
 import org.offpay.api.bank.BatchItem;
 import org.offpay.api.bank.EnrolmentCode;
 import org.offpay.api.wallet.WebWalletLinks;
-import org.offpay.cli.common.DurationText;
 import org.offpay.cli.common.OutputOption;
 import org.offpay.client.BankCalls;
 import org.offpay.io.DurableFiles;
@@ -46,12 +45,7 @@ final class EnrolmentCodesCommand extends BankApiCommand {
       description = "A new CSV file for the codes, readable by its owner only.")
   private Path outputFile;
 
-  @Option(
-      names = "--lifetime",
-      paramLabel = "DURATION",
-      converter = DurationText.class,
-      description = "How long the codes are valid (default: 1d).")
-  private @Nullable Long lifetimeMillis;
+  @Mixin private CodeLifetimeOption lifetime;
 
   @Mixin private OutputOption output;
 
@@ -134,7 +128,7 @@ final class EnrolmentCodesCommand extends BankApiCommand {
 
   private List<Answer> createCodes(BankSession bank, List<String> references) throws IOException {
     List<BatchItem<EnrolmentCode>> codes =
-        bank.executeBatch(BankCalls.createEnrolmentCodes(references, lifetimeMillis));
+        bank.executeBatch(BankCalls.createEnrolmentCodes(references, lifetime.getMillis()));
     return IntStream.range(0, codes.size())
         .mapToObj(index -> new Answer(references.get(index), codes.get(index)))
         .toList();

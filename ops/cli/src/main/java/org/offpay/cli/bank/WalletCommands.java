@@ -18,7 +18,6 @@ import org.offpay.api.wallet.Balance;
 import org.offpay.api.wallet.Consistency;
 import org.offpay.api.wallet.IssuedAllowance;
 import org.offpay.api.wallet.WebWalletLinks;
-import org.offpay.cli.common.DurationText;
 import org.offpay.cli.common.OutputOption;
 import org.offpay.cli.common.TextTable;
 import org.offpay.client.BankCalls;
@@ -65,18 +64,13 @@ final class WalletCommands {
     @Parameters(paramLabel = "WALLET", description = BankSession.WALLET_DESCRIPTION)
     private String wallet;
 
-    @Option(
-        names = "--lifetime",
-        paramLabel = "DURATION",
-        converter = DurationText.class,
-        description = "How long the code is valid (default: 1d).")
-    private @Nullable Long lifetimeMillis;
+    @Mixin private CodeLifetimeOption lifetime;
 
     @Mixin private OutputOption output;
 
     @Override
     protected void runCommand(BankSession bank) throws IOException {
-      printCode(bank, bank.resolveWallet(wallet).wallet(), lifetimeMillis, output);
+      printCode(bank, bank.resolveWallet(wallet).wallet(), lifetime.getMillis(), output);
     }
   }
 
