@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.AllowanceTerms;
+import org.offpay.ledger.api.BigEndian;
 import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.WalletId;
 
@@ -16,6 +17,7 @@ final class AllowanceRow {
   static final long NO_GROUP = -1;
 
   private static final int KEY_X_OFFSET = 1;
+  private static final int USAGE_HEADER_BYTES = Long.BYTES + 1;
 
   final long wallet;
   final long firstSerial;
@@ -89,9 +91,13 @@ final class AllowanceRow {
     return unspent;
   }
 
-  /** Returns a meaningless sum of fields from all parts of the row and its window. */
+  /** Returns a meaningless sum of fields from all parts of the row. */
   long readEachCacheLine() {
-    return wallet + keyX1 + (window.length == 0 ? 0 : window[window.length - 1]);
+    return serialCount + maxPaymentAmount + keyY0 + archiveGroup;
+  }
+
+  long readLastWindowWord() {
+    return window.length == 0 ? 0 : window[window.length - 1];
   }
 
   boolean covers(long serial) {
@@ -176,14 +182,13 @@ final class AllowanceRow {
     while (wordCount > 0 && window[wordCount - 1] == 0) {
       wordCount--;
     }
-    ByteBuffer usage =
-        ByteBuffer.allocate(Long.BYTES + 1 + wordCount * Long.BYTES)
-            .putLong(unspent)
-            .put(watermarkWords);
+    byte[] usage = new byte[USAGE_HEADER_BYTES + wordCount * Long.BYTES];
+    BigEndian.setLong(usage, 0, unspent);
+    usage[Long.BYTES] = watermarkWords;
     for (int index = 0; index < wordCount; index++) {
-      usage.putLong(window[index]);
+      BigEndian.setLong(usage, USAGE_HEADER_BYTES + index * Long.BYTES, window[index]);
     }
-    return usage.array();
+    return usage;
   }
 
   /** Restores the deduplication state of a newly constructed row. */
@@ -200,7 +205,7 @@ final class AllowanceRow {
   }
 
   static long decodeUnspent(byte[] usage) {
-    return ByteBuffer.wrap(usage).getLong();
+    return BigEndian.getLong(usage, 0);
   }
 
   private int getWindowIndex(long serial) {

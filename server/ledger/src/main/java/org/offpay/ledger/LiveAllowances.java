@@ -90,9 +90,15 @@ final class LiveAllowances {
   }
 
   private void prefetchRows(AllowanceRow[] rows) {
+    long sum = 0;
     for (AllowanceRow row : rows) {
-      prefetchSink += row == null ? 0 : row.readEachCacheLine();
+      sum += row == null ? 0 : row.readEachCacheLine();
     }
+    // A second pass, because the address of a window is known only once its row is loaded.
+    for (AllowanceRow row : rows) {
+      sum += row == null ? 0 : row.readLastWindowWord();
+    }
+    prefetchSink = sum;
   }
 
   void add(AllowanceRow row) {

@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import org.offpay.ledger.api.BigEndian;
 import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.store.ByteCursor;
@@ -95,7 +96,7 @@ public final class LogEntryEncoder {
 
   private void packPayment(byte[] payments, int offset, boolean omitsAllowance) {
     int payeeSlot =
-        (int) HashCommon.mix(PaymentView.getLong(payments, offset + PAYEE_OFFSET))
+        (int) HashCommon.mix(BigEndian.getLong(payments, offset + PAYEE_OFFSET))
             & (payeeOffsets.length - 1);
     int knownOffset = payeeOffsets[payeeSlot];
     boolean isPayeeKnown =
@@ -119,9 +120,9 @@ public final class LogEntryEncoder {
       payeeOffsets[payeeSlot] = output.getPosition();
       writeFields(payments, offset, PAYEE_OFFSET, AMOUNT_OFFSET);
     }
-    output.writeVarint(PaymentView.getLong(payments, offset + SERIAL_OFFSET));
-    output.writeVarint(PaymentView.getLong(payments, offset + AMOUNT_OFFSET));
-    output.writeVarint(PaymentView.getLong(payments, offset + CREATED_AT_OFFSET) ^ timeMillis);
+    output.writeVarint(BigEndian.getLong(payments, offset + SERIAL_OFFSET));
+    output.writeVarint(BigEndian.getLong(payments, offset + AMOUNT_OFFSET));
+    output.writeVarint(BigEndian.getLong(payments, offset + CREATED_AT_OFFSET) ^ timeMillis);
     writeFields(payments, offset, REQUEST_ID_OFFSET, PAYMENT_LENGTH);
   }
 

@@ -12,6 +12,7 @@ import static org.offpay.protocol.PaymentLayout.REQUEST_ID_OFFSET;
 import static org.offpay.protocol.PaymentLayout.SERIAL_OFFSET;
 
 import java.nio.ByteBuffer;
+import org.offpay.ledger.api.BigEndian;
 import org.offpay.ledger.store.ByteCursor;
 import org.offpay.protocol.PayeeAddress;
 
@@ -62,9 +63,9 @@ final class PaymentDecoder {
           offset + PAYEE_OFFSET,
           PayeeAddress.LENGTH);
     }
-    PaymentView.setLong(target, offset + SERIAL_OFFSET, input.readVarint());
-    PaymentView.setLong(target, offset + AMOUNT_OFFSET, input.readVarint());
-    PaymentView.setLong(target, offset + CREATED_AT_OFFSET, input.readVarint() ^ timeMillis);
+    BigEndian.setLong(target, offset + SERIAL_OFFSET, input.readVarint());
+    BigEndian.setLong(target, offset + AMOUNT_OFFSET, input.readVarint());
+    BigEndian.setLong(target, offset + CREATED_AT_OFFSET, input.readVarint() ^ timeMillis);
     readFields(target, offset, REQUEST_ID_OFFSET, PAYMENT_LENGTH);
     return omitsAllowance;
   }

@@ -4,14 +4,14 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.offpay.ledger.api.BigEndian;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.protocol.PaymentLayout;
 
 /** Reads one payment after another from a batch, without decoding or allocating. */
 final class PaymentView {
-  private static final VarHandle LONG_FIELD =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
   private static final VarHandle UINT16_FIELD =
       MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.BIG_ENDIAN);
 
@@ -64,11 +64,7 @@ final class PaymentView {
   }
 
   long getLong(int fieldOffset) {
-    return getLong(payments, offset + fieldOffset);
-  }
-
-  static long getLong(byte[] payments, int offset) {
-    return (long) LONG_FIELD.get(payments, offset);
+    return BigEndian.getLong(payments, offset + fieldOffset);
   }
 
   byte getByte(int fieldOffset) {
@@ -76,11 +72,7 @@ final class PaymentView {
   }
 
   void setLong(int fieldOffset, long value) {
-    setLong(payments, offset + fieldOffset, value);
-  }
-
-  static void setLong(byte[] payments, int offset, long value) {
-    LONG_FIELD.set(payments, offset, value);
+    BigEndian.setLong(payments, offset + fieldOffset, value);
   }
 
   void setByte(int fieldOffset, byte value) {

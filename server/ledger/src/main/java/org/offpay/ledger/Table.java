@@ -1,7 +1,7 @@
 package org.offpay.ledger;
 
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import org.offpay.ledger.api.BigEndian;
 
 /** The tables of a shard. A key is the table's code followed by the listed big-endian fields. */
 enum Table {
@@ -103,11 +103,14 @@ enum Table {
 
   /** Returns the key of {@code fields} followed by {@code suffix}. */
   byte[] createKey(byte[] suffix, long... fields) {
-    ByteBuffer key = ByteBuffer.allocate(1 + fields.length * Long.BYTES + suffix.length).put(code);
-    for (long field : fields) {
-      key.putLong(field);
+    int suffixOffset = 1 + fields.length * Long.BYTES;
+    byte[] key = new byte[suffixOffset + suffix.length];
+    key[0] = code;
+    for (int index = 0; index < fields.length; index++) {
+      BigEndian.setLong(key, 1 + index * Long.BYTES, fields[index]);
     }
-    return key.put(suffix).array();
+    System.arraycopy(suffix, 0, key, suffixOffset, suffix.length);
+    return key;
   }
 
   /** Returns the smallest key after this table. */
@@ -116,6 +119,6 @@ enum Table {
   }
 
   static long getField(byte[] key, int fieldIndex) {
-    return ByteBuffer.wrap(key).getLong(1 + fieldIndex * Long.BYTES);
+    return BigEndian.getLong(key, 1 + fieldIndex * Long.BYTES);
   }
 }

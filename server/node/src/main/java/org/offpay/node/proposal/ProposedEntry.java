@@ -10,6 +10,7 @@ import org.offpay.consensus.Proposal;
 import org.offpay.consensus.ReplicaUnavailableException;
 import org.offpay.ledger.EntryResult;
 import org.offpay.ledger.LogEntryEncoder;
+import org.offpay.ledger.api.BigEndian;
 import org.offpay.protocol.PaymentLayout;
 
 /**
@@ -39,10 +40,10 @@ public final class ProposedEntry implements Proposal {
 
   /** Hashes the fields that differ between payments, even between those for one serial. */
   static int hashPayment(byte[] payments, int offset) {
-    ByteBuffer fields = ByteBuffer.wrap(payments);
-    long hash = HashCommon.mix(fields.getLong(offset + PaymentLayout.PAYER_OFFSET));
-    hash = HashCommon.mix(hash + fields.getLong(offset + PaymentLayout.SERIAL_OFFSET));
-    return (int) HashCommon.mix(hash + fields.getLong(offset + PaymentLayout.NONCE_OFFSET));
+    long hash = HashCommon.mix(BigEndian.getLong(payments, offset + PaymentLayout.PAYER_OFFSET));
+    hash = HashCommon.mix(hash + BigEndian.getLong(payments, offset + PaymentLayout.SERIAL_OFFSET));
+    return (int)
+        HashCommon.mix(hash + BigEndian.getLong(payments, offset + PaymentLayout.NONCE_OFFSET));
   }
 
   /** Returns the index of a payment with the same body, or {@link #NOT_FOUND}. */

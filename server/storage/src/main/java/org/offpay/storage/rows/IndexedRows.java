@@ -32,10 +32,14 @@ final class IndexedRows {
 
   /** Writes a row, or a tombstone if {@code value} is null. */
   void writeRow(byte[] key, byte @Nullable [] value) {
-    int keyCount = rowsBySlot.size();
+    int slot = findSlot(key);
+    int previousRow = rowsBySlot.getOrDefault(slot, NO_ROW);
+    if (previousRow != NO_ROW && value != null && rows.tryReplaceValue(previousRow, value)) {
+      return;
+    }
     int row = rows.addRow(key, value);
-    rowsBySlot.put(findSlot(key), row);
-    if (rowsBySlot.size() > keyCount) {
+    rowsBySlot.put(slot, row);
+    if (previousRow == NO_ROW) {
       unorderedRowsByFirstByte.get(getFirstByte(key)).add(row);
     }
   }

@@ -39,6 +39,16 @@ final class PackedRows {
     return rowCount++;
   }
 
+  /** Overwrites the value of {@code row} if it has the same length, as a credited account has. */
+  boolean tryReplaceValue(int row, byte[] value) {
+    int valueStart = getOffset(row, KEY_END);
+    boolean hasSameLength = getOffset(row, VALUE_END) == valueStart + value.length;
+    if (hasSameLength) {
+      System.arraycopy(value, 0, bytes, valueStart, value.length);
+    }
+    return hasSameLength;
+  }
+
   /** Appends all rows of {@code other}. */
   void addAll(PackedRows other) {
     for (int row = 0; row < other.rowCount; row++) {

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.offpay.ledger.api.BigEndian;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Decision;
 import org.offpay.protocol.PaymentLayout;
@@ -42,13 +43,14 @@ public final class FeedCodec {
   /** Overwrites {@code record} with the signed payment at {@code offset} and its decision. */
   public static void encodePayment(
       long packedDecision, byte[] payments, int offset, byte[] record) {
-    ByteBuffer.wrap(record).put((byte) PAYMENT_TAG).putLong(packedDecision);
+    record[0] = PAYMENT_TAG;
+    BigEndian.setLong(record, DECISION_OFFSET, packedDecision);
     System.arraycopy(payments, offset, record, PAYMENT_OFFSET, PaymentLayout.SIGNED_LENGTH);
   }
 
   /** Returns the packed decision in a payment's record. */
   public static long getPackedDecision(byte[] record) {
-    return ByteBuffer.wrap(record).getLong(DECISION_OFFSET);
+    return BigEndian.getLong(record, DECISION_OFFSET);
   }
 
   /** Returns the signed payment in a payment's record. */
