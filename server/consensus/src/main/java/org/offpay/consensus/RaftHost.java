@@ -7,6 +7,8 @@ import java.time.InstantSource;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import org.offpay.cluster.tls.Identity;
 import org.offpay.consensus.format.Disk;
 import org.offpay.consensus.format.Members;
@@ -25,7 +27,12 @@ import org.offpay.transport.Service;
 
 /** Runs the Raft replicas of one node and routes the messages of other nodes to them. */
 public final class RaftHost implements AutoCloseable {
+  /** No shard has this id, so the log lines of a warm-up cannot be mistaken for a shard's. */
+  private static final int LOOPBACK_GROUP_ID = -1;
+
   private final HostEnvironment environment;
+  private final IntFunction<Identity> nodeIdentities;
+  private final UnaryOperator<GroupOptions> optionsMapper;
   private final Map<Integer, Replica<?>> replicas = new ConcurrentHashMap<>();
   private final Map<Integer, RepairCounters> repairCounters = new ConcurrentHashMap<>();
   private final ScrubRateLimiter scrubRateLimiter = new ScrubRateLimiter(System.nanoTime());
@@ -40,13 +47,47 @@ public final class RaftHost implements AutoCloseable {
             new MemberClocks(options.nodeId(), InstantSource.system()),
             Disk.SYSTEM,
             () -> RecoveryRecords.createClusterDirectory(options.clusterId())));
-    server.register(Service.RAFT, this::handleCall);
-    server.register(Service.RECOVERY, this::handleCall);
-    server.addDisconnectListener(this::handleDisconnect);
+    registerServices(server);
   }
 
   RaftHost(HostEnvironment environment) {
+    this(environment, Identity::ofNode, UnaryOperator.identity());
+  }
+
+  private RaftHost(
+      HostEnvironment environment,
+      IntFunction<Identity> nodeIdentities,
+      UnaryOperator<GroupOptions> optionsMapper) {
     this.environment = environment;
+    this.nodeIdentities = nodeIdentities;
+    this.optionsMapper = optionsMapper;
+  }
+
+  /**
+   * Returns a host for one member of a warm-up's group. It accepts only {@code self} as a caller,
+   * and its log is not durable.
+   */
+  public static RaftHost createLoopback(
+      int memberId, RpcServer server, NodeLinks links, Identity self) {
+    RaftHost host =
+        new RaftHost(
+            new HostEnvironment(
+                memberId,
+                new LinkNetwork(links),
+                new MemberClocks(memberId, InstantSource.system()),
+                Disk.VOLATILE,
+                () -> null),
+            senderId -> self,
+            options ->
+                new GroupOptions(LOOPBACK_GROUP_ID, options.directory(), options.membership()));
+    host.registerServices(server);
+    return host;
+  }
+
+  private void registerServices(RpcServer server) {
+    server.register(Service.RAFT, this::handleCall);
+    server.register(Service.RECOVERY, this::handleCall);
+    server.addDisconnectListener(this::handleDisconnect);
   }
 
   /**
@@ -70,7 +111,8 @@ public final class RaftHost implements AutoCloseable {
 
   /** Starts a replica. It verifies its disk, recovers and loads its snapshot in the background. */
   public synchronized <P extends Proposal> RaftGroup<P> startGroup(
-      GroupOptions options, ReplicatedStateMachine<P> stateMachine) {
+      GroupOptions requestedOptions, ReplicatedStateMachine<P> stateMachine) {
+    GroupOptions options = optionsMapper.apply(requestedOptions);
     Replica<?> previous = replicas.get(options.groupId());
     if (previous != null && !previous.isTerminated()) {
       throw new IllegalStateException("group " + options.groupId() + " is already running");
@@ -109,7 +151,7 @@ public final class RaftHost implements AutoCloseable {
 
   CompletableFuture<byte[]> handleCall(Identity caller, ByteBuf request) {
     RequestHeader header = RequestHeader.readFrom(request);
-    if (!caller.equals(Identity.ofNode(header.senderId()))) {
+    if (!caller.equals(nodeIdentities.apply(header.senderId()))) {
       throw new RpcException(
           RpcException.Reason.FORBIDDEN, caller + " may not send as node " + header.senderId());
     }

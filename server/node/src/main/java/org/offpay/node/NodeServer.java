@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import org.offpay.cluster.config.DocumentType;
 import org.offpay.cluster.config.NodeConfig;
 import org.offpay.cluster.config.Topology;
@@ -25,7 +24,6 @@ import org.offpay.ledgerclient.shard.ShardServer;
 import org.offpay.node.replica.ReplicaResources;
 import org.offpay.node.replica.ReplicaRestore;
 import org.offpay.node.replica.ShardReplica;
-import org.offpay.node.warmup.LoopbackQueries;
 import org.offpay.node.warmup.WarmUp;
 import org.offpay.transport.NodeLinks;
 import org.offpay.transport.RpcServer;
@@ -84,12 +82,14 @@ public final class NodeServer implements AutoCloseable {
     int nodeId = config.nodeId();
     DataDirectory dataDirectory = addComponent(new DataDirectory(dataPath, config));
     ReplicaResources resources = addComponent(new ReplicaResources());
-    CompletableFuture<Void> warmUp =
-        WarmUp.startInBackground(
-            resources.getDatabaseEnvironment(),
-            dataDirectory.getWarmUpDirectory(),
-            new LoopbackQueries(directory, nodeId, MAX_WARM_UP_DURATION));
-    components.push(warmUp::join);
+    WarmUp warmUp =
+        addComponent(
+            WarmUp.startInBackground(
+                directory,
+                nodeId,
+                resources,
+                dataDirectory.getWarmUpDirectory(),
+                MAX_WARM_UP_DURATION));
 
     Transport transport = addComponent(new Transport(TlsCredentials.load(directory)));
     RpcServer server = addComponent(transport.listen(config.listenAddress()));
@@ -107,13 +107,14 @@ public final class NodeServer implements AutoCloseable {
     RaftHost host =
         addComponent(new RaftHost(new HostOptions(config.clusterId(), nodeId), server, raftLinks));
 
-    host.declineLeadershipUntil(warmUp);
+    host.declineLeadershipUntil(warmUp.getCompletion());
     HostedReplicas.ReplicaFactory replicaFactory =
         (shard, current, replicaDirectory) ->
             new ShardReplica(
                 shard, current, replicaDirectory, host, client.getShardClient(), resources);
     HostedReplicas replicas =
         addComponent(new HostedReplicas(nodeId, dataDirectory, topology::getValue, replicaFactory));
+    warmUp.stopUnderLoad(replicas::listStatuses);
     ShardServer.registerServices(
         server, new ReplicaRouter(nodeId, replicas, () -> topology.getCurrent().version()));
     server.register(
@@ -132,7 +133,10 @@ public final class NodeServer implements AutoCloseable {
             config.monitoringAddress(),
             directory,
             registry,
-            () -> warmUp.isDone() ? findReadinessProblem(replicas) : Optional.of("warming up")));
+            () ->
+                warmUp.getCompletion().isDone()
+                    ? findReadinessProblem(replicas)
+                    : Optional.of("warming up")));
     LOGGER.info("Node {} listens on {}", nodeId, server.getAddress());
   }
 

@@ -140,8 +140,8 @@ final class Segment implements Closeable {
   }
 
   /** Returns an appender at the end of the last record. */
-  FileAppender openAppender(ByteBuffer writeBuffer) throws IOException {
-    return new FileAppender(file, getSizeBytes(), FileAppender.CachePolicy.BYPASS, writeBuffer);
+  FileAppender openAppender(ByteBuffer writeBuffer, Disk disk) throws IOException {
+    return new FileAppender(file, getSizeBytes(), disk.getCachePolicy(), writeBuffer);
   }
 
   /** Writes {@code entries} through this segment's {@code appender} and makes them durable. */

@@ -120,7 +120,7 @@ public final class SegmentedLog implements Closeable {
       segment = Segment.create(directory, firstIndex, obsolete);
     }
     if (appender == null) {
-      appender = segment.openAppender(writeBuffer);
+      appender = segment.openAppender(writeBuffer, disk);
     }
     segment.appendEntries(entries, appender, disk);
     publishSegment(segment);

@@ -1,129 +1,118 @@
 package org.offpay.node.warmup;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.BitSet;
+import java.time.Duration;
 import java.util.List;
-import java.util.SplittableRandom;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.apache.commons.io.FileUtils;
-import org.offpay.ledger.Ledger;
-import org.offpay.ledger.LogEntryEncoder;
-import org.offpay.ledger.api.Decision;
-import org.offpay.ledger.api.Limits;
-import org.offpay.ledger.api.Reply;
-import org.offpay.ledger.api.ShardCodec;
-import org.offpay.ledger.api.command.Command;
-import org.offpay.ledger.api.command.RegisterWallet;
-import org.offpay.ledger.api.command.SealOutbox;
-import org.offpay.storage.ShardStore;
-import org.offpay.storage.StoreLimits;
-import org.offpay.storage.engine.DatabaseEnvironment;
+import org.offpay.cluster.tls.Identity;
+import org.offpay.cluster.tls.TlsCredentials;
+import org.offpay.ledgerclient.shard.ReplicaStatus;
+import org.offpay.node.replica.ReplicaResources;
+import org.offpay.node.replica.ShardReplica;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Settles payments on a throwaway ledger, so that the JIT has compiled the apply, flush and read
- * paths before the node reports ready.
+ * Sends synthetic traffic to a throwaway shard, so that the JIT has compiled the transport, Raft,
+ * the ledger and the store before the node reports ready. It runs beside the start of the replicas,
+ * because other nodes may be waiting for those.
  */
-public final class WarmUp {
+public final class WarmUp implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
-  private static final int PAYER_COUNT = 500;
-  private static final int SERIAL_COUNT = 70;
 
-  private static final int COPY_INTERVAL = 5;
+  /** Takes each entry's methods past the optimizing compiler's threshold of 5,000 calls. */
+  static final int ROUND_COUNT = 56;
 
-  private WarmUp() {}
+  private static final long ELECTION_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /**
-   * Runs beside the start of the replicas, because other nodes may be waiting for those. Never
-   * fails.
-   */
-  public static CompletableFuture<Void> startInBackground(
-      DatabaseEnvironment environment, Path directory, LoopbackQueries queries) {
-    return CompletableFuture.runAsync(
+  private final CompletableFuture<Integer> roundCount = new CompletableFuture<>();
+  private final long deadlineNanos;
+  private final LoadDetector loadDetector = new LoadDetector();
+  private volatile Supplier<List<ReplicaStatus>> statusSource = List::of;
+  private volatile boolean isClosed;
+
+  private WarmUp(Duration maxDuration) {
+    deadlineNanos = System.nanoTime() + maxDuration.toNanos();
+  }
+
+  /** Uses and deletes {@code directory}. No round starts after {@code maxDuration}. */
+  public static WarmUp startInBackground(
+      Path credentialsDirectory,
+      int nodeId,
+      ReplicaResources resources,
+      Path directory,
+      Duration maxDuration) {
+    WarmUp warmUp = new WarmUp(maxDuration);
+    warmUp.roundCount.completeAsync(
         () -> {
           try {
-            LOGGER.info(
-                "Warmed up with {} payments", settlePayments(environment, directory, queries));
+            return warmUp.runShard(credentialsDirectory, nodeId, resources, directory);
           } catch (IOException | RuntimeException e) {
             LOGGER.warn("Warm-up failed, so the first payments will be slow", e);
+            return 0;
           }
         },
         task -> new Thread(task, "warm-up").start());
+    return warmUp;
   }
 
-  /** Uses and deletes {@code directory}, and returns the number of settled payments. */
-  static long settlePayments(
-      DatabaseEnvironment environment, Path directory, LoopbackQueries queries) throws IOException {
-    try (ShardStore store = ShardStore.createEmpty(environment, StoreLimits.DEFAULT, directory)) {
-      Ledger ledger = Ledger.open(0, 1, store.getRows(), store.getArchive());
-      List<SyntheticPayer> payers = createPayers(ledger);
-      for (int serial = 0; serial < SERIAL_COUNT; serial++) {
-        settleSerial(ledger, payers, serial);
-      }
-      Path snapshotDirectory = Files.createDirectory(directory.resolve("snapshot"));
-      ledger.flush(() -> store.saveSnapshot(snapshotDirectory)).join();
-      queries.sendQueries(ledger, payers.stream().map(SyntheticPayer::wallet).toList());
-      return ledger.getState().paymentCount();
+  /** Ends the warm-up early if the node's real replicas settle many payments. */
+  public void stopUnderLoad(Supplier<List<ReplicaStatus>> statusSource) {
+    this.statusSource = statusSource;
+  }
+
+  /** Completes with the number of rounds, which is 0 after a failure. */
+  public CompletableFuture<Integer> getCompletion() {
+    return roundCount;
+  }
+
+  private int runShard(
+      Path credentialsDirectory, int nodeId, ReplicaResources resources, Path directory)
+      throws IOException {
+    // A crash during the previous warm-up leaves its replicas' files.
+    FileUtils.deleteDirectory(directory.toFile());
+    if (isStopDue()) {
+      return 0;
+    }
+    try (LoopbackShard shard = new LoopbackShard()) {
+      shard.startReplicas(
+          TlsCredentials.load(credentialsDirectory), Identity.ofNode(nodeId), resources, directory);
+      return sendRounds(shard);
     } finally {
       FileUtils.deleteDirectory(directory.toFile());
     }
   }
 
-  private static List<SyntheticPayer> createPayers(Ledger ledger) {
-    List<SyntheticPayer> payers =
-        applyCommands(
-                ledger,
-                IntStream.range(0, PAYER_COUNT)
-                    .mapToObj(index -> SyntheticPayer.createRegistration("payer-" + index, 0)))
-            .stream()
-            .map(
-                reply ->
-                    new SyntheticPayer(
-                        ((RegisterWallet.Result) ((Reply.Success) reply).result()).wallet()))
-            .toList();
-    applyCommands(ledger, payers.stream().map(SyntheticPayer::createDeposit));
-    applyCommands(
-        ledger,
-        payers.stream()
-            .map(
-                payer ->
-                    payer.createAllowanceRequest(SERIAL_COUNT, Limits.MAX_DURATION_MILLIS, 0)));
-    return payers;
-  }
-
-  private static void settleSerial(Ledger ledger, List<SyntheticPayer> payers, int serial) {
-    byte[] batch = new byte[PAYER_COUNT * Decision.PAYMENT_LENGTH];
-    ByteBuffer payments = ByteBuffer.wrap(batch);
-    SplittableRandom random = new SplittableRandom(serial);
-    payers.forEach(
-        payer ->
-            payer.appendPayment(
-                payments, serial, payers.get(random.nextInt(PAYER_COUNT)).wallet()));
-    BitSet matchingIndexes = ledger.screenPayments(batch).matchingIndexes();
-    List<byte[]> seal = List.of(ShardCodec.encodeRequest(new SealOutbox(0)));
-    LogEntryEncoder entry = startEntry(seal, PAYER_COUNT);
-    for (int index = 0; index < PAYER_COUNT; index++) {
-      entry.addPayment(batch, index * Decision.PAYMENT_LENGTH, matchingIndexes.get(index));
+  private int sendRounds(LoopbackShard shard) {
+    int round = 0;
+    while (round < ROUND_COUNT && !isStopDue()) {
+      Optional<ShardReplica> leader = shard.findLeader();
+      if (leader.isPresent()) {
+        new SyntheticTraffic(leader.get()).sendRound(round++);
+      } else {
+        LockSupport.parkNanos(ELECTION_POLL_NANOS);
+      }
     }
-    ledger.apply(entry.finishEntry());
-    if (serial % COPY_INTERVAL == COPY_INTERVAL - 1) {
-      ledger.findStoredDecisions(batch, ledger.screenPayments(batch));
-    }
+    LOGGER.info("Warmed up with {} of {} rounds", round, ROUND_COUNT);
+    return round;
   }
 
-  private static List<Reply> applyCommands(Ledger ledger, Stream<Command<?>> commands) {
-    return ledger
-        .apply(startEntry(commands.map(ShardCodec::encodeRequest).toList(), 0).finishEntry())
-        .replies();
+  private boolean isStopDue() {
+    return isClosed
+        || System.nanoTime() - deadlineNanos >= 0
+        || loadDetector.checkIsLoaded(statusSource.get());
   }
 
-  private static LogEntryEncoder startEntry(List<byte[]> commands, int paymentCount) {
-    return new LogEntryEncoder(LogEntryEncoder.LATEST_FORMAT, 1, false, commands, paymentCount);
+  /** Waits for the current round only. */
+  @Override
+  public void close() {
+    isClosed = true;
+    roundCount.join();
   }
 }

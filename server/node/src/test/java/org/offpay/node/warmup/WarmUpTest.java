@@ -3,25 +3,51 @@ package org.offpay.node.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.cluster.tls.Identity;
-import org.offpay.storage.engine.DatabaseEnvironment;
+import org.offpay.node.replica.ReplicaResources;
 import org.offpay.testsupport.TestAuthority;
 
 class WarmUpTest {
-  @Test
-  void settlePayments_newDirectory_settlesEveryPaymentAndLeavesNoFiles(
-      @TempDir Path directory, @TempDir Path credentials) throws IOException {
-    new TestAuthority().writeCredentials(credentials, Identity.ofNode(2).toSubject());
-    LoopbackQueries queries = new LoopbackQueries(credentials, 2, Duration.ofMinutes(1));
+  private final ReplicaResources resources = new ReplicaResources();
+  @TempDir Path credentials;
+  @TempDir Path directory;
 
-    try (DatabaseEnvironment environment = new DatabaseEnvironment()) {
-      assertThat(WarmUp.settlePayments(environment, directory.resolve("warm-up"), queries))
-          .isEqualTo(35_000);
+  @AfterEach
+  void closeResources() {
+    resources.close();
+  }
+
+  @Test
+  void startInBackground_filesOfCrashedWarmUp_completesEveryRoundAndLeavesNoFiles()
+      throws IOException {
+    Files.createFile(Files.createDirectory(directory.resolve("warm-up")).resolve("member-0"));
+
+    try (WarmUp warmUp = startWarmUp()) {
+      assertThat(warmUp.getCompletion().join()).isEqualTo(WarmUp.ROUND_COUNT);
     }
+
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void close_duringWarmUp_skipsRemainingRoundsAndLeavesNoFiles() throws IOException {
+    WarmUp warmUp = startWarmUp();
+
+    warmUp.close();
+
+    assertThat(warmUp.getCompletion().join()).isLessThan(WarmUp.ROUND_COUNT);
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  private WarmUp startWarmUp() throws IOException {
+    new TestAuthority().writeCredentials(credentials, Identity.ofNode(2).toSubject());
+    return WarmUp.startInBackground(
+        credentials, 2, resources, directory.resolve("warm-up"), Duration.ofMinutes(10));
   }
 }

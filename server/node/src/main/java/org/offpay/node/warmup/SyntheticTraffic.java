@@ -1,0 +1,120 @@
+package org.offpay.node.warmup;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.offpay.ledger.api.Decision;
+import org.offpay.ledger.api.Limits;
+import org.offpay.ledger.api.Reply;
+import org.offpay.ledger.api.ShardCodec;
+import org.offpay.ledger.api.ShardRequest;
+import org.offpay.ledger.api.command.CutSnapshot;
+import org.offpay.ledger.api.command.RegisterWallet;
+import org.offpay.ledger.api.command.SealOutbox;
+import org.offpay.ledger.api.query.ReadPendingCredits;
+import org.offpay.ledger.api.query.ReadSnapshotSummary;
+import org.offpay.ledger.api.query.ReadWallet;
+import org.offpay.node.replica.ShardReplica;
+import org.offpay.protocol.Outcome;
+import org.offpay.protocol.PaymentLayout;
+import org.offpay.transport.Futures;
+
+/** Sends a shard's leader each kind of call that a storm contains, and checks the answers. */
+record SyntheticTraffic(ShardReplica leader) {
+  private static final int PAYERS_PER_ROUND = 128;
+  private static final int BATCHED_SERIAL_COUNT = 8;
+  private static final int LONE_SERIAL = BATCHED_SERIAL_COUNT;
+  private static final int OVERSPENT_SERIAL = LONE_SERIAL + 1;
+  private static final int SERIAL_COUNT = OVERSPENT_SERIAL + 1;
+  private static final int ROUNDS_PER_CUT = 8;
+  private static final long CALL_TIMEOUT_SECONDS = 60;
+
+  void sendRound(int round) {
+    List<SyntheticPayer> payers = createPayers(round);
+    sendPayments(payers, 0, BATCHED_SERIAL_COUNT, 1, Outcome.SETTLED);
+    // A lone payment gets a log entry at once, so these exercise the code that runs per entry.
+    payers.forEach(payer -> sendPayments(List.of(payer), LONE_SERIAL, 1, 1, Outcome.SETTLED));
+    sendPayments(payers, 0, 1, 1, Outcome.SETTLED);
+    sendPayments(payers, 0, 1, 2, Outcome.SERIAL_CONFLICT);
+    sendPayments(payers, OVERSPENT_SERIAL, 1, SyntheticPayer.CEILING, Outcome.OVERSPEND);
+    sendRequests(
+        Stream.concat(
+            Stream.of(new SealOutbox(0)),
+            payers.stream()
+                .map(SyntheticPayer::wallet)
+                .<ShardRequest<?>>flatMap(
+                    wallet -> Stream.of(new ReadWallet(wallet), new ReadPendingCredits(wallet)))));
+    if ((round + 1) % ROUNDS_PER_CUT == 0) {
+      sendRequests(Stream.of(new CutSnapshot(round)));
+      sendRequests(Stream.of(new ReadSnapshotSummary(round)));
+    }
+  }
+
+  private List<SyntheticPayer> createPayers(int round) {
+    List<SyntheticPayer> payers =
+        sendRequests(
+                IntStream.range(0, PAYERS_PER_ROUND)
+                    .mapToObj(index -> SyntheticPayer.createRegistration(round + "-" + index, 0)))
+            .stream()
+            .map(reply -> new SyntheticPayer(((RegisterWallet.Result) reply.result()).wallet()))
+            .toList();
+    sendRequests(
+        payers.stream()
+            .<ShardRequest<?>>flatMap(
+                payer ->
+                    Stream.of(
+                        payer.createDeposit(),
+                        payer.createAllowanceRequest(
+                            SERIAL_COUNT, Limits.MAX_DURATION_MILLIS, 0))));
+    return payers;
+  }
+
+  private void sendPayments(
+      List<SyntheticPayer> payers,
+      int firstSerial,
+      int serialCount,
+      long amount,
+      Outcome expected) {
+    ByteBuffer batch = ByteBuffer.allocate(payers.size() * serialCount * Decision.PAYMENT_LENGTH);
+    for (int serial = firstSerial; serial < firstSerial + serialCount; serial++) {
+      for (int index = 0; index < payers.size(); index++) {
+        int offset = batch.position();
+        SyntheticPayer payee = payers.get((index + serial + 1) % payers.size());
+        payers.get(index).appendPayment(batch, serial, payee.wallet());
+        batch.putLong(offset + PaymentLayout.AMOUNT_OFFSET, amount);
+      }
+    }
+    long[] decisions = awaitResult(leader.decidePayments(batch.flip()));
+    if (Arrays.stream(decisions)
+        .anyMatch(packed -> Decision.unpack(packed).outcome() != expected)) {
+      throw new IllegalStateException("a synthetic payment did not have outcome " + expected);
+    }
+  }
+
+  private List<Reply.Success> sendRequests(Stream<? extends ShardRequest<?>> requests) {
+    return awaitResult(Futures.collectResults(requests.map(this::sendRequest).toList()));
+  }
+
+  /** Also decodes the request and encodes the reply, as a call over the network does. */
+  private CompletableFuture<Reply.Success> sendRequest(ShardRequest<?> request) {
+    byte[] encoded = ShardCodec.encodeRequest(request);
+    return leader
+        .executeRequest(ShardCodec.decodeRequest(encoded), encoded)
+        .thenApply(
+            reply -> {
+              ShardCodec.encodeReply(reply);
+              if (reply instanceof Reply.Success success) {
+                return success;
+              }
+              throw new IllegalStateException("a synthetic request was refused: " + reply);
+            });
+  }
+
+  private static <T> T awaitResult(CompletableFuture<T> call) {
+    return call.orTimeout(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+  }
+}
