@@ -107,6 +107,15 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
     return bank;
   }
 
+  /** Destroys the cluster, and continues with one that is restored from {@code backup}. */
+  public void restoreCluster(Path backup) throws IOException {
+    cluster.getServers().stopAll();
+    LocalCluster restored = LocalCluster.start(options, Restores.of(backup, cluster));
+    cluster.close();
+    cluster = restored;
+    reconnectBank();
+  }
+
   /** Makes {@link #getBank} adopt changed TLS credentials and gateways. */
   public void reconnectBank() throws IOException {
     bank.close();
