@@ -24,7 +24,7 @@ A restore has four hazards:
   payments. It deletes what it wrote.
 
 A payment under an allowance issued after the backup cannot be saved: the restored ledger has no
-escrow for it. The runbook says so.
+escrow for it. [Continuous backup](continuous-backup.md) later made such payments claims.
 
 ## Moving a replica
 
