@@ -48,6 +48,12 @@ A harness applied 200,000 payments of 100,000 payers to one ledger on disk, then
 | A further pass without branches over the hash slots | 180 | 183 | Dropped |
 | A cache of 16,384 point reads in front of RocksDB: share of row reads in the nodes' profile without the compilers, at 2,000 balance reads and 200 allowances a second | 13.5% | 12.8% | Dropped. The query threads gained nothing, probably because the repeated reads were the cheap ones. |
 
+## The verdict cache
+
+Each lookup took its stripe's lock and then missed the CPU's cache two to four times in a row. A request now reads its slots and entries first,
+without locks. Alternating in one process, with 100 digests a request among 400,000, the medians of five rounds were 889 and 596 ns for a hit, and 277 and 194 for a miss.
+Those lookups were 2 to 4% of the nodes' profile with copies.
+
 ## Wrong guess
 
 We suspected that RocksDB's Java binding makes a lookup of an absent key expensive, by a C++ exception. It takes 0.5 to 0.7 us, against 4.5 for

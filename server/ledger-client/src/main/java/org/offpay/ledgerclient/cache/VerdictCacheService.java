@@ -89,10 +89,12 @@ public final class VerdictCacheService implements ServiceHandler {
   }
 
   private List<CacheAnswer> executeRequest(CacheRequest request) {
+    table.prefetchEntries(request.stores().stream().map(CacheRequest.Store::digest).toList());
     request
         .stores()
         .forEach(
             store -> table.storeVerdict(store.digest(), request.generation(), store.verdict()));
+    table.prefetchEntries(request.lookups());
     List<CacheAnswer> answers = new ArrayList<>(request.lookups().size());
     for (PacketDigest digest : request.lookups()) {
       answers.add(lookUpDigest(digest, request));

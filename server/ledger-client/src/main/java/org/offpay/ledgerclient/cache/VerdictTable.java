@@ -2,6 +2,7 @@ package org.offpay.ledgerclient.cache;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.PacketDigest;
@@ -36,6 +37,10 @@ public final class VerdictTable {
   private final int setCount;
   private final LongSupplier clockMillis;
 
+  /** Keeps the compiler from removing the reads of {@link #prefetchEntries}. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSink;
+
   public VerdictTable(int capacity, LongSupplier clockMillis) {
     this.clockMillis = clockMillis;
     ringSize = Math.max(WAY_COUNT, capacity / stripes.length);
@@ -58,6 +63,25 @@ public final class VerdictTable {
   boolean claimDigest(PacketDigest digest, int generation) {
     ByteBuffer key = ByteBuffer.wrap(digest.toBytes());
     return selectStripe(key).claimDigest(key, generation);
+  }
+
+  /**
+   * Loads the slots and entries of {@code digests} into the CPU's cache. These reads take no lock,
+   * so their cache misses overlap, and their values are discarded.
+   */
+  void prefetchEntries(List<PacketDigest> digests) {
+    ByteBuffer[] keys = new ByteBuffer[digests.size()];
+    for (int index = 0; index < keys.length; index++) {
+      keys[index] = ByteBuffer.wrap(digests.get(index).toBytes());
+    }
+    long sum = 0;
+    for (ByteBuffer key : keys) {
+      sum += selectStripe(key).readSetEnds(key);
+    }
+    for (ByteBuffer key : keys) {
+      sum += selectStripe(key).readTaggedEntry(key);
+    }
+    prefetchSink = sum;
   }
 
   private Stripe selectStripe(ByteBuffer key) {
@@ -100,6 +124,27 @@ public final class VerdictTable {
           .putShort(offset + GENERATION_OFFSET, (short) generation)
           .putLong(offset + TIME_OFFSET, clockMillis.getAsLong())
           .put(offset + VERDICT_OFFSET, verdict);
+    }
+
+    long readSetEnds(ByteBuffer key) {
+      int firstSlot = getFirstSlot(key);
+      return slots[firstSlot] + slots[firstSlot + WAY_COUNT - 1];
+    }
+
+    /** Selects the entry without a branch, whose misprediction would end the overlap. */
+    long readTaggedEntry(ByteBuffer key) {
+      int firstSlot = getFirstSlot(key);
+      long tag = Integer.toUnsignedLong(getTag(key));
+      int entry = 0;
+      for (int way = 0; way < WAY_COUNT; way++) {
+        long slot = slots[firstSlot + way];
+        long matchMask = (((slot >>> Integer.SIZE) ^ tag) - 1) >> (Long.SIZE - 1);
+        entry = Math.max(entry, (int) (slot & matchMask));
+      }
+      int offset = entry * ENTRY_BYTES;
+      return entries.getLong(offset)
+          + entries.get(offset + ENTRY_BYTES / 2)
+          + entries.get(offset + ENTRY_BYTES - 1);
     }
 
     /** Compares the whole digest, because a slot may refer to an entry that has been reused. */
