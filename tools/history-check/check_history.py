@@ -3,6 +3,7 @@
 
 import argparse
 import json
+import math
 import sys
 from collections import Counter
 from pathlib import Path
@@ -24,6 +25,17 @@ def print_coverage(history: History, conditions: Conditions) -> None:
     )
     print(", ".join(f"{count} {outcome}" for outcome, count in outcome_counts.most_common()))
     print(f"longest upload {longest_us / SECOND_US:.1f} s, outages {outage_us / SECOND_US:.1f} s")
+    if history.pending_copies:
+        deadlines = map(conditions.compute_spool_deadline, history.pending_copies)
+        checked_count = sum(map(math.isfinite, deadlines))
+        print(f"{len(history.pending_copies)} pending copies, {checked_count} in intact spools")
+    if history.writes:
+        answer_counts = Counter(
+            f"{write.kind} {'applied' if write.applied else write.answer}"
+            for write in history.first_answers
+        )
+        summary = ", ".join(f"{count} {answer}" for answer, count in sorted(answer_counts.items()))
+        print(f"{len(history.writes)} answers to writes: {summary}")
 
 
 def main() -> int:

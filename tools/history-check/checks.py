@@ -1,5 +1,6 @@
 """The checks of docs/concepts/promises.md. Each yields one message for each violation."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from functools import cache
@@ -7,6 +8,7 @@ from functools import cache
 from conditions import Conditions
 from history import Decision, History
 from ledger_model import Bounds, LedgerModel, Movement, group_by_wallet
+from write_checks import check_final_answers, check_write_decisions
 
 
 def check_completeness(history: History) -> Iterator[str]:
@@ -27,7 +29,10 @@ def check_completeness(history: History) -> Iterator[str]:
             yield f"only one of outcome and verdict_sha256 in {upload}"
         if upload.end_us < upload.start_us:
             yield f"end_us is before start_us in {upload}"
-    wallets = {deposit.wallet for deposit in history.deposits}.union(
+    for record in history.pending_copies + history.writes:
+        if record.payment_id and record.payment_id not in payment_ids:
+            yield f"no payment record for {record}"
+    wallets = {record.wallet for record in history.deposits + history.writes}.union(
         owners.values(), (settlement.payment.payee for settlement in history.settlements)
     )
     for wallet in wallets - {read.wallet for read in history.final_reads}:
@@ -69,6 +74,31 @@ def check_hangups(model: LedgerModel) -> Iterator[str]:
         )
         return min([settlement.first_verdict_us, *deadlines])
 
+    return find_late_settlements(model, compute_latest_us)
+
+
+def check_spools(model: LedgerModel) -> Iterator[str]:
+    """A pending payment settles with no further upload, and expiry waits for it."""
+    conditions, spooled_copies = model.conditions, model.history.spooled_copies
+
+    def compute_latest_us(settlement: Decision) -> float:
+        copies = spooled_copies.get(settlement.payment.payment_id, [])
+        return min([settlement.first_verdict_us, *map(conditions.compute_spool_deadline, copies)])
+
+    if spooled_copies:
+        yield from find_late_settlements(model, compute_latest_us)
+    for payment, outcome, *_ in model.history.decisions:
+        if outcome == "expired" and payment.kind == "valid":
+            expiry_us = conditions.compute_earliest_expiry(payment.allowance_id)
+            for copy in spooled_copies.get(payment.payment_id, []):
+                if copy.end_us < expiry_us and conditions.compute_spool_deadline(copy) < math.inf:
+                    yield f"{copy} expired, although it was spooled before {expiry_us}"
+
+
+def find_late_settlements(
+    model: LedgerModel, compute_latest_us: Callable[[Decision], float]
+) -> Iterator[str]:
+    """Yields the reads that are wrong only because they miss a settlement's latest time."""
     read_violations = set(check_reads(model))
     for message in find_read_violations(model.history, model.generate_movements(compute_latest_us)):
         if message not in read_violations:
@@ -157,11 +187,13 @@ def find_read_violations(history: History, movements: Iterable[Movement]) -> Ite
 
 def check_snapshots(model: LedgerModel) -> Iterator[str]:
     """Each snapshot conserves money. Bounding its escrow detects a stale one."""
-    deposit_total = sum(deposit.amount for deposit in model.history.deposits)
+    total_bounds = Bounds(model.generate_external_movements(), "total")
     escrow_bounds = Bounds(model.generate_movements(), "escrow")
     for snapshot in model.history.snapshots:
-        if snapshot.balance_total + snapshot.escrow_total != deposit_total:
-            yield f"{snapshot} does not sum to the deposits, {deposit_total}"
+        # The bounds are equal unless a deposit or withdrawal overlaps the snapshot.
+        lower, upper = total_bounds.compute_range(snapshot.start_us, snapshot.end_us)
+        if not lower <= snapshot.balance_total + snapshot.escrow_total <= upper:
+            yield f"{snapshot} does not sum to the net deposits, [{lower}, {upper}]"
         lower, upper = escrow_bounds.compute_range(snapshot.start_us, snapshot.end_us)
         if not lower <= snapshot.escrow_total <= upper:
             yield f"escrow_total is outside [{lower}, {upper}] in {snapshot}"
@@ -188,6 +220,7 @@ CHECKS: dict[str, Callable[[LedgerModel], Iterator[str]]] = {
     "P1 identical receipts": check_identical_receipts,
     "P2 settlement time": check_settlement_time,
     "P2 hang-ups": check_hangups,
+    "P2 spools": check_spools,
     "P3 stable outcomes": check_stable_outcomes,
     "P3 allowance limits": check_allowance_limits,
     "P3 decisions": check_decisions,
@@ -195,6 +228,8 @@ CHECKS: dict[str, Callable[[LedgerModel], Iterator[str]]] = {
     "P5 snapshots": check_snapshots,
     "P1/P7 final ledger": check_final_ledger,
     "P3/P8 damaged packets": check_damaged_packets,
+    "final answers": check_final_answers,
+    "write decisions": check_write_decisions,
 }
 
 

@@ -1,12 +1,12 @@
 """What a history does not record, taken from the report: faults and upload deadlines."""
 
 import math
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from itertools import pairwise
 from typing import Any, NamedTuple
 
-from history import Upload
+from history import Pending, Upload
 
 SECOND_US = 1_000_000
 SETTLEMENT_TIMEOUT_US = 30 * SECOND_US
@@ -14,6 +14,8 @@ SETTLEMENT_TIMEOUT_US = 30 * SECOND_US
 SPOOL_DELAY_US = 3 * SECOND_US
 # Upload deadlines are set on the bank's clock, which the benchmark can only estimate.
 DEADLINE_TOLERANCE_US = 2 * SECOND_US
+
+SPOOL_LOSS_ACTIONS = ("wipe", "rollback", "spool-damage")
 
 
 class Fault(NamedTuple):
@@ -56,13 +58,31 @@ class Conditions:
                 deadline_us += end_us - max(start_us, sent_us)
         return deadline_us
 
+    def compute_spool_deadline(self, copy: Pending) -> float:
+        """Returns when a spooled copy must be decided, or infinity if its spool may be lost."""
+        gateway = f"gateway-{copy.gateway}"
+        faults = tuple(
+            f for f in self.faults if f.server == gateway or f.server.startswith("node-")
+        )
+        # No other gateway holds the copy, so each fault of this one is an outage.
+        conditions = replace(self, faults=faults, gateway_count=1)
+        deadline_us = conditions.compute_settlement_deadline(copy.end_us)
+        is_exposed = any(
+            fault.server == gateway
+            and fault.action in SPOOL_LOSS_ACTIONS
+            and fault.start_us <= deadline_us
+            and fault.end_us >= copy.start_us
+            for fault in faults
+        )
+        return math.inf if is_exposed else deadline_us
+
     def is_delivered(self, hangup: Upload) -> bool:
         """Returns False if the gateway may have lost the packet of an upload that hung up."""
         for fault in self.faults:
             if fault.server == f"gateway-{hangup.gateway}" and fault.end_us >= hangup.start_us:
                 exposure_end_us = (
                     self.compute_settlement_deadline(hangup.end_us)
-                    if fault.action in ("wipe", "rollback")
+                    if fault.action in SPOOL_LOSS_ACTIONS
                     else hangup.end_us + SPOOL_DELAY_US
                 )
                 if fault.start_us <= exposure_end_us:

@@ -63,6 +63,29 @@ class FinalRead(NamedTuple):
     escrow: int
 
 
+class Pending(NamedTuple):
+    """An intact copy that got `pending` from gateway, and that its client did not retry."""
+
+    payment_id: str
+    gateway: int
+    start_us: int
+    end_us: int
+
+
+class Write(NamedTuple):
+    """One answered repetition of a deposit, withdrawal or refund. key identifies the write."""
+
+    key: str
+    kind: str
+    wallet: str
+    amount: int
+    payment_id: str | None
+    start_us: int
+    end_us: int
+    applied: bool
+    answer: str
+
+
 RECORD_TYPES: dict[str, Any] = {
     "deposit": Deposit,
     "allowance": Allowance,
@@ -71,6 +94,8 @@ RECORD_TYPES: dict[str, Any] = {
     "read": Read,
     "snapshot": Snapshot,
     "final": FinalRead,
+    "pending": Pending,
+    "write": Write,
 }
 
 
@@ -92,6 +117,33 @@ class History:
     reads: list[Read]
     snapshots: list[Snapshot]
     final_reads: list[FinalRead]
+    pending_copies: list[Pending]
+    writes: list[Write]
+
+    @cached_property
+    def write_repetitions(self) -> dict[str, list[Write]]:
+        repetitions = defaultdict(list)
+        for write in self.writes:
+            repetitions[write.key].append(write)
+        return dict(repetitions)
+
+    @cached_property
+    def first_answers(self) -> list[Write]:
+        """Each write once, from the start of its first repetition to its first answer."""
+        return [
+            min(writes, key=lambda write: write.end_us)._replace(
+                start_us=min(write.start_us for write in writes)
+            )
+            for writes in self.write_repetitions.values()
+        ]
+
+    @cached_property
+    def spooled_copies(self) -> dict[str, list[Pending]]:
+        """The pending copies, by payment_id."""
+        copies = defaultdict(list)
+        for copy in self.pending_copies:
+            copies[copy.payment_id].append(copy)
+        return dict(copies)
 
     @cached_property
     def intact_copies(self) -> dict[str | None, list[Upload]]:
@@ -110,7 +162,8 @@ class History:
             verdicts = [(copy.end_us, copy.outcome) for copy in copies if copy.outcome]
             if verdicts:
                 first_verdict_us, outcome = min(verdicts)
-                first_sent_us = min(copy.start_us for copy in copies)
+                spooled = self.spooled_copies.get(payment.payment_id, [])
+                first_sent_us = min(copy.start_us for copy in copies + spooled)
                 decisions.append(Decision(payment, outcome, first_sent_us, first_verdict_us))
         return decisions
 

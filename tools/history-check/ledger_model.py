@@ -73,8 +73,7 @@ class LedgerModel:
         self, get_latest_us: Callable[[Decision], float] = lambda item: item.first_verdict_us
     ) -> Iterator[Movement]:
         """get_latest_us returns the time from which reads must reflect a settlement."""
-        for deposit in self.history.deposits:
-            yield Movement(deposit.wallet, deposit.amount, 0, -math.inf, -math.inf)
+        yield from self.generate_external_movements()
         for wallet, _, ceiling, start_us, end_us in self.history.allowances:
             yield Movement(wallet, -ceiling, ceiling, start_us, end_us)
         for settlement in self.history.settlements:
@@ -83,6 +82,24 @@ class LedgerModel:
             yield Movement(payment.payer, 0, -payment.amount, *interval)
             yield Movement(payment.payee, payment.amount, 0, *interval)
         yield from self._generate_releases()
+        yield from self._generate_refunds()
+
+    def generate_external_movements(self) -> Iterator[Movement]:
+        """Only deposits and withdrawals change the ledger's total."""
+        for deposit in self.history.deposits:
+            yield Movement(deposit.wallet, deposit.amount, 0, -math.inf, -math.inf)
+        for write in self.history.first_answers:
+            if write.applied and write.kind != "refund":
+                amount = write.amount if write.kind == "deposit" else -write.amount
+                yield Movement(write.wallet, amount, 0, write.start_us, write.end_us)
+
+    def _generate_refunds(self) -> Iterator[Movement]:
+        payers = {payment.payment_id: payment.payer for payment in self.history.payments}
+        for write in self.history.first_answers:
+            if write.applied and write.payment_id:
+                interval = write.start_us, write.end_us
+                yield Movement(write.wallet, -write.amount, 0, *interval)
+                yield Movement(payers[write.payment_id], write.amount, 0, *interval)
 
     def _generate_releases(self) -> Iterator[Movement]:
         """A leader may delay a release, so only the final ledger must reflect it."""

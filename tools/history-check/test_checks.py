@@ -242,3 +242,74 @@ class ChecksTest(unittest.TestCase):
         self.records[0]["amount"] = "1000"
         with self.assertRaisesRegex(ValueError, "line 1: amount .* got '1000'"):
             self.assert_violations()
+
+    def add_pending(self, payment_id: str, at_s: int) -> None:
+        self.add_record("pending", at_s, at_s + 1, payment_id=payment_id, gateway=0)
+
+    def test_p2_dropped_pending_copy_fails_unless_its_gateway_was_faulted(self) -> None:
+        self.add_pending("second", 5)
+        self.add_read("payee", 40, 300)
+        self.add_settlement("second", 1, 100, 50)
+        for fault, expected_checks in (
+            (create_fault("gateway-0", "kill", 6, 8), ["P2 spools"]),
+            (create_fault("gateway-1", "wipe", 6, 30), ["P2 spools"]),
+            (create_fault("gateway-0", "kill", 6, 30), []),
+            (create_fault("gateway-0", "wipe", 6, 8), []),
+        ):
+            self.conditions = Conditions((fault,))
+            self.assert_violations(*expected_checks)
+
+    def test_p2_expiry_of_copy_spooled_in_time_fails(self) -> None:
+        self.release_escrow()
+        self.add_payment("second", 1, 100, "expired", 50)
+        self.add_pending("second", 11)
+        self.assert_violations()
+        self.add_pending("second", 5)
+        self.assert_violations("P2 spools")
+
+    def add_write(self, kind: str, amount: int, answer: str, at_s: int) -> None:
+        """The payee makes one write of each kind. The answer "ok" means that it was applied."""
+        fields: Record = {"key": kind, "kind": kind, "wallet": "payee", "amount": amount}
+        fields["payment_id"] = "first" if kind == "refund" else None
+        self.add_record("write", at_s, at_s + 1, applied=answer == "ok", answer=answer, **fields)
+
+    def test_repeated_refund_moves_money_once(self) -> None:
+        self.add_write("refund", 100, "ok", 5)
+        self.add_write("refund", 100, "ok", 7)
+        self.payer["balance"], self.payee["balance"] = 600, 200
+        self.assert_violations()
+        self.payer["balance"], self.payee["balance"] = 700, 100
+        self.assert_violations("P1/P7 final ledger")
+
+    def test_second_answer_to_a_write_fails(self) -> None:
+        self.add_write("withdrawal", 301, "insufficient_funds", 5)
+        self.assert_violations()
+        self.add_write("withdrawal", 301, "ok", 7)
+        self.assert_violations("final answers")
+
+    def test_refusal_of_covered_withdrawal_fails(self) -> None:
+        self.add_write("withdrawal", 300, "insufficient_funds", 5)
+        self.assert_violations("write decisions")
+
+    def test_refusal_of_eligible_refund_fails(self) -> None:
+        self.add_write("refund", 300, "limit_exceeded", 5)
+        self.assert_violations("write decisions")
+
+    def test_overdraft_fails(self) -> None:
+        self.add_write("withdrawal", 301, "ok", 5)
+        self.payee["balance"] = -1
+        self.assert_violations("write decisions")
+
+    def test_refund_above_the_payment_fails(self) -> None:
+        self.add_write("deposit", 1, "ok", 5)
+        self.add_write("refund", 301, "ok", 7)
+        self.payer["balance"], self.payee["balance"] = 801, 0
+        self.assert_violations("write decisions")
+
+    def test_p5_snapshot_without_earlier_withdrawal_fails(self) -> None:
+        self.add_write("withdrawal", 100, "ok", 5)
+        self.payee["balance"] = 200
+        snapshot = self.add_record("snapshot", 7, 8, balance_total=700, escrow_total=200)
+        self.assert_violations()
+        snapshot["balance_total"] = 800
+        self.assert_violations("P5 snapshots")

@@ -1,0 +1,170 @@
+"""Runs a cluster as child processes, through the documented commands only."""
+
+import contextlib
+import getpass
+import http.client
+import json
+import os
+import random
+import shutil
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from proxies import Link, Mode, Proxies
+
+NODES = ("node-0", "node-1", "node-2")
+GATEWAYS = ("gateway-0", "gateway-1", "gateway-2")
+SERVERS = NODES + GATEWAYS
+FOLLOWER = "follower"
+JAVA_OPTIONS = "-Xms384m -Xmx768m -XX:ActiveProcessorCount=2 -Doffpay.warmUp.maxSeconds=0"
+COMMAND_TIMEOUT_S = 300
+
+
+def wait_until(predicate: Callable[[], object], description: str, timeout_s: float = 180) -> None:
+    deadline = time.monotonic() + timeout_s
+    while not predicate():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"expected within {timeout_s} s: {description}")
+        time.sleep(0.25)
+
+
+def get_port(server: str) -> int:
+    """Returns the first of the server's ports."""
+    return 7400 + 10 * (*SERVERS, FOLLOWER).index(server)
+
+
+def get_monitoring_port(server: str) -> int:
+    return get_port(server) + (2 if server in GATEWAYS else 1)
+
+
+class Cluster:
+    """Commands and newly started servers use the current value of distribution."""
+
+    def __init__(self, distribution: Path, directory: Path) -> None:
+        self.distribution = distribution
+        self.directory = directory
+        # With its own loopback address, no other cluster takes the port of a stopped server.
+        self.host = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self._links = [
+            Link(client_index, node_index, get_port(client) + 5 + node_index, get_port(node))
+            for client_index, client in enumerate(SERVERS)
+            for node_index, node in enumerate(NODES)
+            if client != node
+        ]
+        self._proxies = Proxies(self.host, self._links, len(SERVERS))
+        self._environment = {
+            **os.environ,
+            "OFFPAY_CLUSTER": str(directory),
+            "OFFPAY_JAVA_OPTS": JAVA_OPTIONS,
+            "XDG_STATE_HOME": str(directory.parent / "state"),
+        }
+
+    def create_servers(self, *command: object) -> None:
+        """Writes the cluster with command, which is `init` or `backup restore`, and starts it."""
+        nodes = ",".join(f"{self.host}:{get_port(node)}@zone-{node}" for node in NODES)
+        gateways = ",".join(f"{self.host}:{get_port(gateway)}" for gateway in GATEWAYS)
+        self.run_command(
+            *command, "--directory", self.directory, "--nodes", nodes, "--gateways", gateways
+        )
+        for index, server in enumerate(SERVERS):
+            config_file = self.directory / server / f"{server.split('-')[0]}.json"
+            config = json.loads(config_file.read_text())
+            config["peer_addresses"] = {
+                link.node_index: f"{self.host}:{link.proxy_port}"
+                for link in self._links
+                if link.client_index == index
+            }
+            config_file.write_text(json.dumps(config))
+            self.start_server(server)
+        self.wait_until_healthy()
+
+    def restore_backup(self, backup_directory: Path, source: "Cluster") -> None:
+        keys_directory = source.directory / "offline"
+        self.create_servers("backup", "restore", backup_directory, "--offline-keys", keys_directory)
+
+    def wait_until_healthy(self) -> None:
+        self.run_command("status", "--wait", 180)
+
+    def try_command(self, *arguments: object) -> subprocess.CompletedProcess[str]:
+        result = subprocess.run(
+            [str(self.distribution / "bin/offpay"), *map(str, arguments)],
+            env=self._environment,
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            text=True,
+            timeout=COMMAND_TIMEOUT_S,
+        )
+        with (self.directory.parent / "commands.log").open("a") as log:
+            log.write(f"{time.strftime('%X')} {format_result(result)}\n")
+        return result
+
+    def run_command(self, *arguments: object) -> str:
+        result = self.try_command(*arguments)
+        if result.returncode:
+            raise RuntimeError(format_result(result))
+        return result.stdout
+
+    def start_server(self, server: str) -> None:
+        self.start_process(server, server.split("-")[0], "--directory", self.directory / server)
+
+    def start_process(self, name: str, *arguments: object) -> None:
+        with (self.directory / f"{name}.log").open("a") as log:
+            self.processes[name] = subprocess.Popen(
+                [str(self.distribution / "bin/offpay"), *map(str, arguments)],
+                env=self._environment,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+            )
+
+    def stop_process(self, name: str, signal_number: int) -> None:
+        process = self.processes[name]
+        if process.poll() is not None:
+            raise RuntimeError(f"{name} had exited by itself with status {process.returncode}")
+        process.send_signal(signal_number)
+        process.wait(COMMAND_TIMEOUT_S)
+
+    def set_isolated(self, server: str, is_isolated: bool) -> None:
+        self._proxies.set_mode(SERVERS.index(server), Mode.STALL if is_isolated else Mode.FORWARD)
+
+    def discard_stalled_traffic(self, server: str) -> None:
+        """Reconnects a stopped server without delivering what it sent while it was isolated."""
+        self._proxies.set_mode(SERVERS.index(server), Mode.DISCARD)
+        time.sleep(1)
+        self.set_isolated(server, False)
+
+    def fetch_monitoring_page(self, server: str, path: str) -> str | None:
+        """Returns None unless the server answers with status 200."""
+        token = (self.directory / "monitoring-tokens/metrics").read_text().strip()
+        connection = http.client.HTTPConnection(self.host, get_monitoring_port(server), timeout=2)
+        with (
+            contextlib.closing(connection),
+            contextlib.suppress(OSError, http.client.HTTPException),
+        ):
+            connection.request("GET", path, headers={"Authorization": f"Bearer {token}"})
+            response = connection.getresponse()
+            if response.status == 200:
+                return response.read().decode()
+        return None
+
+    def wait_until_ready(self, server: str) -> None:
+        wait_until(
+            lambda: self.fetch_monitoring_page(server, "/ready") is not None, f"{server} is ready"
+        )
+
+    def close(self) -> None:
+        for process in self.processes.values():
+            process.kill()
+            process.wait()
+        self._proxies.close()
+        with contextlib.suppress(FileNotFoundError):
+            cluster_id = json.loads((self.directory / "cluster.json").read_text())["cluster_id"]
+            shutil.rmtree(f"/dev/shm/offpay-{getpass.getuser()}/{cluster_id}")
+
+
+def format_result(result: subprocess.CompletedProcess[str]) -> str:
+    command = " ".join(result.args)
+    return f"{command} exited with {result.returncode}\n{result.stdout}{result.stderr}"

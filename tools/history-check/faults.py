@@ -1,0 +1,163 @@
+"""Injects the campaign's faults and bit flips into a Cluster, and records them."""
+
+import contextlib
+import os
+import random
+import shutil
+import signal
+import threading
+import time
+from collections.abc import Iterator
+from functools import partial
+from pathlib import Path
+
+from cluster import GATEWAYS, NODES, SERVERS, Cluster, wait_until
+from conditions import SPOOL_LOSS_ACTIONS, Fault
+from recorder import Recorder, get_time_us, log_progress
+from tasks import Tasks
+from workloads import generate_faults
+
+# It never loses its spool, so that every `pending` from it is a promise that can be checked.
+DURABLE_GATEWAY = GATEWAYS[-1]
+STORED_FILE_PATTERNS = (
+    "*.json",
+    "**/*.spool",
+    "shard-*/raft/current/vote",
+    "shard-*/raft/current/log/*.log",
+    "shard-*/raft/current/snapshots/0*/**/*manifest",
+    "shard-*/raft/current/snapshots/0*/**/*.segment",
+    "shard-*/raft/current/snapshots/0*/files/database/*",
+    "shard-*/store/archive-*/*.segment",
+    "shard-*/store/database/*.sst",
+)
+
+
+class FaultInjector:
+    def __init__(self, cluster: Cluster, recorder: Recorder, seed: int) -> None:
+        self._cluster = cluster
+        self._recorder = recorder
+        self._generator = random.Random(seed)
+        self._server_locks = {server: threading.Lock() for server in SERVERS}
+        # One node's disk is faulty at a time: without a majority of disks, a shard waits.
+        self._disk_lock = threading.Lock()
+
+    def start(self, tasks: Tasks) -> None:
+        for server in SERVERS:
+            with self._pause_server(server):
+                directory = self._get_data_directory(server)
+                shutil.copytree(directory, directory.with_name("old-data"))
+        for target, servers in (("node", NODES), ("gateway", GATEWAYS)):
+            for fault in generate_faults(self._generator, target, len(servers)):
+                arguments = fault["action"], fault["at_s"], fault["duration_s"]
+                for server in self._generator.sample(servers, fault["count"]):
+                    tasks.start_task(partial(self._inject_fault, server, *arguments))
+        tasks.start_loop(self._damage_node, 1)
+        tasks.start_loop(self._damage_gateway, 5)
+
+    def _get_data_directory(self, server: str) -> Path:
+        return self._cluster.directory / server / "data"
+
+    @contextlib.contextmanager
+    def _pause_server(self, server: str) -> Iterator[None]:
+        process = self._cluster.processes[server]
+        process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+        yield
+        process.send_signal(signal.SIGCONT)
+
+    def _inject_fault(self, server: str, action: str, at_s: int, duration_s: int) -> None:
+        time.sleep(at_s)
+        if server == DURABLE_GATEWAY and action in SPOOL_LOSS_ACTIONS:
+            action = "kill"
+        with contextlib.ExitStack() as stack:
+            if server in NODES and action in ("wipe", "rollback"):
+                stack.enter_context(self._disk_lock)
+            with self._server_locks[server]:
+                log_progress(f"{action} {server} for {duration_s} s")
+                start_us = get_time_us()
+                self._apply_action(server, action, duration_s)
+            self._cluster.wait_until_ready(server)
+            self._recorder.faults.append(Fault(server, action, start_us, get_time_us()))
+
+    def _apply_action(self, server: str, action: str, duration_s: int) -> None:
+        if action == "pause":
+            with self._pause_server(server):
+                time.sleep(duration_s)
+        elif action == "partition":
+            self._cluster.set_isolated(server, True)
+            time.sleep(duration_s)
+            self._cluster.set_isolated(server, False)
+        else:
+            self._cluster.stop_process(server, signal.SIGKILL)
+            directory = self._get_data_directory(server)
+            if action != "kill":
+                shutil.rmtree(directory)
+            if action == "rollback":
+                shutil.copytree(directory.with_name("old-data"), directory)
+            directory.mkdir(exist_ok=True)
+            time.sleep(duration_s)
+            self._cluster.start_server(server)
+
+    def _damage_node(self) -> None:
+        with self._disk_lock:
+            node = self._generator.choice(NODES)
+            self._damage_files(node, 2)
+            self._cluster.wait_until_ready(node)
+
+    def _damage_gateway(self) -> None:
+        gateways = [gateway for gateway in GATEWAYS if gateway != DURABLE_GATEWAY]
+        self._damage_files(self._generator.choice(gateways), 1)
+
+    def _damage_files(self, server: str, file_count: int) -> None:
+        """Waits for the repair. Only damage to a spool is recorded, since no other is an excuse."""
+        directory = self._get_data_directory(server)
+        kinds = [files for item in STORED_FILE_PATTERNS if (files := list_files(directory, item))]
+        start_us = get_time_us()
+        flipped_bits = []
+        for files in self._generator.sample(kinds, min(file_count, len(kinds))):
+            path = self._generator.choice(sorted(files.values()))
+            # The server may have deleted the file, or written nothing to it.
+            with contextlib.suppress(FileNotFoundError, EOFError):
+                flipped_bits.append(FlippedBit(path, self._generator))
+                log_progress(f"flipped {flipped_bits[-1]}")
+                if path.suffix == ".spool":
+                    fault = Fault(server, "spool-damage", start_us, get_time_us())
+                    self._recorder.faults.append(fault)
+        for bit in flipped_bits:
+            with contextlib.closing(bit):
+                wait_until(partial(bit.is_repaired, directory), f"the repair of {bit}")
+
+
+def list_files(directory: Path, pattern: str) -> dict[int, Path]:
+    """Returns the matching files by inode. Starts again if the server deletes one meanwhile."""
+    while True:
+        with contextlib.suppress(FileNotFoundError):
+            return {path.stat().st_ino: path for path in directory.glob(pattern)}
+
+
+class FlippedBit:
+    """Keeps the file open, so that its inode identifies it under any hard link."""
+
+    def __init__(self, path: Path, generator: random.Random) -> None:
+        self._file = path.open("r+b", buffering=0)
+        content = self._file.read().rstrip(b"\0")
+        if not content:
+            self.close()
+            raise EOFError(f"{path} is empty")
+        self._offset = generator.randrange(len(content))
+        self._value = bytes([content[self._offset] ^ 1 << generator.randrange(8)])
+        os.pwrite(self._file.fileno(), self._value, self._offset)
+        os.fsync(self._file)
+
+    def is_repaired(self, directory: Path) -> bool:
+        descriptor = self._file.fileno()
+        inode = os.fstat(descriptor).st_ino
+        return os.pread(descriptor, 1, self._offset) != self._value or not any(
+            inode in list_files(directory, pattern) for pattern in STORED_FILE_PATTERNS
+        )
+
+    def close(self) -> None:
+        self._file.close()
+
+    def __str__(self) -> str:
+        return f"a bit at offset {self._offset} of {self._file.name}"

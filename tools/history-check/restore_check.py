@@ -1,0 +1,113 @@
+"""Checks a restored cluster against what clients saw before, by docs/operation/backup.md."""
+
+from client import Client, Request, generate_attempts
+from cluster import Cluster
+from operations import AnsweredWrite, Copy, Operations, format_answer
+from recorder import log_progress
+from scenario import require_equal
+from traffic import run_parallel, split_batches
+
+
+def read_totals(client: Client, operations: Operations) -> dict[str, int]:
+    """Returns each wallet's balance plus escrow, which does not depend on escrow releases."""
+    return {item.wallet_id: sum(client.read_funds(item.wallet_id)) for item in operations.wallets}
+
+
+class RestoreCheck:
+    """The backup must hold every answer that a client had received before saved_until_us."""
+
+    def __init__(self, cluster: Cluster, operations: Operations, saved_until_us: int) -> None:
+        self._cluster = cluster
+        self._operations = operations
+        self._saved_until_us = saved_until_us
+        self._client = Client(cluster)
+        # Phones keep the keys that they knew, so a reused key id is an error.
+        self._client.keys = operations.client.keys
+        self._client.refresh_keys()
+        self._claimed_copies: list[Copy] = []
+
+    def _list_settled_copies(self, is_saved: bool) -> list[Copy]:
+        copies = [
+            copy
+            for copy in self._operations.first_copies
+            if copy.payment.outcome == "settled"
+            and (copy.payment.verdict_us < self._saved_until_us) == is_saved
+        ]
+        if not copies:
+            raise AssertionError(f"the history has no receipt with is_saved={is_saved}")
+        return copies
+
+    def verify_saved_answers(self) -> None:
+        self._cluster.run_command("audit", "--full")
+        copies = self._list_settled_copies(is_saved=True)
+        writes = self._operations.repeatable_writes
+        writes = [write for write in writes if write.record.end_us < self._saved_until_us]
+        run_parallel(self._verify_receipts, split_batches(copies))
+        run_parallel(self._verify_answer, writes)
+        log_progress(f"restored {len(copies)} receipts and {len(writes)} answers, all identical")
+
+    def verify_recovery(self, expected_totals: dict[str, int]) -> None:
+        """Repeats what the backup lacks, after which every wallet must have its former total."""
+        operations = self._operations
+        later_copies = self._list_settled_copies(is_saved=False)
+        for wallet in operations.wallets:
+            wallet_id = self._client.register_wallet(wallet.reference, wallet.key).wallet_id
+            require_equal(f"the id of wallet {wallet.reference}", wallet_id, wallet.wallet_id)
+        self._repeat_writes("deposit")
+        run_parallel(self._settle_or_claim, split_batches(later_copies))
+        # The command pays one claim at a time, so it gets only a sample.
+        run_parallel(self._pay_claim, self._claimed_copies[100:])
+        self._cluster.run_command("bank", "claims", "pay", "--all")
+        self._repeat_writes("refund")
+        self._repeat_writes("withdrawal")
+        for wallet_id, total in read_totals(self._client, operations).items():
+            require_equal(f"the total of wallet {wallet_id}", total, expected_totals[wallet_id])
+        self._cluster.run_command("audit", "--full")
+        log_progress(
+            f"{len(later_copies)} later payments, {len(self._claimed_copies)} of them as claims,"
+            f" restored the totals of all {len(expected_totals)} wallets"
+        )
+
+    def _fetch_verdicts(self, copies: list[Copy]) -> list[bytes]:
+        verdicts: dict[bytes, bytes] = {}
+        attempts = generate_attempts(f"the upload of {copies[0].payment.record}")
+        while packets := [copy.packet for copy in copies if copy.packet not in verdicts]:
+            results = self._client.upload_packets(next(attempts), packets)
+            for packet, result in zip(packets, results, strict=True):
+                if isinstance(result, bytes):
+                    verdicts[packet] = result
+        return [verdicts[copy.packet] for copy in copies]
+
+    def _verify_receipts(self, copies: list[Copy]) -> None:
+        for (payment, *_), verdict in zip(copies, self._fetch_verdicts(copies), strict=True):
+            require_equal(f"the receipt of {payment.record}", verdict.hex(), payment.verdict.hex())
+
+    def _verify_answer(self, write: AnsweredWrite) -> None:
+        answer = format_answer(*self._client.retry_request(write.request))
+        require_equal(f"the answer to {write.record}", answer, write.record.answer)
+
+    def _settle_or_claim(self, copies: list[Copy]) -> None:
+        for copy, verdict in zip(copies, self._fetch_verdicts(copies), strict=True):
+            if self._client.verify_outcome(copy.packet, verdict) != "settled":
+                payment = copy.payment
+                body = {"signed_payment": payment.content.hex(), "receipt": payment.verdict.hex()}
+                self._client.execute_request(Request("POST", "/v1/claims", body))
+                self._claimed_copies.append(copy)
+
+    def _pay_claim(self, copy: Copy) -> None:
+        payment_id, payer, _, serial, *_ = copy.payment.record
+        body = {
+            "payer": payer,
+            "serial": serial,
+            "payment_id": payment_id,
+            "cover_shortfall": False,
+        }
+        self._client.execute_request(Request("POST", "/v1/bank/claim-payouts", body))
+
+    def _repeat_writes(self, kind: str) -> None:
+        requests = (
+            request
+            for request, record in self._operations.repeatable_writes
+            if record.applied and record.kind == kind and record.end_us >= self._saved_until_us
+        )
+        run_parallel(self._client.execute_request, requests)
