@@ -35,7 +35,7 @@ public final class CryptoRoofline {
     OnlineKeys keys = OnlineKeys.generateThrowaway(NativeCryptoProvider.INSTANCE);
     verifier = keys.getPacketVerifier();
     signer = keys.getSigner();
-    SyntheticPayer payer = new SyntheticPayer(keys);
+    SyntheticPacketFactory payer = new SyntheticPacketFactory(keys);
     packets = Stream.generate(() -> payer.createTicketPacket(0)).limit(PACKETS_PER_ROUND).toList();
   }
 

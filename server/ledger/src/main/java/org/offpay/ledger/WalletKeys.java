@@ -17,7 +17,7 @@ import org.offpay.ledger.api.command.AddDevice;
 import org.offpay.ledger.api.command.EnrolKey;
 import org.offpay.ledger.api.command.ReplaceKey;
 import org.offpay.ledger.api.command.RevokeDevice;
-import org.offpay.ledger.api.command.WalletAuthorization;
+import org.offpay.ledger.api.command.VerifiedAuthorization;
 import org.offpay.ledger.api.query.ReadFormerKey;
 import org.offpay.ledger.store.RowStore;
 import org.offpay.protocol.WalletId;
@@ -108,7 +108,7 @@ final class WalletKeys {
    * Treats a key's first write as a retry if it has the sequence and digest of a former key's last.
    * A phone that sends refunds without ids repeats an unanswered one after it enrols again.
    */
-  void adoptRepeatedRefund(WalletId wallet, WalletAuthorization authorization) {
+  void adoptRepeatedRefund(WalletId wallet, VerifiedAuthorization authorization) {
     if (requests.getLatest(wallet).sequence() == 0
         && wallets.getProfile(wallet).keyVersion() == authorization.keyVersion()) {
       listFormerKeys(wallet)

@@ -11,7 +11,7 @@ import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.RecordRefusal;
-import org.offpay.ledger.api.command.WalletAuthorization;
+import org.offpay.ledger.api.command.VerifiedAuthorization;
 import org.offpay.ledger.api.command.WalletDebit;
 import org.offpay.ledger.store.RowStore;
 import org.offpay.protocol.WalletId;
@@ -29,7 +29,7 @@ final class WalletRequests {
   }
 
   record LatestRequest(long sequence, byte[] digest, byte[] reply) {
-    boolean matches(WalletAuthorization authorization) {
+    boolean matches(VerifiedAuthorization authorization) {
       return sequence == authorization.requestSequence()
           && Arrays.equals(digest, authorization.requestDigest());
     }
@@ -46,7 +46,7 @@ final class WalletRequests {
   }
 
   /** Stores the command's refusal unless the write has a reply. */
-  <R> R refuse(RecordRefusal<R> command, WalletId wallet, WalletAuthorization authorization) {
+  <R> R refuse(RecordRefusal<R> command, WalletId wallet, VerifiedAuthorization authorization) {
     return decideOnce(
         command, wallet, authorization, /* outboxesFlushed= */ true, command::refusal);
   }
@@ -54,7 +54,7 @@ final class WalletRequests {
   private <R> R decideOnce(
       Command<R> command,
       WalletId wallet,
-      WalletAuthorization authorization,
+      VerifiedAuthorization authorization,
       boolean outboxesFlushed,
       Supplier<Reply> decision) {
     requireKeyVersion(wallets.getProfile(wallet), authorization.keyVersion());

@@ -14,7 +14,7 @@ import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.command.Refund;
 import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.command.SealOutbox;
-import org.offpay.ledger.api.command.WalletAuthorization;
+import org.offpay.ledger.api.command.VerifiedAuthorization;
 import org.offpay.ledger.api.command.Withdraw;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledger.api.query.WalletState;
@@ -167,8 +167,8 @@ final class LedgerSimulation {
     } while (IntStream.range(0, shardCount).anyMatch(cluster::hasCreditsInTransit));
   }
 
-  private WalletAuthorization authorize() {
-    return new WalletAuthorization(0, ++requestSequence, createBytes(32), Long.MAX_VALUE);
+  private VerifiedAuthorization authorize() {
+    return new VerifiedAuthorization(0, ++requestSequence, createBytes(32), Long.MAX_VALUE);
   }
 
   private byte[] createBytes(int length) {

@@ -18,7 +18,7 @@ import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.command.RegisterWallet;
-import org.offpay.ledger.api.command.WalletAuthorization;
+import org.offpay.ledger.api.command.VerifiedAuthorization;
 import org.offpay.ledger.api.query.Query;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledger.api.query.WalletState;
@@ -102,9 +102,9 @@ final class TestShard {
     return call(new ReadWallet(wallet));
   }
 
-  WalletAuthorization authorize(WalletId wallet) {
+  VerifiedAuthorization authorize(WalletId wallet) {
     WalletState state = readWallet(wallet);
-    return new WalletAuthorization(
+    return new VerifiedAuthorization(
         state.profile().keyVersion(),
         state.requestSequence() + 1,
         createBytes(32, uniqueNumber++),

@@ -6,7 +6,7 @@ import org.offpay.api.ErrorCode;
 import org.offpay.api.Validation;
 import org.offpay.ledger.api.DeviceRecord;
 import org.offpay.ledger.api.Limits;
-import org.offpay.ledger.api.command.WalletAuthorization;
+import org.offpay.ledger.api.command.VerifiedAuthorization;
 import org.offpay.ledger.api.query.WalletState;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.crypto.Sha256;
@@ -36,7 +36,7 @@ public record AuthenticatedWallet(
   }
 
   /** Returns what the shard checks again, atomically with the write. */
-  WalletAuthorization authorizeWrite() {
+  VerifiedAuthorization authorizeWrite() {
     Limits.requireRange(
         "request_sequence", request.claims().requestSequence(), 1, Validation.MAX_AMOUNT);
     HttpCall call = request.call();
@@ -47,7 +47,7 @@ public record AuthenticatedWallet(
                 .writeText(call.target())
                 .writeBytes(call.body())
                 .toBytes());
-    return new WalletAuthorization(
+    return new VerifiedAuthorization(
         state.profile().keyVersion(),
         request.claims().requestSequence(),
         digest,

@@ -18,7 +18,7 @@ import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.Refund;
 import org.offpay.ledger.api.command.RefundById;
 import org.offpay.ledger.api.command.RefundInstruction;
-import org.offpay.ledger.api.command.WalletAuthorization;
+import org.offpay.ledger.api.command.VerifiedAuthorization;
 import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Payment;
@@ -83,7 +83,7 @@ public final class PaymentRefunds {
       AuthenticatedWallet payee, RefundRequest request) {
     payee.requirePrimaryKey("refund without a refund_id");
     WalletId wallet = payee.getWallet();
-    WalletAuthorization authorization = payee.authorizeWrite();
+    VerifiedAuthorization authorization = payee.authorizeWrite();
     return decideRefund(
         wallet,
         request,

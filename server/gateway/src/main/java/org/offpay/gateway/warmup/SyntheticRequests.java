@@ -14,7 +14,7 @@ import org.offpay.api.ApiJson;
 import org.offpay.api.Endpoint;
 import org.offpay.api.PublicEndpoints;
 import org.offpay.api.wallet.AllowanceRequest;
-import org.offpay.crypto.SyntheticPayer;
+import org.offpay.crypto.SyntheticPacketFactory;
 import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.gateway.http.ServerResponse;
 import org.offpay.protocol.BankId;
@@ -121,7 +121,7 @@ final class SyntheticRequests {
   }
 
   private static List<byte[]> createPackets(OnlineKeys keys) {
-    SyntheticPayer payer = new SyntheticPayer(keys);
+    SyntheticPacketFactory payer = new SyntheticPacketFactory(keys);
     List<byte[]> packets = new ArrayList<>();
     for (int index = 0; index < PACKET_COUNT; index++) {
       int shard = index % LoopbackNode.SHARD_COUNT;

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.Topology;
 import org.offpay.crypto.NativeCryptoProvider;
-import org.offpay.crypto.SyntheticPayer;
+import org.offpay.crypto.SyntheticPacketFactory;
 import org.offpay.crypto.keyring.KeyFiles;
 import org.offpay.crypto.keyring.KeyKind;
 import org.offpay.crypto.keyring.KeyRing;
@@ -80,7 +80,7 @@ public final class FakeCluster implements Cluster, NodeCaller {
 
   /** Returns packets under the cluster's current keys. */
   public List<byte[]> createPackets(int shard, int count) {
-    SyntheticPayer payer = new SyntheticPayer(currentKeys);
+    SyntheticPacketFactory payer = new SyntheticPacketFactory(currentKeys);
     return Stream.generate(() -> payer.createPacket(shard)).limit(count).toList();
   }
 

@@ -22,7 +22,7 @@ import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.command.Refund;
 import org.offpay.ledger.api.command.RegisterWallet;
-import org.offpay.ledger.api.command.WalletAuthorization;
+import org.offpay.ledger.api.command.VerifiedAuthorization;
 import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.ledger.api.feed.FeedEvent;
 import org.offpay.ledger.api.query.ReadShard;
@@ -32,8 +32,8 @@ import org.offpay.protocol.WalletId;
 
 class ShardCodecTest {
   private static final WalletId WALLET = WalletId.of(3, 42);
-  private static final WalletAuthorization AUTHORIZATION =
-      new WalletAuthorization(1, 2, new byte[32], 3);
+  private static final VerifiedAuthorization AUTHORIZATION =
+      new VerifiedAuthorization(1, 2, new byte[32], 3);
   private static final List<ShardRequest<?>> REQUESTS =
       List.of(
           new RegisterWallet("account-1", 3, "चाय", null),

@@ -6,7 +6,7 @@ import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.command.RegisterWallet;
-import org.offpay.ledger.api.command.WalletAuthorization;
+import org.offpay.ledger.api.command.VerifiedAuthorization;
 import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.WalletId;
 
@@ -30,7 +30,7 @@ public record SyntheticPayer(WalletId wallet) {
       int serialCount, long lifetimeMillis, long retentionMillis) {
     return new IssueAllowance(
         wallet,
-        new WalletAuthorization(0, 1, new byte[Limits.DIGEST_LENGTH], Long.MAX_VALUE),
+        new VerifiedAuthorization(0, 1, new byte[Limits.DIGEST_LENGTH], Long.MAX_VALUE),
         new IssueAllowance.Parameters(
             new byte[Limits.ALLOWANCE_ID_LENGTH],
             new byte[Limits.PUBLIC_KEY_LENGTH],

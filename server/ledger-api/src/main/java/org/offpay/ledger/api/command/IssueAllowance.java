@@ -7,7 +7,7 @@ import org.offpay.protocol.WalletId;
 /** Moves {@code ceiling} from balance to escrow and assigns the next serial range. */
 public record IssueAllowance(
     WalletId wallet,
-    WalletAuthorization authorization,
+    VerifiedAuthorization authorization,
     Parameters parameters,
     boolean outboxesFlushed)
     implements WalletDebit<AllowanceTerms> {

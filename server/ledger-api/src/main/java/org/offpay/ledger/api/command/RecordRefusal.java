@@ -38,7 +38,7 @@ public sealed interface RecordRefusal<R> extends Command<R> {
   }
 
   /** Refuses an {@link IssueAllowance}. */
-  record OfAllowance(WalletId wallet, WalletAuthorization authorization, Reply.Refusal refusal)
+  record OfAllowance(WalletId wallet, VerifiedAuthorization authorization, Reply.Refusal refusal)
       implements RecordRefusal<AllowanceTerms> {
     public OfAllowance {
       Limits.requirePresent("wallet", wallet);
@@ -48,7 +48,7 @@ public sealed interface RecordRefusal<R> extends Command<R> {
   }
 
   /** Refuses a {@link Refund}. */
-  record OfRefund(WalletId wallet, WalletAuthorization authorization, Reply.Refusal refusal)
+  record OfRefund(WalletId wallet, VerifiedAuthorization authorization, Reply.Refusal refusal)
       implements RecordRefusal<Refund.Result> {
     public OfRefund {
       Limits.requirePresent("wallet", wallet);

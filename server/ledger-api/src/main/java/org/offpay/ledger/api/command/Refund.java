@@ -9,7 +9,7 @@ import org.offpay.protocol.WalletId;
  */
 public record Refund(
     WalletId wallet,
-    WalletAuthorization authorization,
+    VerifiedAuthorization authorization,
     byte[] paymentId,
     WalletId payer,
     long paymentAmount,

@@ -8,7 +8,7 @@ package org.offpay.ledger.api.command;
  * @param <R> the type of its result
  */
 public sealed interface WalletDebit<R> extends Debit<R> permits IssueAllowance, Refund {
-  WalletAuthorization authorization();
+  VerifiedAuthorization authorization();
 
   boolean outboxesFlushed();
 }

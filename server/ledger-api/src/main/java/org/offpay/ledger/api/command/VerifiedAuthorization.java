@@ -10,9 +10,9 @@ import org.offpay.ledger.api.Limits;
  * @param requestDigest identifies the operation and its arguments, without expiry or signature, so
  *     that a retry may be signed again
  */
-public record WalletAuthorization(
+public record VerifiedAuthorization(
     int keyVersion, long requestSequence, byte[] requestDigest, long expiresAtMillis) {
-  public WalletAuthorization {
+  public VerifiedAuthorization {
     Limits.requireRange("request_sequence", requestSequence, 1, Long.MAX_VALUE);
     Limits.requireLength("request_digest", requestDigest, Limits.DIGEST_LENGTH);
   }

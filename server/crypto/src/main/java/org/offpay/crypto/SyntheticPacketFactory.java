@@ -21,7 +21,7 @@ import org.offpay.protocol.ticket.TicketKeys;
 import org.offpay.protocol.ticket.TicketNonce;
 
 /** Creates valid packets under a made-up allowance, for measurement and warm-up. Thread-safe. */
-public final class SyntheticPayer {
+public final class SyntheticPacketFactory {
   private static final CryptoProvider CRYPTO = NativeCryptoProvider.INSTANCE;
 
   private final Random random = new Random();
@@ -33,7 +33,7 @@ public final class SyntheticPayer {
   private final TicketKeys ticketKeys;
   private final AtomicLong lastSerial = new AtomicLong();
 
-  public SyntheticPayer(OnlineKeys keys) {
+  public SyntheticPacketFactory(OnlineKeys keys) {
     bankId = keys.getBankId();
     payee = keys.getAddressKey().issueAddress(WalletId.of(0, 1));
     sealer =
