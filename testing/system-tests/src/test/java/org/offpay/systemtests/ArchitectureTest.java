@@ -11,12 +11,18 @@ import com.tngtech.archunit.core.domain.JavaPackage;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.jar.JarFile;
 import java.util.random.RandomGenerator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
@@ -83,6 +89,26 @@ class ArchitectureTest {
           .doesNotContainPattern(
               "offpay-(bench|simulator|local-cluster|admin|audit|console|cli|wallet)-");
     }
+  }
+
+  /** Reads the source tree, because other modules' tests are not on this classpath. */
+  @Test
+  void topLevelClasses_haveUniqueNames() throws IOException {
+    Path repository = Path.of("../..");
+    Matcher module =
+        Pattern.compile("<module>(.+)</module>")
+            .matcher(Files.readString(repository.resolve("pom.xml")));
+    List<String> fileNames = new ArrayList<>();
+    while (module.find()) {
+      try (Stream<Path> files = Files.walk(repository.resolve(module.group(1)).resolve("src"))) {
+        files
+            .map(file -> file.getFileName().toString())
+            .filter(name -> name.endsWith(".java") && !name.equals("package-info.java"))
+            .forEach(fileNames::add);
+      }
+    }
+
+    assertThat(fileNames).contains("ArchitectureTest.java").doesNotHaveDuplicates();
   }
 
   @Test
