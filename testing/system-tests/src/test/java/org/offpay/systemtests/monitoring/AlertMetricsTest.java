@@ -6,6 +6,7 @@ import static org.offpay.systemtests.support.TestCluster.waitUntilAsserted;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -41,6 +42,7 @@ class AlertMetricsTest {
         .isNotEmpty()
         .allSatisfy(
             name -> assertThat(metrics).containsPattern("(?m)^" + name.group() + "(\\{.*})? \\d"));
+    assertMetricsAndAlertsDocumented(metrics);
     assertThat(MonitoringClient.sumSeries(test.fetchMetrics(GATEWAY), "offpay_disk_free_bytes"))
         .isPositive();
     assertThat(
@@ -69,5 +71,28 @@ class AlertMetricsTest {
 
     test.runCommand("audit", "--full");
     assertThat(test.fetchMetrics(GATEWAY)).contains("offpay_audit_violations{scope=\"full\"} 0.0");
+  }
+
+  private static void assertMetricsAndAlertsDocumented(String metrics) throws IOException {
+    StringBuilder manual = new StringBuilder();
+    for (String page :
+        List.of(
+            "operation/monitoring", "operation/damage", "internals/node", "internals/gateway")) {
+      manual.append(Files.readString(Path.of("../../docs", page + ".md")));
+    }
+    // The gateway's page omits the prefix of its metrics, and the table of alerts omits theirs.
+    Pattern names =
+        Pattern.compile(
+            "(?:# TYPE (?=offpay_)(?:offpay_gateway_)?|alert: Offpay)(\\w+?)(?:_max)?\\s");
+
+    assertThat(
+            names
+                .matcher(metrics + Files.readString(RULES_FILE))
+                .results()
+                .map(match -> match.group(1)))
+        .contains("uploads_total", "offpay_shard_leader", "ServerDown")
+        .filteredOn(name -> !Pattern.compile("`" + name + "[`{]").matcher(manual).find())
+        .as("metrics and alerts without a row in the manual")
+        .isEmpty();
   }
 }
