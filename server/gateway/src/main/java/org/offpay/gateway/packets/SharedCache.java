@@ -139,12 +139,21 @@ final class SharedCache {
     private boolean isCallQueued;
     private boolean isSkipped;
 
+    /**
+     * After a failure no packet waits for the node until it has answered: its start takes seconds.
+     */
+    private boolean hasFailed;
+
     CacheNode(int nodeId) {
       this.nodeId = nodeId;
     }
 
     boolean offerLookup(Lookup lookup) {
-      if (unansweredLookupCount >= MAX_LOOKUPS_PER_NODE || isSkipped) {
+      if (hasFailed) {
+        queueCall();
+        return false;
+      }
+      if (unansweredLookupCount >= MAX_LOOKUPS_PER_NODE) {
         return false;
       }
       unansweredLookupCount++;
@@ -164,6 +173,7 @@ final class SharedCache {
     void recordFailure(List<Store> failedStores) {
       boolean wasSkipped = isSkipped;
       isSkipped = true;
+      hasFailed = true;
       failedStores.forEach(this::offerStore);
       if (!wasSkipped) {
         scheduler.scheduleTask(this::resumeCalls, MAX_WAIT_NANOS);
@@ -173,7 +183,7 @@ final class SharedCache {
     private void resumeCalls() {
       synchronized (SharedCache.this) {
         isSkipped = false;
-        if (!stores.isEmpty() && listCacheNodes().stream().anyMatch(node -> node.id() == nodeId)) {
+        if (listCacheNodes().stream().anyMatch(node -> node.id() == nodeId)) {
           queueCall();
         }
       }
@@ -186,7 +196,7 @@ final class SharedCache {
         cluster
             .getShardClient()
             .callNode(nodeId, Service.VERDICT_CACHE, call::encodeRequest, CALL_TIMEOUT_MILLIS)
-            .thenApply(response -> CacheRequest.decodeAnswers(response, call.lookups.size()))
+            .thenApply(call::handleResponse)
             .exceptionally(error -> call.handleFailure())
             .thenAcceptAsync(call::applyAnswers, scheduler);
       }
@@ -219,6 +229,14 @@ final class SharedCache {
       return new CacheRequest(
               generation, stores, lookups.stream().map(lookup -> lookup.task().digest).toList())
           .encode();
+    }
+
+    List<CacheAnswer> handleResponse(byte[] response) {
+      synchronized (SharedCache.this) {
+        // A later call may have failed already.
+        node.hasFailed = node.isSkipped;
+      }
+      return CacheRequest.decodeAnswers(response, lookups.size());
     }
 
     List<CacheAnswer> handleFailure() {

@@ -58,6 +58,8 @@ public final class FakeCluster implements Cluster, NodeCaller {
   volatile long clockOffsetMillis;
   volatile int shardCount = 2;
   volatile boolean isCacheUp;
+  volatile boolean isCacheStarting;
+  final AtomicInteger unansweredCacheCallCount = new AtomicInteger();
   final VerdictCacheService cacheService = new VerdictCacheService(1 << 14, SCHEDULER);
 
   final AtomicInteger answeredCacheCallCount = new AtomicInteger();
@@ -138,6 +140,10 @@ public final class FakeCluster implements Cluster, NodeCaller {
   public void close() {}
 
   private CompletableFuture<byte[]> callCache(byte[] request) {
+    if (isCacheStarting) {
+      unansweredCacheCallCount.incrementAndGet();
+      return new CompletableFuture<>();
+    }
     if (!isCacheUp) {
       throw new RpcException(RpcException.Reason.UNREACHABLE, "the cache is down");
     }

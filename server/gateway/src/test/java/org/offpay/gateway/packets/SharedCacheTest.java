@@ -93,6 +93,19 @@ class SharedCacheTest {
   }
 
   @Test
+  void uploadPackets_failedCacheNodeIsStillStarting_doesNotWaitForIt() {
+    List<byte[]> packets = cluster.createPackets(0, 2);
+    cluster.isCacheUp = false;
+    first.uploadPackets(packets.subList(0, 1));
+    cluster.isCacheStarting = true;
+    waitUntil(() -> cluster.unansweredCacheCallCount.get() > 0);
+
+    assertThat(first.uploadPackets(packets.subList(1, 2)))
+        .singleElement()
+        .isInstanceOf(UploadResult.Decided.class);
+  }
+
+  @Test
   void replay_cacheNodeReturnsAfterShard_storesVerdictLater() {
     List<byte[]> packets = cluster.createPackets(1, 1);
     cluster.isCacheUp = false;
