@@ -1,11 +1,13 @@
 package org.offpay.node;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.ShardRequest;
+import org.offpay.ledger.api.query.Query;
 import org.offpay.ledgerclient.shard.NodeStatus;
 import org.offpay.ledgerclient.shard.NotLeaderException;
 import org.offpay.ledgerclient.shard.ShardHandler;
@@ -32,6 +34,11 @@ final class ReplicaRouter implements ShardHandler {
   public CompletableFuture<Reply> executeRequest(
       int shard, ShardRequest<?> request, byte[] encodedRequest) {
     return getReplica(shard).executeRequest(request, encodedRequest);
+  }
+
+  @Override
+  public CompletableFuture<List<Reply>> executeQueries(int shard, List<Query<?>> queries) {
+    return getReplica(shard).executeQueries(queries);
   }
 
   @Override

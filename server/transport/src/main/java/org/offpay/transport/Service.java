@@ -14,7 +14,9 @@ public enum Service {
   /** Operator actions on one node. */
   ADMINISTRATION(7),
   /** A node's copy of the topology, for a process that cannot reach shard 0. */
-  TOPOLOGY(8);
+  TOPOLOGY(8),
+  /** The queries of balance reads, in batches. */
+  BALANCES(9);
 
   private final int number;
 
@@ -31,6 +33,7 @@ public enum Service {
       case SHARD, STATUS, TOPOLOGY -> true;
       case PAYMENTS, VERDICT_CACHE -> role == Role.GATEWAY;
       case RAFT, RECOVERY -> role == Role.NODE;
+      case BALANCES -> role != Role.NODE;
       case ADMINISTRATION -> role == Role.OPERATOR;
     };
   }

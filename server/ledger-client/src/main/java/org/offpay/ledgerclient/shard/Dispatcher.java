@@ -90,6 +90,7 @@ final class Dispatcher {
       int previousCount = paymentCount + requestCount;
       requestCount += route.getQueue(TrafficClass.REPORTS).sendOperations();
       requestCount += route.getQueue(TrafficClass.REQUESTS).sendOperations();
+      requestCount += route.getQueue(TrafficClass.BALANCES).sendOperations();
       paymentCount += route.getQueue(TrafficClass.PAYMENTS).sendOperations();
       if (paymentCount + requestCount > previousCount) {
         leaderIds.add(route.getLeader().getTargetId());

@@ -140,6 +140,17 @@ public final class ShardClient implements AutoCloseable {
   }
 
   public <R> CompletableFuture<R> call(int shard, ShardRequest<R> request, long timeoutMillis) {
+    byte[] balanceQuery = BalanceMessages.encodeQuery(shard, request);
+    if (balanceQuery != null) {
+      return submitOperation(
+          shard,
+          TrafficClass.BALANCES,
+          createOperation(
+              balanceQuery,
+              scheduler.getNowNanos(),
+              timeoutMillis,
+              answer -> BalanceMessages.decodeReply(shard, request, answer)));
+    }
     return submitOperation(
         shard,
         request instanceof ReportBacklog ? TrafficClass.REPORTS : TrafficClass.REQUESTS,

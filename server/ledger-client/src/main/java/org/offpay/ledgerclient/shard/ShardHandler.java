@@ -1,9 +1,13 @@
 package org.offpay.ledgerclient.shard;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.offpay.ledger.api.Reply;
+import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.ShardRequest;
+import org.offpay.ledger.api.query.Query;
+import org.offpay.transport.Futures;
 
 /**
  * What a node does with shard calls. Methods run on an I/O thread and must not block. They throw or
@@ -29,6 +33,18 @@ public interface ShardHandler {
    */
   CompletableFuture<Reply> executeRequest(
       int shard, ShardRequest<?> request, byte[] encodedRequest);
+
+  /** Executes queries that need no scan, and returns one reply for each, in order. */
+  default CompletableFuture<List<Reply>> executeQueries(int shard, List<Query<?>> queries) {
+    return Futures.collectResults(
+        queries.stream()
+            .map(
+                query ->
+                    Futures.captureError(
+                            () -> executeRequest(shard, query, ShardCodec.encodeRequest(query)))
+                        .exceptionally(ShardServer::convertRefusal))
+            .toList());
+  }
 
   CompletableFuture<NodeStatus> getStatus();
 }

@@ -99,13 +99,16 @@ final class ShardQueue {
     while (inFlightBytes < credit.getLimitBytes()
         && !unsent.isEmpty()
         && leader.getBackoffNanos(dispatcher.getNowNanos()) == 0) {
-      int bodyBytes = sendCall();
-      sentCount += trafficClass == TrafficClass.PAYMENTS ? bodyBytes / Decision.PAYMENT_LENGTH : 1;
+      Call call = sendCall();
+      sentCount +=
+          trafficClass == TrafficClass.PAYMENTS
+              ? call.bodyBytes / Decision.PAYMENT_LENGTH
+              : call.operations.size();
     }
     return sentCount;
   }
 
-  private int sendCall() {
+  private Call sendCall() {
     Call call = new Call();
     int maxBytes = Math.min(trafficClass.maxBatchBytes, credit.getLimitBytes() - inFlightBytes);
     long timeoutNanos = 0;
@@ -133,7 +136,7 @@ final class ShardQueue {
             2 * TimeUnit.NANOSECONDS.toMillis(timeoutNanos))
         .thenApply(response -> readAnswer(call, response))
         .whenComplete((answer, error) -> finishCall(call, answer, error));
-    return call.bodyBytes;
+    return call;
   }
 
   private ByteBuffer readAnswer(Call call, byte[] response) {

@@ -34,6 +34,9 @@ public final class ShardServer {
         Service.PAYMENTS,
         encodeLeaderHints((caller, payload) -> shardServer.handlePayments(payload)));
     server.register(
+        Service.BALANCES,
+        encodeLeaderHints((caller, payload) -> shardServer.handleBalanceQueries(payload)));
+    server.register(
         Service.STATUS, (caller, payload) -> handler.getStatus().thenApply(Cbor::encode));
   }
 
@@ -58,6 +61,14 @@ public final class ShardServer {
     return handler.decidePayments(shard, payments).thenApply(ShardServer::encodeDecisions);
   }
 
+  private CompletableFuture<byte[]> handleBalanceQueries(ByteBuf payload) {
+    int shard = payload.getUnsignedShort(payload.readerIndex());
+    ByteBuffer body = payload.skipBytes(ShardMessages.REQUEST_HEADER_BYTES).nioBuffer();
+    return handler
+        .executeQueries(shard, BalanceMessages.decodeQueries(shard, body))
+        .thenApply(BalanceMessages::encodeReplies);
+  }
+
   private static ServiceHandler encodeLeaderHints(ServiceHandler service) {
     return (caller, payload) ->
         Futures.captureError(() -> service.handleCall(caller, payload))
@@ -70,7 +81,7 @@ public final class ShardServer {
                 });
   }
 
-  private static Reply convertRefusal(Throwable error) {
+  static Reply convertRefusal(Throwable error) {
     if (Futures.unwrapError(error) instanceof RefusalException refusal) {
       return new Reply.Refusal(refusal.getCode(), refusal.getMessage());
     }

@@ -13,6 +13,14 @@ enum TrafficClass {
       1_536 * Decision.PAYMENT_LENGTH,
       8 << 20,
       200),
+  /** A balance read queries every shard, so its queries share calls. */
+  BALANCES(
+      Service.BALANCES,
+      BalanceMessages.MAX_BATCH_QUERIES * Long.BYTES,
+      256 << 10,
+      2 << 20,
+      ShardClient.DEFAULT_TIMEOUT_MILLIS),
+
   /** A request may wait for a scan or for another shard, so its target is its default timeout. */
   REQUESTS(Service.SHARD, 0, 256 << 10, 2 << 20, ShardClient.DEFAULT_TIMEOUT_MILLIS),
   /**

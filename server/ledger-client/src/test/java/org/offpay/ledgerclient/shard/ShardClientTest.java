@@ -36,6 +36,9 @@ import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.PutDocument;
 import org.offpay.ledger.api.command.SetShardCount;
 import org.offpay.ledger.api.query.FindRegistration;
+import org.offpay.ledger.api.query.PendingCredits;
+import org.offpay.ledger.api.query.ReadPendingCredits;
+import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledgerclient.ScriptedCluster;
 import org.offpay.ledgerclient.ScriptedCluster.Batch;
 import org.offpay.protocol.WalletId;
@@ -97,6 +100,46 @@ class ShardClientTest {
       }
     }
     expected.forEach((result, serials) -> assertThat(awaitResult(result)).isEqualTo(serials));
+  }
+
+  @Test
+  void call_batchedBalanceQueriesWithRefusals_eachCallerGetsOwnReply() {
+    cluster.responder =
+        (shard, request) -> {
+          if (request instanceof ReadPendingCredits read) {
+            return createCredits(read.wallet());
+          }
+          throw new RefusalException(RefusalCode.UNKNOWN_WALLET, request.toString());
+        };
+    cluster.leaders.set(1, 2);
+    List<WalletId> wallets =
+        IntStream.range(1, 700).mapToObj(index -> WalletId.of(index % 3, index)).toList();
+    CompletableFuture<Void> resume = network.pauseTransport(transport);
+    Map<WalletId, CompletableFuture<?>> results = new HashMap<>();
+    for (WalletId wallet : wallets) {
+      ShardRequest<?> query =
+          wallet.shard() == 1 ? new ReadWallet(wallet) : new ReadPendingCredits(wallet);
+      results.put(wallet, client.call(1, query, TIMEOUT_MILLIS));
+    }
+    resume.complete(null);
+
+    results.forEach(
+        (wallet, result) -> {
+          if (wallet.shard() == 1) {
+            assertThat(awaitFailure(result, RefusalException.class))
+                .hasMessage(new ReadWallet(wallet).toString());
+          } else {
+            assertThat((Object) awaitResult(result)).isEqualTo(createCredits(wallet));
+          }
+        });
+  }
+
+  private static PendingCredits createCredits(WalletId wallet) {
+    return new PendingCredits(
+        1,
+        wallet.value() % 2 == 0
+            ? List.of()
+            : List.of(new PendingCredits.Credit(7, wallet.value())));
   }
 
   @Test

@@ -60,6 +60,9 @@ public final class ShardReplica implements AutoCloseable {
   private static final long CUT_POLL_INTERVAL_MILLIS = 20;
   private static final int MAX_CUT_POLLS = 150;
 
+  /** The approximate memory of one query of a batch, with its reply. */
+  private static final int BATCHED_QUERY_BYTES = 512;
+
   /** Bounds how long screening a frame can occupy the network thread. */
   private static final int MAX_INLINE_CHECK_PAYMENTS = 1024;
 
@@ -164,6 +167,16 @@ public final class ShardReplica implements AutoCloseable {
           () -> proposer.submitRead(() -> stateMachine.getLedger().query(query)));
     }
     return serveCall(commandLimit, encoded.length, () -> flushOutbox((FlushOutbox) request));
+  }
+
+  /** Executes queries that need no scan, after one read barrier. */
+  public CompletableFuture<List<Reply>> executeQueries(List<Query<?>> queries) {
+    return serveCall(
+        queryLimit,
+        queries.size() * BATCHED_QUERY_BYTES,
+        () ->
+            proposer.submitRead(
+                () -> queries.stream().map(stateMachine.getLedger()::query).toList()));
   }
 
   /** Makes the group converge to the replicas and the preferred leader in {@code topology}. */
