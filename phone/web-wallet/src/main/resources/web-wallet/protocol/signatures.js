@@ -1,6 +1,7 @@
 /** Digests, and signatures bound to a message type and a bank. */
 
 import { concatBytes, decodeHex, encodeHex, encodeUtf8 } from "./bytes.js";
+import { computeParityHint } from "./parity-hint.js";
 
 /** @import { Bytes } from "./bytes.js" */
 /** @import { SignedCodec } from "./codec.js" */
@@ -81,6 +82,19 @@ export async function verifyMessage(
     if (error instanceof DOMException && error.name === "DataError") return false;
     throw error;
   }
+}
+
+/**
+ * Returns the parity hint of a wallet's signature, with which the bank verifies it in a batch.
+ * @template T
+ * @param {{ bankId: string, walletKey: string }} signer
+ * @param {SignedCodec<T>} codec
+ * @param {NoInfer<T> & { signature: Bytes }} message
+ * @param {Bytes} suffix signed after the body, but not sent
+ */
+export async function computeMessageHint({ bankId, walletKey }, codec, message, suffix = EMPTY) {
+  const digest = await computeDigest(encodeSigningInput(bankId, codec, message, suffix));
+  return computeParityHint(walletKey, digest, encodeHex(message.signature));
 }
 
 /** @type {<T>(bankId: string, codec: SignedCodec<T>, body: T, suffix: Bytes) => Bytes} */

@@ -1,7 +1,7 @@
 /** Sealing tickets: their formats, their proofs and their packets. */
 
 import { findSigningKey } from "./bank-keys.js";
-import { concatBytes, encodeHex } from "./bytes.js";
+import { concatBytes } from "./bytes.js";
 import {
   decodeValue,
   defineBytes,
@@ -15,8 +15,7 @@ import {
   VERSION,
 } from "./codec.js";
 import { ALLOWANCE, ALLOWANCE_LIMITS, KEY_CERTIFICATE, PAYMENT } from "./messages.js";
-import { computeParityHint } from "./parity-hint.js";
-import { computeDigest, createBankVerifier, encodeDomain, verifyMessage } from "./signatures.js";
+import { computeMessageHint, createBankVerifier, verifyMessage } from "./signatures.js";
 import {
   computeDepth,
   computeRoot,
@@ -134,16 +133,13 @@ export async function decodeTicketBook(keys, terms, encoded) {
 export async function createTicketProof(bankId, { sealingKeyId, tickets, tree, signature }, parts) {
   const { payment, allowance } = parts;
   const index = payment.serial - allowance.firstSerial;
-  const digest = await computeDigest(
-    concatBytes(encodeDomain(PAYMENT.label, bankId), PAYMENT.body.encode(payment)),
-  );
   return {
     ...parts,
     sealingKeyId,
     ticket: getElement(tickets, index, TICKET_LENGTH),
     path: getPath(tree, index),
     signature,
-    hint: computeParityHint(payment.payerKey, digest, encodeHex(payment.signature)),
+    hint: await computeMessageHint({ bankId, walletKey: payment.payerKey }, PAYMENT, payment),
   };
 }
 

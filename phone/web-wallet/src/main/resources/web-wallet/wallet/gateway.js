@@ -3,7 +3,7 @@
 import { concatBytes, decodeHex, encodeBase64Url, encodeUtf8 } from "../protocol/bytes.js";
 import { decodeValue, TEXT } from "../protocol/codec.js";
 import { REQUEST_CLAIMS, UPLOAD_REQUEST, UPLOAD_RESPONSE } from "../protocol/messages.js";
-import { computeDigest, signMessage } from "../protocol/signatures.js";
+import { computeDigest, computeMessageHint, signMessage } from "../protocol/signatures.js";
 import { createClock } from "./clock.js";
 import { WalletError } from "./wallet-error.js";
 
@@ -90,8 +90,13 @@ export async function callWallet(store, path, write) {
       requestSequence: write?.requestSequence ?? 0,
     };
     const suffix = await encodeRequestSuffix(write ? "POST" : "GET", target, write?.body ?? "");
-    const token = REQUEST_CLAIMS.encode(await signMessage(signer, REQUEST_CLAIMS, claims, suffix));
-    return callJson(target, write?.body, { Authorization: `Offpay ${encodeBase64Url(token)}` });
+    const signed = await signMessage(signer, REQUEST_CLAIMS, claims, suffix);
+    const sender = { bankId: signer.bankId, walletKey: publicKey };
+    const hint = await computeMessageHint(sender, REQUEST_CLAIMS, signed, suffix);
+    return callJson(target, write?.body, {
+      Authorization: `Offpay ${encodeBase64Url(REQUEST_CLAIMS.encode(signed))}`,
+      "Offpay-Signature-Hint": String(hint),
+    });
   };
   try {
     return await sendSigned();

@@ -1,5 +1,6 @@
 package org.offpay.client;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.Endpoint;
 import org.offpay.api.Parameter;
@@ -74,10 +75,14 @@ public record WalletCalls(BankId bankId, WalletId wallet, SigningKey key, long b
   public <R> ApiCall<R> signCall(ApiCall<R> call, long requestSequence) {
     long expiresAtMillis = bankTimeMillis + PublicEndpoints.MAX_REQUEST_LIFETIME_MILLIS / 2;
     HttpCall signedParts = new HttpCall(call.method(), call.target(), call.body());
-    return call.withHeader(
-        "Authorization",
-        WalletAuthorization.sign(bankId, wallet, key, signedParts, expiresAtMillis, requestSequence)
-            .formatHeader());
+    Map<String, String> headers =
+        WalletAuthorization.createHeaders(
+            bankId, wallet, key, signedParts, expiresAtMillis, requestSequence);
+    ApiCall<R> signedCall = call;
+    for (Map.Entry<String, String> header : headers.entrySet()) {
+      signedCall = signedCall.withHeader(header.getKey(), header.getValue());
+    }
+    return signedCall;
   }
 
   private <Q, R> CallBuilder<Q, R> startCall(Endpoint<Q, R> endpoint) {

@@ -1,6 +1,7 @@
 package org.offpay.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -124,7 +125,11 @@ public final class Examples {
   public static final HttpCall HTTP_CALL =
       new HttpCall("POST", "/v1/example?limit=10", "{\"amount\":100}".getBytes(UTF_8));
   public static final WalletAuthorization AUTHORIZATION =
-      WalletAuthorization.sign(BANK_ID, PAYER, PAYER_KEY, HTTP_CALL, NOW_MILLIS + 30_000, 7);
+      WalletAuthorization.parseHeader(
+          requireNonNull(
+              WalletAuthorization.createHeaders(
+                      BANK_ID, PAYER, PAYER_KEY, HTTP_CALL, NOW_MILLIS + 30_000, 7)
+                  .get("Authorization")));
 
   public static final PacketVerifier VERIFIER =
       new PacketVerifier(

@@ -119,7 +119,12 @@ public final class GatewayServer implements AutoCloseable {
 
     JsonApi api =
         addResource(
-            new JsonApi(ledger, cluster::getKeys, NativeCryptoProvider.INSTANCE, credentials));
+            new JsonApi(
+                ledger,
+                cluster::getKeys,
+                NativeCryptoProvider.INSTANCE,
+                batchVerifier,
+                credentials));
     api.registerMetrics(registry);
     DiskMetrics.registerGauges(registry, dataDirectory);
     ledger.getDocuments().registerMetrics(registry);
@@ -140,6 +145,7 @@ public final class GatewayServer implements AutoCloseable {
                     listeners,
                     workers,
                     crypto,
+                    batchVerifier,
                     directory,
                     Identity.ofGateway(config.gatewayId()),
                     dataDirectory.resolve("warm-up")),

@@ -7,4 +7,10 @@ public interface SigningKey {
 
   /** Returns a 64-byte signature. For P-256 it is r and s, over the SHA-256 of {@code message}. */
   byte[] sign(byte[] message);
+
+  /** Signs with a P-256 key, and computes the hint from the finished signature. */
+  default SignatureWithHint signWithHint(byte[] message) {
+    byte[] signature = sign(message);
+    return new SignatureWithHint(signature, ParityHint.compute(getPublicKey(), message, signature));
+  }
 }

@@ -1,5 +1,7 @@
 package org.offpay.protocol.request;
 
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.BankId;
 import org.offpay.protocol.Domain;
 import org.offpay.protocol.Protocol;
@@ -7,7 +9,9 @@ import org.offpay.protocol.Signature;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.crypto.CryptoProvider;
+import org.offpay.protocol.crypto.ParityHint;
 import org.offpay.protocol.crypto.Sha256;
+import org.offpay.protocol.crypto.SignatureWithHint;
 import org.offpay.protocol.crypto.SigningKey;
 import org.offpay.protocol.encoding.ByteReader;
 import org.offpay.protocol.encoding.ByteText;
@@ -28,6 +32,9 @@ public record WalletAuthorization(
     Signature signature) {
   public static final String SCHEME = "Offpay";
 
+  /** The optional header with the code of the signature's {@link ParityHint}. */
+  public static final String HINT_HEADER = "Offpay-Signature-Hint";
+
   private static final String NAME = "Authorization header";
   private static final String PREFIX = SCHEME + " ";
 
@@ -35,7 +42,8 @@ public record WalletAuthorization(
     Protocol.requireRange("request_sequence", requestSequence, 0, Long.MAX_VALUE);
   }
 
-  public static WalletAuthorization sign(
+  /** Signs {@code call}, and returns the {@code Authorization} and hint headers by name. */
+  public static Map<String, String> createHeaders(
       BankId bankId,
       WalletId wallet,
       SigningKey key,
@@ -43,14 +51,25 @@ public record WalletAuthorization(
       long expiresAtMillis,
       long requestSequence) {
     WalletKey publicKey = WalletKey.of(key);
-    byte[] body =
-        appendCall(writeClaims(wallet, publicKey, expiresAtMillis, requestSequence), call);
-    return new WalletAuthorization(
-        wallet,
-        publicKey,
-        expiresAtMillis,
-        requestSequence,
-        Signature.create(key, Domain.WALLET_REQUEST, bankId, body));
+    SignatureWithHint signed =
+        key.signWithHint(
+            bindCall(
+                bankId, writeClaims(wallet, publicKey, expiresAtMillis, requestSequence), call));
+    WalletAuthorization authorization =
+        new WalletAuthorization(
+            wallet, publicKey, expiresAtMillis, requestSequence, new Signature(signed.signature()));
+    return Map.of(
+        "Authorization",
+        authorization.formatHeader(),
+        HINT_HEADER,
+        Integer.toString(signed.hint().getCode()));
+  }
+
+  /** Returns the hint in a {@link #HINT_HEADER}. An absent or unassigned value is unknown. */
+  public static ParityHint parseHint(@Nullable String value) {
+    return value != null && value.length() == 1
+        ? ParityHint.fromCode(value.charAt(0) - '0')
+        : ParityHint.UNKNOWN;
   }
 
   public static WalletAuthorization parseHeader(String value) {
@@ -73,8 +92,12 @@ public record WalletAuthorization(
 
   /** Returns whether {@link #key} signed these claims for {@code call}. */
   public boolean verifySignature(CryptoProvider crypto, BankId bankId, HttpCall call) {
-    byte[] body = appendCall(writeClaims(wallet, key, expiresAtMillis, requestSequence), call);
-    return key.verifySignature(crypto, Domain.WALLET_REQUEST, bankId, body, signature);
+    return crypto.verifyP256(key.toBytes(), encodeSignedMessage(bankId, call), signature.toBytes());
+  }
+
+  /** Returns the message that {@link #signature} must sign for {@code call}. */
+  public byte[] encodeSignedMessage(BankId bankId, HttpCall call) {
+    return bindCall(bankId, writeClaims(wallet, key, expiresAtMillis, requestSequence), call);
   }
 
   private static WalletAuthorization readFrom(ByteReader reader) {
@@ -97,11 +120,13 @@ public record WalletAuthorization(
         .writeInt64(requestSequence);
   }
 
-  private static byte[] appendCall(ByteWriter claims, HttpCall call) {
-    return claims
-        .writeText(call.method())
-        .writeText(call.target())
-        .writeBytes(Sha256.computeDigest(call.body()))
-        .toBytes();
+  private static byte[] bindCall(BankId bankId, ByteWriter claims, HttpCall call) {
+    return Domain.WALLET_REQUEST.bindMessage(
+        bankId,
+        claims
+            .writeText(call.method())
+            .writeText(call.target())
+            .writeBytes(Sha256.computeDigest(call.body()))
+            .toBytes());
   }
 }

@@ -9,13 +9,49 @@ import static org.offpay.protocol.Examples.HTTP_CALL;
 
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.NullAndEmptySource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.protocol.Examples;
+import org.offpay.protocol.crypto.ParityHint;
 import org.offpay.protocol.encoding.ByteText;
 
 class WalletAuthorizationTest {
+  @Test
+  void createHeaders_anySequence_includesHintOfSignature() {
+    for (int sequence = 0; sequence < 8; sequence++) {
+      Map<String, String> headers =
+          WalletAuthorization.createHeaders(
+              Examples.BANK_ID,
+              Examples.PAYER,
+              Examples.PAYER_KEY,
+              Examples.HTTP_CALL,
+              0,
+              sequence);
+      WalletAuthorization claims =
+          WalletAuthorization.parseHeader(headers.getOrDefault("Authorization", ""));
+      ParityHint expected =
+          ParityHint.compute(
+              claims.key().toBytes(),
+              claims.encodeSignedMessage(Examples.BANK_ID, Examples.HTTP_CALL),
+              claims.signature().toBytes());
+
+      assertThat(WalletAuthorization.parseHint(headers.get(WalletAuthorization.HINT_HEADER)))
+          .isEqualTo(expected)
+          .isNotEqualTo(ParityHint.UNKNOWN);
+    }
+  }
+
+  @ParameterizedTest
+  @NullAndEmptySource
+  @ValueSource(strings = {"0", "1", "x", "22"})
+  void parseHint_absentOrUnassigned_isUnknown(String value) {
+    assertThat(WalletAuthorization.parseHint(value)).isEqualTo(ParityHint.UNKNOWN);
+  }
+
   @Test
   void parseHeader_formattedHeader_verifies() {
     WalletAuthorization parsed =

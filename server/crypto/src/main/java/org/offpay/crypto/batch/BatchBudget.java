@@ -22,6 +22,11 @@ final class BatchBudget {
     this.libraryNanos = libraryNanos;
   }
 
+  /** Returns a full budget for the same library. */
+  BatchBudget createIndependentBudget() {
+    return new BatchBudget(libraryNanos);
+  }
+
   boolean isExhausted() {
     return balanceNanos.get() < 0;
   }

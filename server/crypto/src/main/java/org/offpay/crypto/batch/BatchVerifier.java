@@ -62,7 +62,12 @@ public final class BatchVerifier implements AutoCloseable {
 
   /** Returns an empty batch, for one thread to reuse. It grows to about 2 MB. */
   public SignatureBatch createBatch() {
-    return new SignatureBatch(this, library, cpuClock, recheckInterval);
+    return new SignatureBatch(this, library, cpuClock, recheckInterval, /* isIsolated= */ false);
+  }
+
+  /** Returns a batch with its own budget, so that its bad signatures slow no other batch. */
+  public SignatureBatch createIsolatedBatch() {
+    return new SignatureBatch(this, library, cpuClock, recheckInterval, /* isIsolated= */ true);
   }
 
   /** Returns the batch size beyond which a signature gets no cheaper. It changes over time. */

@@ -21,17 +21,24 @@ public final class SignatureBatch {
   private final CryptoProvider library;
   private final LongSupplier cpuClock;
   private final int recheckInterval;
+  private final boolean isIsolated;
   private final List<HintedSignature> signatures = new ArrayList<>();
   private final BitSet validIndexes = new BitSet();
   private @Nullable BatchEquation equation;
+  private @Nullable BatchBudget isolatedBudget;
   private int verifiedCount;
 
   SignatureBatch(
-      BatchVerifier verifier, CryptoProvider library, LongSupplier cpuClock, int recheckInterval) {
+      BatchVerifier verifier,
+      CryptoProvider library,
+      LongSupplier cpuClock,
+      int recheckInterval,
+      boolean isIsolated) {
     this.verifier = verifier;
     this.library = library;
     this.cpuClock = cpuClock;
     this.recheckInterval = recheckInterval;
+    this.isIsolated = isIsolated;
   }
 
   /**
@@ -92,7 +99,7 @@ public final class SignatureBatch {
   }
 
   private void applyEquationToChunk(BatchVerifier.Acceleration acceleration, int[] indexes) {
-    BatchBudget budget = acceleration.budget();
+    BatchBudget budget = selectBudget(acceleration.budget());
     if (budget.isExhausted()) {
       budget.recordBypass(indexes.length);
       return;
@@ -105,6 +112,13 @@ public final class SignatureBatch {
         equation.findValidSignatures(Arrays.stream(indexes).mapToObj(signatures::get).toList());
     budget.recordBatch(indexes.length, accepted.cardinality(), cpuClock.getAsLong() - startNanos);
     accepted.stream().forEach(position -> validIndexes.set(indexes[position]));
+  }
+
+  private BatchBudget selectBudget(BatchBudget sharedBudget) {
+    if (isIsolated && isolatedBudget == null) {
+      isolatedBudget = sharedBudget.createIndependentBudget();
+    }
+    return Objects.requireNonNullElse(isolatedBudget, sharedBudget);
   }
 
   private void recheckSample() {

@@ -96,6 +96,18 @@ class BatchVerifierTest {
   }
 
   @Test
+  void verify_failuresInIsolatedBatch_exhaustOnlyItsOwnBudget() {
+    var sharedBudget = new BatchBudget(LIBRARY_NANOS);
+    verifier.activate(new BatchVerifier.Acceleration(() -> equation, sharedBudget));
+    equation.acceptsAll = false;
+
+    verifyRepeatedly(verifier.createIsolatedBatch(), 200);
+
+    assertThat(cpuNanos.get()).isLessThan(150 * 16 * equation.nanosPerSignature);
+    assertThat(sharedBudget.isExhausted()).isFalse();
+  }
+
+  @Test
   void verify_equationSlowerThanLibrary_isMostlyBypassed() {
     verifier.activate(
         new BatchVerifier.Acceleration(() -> equation, new BatchBudget(LIBRARY_NANOS)));

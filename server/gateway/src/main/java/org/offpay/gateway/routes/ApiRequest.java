@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
 import org.offpay.api.ApiJson;
@@ -20,6 +21,8 @@ import org.offpay.gateway.banking.PageRange;
 import org.offpay.gateway.banking.SignedRequest;
 import org.offpay.gateway.http.ServerRequest;
 import org.offpay.protocol.WalletId;
+import org.offpay.protocol.crypto.ParityHint;
+import org.offpay.protocol.crypto.SignatureWithHint;
 import org.offpay.protocol.request.HttpCall;
 import org.offpay.protocol.request.WalletAuthorization;
 
@@ -28,7 +31,8 @@ record ApiRequest<Q>(
     Endpoint<Q, ?> endpoint,
     HttpCall call,
     Map<String, String> parameters,
-    @Nullable String authorization) {
+    @Nullable String authorization,
+    ParityHint signatureHint) {
   private static final long DEFAULT_LIMIT = 100;
 
   static <Q> ApiRequest<Q> read(Endpoint<Q, ?> endpoint, ServerRequest request) {
@@ -49,7 +53,11 @@ record ApiRequest<Q>(
     }
     HttpCall call = new HttpCall(endpoint.method(), request.getTarget(), request.takeBody());
     return new ApiRequest<>(
-        endpoint, call, parameters, request.getHeader(HttpHeaderNames.AUTHORIZATION));
+        endpoint,
+        call,
+        parameters,
+        request.getHeader(HttpHeaderNames.AUTHORIZATION),
+        WalletAuthorization.parseHint(request.getHeader(WalletAuthorization.HINT_HEADER)));
   }
 
   Q parseBody() {
@@ -118,7 +126,7 @@ record ApiRequest<Q>(
   }
 
   /** Verifies that the key in the header signed this request for the wallet in the path. */
-  SignedRequest verifySignature(BankContext bank) {
+  CompletableFuture<SignedRequest> verifySignature(BankContext bank, RequestVerifier verifier) {
     WalletAuthorization claims;
     try {
       claims =
@@ -132,7 +140,16 @@ record ApiRequest<Q>(
           ErrorCode.FORBIDDEN,
           "wallet " + claims.wallet() + " has no access to wallet " + getWallet());
     }
-    if (!claims.verifySignature(bank.crypto(), bank.getKeys().getBankId(), call)) {
+    return verifier
+        .verifySignature(
+            claims.key().toBytes(),
+            claims.encodeSignedMessage(bank.getKeys().getBankId(), call),
+            new SignatureWithHint(claims.signature().toBytes(), signatureHint))
+        .thenApply(isValid -> requireValidSignature(claims, isValid));
+  }
+
+  private SignedRequest requireValidSignature(WalletAuthorization claims, boolean isValid) {
+    if (!isValid) {
       throw new ApiException(
           ErrorCode.UNAUTHENTICATED,
           "the signature does not match the bank id, method, target and body");

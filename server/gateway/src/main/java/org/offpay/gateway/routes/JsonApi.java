@@ -5,8 +5,10 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
 import org.offpay.cluster.tls.TlsCredentials;
+import org.offpay.crypto.batch.BatchVerifier;
 import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.gateway.banking.Audits;
 import org.offpay.gateway.banking.BankContext;
@@ -24,12 +26,19 @@ public final class JsonApi implements AutoCloseable {
       Executors.newFixedThreadPool(
           Math.min(Runtime.getRuntime().availableProcessors(), MAX_WORKER_COUNT),
           new DefaultThreadFactory("json-api", true));
+  private final ScheduledExecutorService verifierExecutor =
+      Executors.newSingleThreadScheduledExecutor(
+          new DefaultThreadFactory("request-verifier", true));
   private final RouteTable publicRoutes;
   private final RouteTable bankRoutes;
   private final Audits audits;
 
   public JsonApi(
-      LedgerClient ledger, Supplier<OnlineKeys> keys, CryptoProvider crypto, TlsCredentials tls) {
+      LedgerClient ledger,
+      Supplier<OnlineKeys> keys,
+      CryptoProvider crypto,
+      BatchVerifier batchVerifier,
+      TlsCredentials tls) {
 
     BankOperations operations =
         BankOperations.create(new BankContext(ledger, keys, crypto, workers));
@@ -38,7 +47,17 @@ public final class JsonApi implements AutoCloseable {
     // A wallet's request costs less than its handshake, so it is not worth waking a worker.
     publicRoutes = new RouteTable(eventLoop -> eventLoop, tls, maxHeapBytes);
     bankRoutes = new RouteTable(eventLoop -> workers, tls, maxHeapBytes);
-    PublicRoutes.addRoutes(publicRoutes, operations);
+    // Anyone can send bad signatures here, so they must not use up the budget of packets.
+    RequestVerifier verifier =
+        new RequestVerifier(
+            crypto,
+            batchVerifier.createIsolatedBatch(),
+            () ->
+                batchVerifier.getPreferredBatchSize() > 1
+                    ? ledger.getShardClient().getBatchingDelayNanos(0)
+                    : 0,
+            verifierExecutor);
+    PublicRoutes.addRoutes(publicRoutes, operations, verifier);
     BankRoutes.addRoutes(bankRoutes, operations);
     publicRoutes.addDocumentRoute(workers);
     bankRoutes.addDocumentRoute(workers);
@@ -60,6 +79,7 @@ public final class JsonApi implements AutoCloseable {
 
   @Override
   public void close() {
+    verifierExecutor.shutdown();
     workers.shutdown();
   }
 }

@@ -18,7 +18,7 @@ final class PublicRoutes {
 
   private PublicRoutes() {}
 
-  static void addRoutes(RouteTable routes, BankOperations bank) {
+  static void addRoutes(RouteTable routes, BankOperations bank, RequestVerifier verifier) {
     routes.addRoute(
         PublicEndpoints.GET_KEYS, request -> completedFuture(bank.policies().getBankInfo()));
     routes.addRoute(
@@ -32,17 +32,21 @@ final class PublicRoutes {
     routes.addRoute(
         PublicEndpoints.GET_BALANCE,
         request ->
-            bank.wallets()
-                .readOwnBalance(request.verifySignature(bank.context()), request.getConsistency()));
+            request
+                .verifySignature(bank.context(), verifier)
+                .thenCompose(
+                    signed -> bank.wallets().readOwnBalance(signed, request.getConsistency())));
     routes.addRoute(
         PublicEndpoints.ISSUE_ALLOWANCE,
         authenticate(
             bank,
+            verifier,
             (request, caller) -> bank.allowances().issueAllowance(caller, request.parseBody())));
     routes.addRoute(
         PublicEndpoints.LIST_ALLOWANCES,
         authenticate(
             bank,
+            verifier,
             (request, caller) ->
                 caller.device() != null
                     ? completedFuture(new AllowancePage(List.of(), null))
@@ -52,6 +56,7 @@ final class PublicRoutes {
         PublicEndpoints.GET_ALLOWANCE,
         authenticate(
             bank,
+            verifier,
             (request, caller) ->
                 bank.allowances()
                     .reissueAllowance(caller, request.requireParameter(Parameter.FIRST_SERIAL))));
@@ -59,6 +64,7 @@ final class PublicRoutes {
         PublicEndpoints.GET_PAYEE_CERTIFICATE,
         authenticate(
             bank,
+            verifier,
             (request, caller) ->
                 completedFuture(
                     bank.enrolments()
@@ -67,11 +73,14 @@ final class PublicRoutes {
     routes.addRoute(
         PublicEndpoints.REFUND,
         authenticate(
-            bank, (request, caller) -> bank.refunds().refundPayment(caller, request.parseBody())));
+            bank,
+            verifier,
+            (request, caller) -> bank.refunds().refundPayment(caller, request.parseBody())));
 
     Function<ApiRequest<Void>, CompletableFuture<StatementPage>> readStatement =
         authenticate(
             bank,
+            verifier,
             (request, caller) ->
                 bank.statements().readOwnStatement(caller, request.getStatementQuery()));
     routes.addRoute(PublicEndpoints.GET_STATEMENT, readStatement);
@@ -84,10 +93,12 @@ final class PublicRoutes {
   /** Runs {@code operation} on a worker once the request's key is known to be the wallet's. */
   private static <Q, R> Function<ApiRequest<Q>, CompletableFuture<R>> authenticate(
       BankOperations bank,
+      RequestVerifier verifier,
       BiFunction<ApiRequest<Q>, AuthenticatedWallet, CompletableFuture<R>> operation) {
     return request ->
-        bank.wallets()
-            .authenticate(request.verifySignature(bank.context()))
+        request
+            .verifySignature(bank.context(), verifier)
+            .thenCompose(bank.wallets()::authenticate)
             .thenComposeAsync(caller -> operation.apply(request, caller), bank.context().workers());
   }
 }

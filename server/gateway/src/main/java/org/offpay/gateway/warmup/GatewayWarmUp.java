@@ -14,6 +14,7 @@ import org.offpay.cluster.monitoring.MonitoringServer;
 import org.offpay.cluster.tls.Identity;
 import org.offpay.cluster.tls.TlsCredentials;
 import org.offpay.crypto.NativeCryptoProvider;
+import org.offpay.crypto.batch.BatchVerifier;
 import org.offpay.crypto.keyring.KeyRingDocument;
 import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.gateway.http.HttpListener;
@@ -49,6 +50,7 @@ public record GatewayWarmUp(
     Listeners listeners,
     CryptoWorkers workers,
     PacketCrypto crypto,
+    BatchVerifier batchVerifier,
     Path credentialsDirectory,
     Identity identity,
     Path directory) {
@@ -72,7 +74,7 @@ public record GatewayWarmUp(
         LedgerClient ledger =
             new LedgerClient(
                 transport, LoopbackNode.createTopology(node.getAddress()), Map.of(), directory);
-        JsonApi api = new JsonApi(ledger, () -> keys, CRYPTO, credentials);
+        JsonApi api = new JsonApi(ledger, () -> keys, CRYPTO, batchVerifier, credentials);
         Spool spool = Spool.open(directory, 0, registry);
         PacketPipeline pipeline =
             new PacketPipeline(

@@ -92,11 +92,8 @@ final class SyntheticRequests {
     String target = endpoint.path().replace("{wallet}", WALLET.toString()) + query;
     HttpCall call = new HttpCall(endpoint.method(), target, body);
     FullHttpRequest request = createRequest(call);
-    request
-        .headers()
-        .set(
-            "Authorization",
-            WalletAuthorization.sign(bankId, WALLET, walletKey, call, 0, 1).formatHeader());
+    WalletAuthorization.createHeaders(bankId, WALLET, walletKey, call, 0, 1)
+        .forEach(request.headers()::set);
     return request;
   }
 

@@ -55,7 +55,7 @@ class RouteTableTest {
         new BankOperations(
             null, null, null, null, null, null, null, null, null, null, null, null, null, null,
             null, null, null, null, null);
-    PublicRoutes.addRoutes(routes, uncalled);
+    PublicRoutes.addRoutes(routes, uncalled, null);
     BankRoutes.addRoutes(routes, uncalled);
     routes.addDocumentRoute(Runnable::run);
     List<String> mounted = new ArrayList<>(List.of("POST " + PublicEndpoints.PACKETS_PATH));

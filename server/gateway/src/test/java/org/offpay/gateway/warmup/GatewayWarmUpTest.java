@@ -9,6 +9,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.cluster.tls.Identity;
 import org.offpay.cluster.tls.TlsCredentials;
+import org.offpay.crypto.NativeCryptoProvider;
+import org.offpay.crypto.batch.BatchVerifier;
 import org.offpay.gateway.http.Listeners;
 import org.offpay.gateway.packets.CryptoWorkers;
 import org.offpay.gateway.packets.PipelineFixture;
@@ -21,12 +23,14 @@ class GatewayWarmUpTest {
     Identity identity = Identity.ofGateway(0);
     new TestAuthority().writeCredentials(directory, identity.toSubject());
     try (CryptoWorkers workers = new CryptoWorkers(2);
+        BatchVerifier batchVerifier = BatchVerifier.start(NativeCryptoProvider.INSTANCE);
         Listeners listeners = new Listeners(TlsCredentials.load(directory), 2)) {
       GatewayWarmUp warmUp =
           new GatewayWarmUp(
               listeners,
               workers,
               PipelineFixture.CRYPTO,
+              batchVerifier,
               directory,
               identity,
               directory.resolve("warm-up"));

@@ -8,10 +8,10 @@ import org.bouncycastle.asn1.x9.X9ECParameters;
 import org.bouncycastle.crypto.ec.CustomNamedCurves;
 import org.bouncycastle.crypto.signers.PlainDSAEncoding;
 import org.bouncycastle.math.ec.ECPoint;
-import org.offpay.protocol.Signature;
 import org.offpay.protocol.crypto.ParityHint;
 import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.crypto.Sha256;
+import org.offpay.protocol.crypto.SignatureWithHint;
 
 /**
  * Makes valid P-256 signatures with their parity hints, without a point multiplication for either.
@@ -32,8 +32,7 @@ final class BulkSigner {
   private static final List<Multiple> INCREMENTS =
       Stream.generate(BulkSigner::drawMultiple).limit(INCREMENT_COUNT).toList();
 
-  /** A signature and the parity of its point R. */
-  record HintedSignature(Signature signature, ParityHint hint) {}
+  private static final ThreadLocal<BulkSigner> SIGNERS = ThreadLocal.withInitial(BulkSigner::new);
 
   private record Multiple(BigInteger scalar, ECPoint point) {}
 
@@ -42,7 +41,11 @@ final class BulkSigner {
   private Multiple lastNonce = drawMultiple();
   private int unusedCount;
 
-  HintedSignature signMessage(SecretBytes privateKey, byte[] message) {
+  static BulkSigner getForThread() {
+    return SIGNERS.get();
+  }
+
+  SignatureWithHint signMessage(SecretBytes privateKey, byte[] message) {
     if (unusedCount == 0) {
       prepareNonces();
     }
@@ -54,8 +57,8 @@ final class BulkSigner {
             .add(new BigInteger(1, Sha256.computeDigest(message)))
             .multiply(inverseNonces[unusedCount])
             .mod(ORDER);
-    return new HintedSignature(
-        new Signature(PlainDSAEncoding.INSTANCE.encode(ORDER, r, s)),
+    return new SignatureWithHint(
+        PlainDSAEncoding.INSTANCE.encode(ORDER, r, s),
         point.getAffineYCoord().testBitZero() ? ParityHint.ODD : ParityHint.EVEN);
   }
 

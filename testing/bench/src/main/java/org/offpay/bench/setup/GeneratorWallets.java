@@ -33,6 +33,7 @@ import org.offpay.protocol.WalletId;
 import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.crypto.Sha256;
+import org.offpay.protocol.crypto.SignatureWithHint;
 import org.offpay.protocol.crypto.SigningKey;
 
 /**
@@ -47,8 +48,8 @@ public final class GeneratorWallets {
   /** A busy gateway batches for tens of milliseconds, so throughput needs many calls in flight. */
   private static final int MAX_CALLS_IN_FLIGHT = 2_048;
 
-  /** Avoids deriving the public key, which costs several signatures, for each request. */
-  private record KeyPair(SigningKey privateKey, byte[] publicKey) implements SigningKey {
+  /** Makes a phone's signatures and hints without a point multiplication for each request. */
+  private record KeyPair(SecretBytes privateKey, byte[] publicKey) implements SigningKey {
     @Override
     public byte[] getPublicKey() {
       return publicKey;
@@ -56,7 +57,12 @@ public final class GeneratorWallets {
 
     @Override
     public byte[] sign(byte[] message) {
-      return privateKey.sign(message);
+      return signWithHint(message).signature();
+    }
+
+    @Override
+    public SignatureWithHint signWithHint(byte[] message) {
+      return BulkSigner.getForThread().signMessage(privateKey, message);
     }
   }
 
@@ -143,7 +149,7 @@ public final class GeneratorWallets {
   }
 
   WalletCalls createCalls(int wallet) {
-    SigningKey key = new KeyPair(derivePrivateKey(wallet), getPublicKey(wallet).toBytes());
+    SigningKey key = new KeyPair(derivePrivateScalar(wallet), getPublicKey(wallet).toBytes());
     return new WalletCalls(
         connection.getBankId(), new WalletId(ids[wallet]), key, getBankTimeMillis());
   }

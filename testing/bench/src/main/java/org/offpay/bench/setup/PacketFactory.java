@@ -20,6 +20,7 @@ import org.offpay.protocol.Signature;
 import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.crypto.ParityHint;
 import org.offpay.protocol.crypto.SecretBytes;
+import org.offpay.protocol.crypto.SignatureWithHint;
 import org.offpay.protocol.keys.BankKeys;
 import org.offpay.protocol.keys.KeyCertificate;
 import org.offpay.protocol.keys.KeyPurpose;
@@ -32,7 +33,6 @@ final class PacketFactory {
   /** Long enough that no two garbage packets are equal. */
   private static final int MIN_GARBAGE_LENGTH = 16;
 
-  private static final ThreadLocal<BulkSigner> SIGNERS = ThreadLocal.withInitial(BulkSigner::new);
   private static final ThreadLocal<Cipher> CIPHERS =
       ThreadLocal.withInitial(NativeCryptoProvider.INSTANCE::createAesGcmCipher);
 
@@ -99,13 +99,13 @@ final class PacketFactory {
 
   private HintedPayment signPayment(int payment) {
     Payment body = createBody(payment);
-    BulkSigner.HintedSignature result =
-        SIGNERS
-            .get()
+    SignatureWithHint result =
+        BulkSigner.getForThread()
             .signMessage(
                 wallets.derivePrivateScalar(plan.getPayer(payment)),
                 Domain.PAYMENT.bindMessage(bankId, body.encode()));
-    return new HintedPayment(new SignedPayment(body, result.signature()), result.hint());
+    return new HintedPayment(
+        new SignedPayment(body, new Signature(result.signature())), result.hint());
   }
 
   /** The body is a function of the payment's index, so a damaged packet can repeat it. */

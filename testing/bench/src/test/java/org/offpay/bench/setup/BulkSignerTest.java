@@ -10,6 +10,7 @@ import org.offpay.protocol.crypto.CryptoProvider;
 import org.offpay.protocol.crypto.ParityHint;
 import org.offpay.protocol.crypto.PortableCryptoProvider;
 import org.offpay.protocol.crypto.SecretBytes;
+import org.offpay.protocol.crypto.SignatureWithHint;
 
 class BulkSignerTest {
   private static final CryptoProvider CRYPTO = PortableCryptoProvider.INSTANCE;
@@ -21,14 +22,14 @@ class BulkSignerTest {
     byte[] message = {1, 2, 3};
     BulkSigner signer = new BulkSigner();
 
-    List<BulkSigner.HintedSignature> results =
+    List<SignatureWithHint> results =
         Stream.generate(() -> signer.signMessage(privateKey, message)).limit(600).toList();
 
     assertThat(results)
         .doesNotHaveDuplicates()
         .allSatisfy(
             result -> {
-              byte[] signature = result.signature().toBytes();
+              byte[] signature = result.signature();
               assertThat(CRYPTO.verifyP256(publicKey, message, signature)).isTrue();
               assertThat(result.hint())
                   .isEqualTo(ParityHint.compute(publicKey, message, signature));
