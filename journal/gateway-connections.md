@@ -59,7 +59,7 @@ Also not built:
 
 - Our own event loop and HTTP parser on Netty's internal BoringSSL binding. The frames that it would remove are 22% of the loop's profile.
 - Batch verification of wallets' requests, for about 3% of the servers' CPU. It needs a hint in the request, and would let
-  unauthenticated input fail batches.
+  unauthenticated input fail batches. It was [built later](balance-read-cost.md).
 - One request for a whole synchronization. It saves a request and a verification for each call, but no handshake.
 
 ## Large requests
