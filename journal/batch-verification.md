@@ -3,7 +3,7 @@
 In 0.4.0 the payer's signature cost 50 to 60 us of a payment's 150, and it is the largest term once tickets replace HPKE.
 A prototype on the Vector API took 17 to 20 us. This entry records how that became 6 to 8.
 
-Figures are thread CPU on JDK 17 and a shared AMD EPYC machine at 3.2 GHz with AVX-512, while other builds ran. A busy sibling thread
+Figures are thread CPU on JDK 17 and a shared AMD EPYC machine at 3.2 GHz with AVX-512, under other load. A busy sibling thread
 slows a core by up to 2x, so unless stated a figure is the best round of a run. Intel processors were not measured.
 
 ## Limbs

@@ -136,7 +136,7 @@ three replicas compared) passed.
 ### Changed tests
 
 Every fault test that changed since bc9e9e9 is as strict as before. `FailoverTest`, `MembershipTest`, `RecoveryTest`,
-`ReplicationTest`, `SnapshotTest`, `NodeServerTest` and `QuorumFaultTest` only follow renamed types and helpers.
+`ReplicationTest`, `SnapshotTest`, `NodeServerTest` and `QuorumFaultTest` only follow renamed types and methods.
 `TestNetwork` now pauses both kinds of I/O thread. `ArchiveTest` corrupts a restored store instead of a running one, with
 the same assertions. Two other tests had become weaker, and were restored in fdacd94: `ListenersTest` checked a
 certificate reload on one event loop only, and `RowStoreTest` no longer offered a later format version.
