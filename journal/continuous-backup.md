@@ -28,8 +28,13 @@ segment holds the start of its gapless run, so a missing file cannot pass for a 
 
 The first rule for a transfer was "its source has sealed that sequence". A concurrent change let sealed but unsent batches take further credits,
 which made the rule create money. The property test over 200 random truncations still passed; reading the change found it. The rule now
-also requires the previous batch's acknowledgement, and a directed test covers it. A guarantee payout does not wait for the decision
-behind it, because its command names neither payer nor serial. If only the payout survives, the payment can also settle.
+also requires the previous batch's acknowledgement, and a directed test covers it.
+
+At first a guarantee payout did not wait, because its command named neither payer nor serial. If only the payout survived, the payment
+could also settle. `CompensateClaim`, which no release has stored, now names both, and waits until that serial is decided or retired, the
+condition that the gateway checked. Waiting for the payment's id would never end for a serial conflict: the shard records the other payment, keeps
+only some evidence, and need not have seen the claimed one. The `Compensate` of a 0.4.0 gateway keeps its format and does not wait, so the
+upgrade starts the follower after the gateways.
 
 ## What the old cluster may have issued
 

@@ -7,6 +7,7 @@ import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.command.AcknowledgeTransfer;
 import org.offpay.ledger.api.command.ApplyTransfer;
 import org.offpay.ledger.api.command.Command;
+import org.offpay.ledger.api.command.CompensateClaim;
 import org.offpay.ledger.api.command.CreateWallet;
 import org.offpay.ledger.api.command.Refund;
 import org.offpay.ledger.api.command.RefundById;
@@ -73,6 +74,10 @@ public final class CausalReplay {
           Registrations.getDirectoryShard(creation.wallet()),
           directory -> directory.registrations.isAssigned(creation.wallet()));
     }
+    if (command instanceof CompensateClaim claim) {
+      return testShard(
+          claim.payer().shard(), home -> isDecidedOrRetired(home, claim.payer(), claim.serial()));
+    }
     if (command instanceof RefundById refund) {
       return isPaymentApplied(
           shard, refund.instruction().payer(), refund.instruction().paymentId());
@@ -84,6 +89,14 @@ public final class CausalReplay {
   /** A sealed batch still takes credits until it is the oldest unacknowledged one. */
   private static boolean hasReleased(OutboxStatus outbox, long sequence) {
     return outbox.sealedSequence() >= sequence && outbox.acknowledgedSequence() >= sequence - 1;
+  }
+
+  /** No further payment can settle under such a serial. */
+  private static boolean isDecidedOrRetired(Shard home, WalletId payer, long serial) {
+    AllowanceRow allowance = home.allowances.find(payer.value(), serial);
+    return allowance == null
+        ? serial < home.wallets.getAccount(payer).retiredSerial()
+        : allowance.isDecided(serial);
   }
 
   private boolean isPaymentApplied(int shard, WalletId payer, byte[] paymentId) {

@@ -6,7 +6,6 @@ import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.command.Compensate;
-import org.offpay.ledger.api.command.CompensateClaim;
 import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.Refund;
 import org.offpay.ledger.api.feed.FeedCodec;
@@ -66,10 +65,9 @@ final class Reimbursements {
                 .storeAnswer(command, command.refusal()));
   }
 
-  Compensate.Result compensate(CompensateClaim command) {
+  Compensate.Result compensate(Compensate payout, String reference) {
     return decideClaimOnce(
-        new CheckClaim(command.payout().paymentId(), command.reference()),
-        () -> payCompensation(command.payout()));
+        new CheckClaim(payout.paymentId(), reference), () -> payCompensation(payout));
   }
 
   private Compensate.Result decideClaimOnce(

@@ -260,9 +260,10 @@ final class Shard {
         });
     handlers.add(RefundById.class, refunds::refund);
     handlers.add(RecordRefusal.OfRefundById.class, refunds::refuse);
+    handlers.add(Compensate.class, command -> reimbursements.compensate(command, ""));
     handlers.add(
-        Compensate.class, command -> reimbursements.compensate(new CompensateClaim(command, "")));
-    handlers.add(CompensateClaim.class, reimbursements::compensate);
+        CompensateClaim.class,
+        claim -> reimbursements.compensate(claim.payout(), claim.reference()));
     handlers.add(RecordRefusal.OfClaim.class, reimbursements::refuseClaim);
     handlers.add(CheckClaim.class, reimbursements::checkClaim);
   }

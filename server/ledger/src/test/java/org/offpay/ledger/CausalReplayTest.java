@@ -11,11 +11,14 @@ import org.junit.jupiter.api.Test;
 import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.command.AcknowledgeTransfer;
 import org.offpay.ledger.api.command.ApplyTransfer;
+import org.offpay.ledger.api.command.Compensate;
+import org.offpay.ledger.api.command.CompensateClaim;
 import org.offpay.ledger.api.command.CreateWallet;
 import org.offpay.ledger.api.command.Refund;
 import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.command.SealOutbox;
 import org.offpay.ledger.api.query.SnapshotTotals;
+import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.WalletId;
 
@@ -102,6 +105,59 @@ class CausalReplayTest {
     shards.get(1).call(new CreateWallet(shards.get(0).call(registration).wallet(), registration));
 
     assertLastEntryOfShard1NeedsThatOfShard0();
+  }
+
+  @Test
+  void replay_payoutForUnsavedOverspend_stopsBeforeIt() {
+    shards.get(0).settle(createPayment(0, 5_000));
+    TestPayment rejected = createPayment(1, 10);
+    assertThat(shards.get(0).settle(rejected).outcome()).isEqualTo(Outcome.OVERSPEND);
+    compensateOnShard1(rejected);
+
+    assertLastEntryOfShard1NeedsThatOfShard0();
+  }
+
+  @Test
+  void replay_payoutForConflictWithUnsavedPayment_stopsBeforeIt() {
+    shards.get(0).settle(createPayment(0, 20));
+    // A payee can claim a conflicting payment without uploading it.
+    compensateOnShard1(createPayment(0, 10));
+
+    assertLastEntryOfShard1NeedsThatOfShard0();
+    int[] sizes = getLogSizes();
+    assertThat(replayLogs(0, sizes[1], sizes[2])).containsExactly(0, sizes[1] - 1, sizes[2]);
+  }
+
+  @Test
+  void replay_payoutWhoseAllowanceIsAlreadyRetired_appliesIt() {
+    TestShard home = shards.get(0);
+    home.settle(createPayment(0, 20));
+    TestPayment rejected = createPayment(0, 10);
+    compensateOnShard1(rejected);
+    for (int tick = 0; tick < 3; tick++) {
+      home.advanceTo(home.timeMillis + TestShard.RETENTION_MILLIS);
+    }
+    assertThat(home.settle(rejected).outcome()).isEqualTo(Outcome.RETIRED);
+
+    assertThat(replayLogs(getLogSizes())).isEqualTo(getLogSizes());
+  }
+
+  private TestPayment createPayment(int serialIndex, long amount) {
+    return TestPayment.create(allowances.get(0), serialIndex, allowances.get(2).wallet(), amount);
+  }
+
+  private void compensateOnShard1(TestPayment rejected) {
+    PaymentView payment = new PaymentView(rejected.bytes()).moveTo(0);
+    Compensate payout =
+        new Compensate(
+            allowances.get(1).wallet(),
+            PaymentId.compute(rejected.bytes(), 0).toBytes(),
+            allowances.get(0).allowanceId(),
+            new WalletId(payment.getPayee()),
+            payment.getAmount(),
+            100,
+            100);
+    shards.get(1).call(new CompensateClaim(payout, "", rejected.getPayer(), payment.getSerial()));
   }
 
   private void assertLastEntryOfShard1NeedsThatOfShard0() {

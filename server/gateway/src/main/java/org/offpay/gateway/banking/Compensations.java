@@ -102,7 +102,11 @@ public final class Compensations {
                 .thenCompose(
                     unused ->
                         ledger.executeDebit(
-                            new CompensateClaim(createCommand(claim, guarantee), reference))),
+                            new CompensateClaim(
+                                createCommand(claim, guarantee),
+                                reference,
+                                claim.payer(),
+                                claim.serial()))),
         refusal ->
             ledger.callHomeShard(
                 guarantee.wallet(), new RecordRefusal.OfClaim(paymentId, reference, refusal)));
