@@ -59,3 +59,13 @@ request. Six faults were inserted one at a time:
 | A declined payment is accepted at the next scan | 1 | fail |
 | The reply's request is compared before the stored decision | 1 | fail |
 | A refunded, unscanned payment pays a sale | none | fail |
+
+## The order of sales
+
+A browser test that opens the latest sale failed only on an idle machine. Sales are sorted by the estimate of the bank's time, which each
+synchronization resets to the time of a shard's last log entry. That lags by up to a tick (1 s) plus the network's delay, so a sale
+could sort before the previous one. An injected lag of 10 s reproduced it, and stays in the test.
+
+A monotonic estimate was rejected, because expiry uses it too, and a late estimate refuses valid money. A sequence number needs a migration and
+a second index. Instead a new payment or request is dated at least 1 ms after the latest stored one within the clock tolerance. Signed times
+are unchanged.

@@ -3,8 +3,10 @@ import { test } from "node:test";
 import { sanitizeName } from "#web-wallet/protocol/display-name.js";
 import { formatCsv } from "#web-wallet/screens/csv-export.js";
 import { synchronizeWallet } from "#web-wallet/wallet/online.js";
-import { listPaymentsSince } from "#web-wallet/wallet/payments.js";
+import { payRequest } from "#web-wallet/wallet/payer.js";
+import { listPaymentsSince, listRecentPayments } from "#web-wallet/wallet/payments.js";
 import { queueRefund } from "#web-wallet/wallet/refunds.js";
+import { requestPayment } from "#web-wallet/wallet/requests.js";
 import { computeTakings } from "#web-wallet/wallet/takings.js";
 import { HOUR_MILLIS } from "./fake-ledger.js";
 import { loadMoney, runSale, Simulation } from "./simulation.js";
@@ -40,6 +42,38 @@ test("computeTakings_salesThatSettleLater_countOnTheLocalDayOfTheSale", async ()
       [15, 1, 200, 0, 100],
     ],
   );
+});
+
+test("listRecentPayments_clockCorrectedBackwards_keepsTheOrderOfTheSales", async () => {
+  const simulation = await Simulation.start();
+  const [payer, payee] = [await simulation.enrolPhone(), await simulation.enrolPhone()];
+  await loadMoney(payer, 5000);
+  // The bank's time is that of a shard's last log entry, so it lags behind the phones' estimates.
+  simulation.clockErrorMillis = 900;
+  await runSale(payer, payee, 1);
+  for (const store of [payer, payee]) await synchronizeWallet(store);
+  for (const amount of [2, 3]) await payRequest(payer, await requestPayment(payee, amount));
+  await runSale(payer, payee, 4);
+
+  for (const store of [payer, payee]) {
+    await synchronizeWallet(store);
+    const amounts = (await listRecentPayments(store, 4)).map(({ payment }) => payment.amount);
+    assert.deepEqual(amounts, [4, 3, 2, 1]);
+  }
+});
+
+test("runSale_afterASaleWithAFarLaterTime_recordsTheCurrentTime", async () => {
+  const simulation = await Simulation.start();
+  const [payer, payee] = [await simulation.enrolPhone(), await simulation.enrolPhone()];
+  await loadMoney(payer, 5000);
+  simulation.clockErrorMillis = HOUR_MILLIS;
+  await runSale(payer, payee, 1);
+  simulation.clockErrorMillis = 0;
+
+  const { paymentId } = await runSale(payer, payee, 2);
+
+  const record = await payer.database.get("payments", paymentId);
+  assert.equal(record?.soldAtMillis, simulation.ledger.nowMillis);
 });
 
 const CELLS_BY_NAME = {

@@ -27,6 +27,7 @@ import {
   listPendingPayments,
 } from "./payments.js";
 import { listRefunds } from "./refunds.js";
+import { computeSaleTime } from "./sale-time.js";
 import { WalletError } from "./wallet-error.js";
 
 /** @import { PaymentRecord, RequestRecord } from "../../../types/schema.js" */
@@ -258,8 +259,9 @@ async function exceedsPayerLimit(store, { payment }, limit) {
 async function storeDecision(store, { bank, nowMillis }, proof, unscanned, status) {
   const isUploadable =
     status === "accepted" && (!unscanned || (await verifyProof(bank.keys, proof)));
+  const soldAtMillis = await computeSaleTime(store, nowMillis);
   const decided = deriveRecord({
-    ...(unscanned ?? (await createPaymentFacts("received", proof.payment, nowMillis))),
+    ...(unscanned ?? (await createPaymentFacts("received", proof.payment, soldAtMillis))),
     ...(isUploadable && (await createPacketFacts(bank.keys.bankId, proof))),
     ...(isUploadable && {
       allowanceCertificate: {

@@ -14,6 +14,7 @@ import { createWalletVerifier, verifyMessage } from "../protocol/signatures.js";
 import { isUsable, selectAllowance } from "./allowances.js";
 import { deriveRecord, isAcceptance, isDeclined } from "./payment-record.js";
 import { listPaymentsOfRequest } from "./payments.js";
+import { computeSaleTime } from "./sale-time.js";
 import { commitSpendings, requireProofKeys, signPayment } from "./spending.js";
 import { WalletError } from "./wallet-error.js";
 
@@ -144,7 +145,8 @@ async function createPayment(store, context, request) {
     requestId,
   });
   const reply = await sealReply(request, signed.proof, generateBytes(32));
-  const facts = { ...signed.facts, payee, reply };
+  const soldAtMillis = await computeSaleTime(store, context.nowMillis);
+  const facts = { ...signed.facts, soldAtMillis, payee, reply };
   await commitSpendings(store, [{ source, facts }], { bank: context.bank });
   return deriveRecord(facts);
 }

@@ -10,6 +10,7 @@ import { signMessage } from "../protocol/signatures.js";
 import { formatAmount } from "./money.js";
 import { isDeclined } from "./payment-record.js";
 import { listPaymentsOfRequest } from "./payments.js";
+import { computeSaleTime } from "./sale-time.js";
 import { WalletError } from "./wallet-error.js";
 
 /** @import { Store } from "./store.js" */
@@ -44,12 +45,11 @@ export function requestPayment(store, amount) {
       payee: account.certificate,
       signingKey,
     });
+    const storedAtMillis = await computeSaleTime(store, nowMillis);
     await store.commitChanges(
       { account: { ...account, currentRequestId: requestId } },
       (transaction) => [
-        transaction
-          .objectStore("requests")
-          .add({ request, privateReplyKey, storedAtMillis: nowMillis }),
+        transaction.objectStore("requests").add({ request, privateReplyKey, storedAtMillis }),
       ],
     );
     return request;

@@ -111,7 +111,7 @@ async function adoptPayment(store, entry) {
       deviceName: entry.device_name,
     };
   }
-  const facts = await createPaymentFacts("received", payment, stored.request.createdAtMillis);
+  const facts = await createPaymentFacts("received", payment, stored.storedAtMillis);
   if (payment.amount !== stored.request.amount) {
     return { ...facts, acknowledgedStatus: "request_mismatch" };
   }

@@ -92,6 +92,24 @@ record WalletTab(Page page) {
     page.clock().setSystemTime(System.currentTimeMillis() + error.toMillis());
   }
 
+  /** Subtracts {@code lag} from the bank's time in each balance, as a slow network does. */
+  void setBankTimeLag(Duration lag) {
+    page.evaluate(
+        """
+        lagMillis => {
+          const fetchOriginal = fetch;
+          window.fetch = async (...parameters) => {
+            const response = await fetchOriginal(...parameters);
+            if (!response.ok || !response.url.includes("/balance")) return response;
+            const balance = await response.json();
+            balance.bank_time_millis -= lagMillis;
+            return Response.json(balance);
+          };
+        }
+        """,
+        (int) lag.toMillis());
+  }
+
   /** Lets each load reach the bank, and loses its answer. */
   void dropLoadAnswers() {
     page.context()

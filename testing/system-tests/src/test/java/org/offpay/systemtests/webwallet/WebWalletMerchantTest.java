@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.microsoft.playwright.Download;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.offpay.systemtests.support.TestBrowser;
@@ -51,6 +52,8 @@ class WebWalletMerchantTest {
     String sellerName = "श्री गणेश चाय एवं नाश्ता भंडार";
     WalletTab customer = phones.enrolPayer("Refunded customer");
     WalletTab seller = phones.enrolWallet(sellerName, 0);
+    // The synchronization between the two sales sets the seller's clock back.
+    seller.setBankTimeLag(Duration.ofSeconds(10));
     seller.submitCode(customer.payRequest(seller.createRequest("5"), "€5.00"), "Accepted");
     seller.requestPayment("8");
     customer.payRequest(seller.copyCode(), "€8.00");
