@@ -82,6 +82,8 @@ class WebWalletScreensTest {
     seller.pasteCode(reply);
     seller.assertShows("Accepted €3.50 Paid on");
 
+    // A synchronization would correct the clock, and so cancel the simulated 10 minutes.
+    phones.disconnectAndReload(seller);
     seller.setClockError(Duration.ofMinutes(10));
     seller.page().reload();
     seller.assertShows("Earlier sale €3.50");
