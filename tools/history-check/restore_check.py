@@ -88,8 +88,10 @@ class RestoreCheck:
 
     def _settle_or_claim(self, copies: list[Copy]) -> None:
         for copy, verdict in zip(copies, self._fetch_verdicts(copies), strict=True):
-            if self._client.verify_outcome(copy.packet, verdict) != "settled":
-                payment = copy.payment
+            payment = copy.payment
+            outcome = self._client.verify_outcome(copy.packet, verdict)
+            # A lost unload leaves its wallet's total unchanged, so the bank takes no claim for it.
+            if outcome != "settled" and payment.record.payer != payment.record.payee:
                 body = {"signed_payment": payment.content.hex(), "receipt": payment.verdict.hex()}
                 self._client.execute_request(Request("POST", "/v1/claims", body))
                 self._claimed_copies.append(copy)
