@@ -273,3 +273,58 @@ sent as a heartbeat, no second connection, Raft calls that fail on silence, a ta
 answered from the cache, a replay that starts with the first recovered file, and no verdict stored
 after a hang-up. The survivor keeps `nextColumns` after a growth, and the next growth overwrites it before any use.
 No new test checks that a replayed verdict is stored only once, or that TCP statistics reach the send window.
+
+## Release 0.5.0
+
+This release promises more than a benchmark history can show: one final answer for each write, expiry that waits for spools,
+repair of damaged files, and a restore without a lost receipt. A model that wrote none of the product therefore wrote a client from
+the manual and the API's record definitions. Adding these operations to the benchmark would have given more load, but would have
+shared the product's encoders and assumptions. `docs/internals/testing.md` describes `run_upgrade.py` and `run_features.py`.
+
+These runs used the production code of 8c6a3550, on 8 cores of a shared machine, once each. None had a violation.
+
+| Check | Coverage |
+|---|---|
+| Upgrade from 0.4.0, nodes first | 237,824 uploads, the longest 3.5 s; 60,013 settlements; 1,320 pending copies; 8,253 answers to writes. Equal replica digests after each node. Terminal wallets kept their payments and got tickets. |
+| Restore of that run's 0.4.0 backup | 3,860 receipts and 124 answers, identical |
+| Features under faults, seed 3 | 28 faults and 22 bit flips; 180,530 uploads, the longest 9.0 s; 49,007 settlements; 2,172 pending copies in intact spools; 5,722 answers to writes |
+| Restore from that run's follower | 36,978 receipts and 1,628 answers, identical. Of 12,029 later payments, 6,236 became claims. All 234 wallets regained their totals. |
+| Campaign, seed 5 | 28 faults, 311,502 uploads |
+| Seven scripts that reproduce faults of 0.4.0 | All pass |
+
+These ran on earlier commits of the release, at load averages of up to 170.
+
+| Check | Result |
+|---|---|
+| Features under faults, seeds 1 to 5 | 736,205 uploads and 118 bit flips, no violation in any history; 138,215 restored receipts, identical. Seeds 3 to 5 stopped while filing claims (second item below). |
+| Campaign, seeds 1 to 6 | Five pass. Seed 5 was invalid (third item below). |
+| Mixed releases, scripted | With two nodes upgraded, a wiped 0.4.0 node recovered from them, and one went back to 0.4.0, with equal digests. Unloads above `max_payment_amount` got `overspend` then, and kept it after the upgrade. |
+| Control: the new promises against 0.4.0 | **Fails, as it must**: 240 violations for the 240 packets spooled past their deadline, and 84 writes with two answers |
+
+### Failed runs that were not the product's fault
+
+- The first complete upgrade run had 26 violations of the write checks. Its client refunded from wallets while it froze them and
+  replaced their keys, and got `wallet_frozen` and 401. Those wallets now receive no refundable payment. No check changed.
+- The restore check filed claims for lost payments to the payer's own address. The bank refuses them, rightly: the money is back in
+  that wallet. The client now skips them, and the comparison of totals is unchanged.
+- In campaign seed 5, a paused gateway exited without a log line, and its hang-ups counted as 34 violations. The shell that had
+  started the campaign in the background ended in that same second. A trial with two `sleep` processes reproduced this: the
+  stopped one died of SIGHUP, and the running one survived. The gateway's own exit status was not recorded.
+
+### Findings
+
+No wrong answer, lost data or divergence. Neither of these is fixed:
+
+14. **A 0.4.0 gateway does not start on a data directory in which 0.5.0 has cached a document**, because of the new `checksum` field.
+    This affects only a downgrade.
+15. **`bank claims pay --all` pays one claim at a time.** 4,574 claims took over 3 minutes on the loaded machine.
+
+Not checked here: power loss, the browser wallet's upgrade, revocation of keys, membership changes, overload, P6, and
+confidentiality (P8). The features run has 3 nodes and about 1,000 uploads/s. A damaged spool excuses all of that gateway's
+pending packets, so it cannot show that only one is lost.
+
+### Changed tests
+
+Only one was reviewed here. In 8c6a3550, a case of `WebWalletScreensTest` disconnects the seller before it advances her clock, because a
+concurrent synchronization could correct the clock. No assertion or timeout changed, and it is as strict about the earlier sale. Its last
+two checks of the day's total now always run offline.
