@@ -21,7 +21,10 @@ import org.offpay.api.bank.KeyReplacement;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.client.BankCalls;
+import org.offpay.cluster.config.Topology;
 import org.offpay.crypto.keyring.KeyFiles;
+import org.offpay.ledger.api.command.PutDocument;
+import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.sample.SampleBank;
 import org.offpay.localcluster.sample.SamplePayer;
@@ -30,6 +33,7 @@ import org.offpay.protocol.WalletId;
 import org.offpay.protocol.upload.UploadResult;
 import org.offpay.systemtests.compatibility.Fixture.Credit;
 import org.offpay.systemtests.support.CommandResult;
+import org.offpay.systemtests.support.TestCluster;
 
 /**
  * Writes the fixture of the current version. It runs only when named: see
@@ -55,12 +59,8 @@ class FixtureGenerator {
     try (LocalCluster original =
         LocalCluster.start(Fixture.CLUSTER_OPTIONS, FixtureGenerator::createCluster)) {
       RecordedAnswers atBackup = writeBackup(original);
-      original.getServers().stopAll();
-      // A restored replica starts from a Raft snapshot, so its directory has a snapshot and a log.
-      try (LocalCluster restored =
-          fixture.restoreBackup(original.getDirectory().getOfflineDirectory())) {
-        writeCluster(restored, atBackup);
-      }
+      waitForSnapshots(original);
+      writeCluster(original, atBackup);
     }
     fixture.writeArchive(archive);
   }
@@ -83,6 +83,25 @@ class FixtureGenerator {
       RecordedAnswers answers = ledger.recordAnswers(bank);
       runCommand(cluster, "backup", "create", fixture.getBackupDirectory().toString());
       return answers;
+    }
+  }
+
+  /** Writes enough log for each idle replica to save a snapshot, so the fixture has both. */
+  private static void waitForSnapshots(LocalCluster cluster) {
+    LedgerClient client = cluster.getAdmin().getLedger();
+    for (Topology.Shard shard : client.getTopology().shards()) {
+      for (int version = 0; version < 200; version++) {
+        client.callShard(shard.id(), new PutDocument("padding", version, new byte[60_000])).join();
+      }
+      for (int nodeId : shard.replicas()) {
+        Path snapshots =
+            cluster
+                .getDirectory()
+                .getServerDirectory(ServerId.ofNode(nodeId))
+                .resolve("data/shard-" + shard.id() + "/raft/current/snapshots");
+        TestCluster.waitUntilAsserted(
+            () -> assertThat(snapshots).isDirectoryContaining("regex:.*/\\d+"));
+      }
     }
   }
 
