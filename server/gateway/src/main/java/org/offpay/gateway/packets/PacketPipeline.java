@@ -120,8 +120,14 @@ public final class PacketPipeline implements AutoCloseable {
 
   /** A connected client keeps the packets that only lack capacity. */
   private void spoolUpload(Submission upload, Sender sender, UploadResult[] results) {
+    boolean isConnected = sender.isConnected();
     spoolUndecided(
-            upload, sender.isConnected() ? Set.of(Partition.UNOPENED) : Set.of(), this::selectLimit)
+            upload,
+            isConnected ? Set.of(Partition.UNOPENED) : Set.of(),
+            partition ->
+                isConnected && breaker.isSaturated(partition)
+                    ? Spool.Limit.SATURATED_SHARD
+                    : Spool.Limit.CAPACITY)
         .thenAccept(
             spooledIndexes -> {
               spooledIndexes.forEach(index -> results[index] = Undecided.PENDING);
@@ -130,10 +136,6 @@ public final class PacketPipeline implements AutoCloseable {
               }
               sendResults(upload, sender, results);
             });
-  }
-
-  private Spool.Limit selectLimit(Partition partition) {
-    return breaker.isSaturated(partition) ? Spool.Limit.SATURATED_SHARD : Spool.Limit.CAPACITY;
   }
 
   private void sendResults(Submission upload, Sender sender, UploadResult[] resultArray) {

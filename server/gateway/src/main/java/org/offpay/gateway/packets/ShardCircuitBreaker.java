@@ -15,7 +15,10 @@ import org.slf4j.LoggerFactory;
 final class ShardCircuitBreaker {
   private static final Logger logger = LoggerFactory.getLogger(ShardCircuitBreaker.class);
 
-  /** A shard counts as saturated for this many responses to probes after it has lacked credit. */
+  /**
+   * A shard that has lacked credit is saturated until it answers this many probes without a failed
+   * call.
+   */
   private static final int SATURATED_PROBE_COUNT = 10;
 
   private final Set<Integer> unavailableShards = ConcurrentHashMap.newKeySet();
@@ -37,6 +40,8 @@ final class ShardCircuitBreaker {
       saturatedShards.put(shard, SATURATED_PROBE_COUNT);
       return Partition.UNOPENED;
     }
+    // A leader whose disk has stalled refuses nothing for lack of credit, and still answers probes.
+    saturatedShards.replace(shard, SATURATED_PROBE_COUNT);
     if (unavailableShards.add(shard)) {
       logger.warn("Spooling the packets of shard {}: {}", shard, error.toString());
     }

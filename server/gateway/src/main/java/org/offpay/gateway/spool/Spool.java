@@ -24,7 +24,7 @@ import org.offpay.transport.Scheduler;
  */
 public final class Spool implements AutoCloseable {
   /** About 6,500 packets. A saturated shard could not decide a full partition within 30 s. */
-  private static final long SATURATED_PARTITION_BYTES = 2 << 20;
+  private static final long SATURATED_PARTITION_BYTES = 512 << 10;
 
   /** An append leaves this many times its size free, so large requests cannot fill a partition. */
   private static final int RESERVE_FACTOR = 64;

@@ -105,6 +105,21 @@ class FlowControlSimulationTest {
             gateway -> gateway.getExpiryLimitMillis() > region.scheduler.getNowMillis() - 1_500);
   }
 
+  /** Four spools of a saturated shard hold 46,600 of the simulation's short packets. */
+  @ParameterizedTest
+  @CsvSource({"0,1,46600", "1,150000,250000"})
+  void stalledDisk_saturatedLeaderAnswersReports_spoolsBacklogOnlyOfDisconnectedPhones(
+      double disconnectFraction, long minSpooledCount, long maxSpooledCount) throws IOException {
+    region.shard.paymentsPerSecond = 5_000;
+    region.addGateways(4, FAST_GATEWAY_RATE);
+    region.runLoad(10_000, 5);
+    region.shard.commitMillis = 30_000;
+    region.disconnectFraction = disconnectFraction;
+    region.runLoad(10_000, 20);
+
+    assertThat(region.countUndecidedSpooled()).isBetween(minSpooledCount, maxSpooledCount);
+  }
+
   @Test
   void addedGateways_saturatedShard_convergeToEqualShares() throws IOException {
     region.shard.paymentsPerSecond = 10_000;
