@@ -70,7 +70,7 @@ class BatchVerificationTest {
     cluster.getServers().startServer(GATEWAY, List.of("-XX:TieredStopAtLevel=4"));
     cluster.waitUntilCaughtUp(GATEWAY);
     waitUntilAsserted(() -> assertThat(logFile).content().contains("Signatures are verified"));
-    assumeFalse(Files.readString(logFile).contains("no 512-bit vectors"), "no AVX-512");
+    assumeFalse(Files.readString(logFile).contains("no 256-bit vectors"), "no AVX2");
   }
 
   private static byte[] sealWithTicket(

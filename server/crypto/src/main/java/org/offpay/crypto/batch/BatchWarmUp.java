@@ -60,7 +60,7 @@ final class BatchWarmUp {
     if (!hotSpot.getVMOption("TieredStopAtLevel").getValue().equals(OPTIMIZING_COMPILER_LEVEL)) {
       return "the C2 compiler is disabled";
     }
-    return MontgomeryArithmetic.hasHardwareSupport() ? null : "the JVM has no 512-bit vectors";
+    return Registers.hasHardwareSupport() ? null : "the JVM has no 256-bit vectors";
   }
 
   /**
@@ -69,7 +69,9 @@ final class BatchWarmUp {
    * @throws IllegalStateException if it gives a wrong result
    */
   boolean runUntilFaster(BatchEquation equation) throws InterruptedException {
-    long libraryRoundNanos = measureLibraryNanos() * SIGNATURE_COUNT;
+    // A round is small and has a forgery, so on narrow registers it may not beat the library even
+    // when compiled.
+    long fastRoundNanos = measureLibraryNanos() * SIGNATURE_COUNT * Registers.PART_COUNT;
     long deadlineNanos = cpuClock.getAsLong() + MAX_CPU_NANOS;
     int fastRoundCount = 0;
     for (int round = 0; fastRoundCount < REQUIRED_FAST_ROUNDS; round++) {
@@ -81,7 +83,7 @@ final class BatchWarmUp {
       if (accepted.get(FORGED_INDEX) || accepted.cardinality() != SIGNATURE_COUNT - 1) {
         throw new IllegalStateException("the self-test accepted the indexes " + accepted);
       }
-      if (cpuClock.getAsLong() - startNanos < libraryRoundNanos) {
+      if (cpuClock.getAsLong() - startNanos < fastRoundNanos) {
         fastRoundCount++;
       } else if (round >= ROUNDS_WITHOUT_PAUSE) {
         Thread.sleep(PAUSE_MILLIS);

@@ -4,11 +4,11 @@ import static jdk.incubator.vector.LongVector.fromArray;
 import static org.offpay.crypto.batch.Limbs.LANES;
 import static org.offpay.crypto.batch.Limbs.LIMB_BITS;
 import static org.offpay.crypto.batch.Limbs.LIMB_COUNT;
+import static org.offpay.crypto.batch.Registers.LONGS;
+import static org.offpay.crypto.batch.Registers.PART_COUNT;
+import static org.offpay.crypto.batch.Registers.getFirstLane;
 
 import java.math.BigInteger;
-import jdk.incubator.vector.DoubleVector;
-import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Arithmetic modulo a 256-bit prime on the eight lanes of {@link Limbs}. The Montgomery form of x
@@ -19,8 +19,6 @@ import jdk.incubator.vector.VectorSpecies;
  * {@code high} bits with an error below 2^63. Together they determine the column and its carry.
  */
 abstract class MontgomeryArithmetic {
-  static final VectorSpecies<Long> LONGS = LongVector.SPECIES_512;
-  static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_512;
 
   /** A sum that starts at {@link #BIAS} counts units of 2^HIGH_SHIFT in its mantissa. */
   static final int HIGH_SHIFT = 60;
@@ -43,33 +41,58 @@ abstract class MontgomeryArithmetic {
         Limbs.broadcast(BigInteger.ONE.shiftLeft(2 * LIMB_COUNT * LIMB_BITS).mod(modulus));
   }
 
-  /** Without 512-bit registers the Vector API is emulated, hundreds of times more slowly. */
-  static boolean hasHardwareSupport() {
-    return LongVector.SPECIES_PREFERRED.length() >= LANES;
-  }
-
   /** Computes a * b / 2^260, plus less than the modulus. Limbs 0 to 3 end in [0, 2^52). */
   abstract void multiply(long[] out, long[] a, long[] b);
 
   /**
-   * Adds without carrying or reducing. As a loop it would be small enough to be inlined into its
-   * callers, where the Vector API's own calls can exceed the inlining depth.
+   * Adds without carrying or reducing. As a loop over limbs it would be small enough to be inlined
+   * into its callers, where the Vector API's own calls can exceed the inlining depth.
    */
   void add(long[] out, long[] a, long[] b) {
-    fromArray(LONGS, a, 0).add(fromArray(LONGS, b, 0)).intoArray(out, 0);
-    fromArray(LONGS, a, LANES).add(fromArray(LONGS, b, LANES)).intoArray(out, LANES);
-    fromArray(LONGS, a, 2 * LANES).add(fromArray(LONGS, b, 2 * LANES)).intoArray(out, 2 * LANES);
-    fromArray(LONGS, a, 3 * LANES).add(fromArray(LONGS, b, 3 * LANES)).intoArray(out, 3 * LANES);
-    fromArray(LONGS, a, 4 * LANES).add(fromArray(LONGS, b, 4 * LANES)).intoArray(out, 4 * LANES);
+    for (int part = 0; part < PART_COUNT; part++) {
+      addPart(out, a, b, part);
+    }
+  }
+
+  private static void addPart(long[] out, long[] a, long[] b, int part) {
+    int lane = getFirstLane(part);
+    fromArray(LONGS, a, lane).add(fromArray(LONGS, b, lane)).intoArray(out, lane);
+    fromArray(LONGS, a, LANES + lane)
+        .add(fromArray(LONGS, b, LANES + lane))
+        .intoArray(out, LANES + lane);
+    fromArray(LONGS, a, 2 * LANES + lane)
+        .add(fromArray(LONGS, b, 2 * LANES + lane))
+        .intoArray(out, 2 * LANES + lane);
+    fromArray(LONGS, a, 3 * LANES + lane)
+        .add(fromArray(LONGS, b, 3 * LANES + lane))
+        .intoArray(out, 3 * LANES + lane);
+    fromArray(LONGS, a, 4 * LANES + lane)
+        .add(fromArray(LONGS, b, 4 * LANES + lane))
+        .intoArray(out, 4 * LANES + lane);
   }
 
   /** Subtracts without carrying or reducing. */
   void subtract(long[] out, long[] a, long[] b) {
-    fromArray(LONGS, a, 0).sub(fromArray(LONGS, b, 0)).intoArray(out, 0);
-    fromArray(LONGS, a, LANES).sub(fromArray(LONGS, b, LANES)).intoArray(out, LANES);
-    fromArray(LONGS, a, 2 * LANES).sub(fromArray(LONGS, b, 2 * LANES)).intoArray(out, 2 * LANES);
-    fromArray(LONGS, a, 3 * LANES).sub(fromArray(LONGS, b, 3 * LANES)).intoArray(out, 3 * LANES);
-    fromArray(LONGS, a, 4 * LANES).sub(fromArray(LONGS, b, 4 * LANES)).intoArray(out, 4 * LANES);
+    for (int part = 0; part < PART_COUNT; part++) {
+      subtractPart(out, a, b, part);
+    }
+  }
+
+  private static void subtractPart(long[] out, long[] a, long[] b, int part) {
+    int lane = getFirstLane(part);
+    fromArray(LONGS, a, lane).sub(fromArray(LONGS, b, lane)).intoArray(out, lane);
+    fromArray(LONGS, a, LANES + lane)
+        .sub(fromArray(LONGS, b, LANES + lane))
+        .intoArray(out, LANES + lane);
+    fromArray(LONGS, a, 2 * LANES + lane)
+        .sub(fromArray(LONGS, b, 2 * LANES + lane))
+        .intoArray(out, 2 * LANES + lane);
+    fromArray(LONGS, a, 3 * LANES + lane)
+        .sub(fromArray(LONGS, b, 3 * LANES + lane))
+        .intoArray(out, 3 * LANES + lane);
+    fromArray(LONGS, a, 4 * LANES + lane)
+        .sub(fromArray(LONGS, b, 4 * LANES + lane))
+        .intoArray(out, 4 * LANES + lane);
   }
 
   final void toMontgomery(long[] out, long[] a) {

@@ -4,11 +4,12 @@ import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.XOR;
 import static org.offpay.crypto.batch.Limbs.LANES;
 import static org.offpay.crypto.batch.Limbs.LIMB_COUNT;
+import static org.offpay.crypto.batch.Registers.LONGS;
+import static org.offpay.crypto.batch.Registers.PART_COUNT;
 
 import java.math.BigInteger;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorShuffle;
-import jdk.incubator.vector.VectorSpecies;
 
 /**
  * The recoding of scalars in base 16 in which a nibble b stands for the odd digit 2b - 15. No digit
@@ -19,7 +20,6 @@ import jdk.incubator.vector.VectorSpecies;
 final class OddDigits {
   static final int DIGIT_BITS = 4;
 
-  private static final VectorSpecies<Long> LONGS = MontgomeryArithmetic.LONGS;
   private static final long[] NIBBLE_SHIFTS = {0, 4, 8, 12, 16, 20, 24, 28};
 
   private OddDigits() {}
@@ -32,6 +32,27 @@ final class OddDigits {
 
   /** Sets lane i of {@code out} to the multiple that nibble i of {@code word} stands for. */
   static void selectMultiples(PointVector out, PointVector oddMultiples, int word) {
+    if (PART_COUNT == 1) {
+      shuffleMultiples(out, oddMultiples, word);
+    } else {
+      copyMultiples(out, oddMultiples, word);
+    }
+  }
+
+  /** For a table that spans two registers, which no shuffle can read. */
+  private static void copyMultiples(PointVector out, PointVector oddMultiples, int word) {
+    for (int lane = 0; lane < LANES; lane++) {
+      int nibble = word >>> (lane * DIGIT_BITS);
+      int sign = ((nibble >>> (DIGIT_BITS - 1)) & 1) - 1;
+      int index = (nibble ^ sign) & (LANES - 1);
+      for (int offset = 0; offset < LIMB_COUNT * LANES; offset += LANES) {
+        out.x()[offset + lane] = oddMultiples.x()[offset + index];
+        out.y()[offset + lane] = (oddMultiples.y()[offset + index] ^ sign) - sign;
+      }
+    }
+  }
+
+  private static void shuffleMultiples(PointVector out, PointVector oddMultiples, int word) {
     LongVector nibbles =
         LongVector.broadcast(LONGS, (long) word)
             .lanewise(LSHR, LongVector.fromArray(LONGS, NIBBLE_SHIFTS, 0));

@@ -1,12 +1,15 @@
 package org.offpay.crypto.batch;
 
 import static jdk.incubator.vector.VectorOperators.ASHR;
-import static jdk.incubator.vector.VectorOperators.L2D;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static org.offpay.crypto.batch.Limbs.LANES;
 import static org.offpay.crypto.batch.Limbs.LIMB_BITS;
 import static org.offpay.crypto.batch.Limbs.LIMB_COUNT;
 import static org.offpay.crypto.batch.Limbs.LIMB_MASK;
+import static org.offpay.crypto.batch.Registers.DOUBLES;
+import static org.offpay.crypto.batch.Registers.LONGS;
+import static org.offpay.crypto.batch.Registers.PART_COUNT;
+import static org.offpay.crypto.batch.Registers.getFirstLane;
 
 import java.math.BigInteger;
 import java.util.Arrays;
@@ -25,6 +28,8 @@ class ScalarArithmetic extends MontgomeryArithmetic {
   private final long[] lows = new long[2 * LIMB_COUNT * LANES];
   private final double[] highs = new double[lows.length];
   private final long[] quotient = new long[LANES];
+  private final double[] aDoubles = new double[LIMB_COUNT * LANES];
+  private final double[] bDoubles = new double[aDoubles.length];
 
   ScalarArithmetic() {
     super(P256.ORDER);
@@ -34,7 +39,15 @@ class ScalarArithmetic extends MontgomeryArithmetic {
   void multiply(long[] out, long[] a, long[] b) {
     Arrays.fill(lows, 0);
     Arrays.fill(highs, BIAS);
-    for (int offset = 0; offset < a.length; offset += LANES) {
+    for (int part = 0; part < PART_COUNT; part++) {
+      multiplyPart(a, b, part);
+    }
+    System.arraycopy(lows, a.length, out, 0, out.length);
+  }
+
+  private void multiplyPart(long[] a, long[] b, int part) {
+    int lane = getFirstLane(part);
+    for (int offset = lane; offset < a.length; offset += LANES) {
       addRow(offset, a, offset, b);
       LongVector.fromArray(LONGS, lows, offset)
           .mul(NEGATED_INVERSE)
@@ -43,19 +56,21 @@ class ScalarArithmetic extends MontgomeryArithmetic {
       addRow(offset, quotient, 0, ORDER);
       carryColumn(offset);
     }
-    for (int offset = a.length; offset < lows.length - LANES; offset += LANES) {
+    for (int offset = a.length + lane; offset < lows.length - LANES; offset += LANES) {
       carryColumn(offset);
     }
-    System.arraycopy(lows, a.length, out, 0, out.length);
   }
 
   /** Adds the product of one limb of {@code a} and all of {@code b} to the columns. */
   private void addRow(int columnOffset, long[] a, int aOffset, long[] b) {
+    Registers.convertLimbs(aDoubles, a);
+    Registers.convertLimbs(bDoubles, b);
+    int lane = columnOffset % LANES;
     LongVector x = LongVector.fromArray(LONGS, a, aOffset);
-    DoubleVector xd = (DoubleVector) x.convertShape(L2D, DOUBLES, 0);
+    DoubleVector xd = DoubleVector.fromArray(DOUBLES, aDoubles, aOffset);
     for (int offset = 0; offset < LIMB_COUNT * LANES; offset += LANES) {
-      LongVector y = LongVector.fromArray(LONGS, b, offset);
-      DoubleVector yd = (DoubleVector) y.convertShape(L2D, DOUBLES, 0);
+      LongVector y = LongVector.fromArray(LONGS, b, offset + lane);
+      DoubleVector yd = DoubleVector.fromArray(DOUBLES, bDoubles, offset + lane);
       int column = columnOffset + offset;
       x.mul(y).add(LongVector.fromArray(LONGS, lows, column)).intoArray(lows, column);
       xd.fma(yd, DoubleVector.fromArray(DOUBLES, highs, column)).intoArray(highs, column);
