@@ -105,3 +105,17 @@ made that 2.7 kB. With a new key for each packet, AES-GCM took 0.82 us in Conscr
 
 Together they took the path from 18.0-19.7 to 17.5-19.2 us, 0.5 us in each of four pairs of medians. Separate processes were too noisy to show even the sign,
 so both versions alternated in one JVM. Beside the signature (8 to 12 us) and the batch, the rest of opening takes 0.7 us and the payee's MAC 0.35.
+
+## AVX2 after all
+
+The final benchmark gained only 1.5 times, on machines that ran no batches. C2 does emulate a 64-bit multiplication on AVX2 in a few instructions; what
+it lacks is the conversion of longs to doubles. Two biased halves give the same doubles, so the kernels and their proof stay, and run twice on four lanes.
+Best second of several runs, in us per signature in batches of 256, on the AVX-512 machine with and without `-XX:UseAVX=2`. The library takes 51.
+
+| Conversion | AVX-512 | AVX2 |
+|---|--:|--:|
+| Before | 7.2 | |
+| Helpers that return vectors, forced inline: the vectors were still allocated | 20 | 47 |
+| Written out in 17 places | 6.5 | 21 |
+| One helper that fills an array | 8.9 | 23 |
+| That helper on AVX2 alone (kept) | 7.1 | 23 |

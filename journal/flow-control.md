@@ -34,7 +34,12 @@ replays and the lookups before a refusal are gone. Single runs on two-core test 
 
 We did not trace the late receipts. In the first case a returning phone was probably sent away for 25 s, and in the second the
 retries' lookups probably overflowed. In the last two rows the pause may have fallen just before the load;
-[release-figures.md](release-figures.md) has the repetition.
+in a repetition the link passed, and the disk had 1,309 late receipts.
+
+The first guess was again `Retry-After`. Capping it at 4 s during any saturation gave 97,556, 34,149 and 0 late receipts, and cost the link a quarter of its
+goodput, so it was dropped. The logs then showed a leader that answered backlog reports for 12 s while its disk committed nothing. Each answer counted towards the end of
+saturation, after which the spools accepted the phones' whole backlog. The simulation reproduced that with 617,500 spooled packets. Now a failed call
+restarts the count, and the limit is 512 KiB instead of 2 MiB.
 
 ### Junk
 

@@ -1,6 +1,6 @@
-# Figures of earlier versions
+# Figures of each release
 
-The current figures are in [performance](../docs/operation/performance.md). These are the ones of 0.1.0, on dedicated 32-core machines.
+The current figures are in [performance](../docs/operation/performance.md). Those that 0.4.0 published are in [figures-0.4.0.md](figures-0.4.0.md). The first here are the ones of 0.1.0, on dedicated 32-core machines.
 
 ## New payments per server core
 
@@ -128,3 +128,88 @@ of them ran side by side on 16 cores each.
 | 10,000 balance reads and 3,000 allowance requests a second | 368 | 134, 147, 159 |
 | Half of the allowances expire at once | 133 | |
 | A new TLS connection for each packet, at 8,000 uploads/s, on 32 cores | 118 | 120, 120, 122 |
+
+## 0.5.0
+
+Each benchmark had its own dedicated 32-core AMD EPYC machine. No warm-up runs; all runs are listed, in order. None was repeated.
+
+### Settlement tier (3c8e37ae) alternating with PostgreSQL 18.6 (conda-forge)
+
+    baselines/postgres/run --cpus 0-11 --generator-cpus 12-17 --duration-s 20 --copies 1 --batch-size 256
+    taskset -c 12-31 bin/offpay bench --tier settlement --cpus 0-11 --workload w.json --report r.json
+    w.json: {"wallet_count":405000,"payer_count":400000,"copies":{"min":1,"max":1},"phases":[{"duration_s":20,"uploads_per_s":60000}]}  (closed loop)
+
+| Run | Passed | New payments/s | Server CPU us/payment | Per busy core | p50/p99/max ms | Worst second's p99 (seconds > 250 ms) | Follower or replay lag s | Disk B/payment | Node/gateway RSS MiB | Roofline us | vCPU wait s |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| PostgreSQL 1 | yes | 242,205 | 41.29 | 24,219 | -/89.1/- | | 8.9 | 198.6 | | | 0.46 |
+| offpay 1 | yes | 1,106,532 | 7.00 | 142,673 | 46.1/150.7/294.4 | 271.6 (1) | 0.10 | 176.5 | 2336/918 | 75.7 | 3.21 |
+| PostgreSQL 2 | yes | 339,339 | 32.52 | 30,750 | -/78.3/- | | 10.1 | 200.4 | | | 0.08 |
+| offpay 2 | yes | 1,124,222 | 6.10 | 163,817 | 47.0/153.7/318.2 | 255.6 (2) | 0.11 | 177.8 | 2397/920 | 76.0 | 0.78 |
+| PostgreSQL 3 | yes | 352,191 | 31.58 | 31,666 | -/76.8/- | | 9.4 | 200.8 | | | 0.07 |
+| offpay 3 | yes | 1,097,107 | 6.77 | 147,482 | 46.7/122.3/207.1 | 181.8 (0) | 0.16 | 177.0 | 2341/915 | 74.7 | 0.34 |
+
+Throughput ratios by pair: 4.57, 3.31, 3.12; of the medians 3.26 (it was 4.7, 4.7, 4.3 for 0.4.0, on another machine). CPU ratios: 5.9, 5.3, 4.7.
+PostgreSQL from warm-up to the end of replay: 171,838, 226,289, 235,429 payments/s at 46.01, 36.68, 35.28 us.
+Busy cores of 12: PostgreSQL 10.0, 11.0, 11.1; offpay 7.7, 6.9, 7.4 (generator 1.6 to 1.7), so the tier did not saturate its cores; the limit was not identified.
+0.4.0's tier was not run here. The tier has no reads and no tickets, and its report has no setup_allowance_* fields.
+
+### First copies at 100,000/s, 6 million wallets, 3 nodes + 2 gateways: 0.4.0 (1ba53ae) and 0.5.0 (8c6a3550)
+
+    bin/offpay bench --workload w.json --report r.json
+    w.json: {"copies":{"min":1,"max":1},"phases":[{"duration_s":30,"uploads_per_s":100000}]}
+
+| Run | Passed | New payments/s | Gateway us | Node us | Per server core | Upload p50/p99/max ms | Worst second's p99 (seconds > 250 ms) | Read p99 | Allowance p99 | Roofline / under load us | Node/gateway RSS MiB | Disk B/payment | setup_allowance_cpu_s | vCPU wait s |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0.4.0 1 | yes | 68,283 | 220.0 | 20.8 | 4,153 | 3,275/27,214/36,045 | 33,423 (30) | 1,937 | 1,878 | 164.2/185.3 | 2020/1682 | 198.9 | | 2,039 |
+| 0.5.0 1 | yes | 99,146 | 127.7 | 14.0 | 7,056 | 97.2/167.3/254.6 | 207.0 (0) | 207.7 | 189.1 | 80.0/116.1 | 2357/1023 | 203.7 | 261.3 | 355 |
+| 0.4.0 2 | yes | 99,161 | 188.4 | 14.6 | 4,928 | 89.6/195.1/354.8 | 265.5 (1) | 226.9 | 210.6 | 163.9/175.8 | 2056/1035 | 214.1 | | 240 |
+| 0.5.0 2 | yes | 99,223 | 117.9 | 11.7 | 7,716 | 88.6/135.6/196.6 | 145.8 (0) | 166.3 | 159.4 | 79.1/108.1 | 2266/1031 | 210.9 | 254.7 | 60 |
+| 0.4.0 3 | yes | 99,237 | 143.2 | 14.3 | 6,350 | 70.8/139.1/255.2 | 168.4 (0) | 160.0 | 157.1 | 105.6/156.6 | 1895/1026 | 207.1 | | 5.4 |
+| 0.5.0 3 | yes | 99,092 | 96.3 | 9.3 | 9,466 | 81.7/134.1/187.9 | 161.3 (0) | 161.9 | 159.5 | 74.7/94.5 | 2309/1028 | 208.8 | 185.8 | 0.3 |
+
+Every 0.5.0 run: ticket_share 0.979, setup_allowance_count 400,740, setup_ticket_count 80,148,000.
+Per-core ratios by pair: 1.70, 1.57, 1.49; of the medians 1.57. The host withheld CPU at first and less in each later run (vCPU wait, over the
+whole run), which favours 0.5.0, the second of each pair. Pair 3 (1.49) is the least disturbed. 0.4.0's run 1 had 252,663 retries; the others none.
+
+### phones.json, 3 nodes + 4 gateways: 0.4.0 (1ba53ae) and 0.5.0 (8c6a3550)
+
+    bin/offpay bench --workload ../shared/workloads/phones.json --gateways 4 --report r.json
+
+| Run | Passed | New payments/s | Gateway us | Node us | Per server core | Upload p50/p99/max ms | Worst second's p99 (seconds > 250 ms) | Read p99 | Allowance p99 | Roofline / under load us | Node/gateway RSS MiB | Disk B/payment | setup_allowance_cpu_s | vCPU wait s |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0.4.0 1 | yes | 10,600 | 407.4 | 115.1 | 1,914 | 104.6/140.0/209.9 | 157.2 (0) | 149.6 | 147.6 | 106.2/122.9 | 1909/964 | -305.6 | | 1.3 |
+| 0.5.0 1 | yes | 10,601 | 309.7 | 76.3 | 2,591 | 106.6/166.3/251.4 | 207.7 (0) | 150.3 | 148.5 | 77.7/90.3 | 2272/964 | 368.3 | 213.7 | 0.8 |
+| 0.4.0 2 | yes | 10,605 | 449.3 | 172.3 | 1,609 | 105.2/146.6/208.9 | 167.6 (0) | 151.0 | 149.6 | 107.2/135.1 | 1905/964 | 13.9 | | 2.2 |
+| 0.5.0 2 | yes | 10,598 | 299.5 | 80.6 | 2,631 | 106.8/159.0/201.6 | 182.1 (0) | 150.1 | 148.2 | 75.4/90.7 | 2391/967 | 384.1 | 200.3 | 90 |
+| 0.4.0 3 | yes | 10,601 | 516.0 | 134.6 | 1,537 | 118.7/510.7/1,100.8 | 839.7 (2: seconds 0, 1) | 491.3 | 484.1 | 131.7/161.7 | 1928/961 | 100.2 | | 1,086 |
+| 0.5.0 3 | yes | 10,594 | 333.1 | 77.8 | 2,434 | 109.6/180.2/229.6 | 200.4 (0) | 150.4 | 147.6 | 75.6/105.7 | 2298/963 | 369.6 | 230.1 | 336 |
+
+Every run: 59,741 to 59,802 uploads/s, no retries. Every 0.5.0 run: ticket_share 0.979, setup_allowance_count 400,084, setup_ticket_count 80,016,800.
+Per-core ratios by pair: 1.35, 1.64, 1.58; of the medians 1.61. Pair 1 (1.35) is the least disturbed.
+0.5.0's upload p99 (159 to 180 ms) is above that of 0.4.0's undisturbed runs (140, 147).
+0.4.0's disk figures (one negative) suggest that compaction of set-up data ran in its timed window, which would inflate its node CPU; not verified.
+
+### Test VMs
+
+The dedicated machines' roofline of 75 us, against 19 on the test VMs, showed that they ran no batch verification. We had tuned on AVX-512 all along;
+[batch-verification.md](batch-verification.md#avx2-after-all) has the consequence. These runs are from builds shortly before `8c6a3550`. Server CPU per payment in us:
+
+| Workload | Cores | 0.5.0 | 0.4.0 |
+|---|--:|--:|--:|
+| 100,000 first copies/s, on different VMs | 32 | 56.1 | 187.8 |
+| 60,000/s | 32 | 67.5 | 189.7 |
+| `phones.json`, before the last savings | 32 | 398 | 656 |
+| 20,000/s | 8 | 96, 95, 104 | 232, 214, 226 |
+| HPKE alone | 8 | 118, 189, 195 | 128, 190, 204 |
+| 2% bad signatures | 8 | 130, 104, 104 | 263, 233, 231 |
+| `UseAVX=2`, with the library | 8 | 161, 183, 73 | 225, 225, 159 |
+| Large requests, slow links | 8 | 230, 220, 250 | 414, 352, 453 |
+| Late copies | 8 | 530, 582, 658 | 872, 855, 955 |
+| Many reads | 8 | 386, 362, 408 | 626, 633, 683 |
+
+At 350,000/s the slow seconds were the first and that of an audit's cut. Six nodes and eight gateways with two cores had a p99 of 253 ms at
+150,000/s and 482 ms at 200,000/s. Twelve and thirty had 709 ms in their first load, 300,000/s. The independent checker found no violation in 600,000 uploads
+while nodes, a gateway, and then all five servers lost power.
+
+The crowd of 400,000 phones ran on 955 one-core VMs against 42 servers (`f8c0efd7`). A first run ended before its faults began, and was not audited. In the
+second, on the same cluster, two nodes and a gateway lost power and a node was paused for 10 s; all 12 checks passed.
