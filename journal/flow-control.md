@@ -41,6 +41,9 @@ goodput, so it was dropped. The logs then showed a leader that answered backlog 
 saturation, after which the spools accepted the phones' whole backlog. The simulation reproduced that with 617,500 spooled packets. Now a failed call
 restarts the count, and the limit is 512 KiB instead of 2 MiB.
 
+**That was not the only cause.** Three more runs had 5,286, 26,980 and 0 late receipts at 7,500, 6,600 and 7,300 payments/s; the listed ones took 30 to 40 s.
+0.4.0 did better here. Next, trace whether these payments were decided in time, and try more credit while commits are slow, and fewer handovers between equally slow disks.
+
 ### Junk
 
 The simulation passed at once, and the first real run did not. One two-core gateway, 12,000 honest first copies/s, 64 junk connections:

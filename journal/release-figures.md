@@ -189,6 +189,21 @@ Per-core ratios by pair: 1.35, 1.64, 1.58; of the medians 1.61. Pair 1 (1.35) is
 0.5.0's upload p99 (159 to 180 ms) is above that of 0.4.0's undisturbed runs (140, 147).
 0.4.0's disk figures (one negative) suggest that compaction of set-up data ran in its timed window, which would inflate its node CPU; not verified.
 
+### First copies at 350,000/s, 6 million wallets, 3 nodes + 4 gateways: 0.5.0 (8c6a3550) alone
+
+    bin/offpay bench --workload w.json --gateways 4 --report r.json
+    w.json: {"copies":{"min":1,"max":1},"phases":[{"duration_s":30,"uploads_per_s":350000}]}
+
+| Run | Passed | New payments/s | Gateway us | Node us | Per server core | Upload p50/p99/max ms | Worst second's p99 (seconds > 250 ms) | Read p50/p99 | Allowance p99 | Roofline / under load us | Node/gateway RSS MiB | Retries | setup_allowance_cpu_s | vCPU wait s |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 | yes | 170,396 | 129.4 | 12.8 | 7,031 | 11,305/42,369/55,149 | 48,366 (30) | 5,124/30,294 | 30,228 | 76.7/111.6 | 2523/1135 | 776,967 | 237.8 | 326 |
+| 2 | yes | 189,653 | 126.4 | 10.6 | 7,299 | 11,280/38,371/49,742 | 42,992 (30) | 5,124/30,097 | 30,114 | 78.2/117.2 | 2400/1118 | 695,985 | 238.2 | 82 |
+| 3 | yes | 200,380 | 123.4 | 9.9 | 7,502 | 9,994/35,226/46,662 | 40,501 (30) | 5,116/29,213 | 28,918 | 77.2/115.4 | 2356/1124 | 615,739 | 239.0 | 52 |
+
+Every run: ticket_share 0.979, setup_allowance_count 402,643, setup_ticket_count 80,528,600, 192 disk bytes per payment.
+350,000/s was not sustained: these are rates under overload, with 24 to 26 busy server cores. The highest sustainable rate was not measured.
+Reads and allowance requests stalled too. Their p50 of 5.12 s matches the client's 5 s timeout plus one retry; the cause was not investigated.
+
 ### Test VMs
 
 The dedicated machines' roofline of 75 us, against 19 on the test VMs, showed that they ran no batch verification. We had tuned on AVX-512 all along;
