@@ -73,7 +73,7 @@ class CompatibilityTest {
       fixture
           .readExpectations()
           .atBackup()
-          .withActiveKey(Restores.openKeys(cluster.getDirectory()).getSigner())
+          .withActiveKey(Restores.openKeys(cluster.getDirectory()))
           .assertRepeated(bank);
       assertAuditPasses(cluster);
     }

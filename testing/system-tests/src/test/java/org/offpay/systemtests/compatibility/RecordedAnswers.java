@@ -13,9 +13,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.offpay.api.ApiJson;
 import org.offpay.client.ApiCall;
+import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.localcluster.sample.SampleBank;
 import org.offpay.protocol.Allowance;
 import org.offpay.protocol.BankSigner;
+import org.offpay.protocol.PayeeAddress;
 import org.offpay.protocol.SignedAllowance;
 import org.offpay.protocol.Verdict;
 
@@ -40,11 +42,20 @@ record RecordedAnswers(List<Upload> uploads, Map<String, JsonNode> responsesByTa
     return new RecordedAnswers(uploads, responses);
   }
 
-  /** A gateway signs allowances, and rejections that no shard records, with its active key. */
-  RecordedAnswers withActiveKey(BankSigner activeSigner) {
+  /**
+   * A gateway signs allowances, and rejections that no shard records, with its active key. It
+   * issues addresses with the active address key, and a restore keeps later rotations.
+   */
+  RecordedAnswers withActiveKey(OnlineKeys keys) {
+    BankSigner activeSigner = keys.getSigner();
     Map<String, JsonNode> responses = new TreeMap<>(responsesByTarget);
     responses.replaceAll((target, response) -> response.deepCopy());
     for (JsonNode response : responses.values()) {
+      for (JsonNode parent : response.findParents("payee_address")) {
+        PayeeAddress recorded = PayeeAddress.parse(parent.get("payee_address").asText());
+        ((ObjectNode) parent)
+            .put("payee_address", keys.getAddressKey().issueAddress(recorded.wallet()).toString());
+      }
       for (String field : List.of("allowance", "signed_allowance")) {
         response.findParents(field).stream()
             .filter(parent -> parent.get(field).isTextual())
