@@ -123,3 +123,6 @@ Best second of several runs, in us per signature in batches of 256, on the AVX-5
 On a dedicated 32-core machine without AVX-512, at 100,000 first copies/s for 15 s with 55,000 wallets, `fc572876` took 80.4, 76.4 and 77.0 us of server CPU,
 alternating with 181.1, 152.5 and 168.0 for 0.4.0. The roofline fell from 75 to 39 us. Against 0.4.0, p50 rose from 73 to 99 ms and p99 from 140 to 167 ms.
 A kernel with fused multiply-adds alone would avoid the emulated multiplication.
+
+`ScalarArithmetic` converts its operands again for each row. Converting them once needed two more arrays and gained nothing measurable on a noisy machine:
+8.3 to 10.4 us against 7.5 to 11.7 with AVX-512, and 23 to 41 against 27 to 41 with AVX2. It was dropped.

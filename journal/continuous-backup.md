@@ -58,6 +58,9 @@ sellers keep accepting, and keep the bank's signature on the allowance as eviden
 
 ## Cost
 
+The release measurement, at 60,000 first copies/s: without and with a follower, server CPU per payment was 60.4 and 61.5, 61.3 and 73.0, and
+66.3 and 69.1 us, with lags of 0.59, 0.96 and 0.66 s. We attribute the second pair to a busy host, but did not verify that.
+
 `tools/measure-backup workloads/first-copies-small.json`: 1.2 million first copies offered at 60,000/s, 3 nodes and 2 gateways. Other work kept the
 load average of the 32 cores between 50 and 140.
 

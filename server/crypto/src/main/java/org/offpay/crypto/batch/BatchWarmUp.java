@@ -64,7 +64,8 @@ final class BatchWarmUp {
   }
 
   /**
-   * Returns whether {@code equation} became faster than the library within the CPU time limit.
+   * Returns whether {@code equation} became faster than the library within the CPU time limit. On
+   * 256-bit registers a round may take twice the library's time.
    *
    * @throws IllegalStateException if it gives a wrong result
    */

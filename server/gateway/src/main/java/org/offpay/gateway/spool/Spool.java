@@ -23,7 +23,7 @@ import org.offpay.transport.Scheduler;
  * restarts. Thread-safe; one thread does all of its I/O.
  */
 public final class Spool implements AutoCloseable {
-  /** About 6,500 packets. A saturated shard could not decide a full partition within 30 s. */
+  /** About 1,600 packets. A saturated shard could not decide a full partition within 30 s. */
   private static final long SATURATED_PARTITION_BYTES = 512 << 10;
 
   /** An append leaves this many times its size free, so large requests cannot fill a partition. */
