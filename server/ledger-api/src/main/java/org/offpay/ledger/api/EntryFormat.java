@@ -17,5 +17,8 @@ public final class EntryFormat {
    */
   public static final int V3 = 3;
 
+  /** As {@link #V3}, for the commands, rules and tables of release 0.6.0. */
+  public static final int V4 = 4;
+
   private EntryFormat() {}
 }
