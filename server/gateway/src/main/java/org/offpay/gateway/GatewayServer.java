@@ -128,6 +128,7 @@ public final class GatewayServer implements AutoCloseable {
     api.registerMetrics(registry);
     DiskMetrics.registerGauges(registry, dataDirectory);
     ledger.getDocuments().registerMetrics(registry);
+    ledger.getShardClient().getStageTimers().registerMetrics(registry);
     Listeners listeners = addResource(new Listeners(credentials, EVENT_LOOP_COUNT));
 
     // Opens the links to the nodes that are up, so that no upload waits for a handshake.

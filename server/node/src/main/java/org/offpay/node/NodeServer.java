@@ -126,6 +126,7 @@ public final class NodeServer implements AutoCloseable {
     PrometheusMeterRegistry registry = MonitoringServer.createRegistry();
     CertificateMetrics.registerGauge(registry, transport.getCredentials());
     client.getDocuments().registerMetrics(registry);
+    client.getShardClient().getStageTimers().registerMetrics(registry);
     NodeMetrics metrics = new NodeMetrics(registry, replicas, dataPath);
     topology.addListener(current -> metrics.updateShards(current.getShardsOn(nodeId)));
     addComponent(

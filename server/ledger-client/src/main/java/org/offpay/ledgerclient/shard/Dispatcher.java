@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
+import org.offpay.cluster.monitoring.StageTimers;
 import org.offpay.transport.Scheduler;
 
 /**
@@ -25,6 +26,7 @@ final class Dispatcher {
   private final Collection<ShardRoute> routes;
   private final IntFunction<CompletableFuture<NodeStatus>> statusReader;
   private final WritePacer pacer;
+  private final StageTimers stageTimers = new StageTimers();
   private final Queue<IntSupplier> nodeCalls = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isDispatchRequested = new AtomicBoolean();
   private boolean isCheckScheduled;
@@ -42,6 +44,10 @@ final class Dispatcher {
 
   long getNowNanos() {
     return scheduler.getNowNanos();
+  }
+
+  StageTimers getStageTimers() {
+    return stageTimers;
   }
 
   long getBatchingDelayNanos(long leadNanos) {

@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.Topology;
+import org.offpay.cluster.monitoring.StageTimers;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.ReportBacklog;
@@ -90,6 +91,11 @@ public final class ShardClient implements AutoCloseable {
    */
   public long getBatchingDelayNanos(long leadNanos) {
     return dispatcher.getBatchingDelayNanos(leadNanos);
+  }
+
+  /** Returns the timers of this client's stages, to which its process adds the others. */
+  public StageTimers getStageTimers() {
+    return dispatcher.getStageTimers();
   }
 
   public Topology getTopology() {

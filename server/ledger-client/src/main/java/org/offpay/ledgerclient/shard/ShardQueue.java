@@ -11,11 +11,14 @@ import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.offpay.cluster.monitoring.StageTimers;
+import org.offpay.cluster.monitoring.StageTimers.Stage;
 import org.offpay.ledger.api.Decision;
 import org.offpay.transport.Futures;
 import org.offpay.transport.NodeCaller;
 import org.offpay.transport.RpcException;
 import org.offpay.transport.RpcException.Reason;
+import org.offpay.transport.Service;
 
 /**
  * The unanswered operations of one traffic class for one shard. It sends the oldest within its
@@ -176,6 +179,12 @@ final class ShardQueue {
     leader.recordSuccess();
     credit.recordResponse(call.inFlightBytesAtStart, lastResponseNanos - call.startNanos);
     queuedBytes.addAndGet(-call.chargedBytes);
+    if (trafficClass.service == Service.PAYMENTS) {
+      StageTimers timers = dispatcher.getStageTimers();
+      timers.recordStage(
+          Stage.DISPATCH, call.startNanos - call.operations.get(0).submittedAtNanos());
+      timers.recordStage(Stage.SHARD_CALL, lastResponseNanos - call.startNanos);
+    }
   }
 
   private void handleFailure(Call call, RpcException error) {

@@ -14,6 +14,7 @@ final class PendingPayments {
   private final long[] decisions;
   private final BitSet matchingIndexes;
   private final int undecidedCount;
+  private final long submittedAtNanos = System.nanoTime();
   private final CompletableFuture<CompletableFuture<long[]>> assignment = new CompletableFuture<>();
 
   /** {@code decisions} has {@link Decision#NONE} for each payment to propose. */
@@ -27,6 +28,10 @@ final class PendingPayments {
 
   int getUndecidedCount() {
     return undecidedCount;
+  }
+
+  long getAgeNanos() {
+    return System.nanoTime() - submittedAtNanos;
   }
 
   CompletableFuture<long[]> getResult() {

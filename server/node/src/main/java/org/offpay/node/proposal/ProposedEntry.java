@@ -6,6 +6,8 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import org.offpay.cluster.monitoring.StageTimers;
+import org.offpay.cluster.monitoring.StageTimers.Stage;
 import org.offpay.consensus.Proposal;
 import org.offpay.consensus.ReplicaUnavailableException;
 import org.offpay.ledger.EntryResult;
@@ -21,6 +23,8 @@ public final class ProposedEntry implements Proposal {
 
   private final CompletableFuture<EntryResult> result = new CompletableFuture<>();
   private final LogEntryEncoder encoder;
+  private final StageTimers stageTimers;
+  private final long proposedAtNanos = System.nanoTime();
 
   // For each payment, the caller's batch and the offset in it.
   private final byte[][] batches;
@@ -31,7 +35,8 @@ public final class ProposedEntry implements Proposal {
 
   private int paymentCount;
 
-  ProposedEntry(LogEntryEncoder encoder, int maxPaymentCount) {
+  ProposedEntry(LogEntryEncoder encoder, int maxPaymentCount, StageTimers stageTimers) {
+    this.stageTimers = stageTimers;
     this.encoder = encoder;
     batches = new byte[maxPaymentCount][];
     offsets = new int[maxPaymentCount];
@@ -73,6 +78,14 @@ public final class ProposedEntry implements Proposal {
 
   CompletableFuture<EntryResult> getResult() {
     return result;
+  }
+
+  /** Records the stages of an entry whose application began at {@code startNanos} and has ended. */
+  public void recordStages(long startNanos) {
+    if (paymentCount > 0) {
+      stageTimers.recordStage(Stage.COMMIT, startNanos - proposedAtNanos);
+      stageTimers.recordStage(Stage.APPLY, System.nanoTime() - startNanos);
+    }
   }
 
   /** Answers every caller that waits for this entry. */

@@ -8,6 +8,8 @@ import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.offpay.cluster.monitoring.StageTimers;
+import org.offpay.cluster.monitoring.StageTimers.Stage;
 import org.offpay.consensus.RaftGroup;
 import org.offpay.consensus.ReplicaUnavailableException;
 import org.offpay.io.CriticalThreads;
@@ -29,13 +31,15 @@ public final class Proposer implements AutoCloseable {
   private static final long TIME_POLL_INTERVAL_MILLIS = 2;
 
   private final Executor readExecutor;
+  private final StageTimers stageTimers;
   private final SubmissionQueue queue = new SubmissionQueue();
 
   /** The entries that may have been unapplied when a queued payment was found to be undecided. */
   private final List<ProposedEntry> recentEntries = new ArrayList<>();
 
   /** {@code readExecutor} runs the reads of each entry together, as one task. */
-  public Proposer(Executor readExecutor) {
+  public Proposer(Executor readExecutor, StageTimers stageTimers) {
+    this.stageTimers = stageTimers;
     this.readExecutor = readExecutor;
   }
 
@@ -123,9 +127,12 @@ public final class Proposer implements AutoCloseable {
                     trailingCommands.stream().map(ShardCodec::encodeRequest))
                 .toList(),
             batch.paymentCount());
-    ProposedEntry entry = new ProposedEntry(encoder, batch.paymentCount());
+    ProposedEntry entry = new ProposedEntry(encoder, batch.paymentCount(), stageTimers);
     recentEntries.removeIf(recent -> recent.getResult().isCompletedExceptionally());
-    batch.payments().forEach(payments -> payments.assignTo(entry, recentEntries));
+    for (PendingPayments payments : batch.payments()) {
+      stageTimers.recordStage(Stage.ENTRY_QUEUE, payments.getAgeNanos());
+      payments.assignTo(entry, recentEntries);
+    }
     recentEntries.removeIf(recent -> recent.getResult().isDone());
     if (entry.getPaymentCount() > 0) {
       recentEntries.add(entry);

@@ -90,6 +90,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
   public void applyEntry(long index, ByteBuffer data, @Nullable ProposedEntry proposal) {
 
     currentIndex = index;
+    long startNanos = System.nanoTime();
     EntryResult result;
     try {
       store.requireHealthy();
@@ -105,6 +106,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
     }
 
     if (proposal != null) {
+      proposal.recordStages(startNanos);
       proposal.complete(result);
     }
   }

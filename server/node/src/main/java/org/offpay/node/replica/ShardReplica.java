@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.offpay.cluster.config.Topology;
+import org.offpay.cluster.monitoring.StageTimers.Stage;
 import org.offpay.consensus.GroupOptions;
 import org.offpay.consensus.GroupStatus;
 import org.offpay.consensus.Membership;
@@ -100,7 +101,7 @@ public final class ShardReplica implements AutoCloseable {
     queryLimit = new AdmissionLimit("the unanswered queries of shard " + shard, 16 << 20);
     scanLimit = new AdmissionLimit("the unanswered scans of shard " + shard, 256 << 10);
     FileUtils.deleteDirectory(directory.getBackupDirectory().toFile());
-    proposer = new Proposer(resources.queryExecutor);
+    proposer = new Proposer(resources.queryExecutor, shardClient.getStageTimers());
     stateMachine =
         new LedgerStateMachine(
             shard,
@@ -139,10 +140,11 @@ public final class ShardReplica implements AutoCloseable {
         payments.remaining(),
         () -> {
           requireLeader();
+          long startNanos = System.nanoTime();
           byte[] copy = new byte[payments.remaining()];
           payments.get(copy);
           return screenPayments(copy)
-              .thenCompose(screening -> decideScreenedPayments(copy, screening));
+              .thenCompose(screening -> decideScreenedPayments(copy, screening, startNanos));
         });
   }
 
@@ -247,14 +249,17 @@ public final class ShardReplica implements AutoCloseable {
   }
 
   private CompletableFuture<long[]> decideScreenedPayments(
-      byte[] payments, PaymentScreening screening) {
+      byte[] payments, PaymentScreening screening, long startNanos) {
     CompletableFuture<long[]> storedDecisions =
         screening.possibleCopyIndexes().isEmpty()
             ? CompletableFuture.completedFuture(new long[payments.length / Decision.PAYMENT_LENGTH])
             : readLedger(
                 ledger -> ledger.findStoredDecisions(payments, screening), resources.copyExecutor);
     return storedDecisions.thenCompose(
-        decisions -> proposer.submitPayments(payments, decisions, screening.matchingIndexes()));
+        decisions -> {
+          shardClient.getStageTimers().recordStage(Stage.LOOKUP, System.nanoTime() - startNanos);
+          return proposer.submitPayments(payments, decisions, screening.matchingIndexes());
+        });
   }
 
   /** Until the next tick has put the format in the log, the loss of a member would withhold it. */

@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.offpay.cluster.monitoring.StageTimers;
 import org.offpay.consensus.RaftGroup;
 import org.offpay.consensus.ReplicaUnavailableException;
 import org.offpay.ledger.EntryResult;
@@ -25,7 +26,7 @@ import org.offpay.protocol.WalletId;
 @Timeout(60)
 class ProposerTest {
   private final BlockingQueue<ProposedEntry> proposed = new LinkedBlockingQueue<>();
-  private final Proposer proposer = new Proposer(Runnable::run);
+  private final Proposer proposer = new Proposer(Runnable::run, new StageTimers());
   private final BlockingQueue<CompletableFuture<Long>> readIndexes = new LinkedBlockingQueue<>();
 
   @AfterEach

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.offpay.cluster.monitoring.StageTimers;
 import org.offpay.ledger.EntryResult;
 import org.offpay.ledger.LogEntryEncoder;
 import org.offpay.ledger.api.Decision;
@@ -245,7 +246,11 @@ class TransferSenderTest {
 
     private LedgerStateMachine createStateMachine() throws IOException {
       return new LedgerStateMachine(
-          shard, 2, environment, directory.resolve("store-" + shard), new Proposer(Runnable::run));
+          shard,
+          2,
+          environment,
+          directory.resolve("store-" + shard),
+          new Proposer(Runnable::run, new StageTimers()));
     }
   }
 }
