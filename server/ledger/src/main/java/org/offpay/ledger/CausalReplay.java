@@ -2,8 +2,14 @@ package org.offpay.ledger;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
-import org.offpay.ledger.api.Limits;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.command.AcknowledgeTransfer;
 import org.offpay.ledger.api.command.ApplyTransfer;
 import org.offpay.ledger.api.command.Command;
@@ -11,6 +17,7 @@ import org.offpay.ledger.api.command.CompensateClaim;
 import org.offpay.ledger.api.command.CreateWallet;
 import org.offpay.ledger.api.command.Refund;
 import org.offpay.ledger.api.command.RefundById;
+import org.offpay.ledger.api.command.RefundInstruction;
 import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.ledger.api.query.AllowanceState;
 import org.offpay.ledger.api.query.ListAllowances;
@@ -21,13 +28,17 @@ import org.offpay.protocol.WalletId;
 /**
  * Orders the replay of the saved logs of all shards. An entry waits until the other shards have
  * applied the entries that caused it. Wherever the logs end, the replay thus stops at the latest
- * state that is consistent across shards, and never has to undo an entry. Thread-safe.
+ * state that is consistent across shards, and never has to undo an entry. Each condition stays true
+ * however far its shard runs ahead, so the result does not depend on scheduling. Thread-safe.
  */
 public final class CausalReplay {
-  /** Exceeds the difference between two shards' clocks. */
-  private static final long MAX_CLOCK_SKEW_MILLIS = 60_000;
-
   private final List<Ledger> ledgers;
+
+  /** For each shard whose next entry waits, the shard that it waits for. */
+  private final Map<Integer, Integer> awaitedShards = new ConcurrentHashMap<>();
+
+  /** A condition that held on {@code shard} before a command was proposed. */
+  private record Cause(int shard, Predicate<Shard> condition) {}
 
   /** {@code ledgers} is indexed by shard. */
   public CausalReplay(List<Ledger> ledgers) {
@@ -44,17 +55,42 @@ public final class CausalReplay {
    */
   public boolean tryApplyEntry(int shard, byte[] encodedEntry) {
     for (Command<?> command : LogEntry.decode(ByteBuffer.wrap(encodedEntry)).commands()) {
-      if (!isCauseApplied(shard, command)) {
+      Cause cause = findCause(shard, command);
+      if (cause != null && cause.shard() != shard && !isApplied(cause)) {
+        awaitedShards.put(shard, cause.shard());
         return false;
       }
     }
+    awaitedShards.remove(shard);
     ledgers.get(shard).apply(ByteBuffer.wrap(encodedEntry));
     return true;
   }
 
-  private boolean isCauseApplied(int shard, Command<?> command) {
+  /**
+   * Once no shard can continue, returns a shard that waits for itself through others. Logs of one
+   * cluster have no such cycle: each wait leads to a shard whose log has ended.
+   */
+  public OptionalInt findDeadlockedShard() {
+    for (int start : awaitedShards.keySet()) {
+      Integer shard = start;
+      for (int step = 0; step < ledgers.size() && shard != null; step++) {
+        shard = awaitedShards.get(shard);
+      }
+      if (shard != null) {
+        return OptionalInt.of(shard);
+      }
+    }
+    return OptionalInt.empty();
+  }
+
+  private boolean isApplied(Cause cause) {
+    return cause.shard() < ledgers.size()
+        && ledgers.get(cause.shard()).callWithShard(cause.condition()::test);
+  }
+
+  private @Nullable Cause findCause(int shard, Command<?> command) {
     if (command instanceof ApplyTransfer transfer) {
-      return testShard(
+      return new Cause(
           transfer.sourceShard(),
           source ->
               shard < source.transfers.getShardCount()
@@ -62,7 +98,7 @@ public final class CausalReplay {
                       source.transfers.listOutboxes().get(shard), transfer.batch().sequence()));
     }
     if (command instanceof AcknowledgeTransfer acknowledgement) {
-      return testShard(
+      return new Cause(
           acknowledgement.destinationShard(),
           destination ->
               shard < destination.transfers.getShardCount()
@@ -70,20 +106,21 @@ public final class CausalReplay {
                       >= acknowledgement.appliedSequence());
     }
     if (command instanceof CreateWallet creation) {
-      return testShard(
+      return new Cause(
           Registrations.getDirectoryShard(creation.wallet()),
           directory -> directory.registrations.isAssigned(creation.wallet()));
     }
     if (command instanceof CompensateClaim claim) {
-      return testShard(
+      return new Cause(
           claim.payer().shard(), home -> isDecidedOrRetired(home, claim.payer(), claim.serial()));
     }
     if (command instanceof RefundById refund) {
-      return isPaymentApplied(
-          shard, refund.instruction().payer(), refund.instruction().paymentId());
+      RefundInstruction instruction = refund.instruction();
+      return new Cause(instruction.payer().shard(), home -> isPaymentApplied(home, instruction));
     }
-    return !(command instanceof Refund refund)
-        || isPaymentApplied(shard, refund.payer(), refund.paymentId());
+    return command instanceof Refund refund
+        ? new Cause(refund.payer().shard(), home -> isPaymentApplied(home, refund))
+        : null;
   }
 
   /** A sealed batch still takes credits until it is the oldest unacknowledged one. */
@@ -91,40 +128,48 @@ public final class CausalReplay {
     return outbox.sealedSequence() >= sequence && outbox.acknowledgedSequence() >= sequence - 1;
   }
 
-  /** No further payment can settle under such a serial. */
+  /** Retirement also passes over the serials that a restore skipped, which only claims decide. */
   private static boolean isDecidedOrRetired(Shard home, WalletId payer, long serial) {
     AllowanceRow allowance = home.allowances.find(payer.value(), serial);
+    Account account = home.wallets.getAccount(payer);
     return allowance == null
-        ? serial < home.wallets.getAccount(payer).retiredSerial()
+        ? serial < account.retiredSerial() && !home.restore.isSkipped(payer, account, serial)
         : allowance.isDecided(serial);
   }
 
-  private boolean isPaymentApplied(int shard, WalletId payer, byte[] paymentId) {
-    if (payer.shard() >= ledgers.size()) {
-      return false;
-    }
-    Ledger home = ledgers.get(payer.shard());
-    // A shard that is far ahead has applied the payment, and may have retired it since.
-    long leadMillis = home.getState().timeMillis() - ledgers.get(shard).getState().timeMillis();
-    return payer.shard() == shard
-        || leadMillis > MAX_CLOCK_SKEW_MILLIS
-        || hasPayment(home, payer, new PaymentId(paymentId))
-        || home.callWithShard(state -> state.claims.isPaid(payer, new PaymentId(paymentId)));
+  private static boolean isPaymentApplied(Shard home, RefundInstruction refund) {
+    return isDecidedOrRetired(home, refund.payer(), refund.serial())
+        || home.claims.isPaid(refund.payer(), refund.serial(), new PaymentId(refund.paymentId()));
   }
 
-  private static boolean hasPayment(Ledger home, WalletId payer, PaymentId paymentId) {
-    return RestoredLedger.runQuery(home, new ListAllowances(payer, 0, Limits.MAX_PAGE_SIZE))
-        .allowances()
-        .stream()
-        .map(AllowanceState::terms)
+  /**
+   * This command names no serial, so a payment that retention may have deleted counts as applied.
+   * If it was lost instead, its refund only precedes its repeated upload.
+   */
+  private boolean isPaymentApplied(Shard home, Refund refund) {
+    WalletId payer = refund.payer();
+    PaymentId paymentId = new PaymentId(refund.paymentId());
+    return home.wallets.getAccount(payer).retiredSerial() > 0
+        || listPaymentIds(home, payer).anyMatch(paymentId::equals)
+        || home.claims.isPaid(payer, paymentId);
+  }
+
+  private Stream<PaymentId> listPaymentIds(Shard home, WalletId payer) {
+    Ledger ledger = ledgers.get(payer.shard());
+    return Stream.iterate(
+            findNextAllowance(home, payer, 0),
+            Optional::isPresent,
+            terms -> findNextAllowance(home, payer, terms.orElseThrow().getLastSerial() + 1))
+        .map(Optional::orElseThrow)
         .map(terms -> new ListPayments(payer, terms.firstSerial(), terms.serialCount()))
-        .flatMap(query -> RestoredLedger.runQuery(home, query).records().stream())
-        .anyMatch(
-            record ->
-                PaymentId.compute(record.bytes(), FeedCodec.PAYMENT_OFFSET).equals(paymentId));
+        .flatMap(query -> RestoredLedger.runQuery(ledger, query).records().stream())
+        .map(record -> PaymentId.compute(record.bytes(), FeedCodec.PAYMENT_OFFSET));
   }
 
-  private boolean testShard(int shard, Predicate<Shard> condition) {
-    return shard < ledgers.size() && ledgers.get(shard).callWithShard(condition::test);
+  private static Optional<AllowanceTerms> findNextAllowance(
+      Shard home, WalletId payer, long fromSerial) {
+    return home.allowances.list(new ListAllowances(payer, fromSerial, 1)).allowances().stream()
+        .map(AllowanceState::terms)
+        .findFirst();
   }
 }

@@ -40,6 +40,13 @@ record RestoreClaims(
     handlers.add(ListRestoreClaims.class, this::listClaims);
   }
 
+  boolean isPaid(WalletId payer, long serial, PaymentId paymentId) {
+    List<RestoreClaim> claims =
+        decodeClaims(rows.get(Table.RESTORE_CLAIM.createKey(payer.value(), serial)));
+    int index = findIndex(claims, paymentId);
+    return index >= 0 && claims.get(index).paidAtMillis() != 0;
+  }
+
   boolean isPaid(WalletId payer, PaymentId paymentId) {
     return Rows.list(
             rows,

@@ -8,18 +8,25 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.ledger.api.AllowanceTerms;
+import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.command.AcknowledgeTransfer;
 import org.offpay.ledger.api.command.ApplyTransfer;
 import org.offpay.ledger.api.command.Compensate;
 import org.offpay.ledger.api.command.CompensateClaim;
 import org.offpay.ledger.api.command.CreateWallet;
 import org.offpay.ledger.api.command.Refund;
+import org.offpay.ledger.api.command.RefundById;
+import org.offpay.ledger.api.command.RefundInstruction;
 import org.offpay.ledger.api.command.RegisterWallet;
+import org.offpay.ledger.api.command.ReplaceKey;
 import org.offpay.ledger.api.command.SealOutbox;
 import org.offpay.ledger.api.query.SnapshotTotals;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PaymentId;
+import org.offpay.protocol.RequestId;
 import org.offpay.protocol.WalletId;
 
 class CausalReplayTest {
@@ -60,25 +67,61 @@ class CausalReplayTest {
     assertThat(replayLogs(getLogSizes())).isEqualTo(getLogSizes());
   }
 
-  @Test
-  void replay_refundOfUnsavedPayment_stopsBeforeIt() {
-    WalletId payee = allowances.get(1).wallet();
-    TestPayment payment = TestPayment.create(allowances.get(0), 0, payee, 10);
-    byte[] paymentId = PaymentId.compute(payment.bytes(), 0).toBytes();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replay_refundOfUnsavedPayment_stopsBeforeIt(boolean hasId) {
+    TestPayment payment = TestPayment.create(allowances.get(0), 0, allowances.get(1).wallet(), 10);
     shards.get(0).settle(payment);
-    shards
-        .get(1)
-        .call(
-            new Refund(
-                payee,
-                shards.get(1).authorize(payee),
-                paymentId,
-                payment.getPayer(),
-                10,
-                10,
-                false));
+    refundOnShard1(payment, hasId);
 
     assertLastEntryOfShard1NeedsThatOfShard0();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replay_refundWhosePaymentRetiresBeforeItsTransferArrives_appliesEverything(boolean hasId) {
+    TestShard home = shards.get(0);
+    TestPayment payment = TestPayment.create(allowances.get(0), 0, allowances.get(1).wallet(), 10);
+    home.settle(payment);
+    for (int tick = 0; tick < 3; tick++) {
+      home.advanceTo(home.timeMillis + TestShard.RETENTION_MILLIS);
+    }
+    refundOnShard1(payment, hasId);
+    transferFromShard1ToShard0();
+
+    assertThat(replayLogs(getLogSizes())).isEqualTo(getLogSizes());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replay_refundToPayerWithMoreAllowancesThanOnePage_waitsOnlyForItsPayment(boolean hasId) {
+    TestShard home = shards.get(0);
+    WalletId payer = home.createWallet(1_000);
+    for (int index = 1; index <= Limits.MAX_PAGE_SIZE; index++) {
+      home.call(home.createIssue(payer, 1, 1, 1, Limits.MAX_DURATION_MILLIS));
+      if (index % 200 == 0) {
+        home.advanceTo(home.timeMillis + TestShard.RETENTION_MILLIS);
+      }
+    }
+    TestPayment payment =
+        TestPayment.create(home.issueAllowance(payer, 10), 0, allowances.get(1).wallet(), 10);
+    home.settle(payment);
+    refundOnShard1(payment, hasId);
+
+    assertLastEntryOfShard1NeedsThatOfShard0();
+  }
+
+  @Test
+  void findDeadlockedShard_entriesThatWaitForEachOther_namesOne() {
+    for (int shard = 0; shard < 2; shard++) {
+      shards.get(shard).call(new AcknowledgeTransfer(1 - shard, 1, 0));
+    }
+    CausalReplay replay = new CausalReplay(shards.stream().map(shard -> shard.ledger).toList());
+
+    assertThat(replay.tryApplyEntry(0, shards.get(0).log.get(getLogSizes()[0] - 1))).isFalse();
+    assertThat(replay.findDeadlockedShard()).isEmpty();
+    assertThat(replay.tryApplyEntry(1, shards.get(1).log.get(getLogSizes()[1] - 1))).isFalse();
+    assertThat(replay.findDeadlockedShard()).isPresent();
   }
 
   @Test
@@ -146,6 +189,28 @@ class CausalReplayTest {
     return TestPayment.create(allowances.get(0), serialIndex, allowances.get(2).wallet(), amount);
   }
 
+  private void refundOnShard1(TestPayment payment, boolean hasId) {
+    TestShard shard = shards.get(1);
+    WalletId payee = allowances.get(1).wallet();
+    byte[] paymentId = PaymentId.compute(payment.bytes(), 0).toBytes();
+    byte[] key = TestShard.createBytes(Limits.PUBLIC_KEY_LENGTH, 1);
+    shard.call(new ReplaceKey(payee, 0, key));
+    long serial = new PaymentView(payment.bytes()).moveTo(0).getSerial();
+    RefundInstruction instruction =
+        new RefundInstruction(
+            payee, key, Long.MAX_VALUE, new byte[16], payment.getPayer(), serial, paymentId, 10);
+    shard.call(
+        hasId
+            ? new RefundById(instruction, 10, new byte[RequestId.LENGTH], 0)
+            : new Refund(
+                payee, shard.authorize(payee), paymentId, payment.getPayer(), 10, 10, false));
+  }
+
+  private void transferFromShard1ToShard0() {
+    shards.get(1).call(new SealOutbox(0));
+    shards.get(0).call(shards.get(1).ledger.getNextTransfer(0));
+  }
+
   private void compensateOnShard1(TestPayment rejected) {
     PaymentView payment = new PaymentView(rejected.bytes()).moveTo(0);
     Compensate payout =
@@ -209,6 +274,7 @@ class CausalReplayTest {
         }
       }
     } while (!Arrays.equals(counts, previousCounts));
+    assertThat(replay.findDeadlockedShard()).isEmpty();
     SnapshotTotals totals =
         SnapshotTotals.combine(
             ledgers.stream().map(ledger -> new RestoredLedger(ledger).computeSummary()).toList());

@@ -19,6 +19,7 @@ import org.offpay.ledger.api.command.Refund;
 import org.offpay.ledger.api.command.RefundById;
 import org.offpay.ledger.api.command.RefundInstruction;
 import org.offpay.ledger.api.command.VerifiedAuthorization;
+import org.offpay.ledger.api.query.ListAllowances;
 import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Payment;
@@ -136,12 +137,16 @@ public final class PaymentRefunds {
 
   /** Finds the payment with the request's serial that has settled, or was paid as a claim. */
   private CompletableFuture<Optional<Payment>> findPaidPayment(RefundRequest request) {
+    WalletId payer = request.payer();
     return Futures.recoverRefusal(
         payments
-            .readPayment(request.payer(), request.serial())
-            .thenApply(
-                recorded ->
+            .readPayment(payer, request.serial())
+            // Another allowance or a feed consumer can keep a retired payment in the archive.
+            .thenCombine(
+                ledger.callHomeShard(payer, new ListAllowances(payer, request.serial(), 1)),
+                (recorded, listed) ->
                     recorded.outcome() == Outcome.SETTLED
+                            && request.serial() >= listed.retiredSerial()
                         ? Optional.of(recorded.signedPayment().payment())
                         : Optional.<Payment>empty()),
         RefusalCode.NOT_FOUND,

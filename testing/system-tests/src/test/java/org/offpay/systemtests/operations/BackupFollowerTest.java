@@ -81,7 +81,23 @@ class BackupFollowerTest {
                   .requireFailure())
           .contains("use a new directory");
     }
+    assertVerifyFailsWithoutTheBaseAfterTheGap(backup);
     assertDamagedLogIsReportedUntilItsBaseIsDeleted(backup);
+  }
+
+  private void assertVerifyFailsWithoutTheBaseAfterTheGap(Path backup) throws IOException {
+    BackupDirectory directory = new BackupDirectory(backup);
+    Path base = directory.listBases().get(1).directory();
+    long firstRunEndMillis = directory.listBases().get(1).getTimeMillis();
+    try (FollowerProcess follower = new FollowerProcess(test.getCluster(), backup)) {
+      TestCluster.waitUntilAsserted(
+          () ->
+              assertThat(follower.readSavedUntilMillis()).isGreaterThan(firstRunEndMillis + 5_000));
+    }
+    Path moved = Files.move(base, root.resolve("moved-base"));
+    assertThat(CommandResult.runOffpay("backup", "verify", backup.toString()).requireFailure())
+        .contains("the log does not reach", "usable only with --until");
+    Files.move(moved, base);
   }
 
   private void assertDamagedLogIsReportedUntilItsBaseIsDeleted(Path backup) throws IOException {

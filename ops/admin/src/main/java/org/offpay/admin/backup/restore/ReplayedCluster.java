@@ -4,8 +4,10 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.IOUtils;
 import org.offpay.admin.backup.BackupDirectory;
@@ -24,6 +26,9 @@ import org.offpay.storage.engine.DatabaseEnvironment;
  * Working copies of all shards of a backup, in a temporary directory that {@link #close} deletes.
  */
 final class ReplayedCluster implements Closeable {
+  /** Exceeds the interval between an idle shard's entries, plus the difference between clocks. */
+  private static final long TIME_TOLERANCE_MILLIS = 5_000;
+
   private final BaseBackup base;
   private final Path workDirectory;
   private final DatabaseEnvironment environment;
@@ -35,10 +40,22 @@ final class ReplayedCluster implements Closeable {
     environment = new DatabaseEnvironment();
   }
 
-  /** Replays the logs up to {@code untilMillis}, and fails unless the result balances. */
+  /**
+   * Replays the logs up to {@code untilMillis}. Fails unless the result balances, and reaches that
+   * time or the one that the follower reported as saved.
+   */
   BackupContent replayLogs(BackupDirectory backup, long untilMillis) throws IOException {
     // Read before the logs, to which a follower may be appending.
-    Progress progress = backup.findProgress().orElse(new Progress("", 0, List.of()));
+    Progress progress =
+        base.position() == null
+            ? new Progress("", 0, List.of())
+            : backup
+                .findProgress()
+                .orElseThrow(
+                    () ->
+                        new IOException(
+                            backup.path()
+                                + " lacks the file 'progress', which marks the end of its log"));
     addShards(
         Math.max(
             base.manifest().shards().size(),
@@ -59,7 +76,13 @@ final class ReplayedCluster implements Closeable {
             .mapToInt(shard -> shard.getLedger().getState().shardCount())
             .max()
             .orElseThrow());
-    return summarizeContent(entryCount);
+    BackupContent content = summarizeContent(entryCount);
+    long expectedMillis = Math.min(untilMillis, progress.savedUntilMillis());
+    if (content.restoredToMillis() < expectedMillis - TIME_TOLERANCE_MILLIS) {
+      throw createShortReplayError(
+          "the log does not reach " + Instant.ofEpochMilli(expectedMillis));
+    }
+    return content;
   }
 
   /** Opens shards until there are {@code shardCount}. */
@@ -91,7 +114,32 @@ final class ReplayedCluster implements Closeable {
               .sum();
       entryCount += roundEntryCount;
     } while (roundEntryCount > 0);
+    OptionalInt deadlockedShard = replay.findDeadlockedShard();
+    if (deadlockedShard.isPresent()) {
+      throw createShortReplayError(
+          "the next entry of shard "
+              + deadlockedShard.getAsInt()
+              + " has no cause in the other logs");
+    }
     return entryCount;
+  }
+
+  private IOException createShortReplayError(String cause) {
+    return new IOException(
+        "%s: %s is usable only with --until %s"
+            .formatted(
+                cause,
+                base.directory(),
+                Instant.ofEpochMilli(Math.max(base.getTimeMillis(), getRestoredToMillis() - 1))));
+  }
+
+  /** A shard without any entry was added after the cut of the base. */
+  private long getRestoredToMillis() {
+    return shards.stream()
+        .mapToLong(ReplayedShard::getRestoredToMillis)
+        .map(timeMillis -> timeMillis == 0 ? base.getTimeMillis() : timeMillis)
+        .min()
+        .orElseThrow();
   }
 
   private BackupContent summarizeContent(long entryCount) throws IOException {
@@ -100,15 +148,9 @@ final class ReplayedCluster implements Closeable {
     if (!totals.isBalanced() || (entryCount == 0 && !totals.equals(base.manifest().totals()))) {
       throw new IOException("the ledger in " + base.directory() + " does not add up: " + totals);
     }
-    // A shard without any entry was added after the cut of the base.
-    long restoredToMillis =
-        shards.stream()
-            .mapToLong(ReplayedShard::getRestoredToMillis)
-            .map(timeMillis -> timeMillis == 0 ? base.getTimeMillis() : timeMillis)
-            .min()
-            .orElseThrow();
+
     Cursor feedCursor = new Cursor(summaries.stream().map(SnapshotSummary::feedPosition).toList());
-    return new BackupContent(restoredToMillis, shards.size(), entryCount, feedCursor, totals);
+    return new BackupContent(getRestoredToMillis(), shards.size(), entryCount, feedCursor, totals);
   }
 
   private <T> List<T> runOnAllShards(ShardTasks.ShardTask<T> task) throws IOException {
