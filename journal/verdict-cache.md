@@ -49,3 +49,21 @@ of a million, process CPU, three alternating runs on a shared 32-core machine:
 |---|---|---|
 | Caffeine (27bbc9a, removed in a36c060) | 5.1 / 4.9 / 5.0 | 762 / 814 / 822 |
 | Set-associative table outside the heap | 1.4 / 1.2 / 1.4 | 63 / 89 / 90 |
+
+## Removed in 0.6.0
+
+Tickets and batch verification cut the cost of deciding a copy again from 108 us to about 35, while a lookup stayed as dear. The bar was a fifth of
+the region's CPU in a storm. One run each on 12 cores of a shared 32-core machine: 3 nodes, 4 gateways, 40,000 uploads/s for 20 s, 5 to 10
+copies (6.8 within the run), 1,500 reads/s.
+
+| | Gateways, CPU s | Nodes | Total | p50, ms | p99, ms |
+|---|--:|--:|--:|--:|--:|
+| 0.5.0 | 37.5 | 35.7 | 73.2 | 110 | 318 |
+| Without the shared cache | 43.4 | 30.8 | 74.2 | 78 | 152 |
+
+It saved 1%. The case of 30 gateways is calculated. A payment reaches 3.4 of 4 gateways, or 6.2 of 30. Here the cache avoided 283,000 decisions, about
+10 s at 35 us, so its 401,000 lookups cost about 9 s. At 30 gateways it would avoid 613,000 (21 s) for 730,000 lookups (16 s): 5 s of more than 90, or 6%.
+The one measured run with 30 gateways had shown 2% ([flow-control.md](flow-control.md)).
+
+A node still answers a 0.5.0 gateway's lookups, with misses. Dropping the service was rejected by reading: after an error that gateway keeps up to 16,384
+verdicts for each node, and resends all 2 MB every 350 ms.

@@ -17,7 +17,6 @@ import org.offpay.consensus.HostOptions;
 import org.offpay.consensus.RaftHost;
 import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.ledgerclient.admin.NodeAdminClient;
-import org.offpay.ledgerclient.cache.VerdictCacheService;
 import org.offpay.ledgerclient.document.DocumentWatcher;
 import org.offpay.ledgerclient.document.TopologyDiscovery;
 import org.offpay.ledgerclient.shard.ShardServer;
@@ -117,9 +116,7 @@ public final class NodeServer implements AutoCloseable {
     warmUp.stopUnderLoad(replicas::listStatuses);
     ShardServer.registerServices(
         server, new ReplicaRouter(nodeId, replicas, () -> topology.getCurrent().version()));
-    server.register(
-        Service.VERDICT_CACHE,
-        VerdictCacheService.createWarmedUp(client.getShardClient().getScheduler()));
+    server.register(Service.VERDICT_CACHE, new EmptyVerdictCache());
     server.register(Service.TOPOLOGY, TopologyDiscovery.createService(topology));
     server.register(Service.ADMINISTRATION, addComponent(new AdminService(replicas)));
 

@@ -15,8 +15,6 @@ final class PacketMetrics {
   enum Handling {
     /** Answered from this gateway's verdict cache. */
     LOCAL_CACHE,
-    /** Answered with another gateway's verdict. */
-    SHARED_CACHE,
     /** Joined the computation of a concurrent copy. */
     JOINED,
     /** Opened and verified. */

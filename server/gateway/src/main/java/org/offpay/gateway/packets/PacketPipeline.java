@@ -16,7 +16,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.offpay.gateway.spool.Partition;
 import org.offpay.gateway.spool.Spool;
-import org.offpay.ledgerclient.cache.VerdictTable;
 import org.offpay.protocol.upload.UploadResult;
 import org.offpay.protocol.upload.UploadResult.Decided;
 import org.offpay.protocol.upload.UploadResult.Undecided;
@@ -213,18 +212,16 @@ public final class PacketPipeline implements AutoCloseable {
     return !uploads.isEmpty();
   }
 
-  /** Waits a few seconds for the uploads in progress, and for the sharing of their verdicts. */
+  /** Waits a few seconds for the uploads in progress. */
   @Override
   public void close() {
     reporter.stop();
     long deadlineMillis = scheduler.getNowMillis() + SHUTDOWN_TIMEOUT_MILLIS;
     try {
-      while ((hasUploads() || packets.hasQueuedStores())
+      while (hasUploads()
           && scheduler.getNowMillis() < deadlineMillis) {
         Thread.sleep(SHUTDOWN_POLL_MILLIS);
       }
-      // The last call has left the queue, and its socket write follows.
-      Thread.sleep(SHUTDOWN_POLL_MILLIS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

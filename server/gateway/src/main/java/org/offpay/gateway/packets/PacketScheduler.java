@@ -9,12 +9,11 @@ import java.util.concurrent.TimeUnit;
 import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.gateway.packets.PacketMetrics.Handling;
 import org.offpay.gateway.packets.PacketTask.Copy;
-import org.offpay.ledgerclient.cache.VerdictTable;
 import org.offpay.protocol.PacketDigest;
 import org.offpay.transport.Scheduler;
 
 /**
- * Answers copies from the caches, joins concurrent ones, and forms the batches of the {@link
+ * Answers copies from the cache, joins concurrent ones, and forms the batches of the {@link
  * PacketProcessor}. It treats uploads and replays alike. Thread-safe, and has no thread of its own.
  */
 final class PacketScheduler {
@@ -29,7 +28,6 @@ final class PacketScheduler {
   private final Workers workers;
   private final PacketCrypto crypto;
   private final VerdictTable cache;
-  private final SharedCache sharedCache;
   private final PacketProcessor processor;
 
   // Guarded by this.
@@ -55,13 +53,12 @@ final class PacketScheduler {
     this.cache = cache;
     scheduler = cluster.getShardClient().getScheduler();
     queue = new FairQueue(workers.getThreadCount());
-    sharedCache = new SharedCache(cluster, this::finishTasks, this::queueTasks);
     processor = new PacketProcessor(cluster, workers, crypto, breaker, this::finishTasks, metrics);
   }
 
   /** Calls the submission's handler once every packet has a result. Nothing cancels the work. */
   void submitPackets(Submission submission) {
-    int generation = SharedCache.getGeneration(cluster.getKeys());
+    int generation = getGeneration(cluster.getKeys());
     PacketDigest[] digests = new PacketDigest[submission.packets.size()];
     for (int index = 0; index < digests.length; index++) {
       digests[index] = PacketDigest.compute(submission.packets.get(index));
@@ -77,11 +74,12 @@ final class PacketScheduler {
       submission.completionHandler.accept(submission);
       return;
     }
-    sharedCache.resolveTasks(joinTasks(submission, digests));
+    queueTasks(joinTasks(submission, digests));
   }
 
-  boolean hasQueuedStores() {
-    return sharedCache.hasQueuedStores();
+  /** Returns a number that changes when cached verdicts must be signed again. */
+  private static int getGeneration(OnlineKeys keys) {
+    return keys.getPublicKeys().getRevocations().size();
   }
 
   synchronized int getActiveCount() {
@@ -152,13 +150,12 @@ final class PacketScheduler {
 
   /** Publishes the results of {@code tasks}, whose verdicts were signed with {@code keys}. */
   private void finishTasks(List<PacketTask> tasks, OnlineKeys keys) {
-    int generation = SharedCache.getGeneration(keys);
+    int generation = getGeneration(keys);
     for (PacketTask task : tasks) {
       if (task.verdict != null) {
         cache.storeVerdict(task.digest, generation, task.verdict);
       }
     }
-    sharedCache.recordResults(tasks, generation);
     updateState(
         () -> {
           for (PacketTask task : tasks) {

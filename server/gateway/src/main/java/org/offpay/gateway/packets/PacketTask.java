@@ -35,11 +35,6 @@ final class PacketTask {
   boolean isQueued;
   int costMicros;
 
-  long lookupStartNanos;
-
-  /** Whether the verdict goes to the shared cache. */
-  volatile boolean isShared;
-
   /** The result is this verdict or, without one, {@link #awaitedPartition}. */
   byte @Nullable [] verdict;
 

@@ -28,7 +28,6 @@ import org.offpay.gateway.packets.PacketPipeline;
 import org.offpay.gateway.routes.JsonApi;
 import org.offpay.gateway.spool.Spool;
 import org.offpay.ledgerclient.LedgerClient;
-import org.offpay.ledgerclient.cache.VerdictCacheService;
 import org.offpay.ledgerclient.document.DocumentWatcher;
 import org.offpay.ledgerclient.shard.ShardServer;
 import org.offpay.protocol.WalletKey;
@@ -36,8 +35,6 @@ import org.offpay.protocol.crypto.CryptoProvider;
 import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.crypto.SigningKey;
 import org.offpay.transport.RpcServer;
-import org.offpay.transport.Scheduler;
-import org.offpay.transport.Service;
 import org.offpay.transport.Transport;
 
 /**
@@ -106,9 +103,6 @@ public record GatewayWarmUp(
   private static RpcServer startNode(Transport transport, SigningKey walletKey) throws IOException {
     RpcServer node = transport.listen(FREE_PORT);
     ShardServer.registerServices(node, new LoopbackNode(WalletKey.of(walletKey)));
-    node.register(
-        Service.VERDICT_CACHE,
-        new VerdictCacheService(CACHE_CAPACITY, Scheduler.of(transport.selectEventLoop())));
     return node;
   }
 

@@ -30,7 +30,6 @@ import org.offpay.io.CriticalThreads;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.ReportBacklog;
 import org.offpay.ledger.api.ShardCodec;
-import org.offpay.ledgerclient.cache.VerdictCacheService;
 import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PaymentId;
@@ -57,12 +56,6 @@ public final class FakeCluster implements Cluster, NodeCaller {
 
   volatile long clockOffsetMillis;
   volatile int shardCount = 2;
-  volatile boolean isCacheUp;
-  volatile boolean isCacheStarting;
-  final AtomicInteger unansweredCacheCallCount = new AtomicInteger();
-  final VerdictCacheService cacheService = new VerdictCacheService(1 << 14, SCHEDULER);
-
-  final AtomicInteger answeredCacheCallCount = new AtomicInteger();
 
   private final Path gatewayDirectory;
   private final OfflineKeys offlineKeys;
@@ -127,9 +120,7 @@ public final class FakeCluster implements Cluster, NodeCaller {
     byte[] bytes = ShardFrames.consumeRequest(request);
     return Futures.captureError(
             () ->
-                service == Service.VERDICT_CACHE
-                    ? callCache(bytes)
-                    : callShard(ShardFrames.getShard(bytes), service, ShardFrames.getBody(bytes)))
+                callShard(ShardFrames.getShard(bytes), service, ShardFrames.getBody(bytes)))
         .whenCompleteAsync((response, error) -> {}, SCHEDULER);
   }
 
@@ -138,19 +129,6 @@ public final class FakeCluster implements Cluster, NodeCaller {
 
   @Override
   public void close() {}
-
-  private CompletableFuture<byte[]> callCache(byte[] request) {
-    if (isCacheStarting) {
-      unansweredCacheCallCount.incrementAndGet();
-      return new CompletableFuture<>();
-    }
-    if (!isCacheUp) {
-      throw new RpcException(RpcException.Reason.UNREACHABLE, "the cache is down");
-    }
-    return cacheService
-        .answerRequest(request)
-        .whenComplete((response, error) -> answeredCacheCallCount.incrementAndGet());
-  }
 
   private CompletableFuture<byte[]> callShard(int shard, Service service, byte[] body) {
     if (downShards.contains(shard)) {

@@ -14,14 +14,13 @@ import org.offpay.gateway.packets.ShardFrames;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.ReportBacklog;
 import org.offpay.ledger.api.ShardCodec;
-import org.offpay.ledgerclient.cache.VerdictCacheService;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PaymentLayout;
 import org.offpay.transport.NodeCaller;
 import org.offpay.transport.RpcException;
 import org.offpay.transport.Service;
 
-/** One shard: an inbound link that all gateways share, group commit, and the verdict cache. */
+/** One shard: an inbound link that all gateways share, and group commit. */
 final class SimulatedShard implements NodeCaller {
   /** The shard's time at the start of virtual time. It differs from the gateways' wall clocks. */
   static final long EPOCH_MILLIS = 1_000_000;
@@ -36,7 +35,6 @@ final class SimulatedShard implements NodeCaller {
   long maxLinkDelayMillis;
 
   private final VirtualScheduler scheduler;
-  private final VerdictCacheService cache;
   private List<Runnable> uncommittedCalls = new ArrayList<>();
   private int uncommittedPaymentCount;
   private boolean isCommitting;
@@ -44,7 +42,6 @@ final class SimulatedShard implements NodeCaller {
 
   SimulatedShard(VirtualScheduler scheduler) {
     this.scheduler = scheduler;
-    cache = new VerdictCacheService(1 << 17, scheduler);
   }
 
   @Override
@@ -73,9 +70,7 @@ final class SimulatedShard implements NodeCaller {
   }
 
   private void handleCall(Service service, byte[] request, CompletableFuture<byte[]> response) {
-    if (service == Service.VERDICT_CACHE) {
-      cache.answerRequest(request).thenAccept(response::complete);
-    } else if (service == Service.SHARD) {
+    if (service == Service.SHARD) {
       ReportBacklog report = (ReportBacklog) ShardCodec.decodeRequest(ShardFrames.getBody(request));
       reportedMillisByGatewayId.put(report.gatewayId(), report.oldestReceivedAtMillis());
       response.complete(ShardFrames.encodeReportResult(EPOCH_MILLIS + scheduler.getNowMillis()));

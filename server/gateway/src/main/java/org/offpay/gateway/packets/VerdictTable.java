@@ -1,8 +1,7 @@
-package org.offpay.ledgerclient.cache;
+package org.offpay.gateway.packets;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.PacketDigest;
@@ -15,17 +14,14 @@ import org.offpay.protocol.Verdict;
  * <p>An entry is found only under the {@code generation} that stored it, which callers advance when
  * a key is revoked.
  */
-public final class VerdictTable {
+final class VerdictTable {
   /** Bounds how long a verdict outlives the retirement of its payment. */
   static final int VERDICT_LIFETIME_MILLIS = 60_000;
-
-  /** A claimant that takes longer has probably failed, and the next caller takes over. */
-  static final int CLAIM_LIFETIME_MILLIS = 500;
 
   private static final int STRIPE_BITS = 3;
   private static final int WAY_COUNT = 8;
 
-  // An entry is its digest, generation, store time and verdict, whose first byte is 0 in a claim.
+  // An entry is its digest, generation, store time and verdict.
   private static final int GENERATION_OFFSET = PacketDigest.LENGTH;
   private static final int TIME_OFFSET = GENERATION_OFFSET + Short.BYTES;
   private static final int VERDICT_OFFSET = TIME_OFFSET + Long.BYTES;
@@ -37,11 +33,7 @@ public final class VerdictTable {
   private final int setCount;
   private final LongSupplier clockMillis;
 
-  /** Keeps the compiler from removing the reads of {@link #prefetchEntries}. */
-  @SuppressWarnings("UnusedVariable")
-  private long prefetchSink;
-
-  public VerdictTable(int capacity, LongSupplier clockMillis) {
+  VerdictTable(int capacity, LongSupplier clockMillis) {
     this.clockMillis = clockMillis;
     ringSize = Math.max(WAY_COUNT, capacity / stripes.length);
     // Half full, so that a set rarely overflows.
@@ -49,39 +41,14 @@ public final class VerdictTable {
     Arrays.setAll(stripes, index -> new Stripe());
   }
 
-  public byte @Nullable [] findVerdict(PacketDigest digest, int generation) {
+  byte @Nullable [] findVerdict(PacketDigest digest, int generation) {
     ByteBuffer key = ByteBuffer.wrap(digest.toBytes());
     return selectStripe(key).findVerdict(key, generation);
   }
 
-  public void storeVerdict(PacketDigest digest, int generation, byte[] verdict) {
+  void storeVerdict(PacketDigest digest, int generation, byte[] verdict) {
     ByteBuffer key = ByteBuffer.wrap(digest.toBytes());
     selectStripe(key).storeEntry(key, generation, verdict);
-  }
-
-  /** Claims the computation of a verdict. Returns false if it is stored or already claimed. */
-  boolean claimDigest(PacketDigest digest, int generation) {
-    ByteBuffer key = ByteBuffer.wrap(digest.toBytes());
-    return selectStripe(key).claimDigest(key, generation);
-  }
-
-  /**
-   * Loads the slots and entries of {@code digests} into the CPU's cache. These reads take no lock,
-   * so their cache misses overlap, and their values are discarded.
-   */
-  void prefetchEntries(List<PacketDigest> digests) {
-    ByteBuffer[] keys = new ByteBuffer[digests.size()];
-    for (int index = 0; index < keys.length; index++) {
-      keys[index] = ByteBuffer.wrap(digests.get(index).toBytes());
-    }
-    long sum = 0;
-    for (ByteBuffer key : keys) {
-      sum += selectStripe(key).readSetEnds(key);
-    }
-    for (ByteBuffer key : keys) {
-      sum += selectStripe(key).readTaggedEntry(key);
-    }
-    prefetchSink = sum;
   }
 
   private Stripe selectStripe(ByteBuffer key) {
@@ -100,20 +67,12 @@ public final class VerdictTable {
 
     synchronized byte @Nullable [] findVerdict(ByteBuffer key, int generation) {
       int offset = findEntry(key);
-      if (!isLive(offset, generation) || isClaim(offset)) {
+      if (!isLive(offset, generation)) {
         return null;
       }
       byte[] verdict = new byte[Verdict.LENGTH];
       entries.get(offset + VERDICT_OFFSET, verdict);
       return verdict;
-    }
-
-    synchronized boolean claimDigest(ByteBuffer key, int generation) {
-      if (isLive(findEntry(key), generation)) {
-        return false;
-      }
-      storeEntry(key, generation, new byte[1]);
-      return true;
     }
 
     synchronized void storeEntry(ByteBuffer key, int generation, byte[] verdict) {
@@ -124,27 +83,6 @@ public final class VerdictTable {
           .putShort(offset + GENERATION_OFFSET, (short) generation)
           .putLong(offset + TIME_OFFSET, clockMillis.getAsLong())
           .put(offset + VERDICT_OFFSET, verdict);
-    }
-
-    long readSetEnds(ByteBuffer key) {
-      int firstSlot = getFirstSlot(key);
-      return slots[firstSlot] + slots[firstSlot + WAY_COUNT - 1];
-    }
-
-    /** Selects the entry without a branch, whose misprediction would end the overlap. */
-    long readTaggedEntry(ByteBuffer key) {
-      int firstSlot = getFirstSlot(key);
-      long tag = Integer.toUnsignedLong(getTag(key));
-      int entry = 0;
-      for (int way = 0; way < WAY_COUNT; way++) {
-        long slot = slots[firstSlot + way];
-        long matchMask = (((slot >>> Integer.SIZE) ^ tag) - 1) >> (Long.SIZE - 1);
-        entry = Math.max(entry, (int) (slot & matchMask));
-      }
-      int offset = entry * ENTRY_BYTES;
-      return entries.getLong(offset)
-          + entries.get(offset + ENTRY_BYTES / 2)
-          + entries.get(offset + ENTRY_BYTES - 1);
     }
 
     /** Compares the whole digest, because a slot may refer to an entry that has been reused. */
@@ -189,11 +127,7 @@ public final class VerdictTable {
       return offset != ABSENT
           && entries.getShort(offset + GENERATION_OFFSET) == (short) generation
           && clockMillis.getAsLong() - entries.getLong(offset + TIME_OFFSET)
-              < (isClaim(offset) ? CLAIM_LIFETIME_MILLIS : VERDICT_LIFETIME_MILLIS);
-    }
-
-    private boolean isClaim(int offset) {
-      return entries.get(offset + VERDICT_OFFSET) == 0;
+              < VERDICT_LIFETIME_MILLIS;
     }
 
     private int getFirstSlot(ByteBuffer key) {

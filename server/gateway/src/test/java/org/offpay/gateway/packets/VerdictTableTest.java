@@ -1,4 +1,4 @@
-package org.offpay.ledgerclient.cache;
+package org.offpay.gateway.packets;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,22 +50,6 @@ class VerdictTableTest {
     assertThat(table.findVerdict(createDigest(1), 0)).isEqualTo(createVerdict(1));
     clockMillis.incrementAndGet();
     assertThat(table.findVerdict(createDigest(1), 0)).isNull();
-  }
-
-  @Test
-  void claimDigest_repeated_succeedsOncePerLifetimeUntilStored() {
-    PacketDigest digest = createDigest(1);
-    for (int round = 0; round < 2; round++) {
-      assertThat(table.claimDigest(digest, 0)).isTrue();
-      assertThat(table.claimDigest(digest, 0)).isFalse();
-      assertThat(table.findVerdict(digest, 0)).isNull();
-      clockMillis.addAndGet(VerdictTable.CLAIM_LIFETIME_MILLIS);
-    }
-    table.storeVerdict(digest, 0, createVerdict(1));
-    clockMillis.addAndGet(VerdictTable.CLAIM_LIFETIME_MILLIS);
-    assertThat(table.claimDigest(digest, 0)).isFalse();
-    assertThat(table.claimDigest(digest, 1)).isTrue();
-    assertThat(table.findVerdict(digest, 1)).isNull();
   }
 
   private static PacketDigest createDigest(int number) {
