@@ -13,8 +13,7 @@ class EmptyVerdictCacheTest {
   @Test
   void handleCall_releasedRequestWithStoreAndTwoLookups_answersTwoClaimedMisses() {
     String digest = "dd".repeat(PacketDigest.LENGTH);
-    String request =
-        "0100070001" + digest + "ee".repeat(Verdict.LENGTH) + "0002" + digest + digest;
+    String request = "0100070001" + digest + "ee".repeat(Verdict.LENGTH) + "0002" + digest + digest;
 
     byte[] response =
         new EmptyVerdictCache()

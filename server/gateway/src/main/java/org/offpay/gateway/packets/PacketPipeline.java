@@ -218,8 +218,7 @@ public final class PacketPipeline implements AutoCloseable {
     reporter.stop();
     long deadlineMillis = scheduler.getNowMillis() + SHUTDOWN_TIMEOUT_MILLIS;
     try {
-      while (hasUploads()
-          && scheduler.getNowMillis() < deadlineMillis) {
+      while (hasUploads() && scheduler.getNowMillis() < deadlineMillis) {
         Thread.sleep(SHUTDOWN_POLL_MILLIS);
       }
     } catch (InterruptedException e) {

@@ -119,8 +119,7 @@ public final class FakeCluster implements Cluster, NodeCaller {
       int nodeId, Service service, ByteBuf request, long timeoutMillis) {
     byte[] bytes = ShardFrames.consumeRequest(request);
     return Futures.captureError(
-            () ->
-                callShard(ShardFrames.getShard(bytes), service, ShardFrames.getBody(bytes)))
+            () -> callShard(ShardFrames.getShard(bytes), service, ShardFrames.getBody(bytes)))
         .whenCompleteAsync((response, error) -> {}, SCHEDULER);
   }
 

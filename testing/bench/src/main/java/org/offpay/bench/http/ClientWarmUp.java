@@ -29,6 +29,9 @@ public final class ClientWarmUp {
   /** Connections are opened for the requests of this much time. */
   private static final double EXPECTED_LATENCY_SECONDS = 0.1;
 
+  /** Longer, so that calls need no handshake when uploads overload the gateways. */
+  private static final double EXPECTED_CALL_LATENCY_SECONDS = 0.5;
+
   private ClientWarmUp() {}
 
   /** Gets the upload code compiled, on a scratch history and synthetic responses. */
@@ -57,12 +60,13 @@ public final class ClientWarmUp {
       throws InterruptedException {
     if (workload.requestsPerConnection() == 0) {
       Workload.Range sizes = workload.packetsPerRequest();
-      double requestsPerSecond =
-          workload.phases().get(0).uploadsPerSecond() * 2 / (sizes.min() + sizes.max())
-              + workload.balanceReadsPerSecond()
-              + workload.allowanceIssuesPerSecond();
+      double uploadsPerSecond =
+          workload.phases().get(0).uploadsPerSecond() * 2 / (sizes.min() + sizes.max());
+      double callsPerSecond =
+          workload.balanceReadsPerSecond() + workload.allowanceIssuesPerSecond();
       client.openConnections(
-          (int) Math.min(MAX_CONNECTION_COUNT, requestsPerSecond * EXPECTED_LATENCY_SECONDS));
+          Math.min(MAX_CONNECTION_COUNT, uploadsPerSecond * EXPECTED_LATENCY_SECONDS),
+          Math.min(MAX_CONNECTION_COUNT, callsPerSecond * EXPECTED_CALL_LATENCY_SECONDS));
     }
     ClosedLoop.runTasks(
         KEY_FETCH_COUNT, KEY_FETCHES_IN_FLIGHT, call -> client.sendCall(PublicCalls::getKeys));

@@ -86,9 +86,11 @@ public final class GatewayClient implements AutoCloseable {
     return operation.reply;
   }
 
-  /** Starts to open about {@code count} fast connections, spread like the traffic. */
-  void openConnections(int count) {
-    retryLoops.forEach(loop -> loop.openConnections((double) count / retryLoops.size()));
+  /** Starts to open about this many fast connections, spread like the traffic. */
+  void openConnections(double uploadCount, double callCount) {
+    retryLoops.forEach(
+        loop ->
+            loop.openConnections(uploadCount / retryLoops.size(), callCount / retryLoops.size()));
   }
 
   public GatewayActivity getActivity() {

@@ -9,6 +9,11 @@ public interface RetriedRequest {
     return false;
   }
 
+  /** Returns whether this is an upload. Other calls have their own connections, as a bank has. */
+  default boolean isUpload() {
+    return false;
+  }
+
   /** Returns whether the connection is closed as soon as the request is written. */
   default boolean isHangup() {
     return false;

@@ -23,6 +23,7 @@ final class RetryLoop {
   private final WeightedSampler gatewaySampler;
   private final SplittableRandom random = new SplittableRandom();
   private final List<ConnectionPool> fastPools = new ArrayList<>();
+  private final List<ConnectionPool> callPools = new ArrayList<>();
   private final List<ConnectionPool> slowPools = new ArrayList<>();
 
   /** Creates a loop that opens up to {@code maxConnectionCount} connections of each speed. */
@@ -42,10 +43,12 @@ final class RetryLoop {
       // Half of the limit follows the traffic, and half is spread evenly for failover.
       double share = (gatewaySampler.getProbability(gateway) + 1.0 / targets.size()) / 2;
       int limit = (int) Math.ceil(share * maxConnectionCount);
-      fastPools.add(
-          new ConnectionPool(eventLoop, targets.get(gateway), profile, false, limit, abandoned));
-      slowPools.add(
-          new ConnectionPool(eventLoop, targets.get(gateway), profile, true, limit, abandoned));
+      int callLimit = Math.max(1, limit / 4);
+      int uploadLimit = Math.max(1, limit - callLimit);
+      Target target = targets.get(gateway);
+      fastPools.add(new ConnectionPool(eventLoop, target, profile, false, uploadLimit, abandoned));
+      callPools.add(new ConnectionPool(eventLoop, target, profile, false, callLimit, abandoned));
+      slowPools.add(new ConnectionPool(eventLoop, target, profile, true, limit, abandoned));
     }
   }
 
@@ -58,12 +61,13 @@ final class RetryLoop {
     eventLoop.execute(() -> connectAndRepeat(operation));
   }
 
-  void openConnections(double count) {
+  void openConnections(double uploadCount, double callCount) {
     eventLoop.execute(
         () -> {
           for (int gateway = 0; gateway < fastPools.size(); gateway++) {
             double share = gatewaySampler.getProbability(gateway);
-            fastPools.get(gateway).openConnections((int) Math.ceil(count * share));
+            fastPools.get(gateway).openConnections((int) Math.ceil(uploadCount * share));
+            callPools.get(gateway).openConnections((int) Math.ceil(callCount * share));
           }
         });
   }
@@ -72,7 +76,8 @@ final class RetryLoop {
       RetriedRequest operation, int gateway, boolean isSlow, @Nullable Failover failover) {
     Exchange exchange =
         new Exchange(operation, gateway, attempt -> handleAttempt(operation, attempt, failover));
-    (isSlow ? slowPools : fastPools).get(gateway).startExchange(exchange);
+    List<ConnectionPool> pools = operation.isUpload() ? fastPools : callPools;
+    (isSlow ? slowPools : pools).get(gateway).startExchange(exchange);
   }
 
   private void handleAttempt(

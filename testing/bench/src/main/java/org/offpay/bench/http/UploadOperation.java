@@ -62,6 +62,11 @@ public final class UploadOperation implements RetriedRequest {
   }
 
   @Override
+  public boolean isUpload() {
+    return true;
+  }
+
+  @Override
   public boolean isSlow() {
     return schedule.isSlow(request);
   }
