@@ -2,6 +2,7 @@ package org.offpay.ledger;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
@@ -12,7 +13,6 @@ import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.command.ApplyTransfer;
-import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.ledger.api.query.ListDeniedAllowances;
 import org.offpay.ledger.api.query.ListPayments;
 import org.offpay.ledger.api.query.Query;
@@ -108,21 +108,32 @@ public final class Ledger {
         : callLocked(() -> shard.handlers.handle(query));
   }
 
-  /** Compares {@code payments} with the live allowances. */
+  /** Compares {@code payments} with the live allowances and recent decisions. Reads only memory. */
   public PaymentScreening screenPayments(byte[] payments) {
-    return callLocked(() -> shard.settlement.screenPayments(new PaymentView(payments)));
+    lock.lock();
+    return screenAndUnlock(new PaymentView(payments));
   }
 
   /** Like {@link #screenPayments}, but returns null instead of waiting for the lock. */
   public @Nullable PaymentScreening tryScreenPayments(byte[] payments) {
-    if (!lock.tryLock()) {
-      return null;
-    }
+    return lock.tryLock() ? screenAndUnlock(new PaymentView(payments)) : null;
+  }
+
+  private PaymentScreening screenAndUnlock(PaymentView payments) {
+    BitSet decidedIndexes = new BitSet();
+    PaymentScreening screening;
     try {
-      return screenPayments(payments);
+      screening = callLocked(() -> shard.settlement.screenPayments(payments, decidedIndexes));
     } finally {
       lock.unlock();
     }
+    for (int index = -1; (index = decidedIndexes.nextSetBit(index + 1)) >= 0; ) {
+      PaymentView payment = payments.moveTo(index);
+      byte[] record = archive.findRecentDecision(payment.getPayer(), payment.getSerial());
+      screening.possibleCopyIndexes().set(index, record == null);
+      screening.decisions()[index] = payment.matchDecision(record);
+    }
+    return screening;
   }
 
   /**
@@ -132,15 +143,13 @@ public final class Ledger {
    */
   public long[] findStoredDecisions(byte[] payments, PaymentScreening screening) {
     PaymentView payment = new PaymentView(payments);
-    long[] decisions = new long[payment.getCount()];
+    long[] decisions = screening.decisions();
 
     int[] candidates =
         callLocked(() -> shard.settlement.excludeRetired(payment, screening.possibleCopyIndexes()));
     for (int index : candidates) {
       byte[] record = ArchiveQueries.findDecision(archive, payment.moveTo(index));
-      if (record != null && payment.hasBodyOf(record)) {
-        decisions[index] = FeedCodec.getPackedDecision(record);
-      }
+      decisions[index] = payment.matchDecision(record);
     }
     return decisions;
   }

@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.BigEndian;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.feed.FeedCodec;
@@ -88,6 +89,13 @@ final class PaymentView {
         record,
         FeedCodec.PAYMENT_OFFSET,
         FeedCodec.PAYMENT_OFFSET + PaymentLayout.BODY_LENGTH);
+  }
+
+  /** Returns the packed decision in {@code record} if this is a copy of its payment. */
+  long matchDecision(byte @Nullable [] record) {
+    return record != null && hasBodyOf(record)
+        ? FeedCodec.getPackedDecision(record)
+        : Decision.NONE;
   }
 
   byte[] copySignedPayment() {

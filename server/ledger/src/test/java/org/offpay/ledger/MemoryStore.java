@@ -12,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.ledger.store.Archive;
 import org.offpay.ledger.store.RowReader;
@@ -148,6 +149,13 @@ final class MemoryStore implements RowStore, Archive {
   @Override
   public long findSerial(long payer, long serial) {
     return serials.getOrDefault(new IndexKey(payer, serial), NO_POSITION);
+  }
+
+  /** Treats every other record as recent, so that tests take both paths of a lookup. */
+  @Override
+  public byte @Nullable [] findRecentDecision(long payer, long serial) {
+    long position = findSerial(payer, serial);
+    return position != NO_POSITION && serial % 2 == 1 ? read(position) : null;
   }
 
   @Override

@@ -178,6 +178,23 @@ class SettlementTest {
   }
 
   @Test
+  void screenPayments_copyAndConflictOfRecentPayment_needNoLookupInFiles() {
+    TestPayment recent = createNext(first, 1, 1);
+    shard.settle(recent);
+    byte[] batch =
+        ByteBuffer.allocate(2 * Decision.PAYMENT_LENGTH)
+            .put(recent.bytes())
+            .put(recent.withFlippedBit(NONCE_OFFSET).bytes())
+            .array();
+
+    PaymentScreening screening = shard.ledger.screenPayments(batch);
+
+    assertThat(screening.possibleCopyIndexes().stream()).isEmpty();
+    assertThat(screening.decisions())
+        .containsExactly(Decision.pack(SETTLED, TestPayment.SIGNING_KEY_ID, NOW), Decision.NONE);
+  }
+
+  @Test
   void screenPayments_copyNewAndForgedPayments_matchesOnlyTheNewOne() {
     TestPayment next = createNext(first, 1, 1);
     byte[] batch =

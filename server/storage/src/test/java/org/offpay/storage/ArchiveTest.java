@@ -181,6 +181,21 @@ class ArchiveTest extends StoreFixture {
   }
 
   @Test
+  void findRecentDecision_recordLeftMemory_isNull() {
+    Archive archive = store.getArchive();
+    archive.indexSerial(5, 7, archive.append(createRecord(0)));
+    assertThat(archive.findRecentDecision(5, 7)).isEqualTo(createRecord(0));
+    assertThat(archive.findRecentDecision(5, 8)).isNull();
+
+    for (int position = 1; position < 20_000; position++) {
+      archive.append(createRecord(position));
+    }
+
+    assertThat(archive.findRecentDecision(5, 7)).isNull();
+    assertThat(archive.read(archive.findSerial(5, 7))).isEqualTo(createRecord(0));
+  }
+
+  @Test
   void read_corruptRecord_failsStore() throws IOException {
     appendRecords(0, 100);
     restoreSnapshot(saveSnapshot());

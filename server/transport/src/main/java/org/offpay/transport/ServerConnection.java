@@ -97,9 +97,10 @@ final class ServerConnection extends Connection {
         Futures.captureError(
             () -> selectHandler(serviceNumber).handleCall(requireNonNull(caller), request));
     runningCallCount++;
-    result.whenCompleteAsync(
-        (response, error) -> finishCall(callId, response, error),
-        requireNonNull(channel).eventLoop());
+    EventLoop eventLoop = requireNonNull(channel).eventLoop();
+    result.whenComplete(
+        (response, error) ->
+            ResponseBatch.submitResponse(eventLoop, () -> finishCall(callId, response, error)));
   }
 
   private ServiceHandler selectHandler(int serviceNumber) {

@@ -42,6 +42,12 @@ public interface Archive {
   /** Returns the position of the decision for a serial, or {@link #NO_POSITION}. */
   long findSerial(long payer, long serial);
 
+  /**
+   * Returns the record of the decision for a serial if that needs no disk access, and otherwise
+   * null.
+   */
+  byte @Nullable [] findRecentDecision(long payer, long serial);
+
   /** Returns the positions for {@code fromSerial <= serial < toSerial}, in order of serial. */
   long[] listSerials(long payer, long fromSerial, long toSerial);
 

@@ -5,13 +5,11 @@ import java.util.function.Supplier;
 
 /** A read that waits for proof that this replica is current. */
 record PendingRead<T>(Supplier<T> read, CompletableFuture<T> result) {
-  /** Runs the read, and returns the action that passes its outcome to the caller. */
-  Runnable executeRead() {
+  void executeRead() {
     try {
-      T value = read.get();
-      return () -> result.complete(value);
+      result.complete(read.get());
     } catch (RuntimeException e) {
-      return () -> result.completeExceptionally(e);
+      result.completeExceptionally(e);
     }
   }
 }

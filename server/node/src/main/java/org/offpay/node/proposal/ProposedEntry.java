@@ -14,6 +14,7 @@ import org.offpay.ledger.EntryResult;
 import org.offpay.ledger.LogEntryEncoder;
 import org.offpay.ledger.api.BigEndian;
 import org.offpay.protocol.PaymentLayout;
+import org.offpay.transport.ResponseBatch;
 
 /**
  * A log entry on the leader that proposes it. Only the proposer's thread reads or adds payments.
@@ -90,7 +91,7 @@ public final class ProposedEntry implements Proposal {
 
   /** Answers every caller that waits for this entry. */
   public void complete(EntryResult entryResult) {
-    result.complete(entryResult);
+    ResponseBatch.collectResponses(() -> result.complete(entryResult));
   }
 
   @Override

@@ -37,7 +37,7 @@ public final class Proposer implements AutoCloseable {
   /** The entries that may have been unapplied when a queued payment was found to be undecided. */
   private final List<ProposedEntry> recentEntries = new ArrayList<>();
 
-  /** {@code readExecutor} runs the reads of each entry together, as one task. */
+  /** {@code readExecutor} runs the reads that the apply thread does not. */
   public Proposer(Executor readExecutor, StageTimers stageTimers) {
     this.stageTimers = stageTimers;
     this.readExecutor = readExecutor;
@@ -134,6 +134,7 @@ public final class Proposer implements AutoCloseable {
       payments.assignTo(entry, recentEntries);
     }
     recentEntries.removeIf(recent -> recent.getResult().isDone());
+    ReadBatch reads = new ReadBatch(batch.readBarriers(), readExecutor);
     if (entry.getPaymentCount() > 0) {
       recentEntries.add(entry);
     } else if (commands.isEmpty() && !batch.isTick()) {
@@ -141,11 +142,11 @@ public final class Proposer implements AutoCloseable {
           batch.readBarriers().isEmpty()
               ? CompletableFuture.completedFuture(null)
               : group.awaitReadIndex();
-      releaseReadsAfter(readIndex, batch.readBarriers());
+      reads.runAfterReadIndex(readIndex);
       readIndex.whenComplete((index, error) -> queue.finishBatch());
       return;
     }
-    releaseReadsAfter(entry.getResult(), batch.readBarriers());
+    reads.runAfterEntry(entry.getResult());
     entry
         .getResult()
         .whenComplete(
@@ -160,21 +161,6 @@ public final class Proposer implements AutoCloseable {
               }
             });
     group.proposeEntry(entry.getEncodedEntry(), entry);
-  }
-
-  /** All reads run before any is answered, so that their responses share socket writes. */
-  private void releaseReadsAfter(CompletableFuture<?> confirmation, List<PendingRead<?>> barriers) {
-    if (!barriers.isEmpty()) {
-      confirmation
-          .thenRunAsync(
-              () -> barriers.stream().map(PendingRead::executeRead).toList().forEach(Runnable::run),
-              readExecutor)
-          .exceptionally(
-              error -> {
-                barriers.forEach(barrier -> barrier.result().completeExceptionally(error));
-                return null;
-              });
-    }
   }
 
   /** Without this wait, a new leader could issue allowances with the time from before an outage. */

@@ -252,7 +252,7 @@ public final class ShardReplica implements AutoCloseable {
       byte[] payments, PaymentScreening screening, long startNanos) {
     CompletableFuture<long[]> storedDecisions =
         screening.possibleCopyIndexes().isEmpty()
-            ? CompletableFuture.completedFuture(new long[payments.length / Decision.PAYMENT_LENGTH])
+            ? CompletableFuture.completedFuture(screening.decisions())
             : readLedger(
                 ledger -> ledger.findStoredDecisions(payments, screening), resources.copyExecutor);
     return storedDecisions.thenCompose(

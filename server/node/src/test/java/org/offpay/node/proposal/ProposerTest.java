@@ -1,5 +1,6 @@
 package org.offpay.node.proposal;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -26,7 +28,9 @@ import org.offpay.protocol.WalletId;
 @Timeout(60)
 class ProposerTest {
   private final BlockingQueue<ProposedEntry> proposed = new LinkedBlockingQueue<>();
-  private final Proposer proposer = new Proposer(Runnable::run, new StageTimers());
+  private Executor readExecutor = Runnable::run;
+  private final Proposer proposer =
+      new Proposer(task -> readExecutor.execute(task), new StageTimers());
   private final BlockingQueue<CompletableFuture<Long>> readIndexes = new LinkedBlockingQueue<>();
 
   @AfterEach
@@ -117,6 +121,24 @@ class ProposerTest {
 
     assertThat(read).isCompletedWithValue("balance");
     assertThat(readIndexes).isEmpty();
+  }
+
+  @Test
+  void submitRead_slowReadsOfOneEntry_leaveTheApplyThread() throws InterruptedException {
+    BlockingQueue<Runnable> readTasks = new LinkedBlockingQueue<>();
+    readExecutor = readTasks::add;
+    CompletableFuture<long[]> payment = submitPayments(1, 0);
+    proposer.submitRead(
+        () -> new CompletableFuture<>().completeOnTimeout(1, 20, MILLISECONDS).join());
+    CompletableFuture<String> later = proposer.submitRead(() -> "balance");
+    startProposer();
+
+    completeEntry(proposed.take(), 10);
+
+    assertThat(payment).isDone();
+    assertThat(later).isNotDone();
+    readTasks.take().run();
+    assertThat(later).isCompletedWithValue("balance");
   }
 
   @Test

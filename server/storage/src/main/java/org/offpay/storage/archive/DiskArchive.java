@@ -98,13 +98,24 @@ public final class DiskArchive implements Archive {
 
   @Override
   public long findSerial(long payer, long serial) {
+    long position = findRecentSerial(payer, serial);
+    return position == NO_POSITION ? findStoredSerial(payer, serial) : position;
+  }
+
+  @Override
+  public byte @Nullable [] findRecentDecision(long payer, long serial) {
+    long position = findRecentSerial(payer, serial);
+    return position == NO_POSITION ? null : records.readRecentRecord(position);
+  }
+
+  private long findRecentSerial(long payer, long serial) {
     for (SerialGeneration generation : recentSerials.listNewestFirst()) {
       long position = generation.findPosition(payer, serial);
       if (position != NO_POSITION) {
         return position;
       }
     }
-    return findStoredSerial(payer, serial);
+    return NO_POSITION;
   }
 
   private long findStoredSerial(long payer, long serial) {

@@ -121,15 +121,22 @@ public final class RecordLog implements AutoCloseable {
     return position;
   }
 
+  /** Returns null unless the ring still holds the record. */
+  byte @Nullable [] readRecentRecord(long position) {
+    if (position < ringStartPosition) {
+      return null;
+    }
+    int offset = getRingSlot(Objects.checkIndex(position, endPosition)) * RECORD_LENGTH;
+    byte[] record = Arrays.copyOfRange(ring, offset, offset + RECORD_LENGTH);
+    // As in a sequence lock, the copy is valid if its slot has not been released since.
+    VarHandle.loadLoadFence();
+    return position >= ringStartPosition ? record : null;
+  }
+
   byte @Nullable [] readRecord(long position) {
-    if (position >= ringStartPosition) {
-      int offset = getRingSlot(Objects.checkIndex(position, endPosition)) * RECORD_LENGTH;
-      byte[] record = Arrays.copyOfRange(ring, offset, offset + RECORD_LENGTH);
-      // As in a sequence lock, the copy is valid if its slot has not been released since.
-      VarHandle.loadLoadFence();
-      if (position >= ringStartPosition) {
-        return record;
-      }
+    byte[] recent = readRecentRecord(position);
+    if (recent != null) {
+      return recent;
     }
     try {
       byte[] record = files.readRecord(position);

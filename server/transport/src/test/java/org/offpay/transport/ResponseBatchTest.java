@@ -1,0 +1,47 @@
+package org.offpay.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.junit.jupiter.api.Test;
+
+class ResponseBatchTest {
+  private final List<Runnable> eventLoopTasks = new ArrayList<>();
+  private final Executor eventLoop = eventLoopTasks::add;
+  private final List<Integer> responses = new ArrayList<>();
+
+  @Test
+  void collectResponses_nestedBatches_submitOneTaskInOrderAtTheEnd() {
+    ResponseBatch.collectResponses(
+        () -> {
+          submitResponse(1);
+          ResponseBatch.collectResponses(() -> submitResponse(2));
+          assertThat(eventLoopTasks).isEmpty();
+        });
+
+    assertThat(eventLoopTasks).singleElement().satisfies(Runnable::run);
+    assertThat(responses).containsExactly(1, 2);
+  }
+
+  @Test
+  void collectResponses_producerThrows_sendsEarlierAndLaterResponses() {
+    Runnable producer =
+        () -> {
+          submitResponse(1);
+          throw new IllegalStateException("failed");
+        };
+
+    assertThatThrownBy(() -> ResponseBatch.collectResponses(producer)).hasMessage("failed");
+    submitResponse(2);
+
+    eventLoopTasks.forEach(Runnable::run);
+    assertThat(responses).containsExactly(1, 2);
+  }
+
+  private void submitResponse(int number) {
+    ResponseBatch.submitResponse(eventLoop, () -> responses.add(number));
+  }
+}
