@@ -65,11 +65,11 @@ groups:
           summary: "{{ $labels.instance }} closes {{ $value | humanize }} {{ $labels.listener }} connections a second at its {{ $labels.reason }}."
 
       - alert: OffpayHandshakesSaturated
-        expr: rate(offpay_gateway_accept_pauses_total[2m]) > 10
+        expr: rate(offpay_gateway_connections_dropped_total{reason="overload"}[2m]) > 0
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "New {{ $labels.listener }} connections wait for the CPU of {{ $labels.instance }}."
+          summary: "{{ $labels.instance }} refuses {{ $value | humanize }} new {{ $labels.listener }} connections a second for lack of CPU."
 
       - alert: OffpayDamageNotRepaired
         expr: offpay_shard_damaged_files > 0

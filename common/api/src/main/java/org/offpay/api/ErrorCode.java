@@ -20,13 +20,17 @@ public enum ErrorCode {
   SNAPSHOT_MISSING(410, "The snapshot is no longer available"),
   FEED_TRUNCATED(410, "The cursor is before the oldest retained record"),
   REQUEST_TOO_LARGE(413, "The request body exceeds its limit"),
+  URI_TOO_LONG(414, "The request line exceeds its limit"),
   INSUFFICIENT_FUNDS(422, "The balance does not cover the amount"),
   LIMIT_EXCEEDED(422, "The amount would exceed a cap"),
   POLICY_VIOLATION(422, "The bank's policy does not permit the request"),
   PAYMENT_NOT_ELIGIBLE(422, "The payment cannot be refunded or compensated"),
   OVERLOADED(429, "The gateway is overloaded"),
+  HEADERS_TOO_LARGE(431, "The request headers exceed their limit"),
   INTERNAL_ERROR(500, "The gateway failed"),
-  UNAVAILABLE(503, "A required part of the cluster is unreachable");
+  NOT_IMPLEMENTED(501, "The transfer coding is not supported"),
+  UNAVAILABLE(503, "A required part of the cluster is unreachable"),
+  HTTP_VERSION_NOT_SUPPORTED(505, "The HTTP version is not supported");
 
   private final int httpStatus;
   private final String title;

@@ -46,6 +46,13 @@ public final class ConsoleServer implements AutoCloseable {
       "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self';"
           + " connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
           + " require-trusted-types-for 'script'; trusted-types lit-html";
+  private static final ServerResponse UNAUTHENTICATED =
+      ServerResponse.ofProblem(
+              Problem.of(
+                  ErrorCode.UNAUTHENTICATED,
+                  "the access token is missing or outdated: open the link that 'offpay console'"
+                      + " printed"))
+          .withHeader("WWW-Authenticate", "Bearer");
 
   private interface DataReader {
     Object readData(ServerRequest request) throws IOException;
@@ -125,7 +132,10 @@ public final class ConsoleServer implements AutoCloseable {
     Semaphore permits = new Semaphore(MAX_CONCURRENT_REQUESTS);
     RequestHandler handler =
         request -> {
-          checkAccessToken(request);
+          if (!hasAccessToken(request)) {
+            request.sendResponse(UNAUTHENTICATED);
+            return;
+          }
           if (!permits.tryAcquire()) {
             throw new ApiException(
                 ErrorCode.OVERLOADED, MAX_CONCURRENT_REQUESTS + " requests are already running");
@@ -148,13 +158,9 @@ public final class ConsoleServer implements AutoCloseable {
     }
   }
 
-  private void checkAccessToken(ServerRequest request) {
+  private boolean hasAccessToken(ServerRequest request) {
     String header = Objects.toString(request.getHeader("Authorization"), "");
-    if (!MessageDigest.isEqual(("Bearer " + accessToken).getBytes(UTF_8), header.getBytes(UTF_8))) {
-      throw new ApiException(
-          ErrorCode.UNAUTHENTICATED,
-          "the access token is missing or outdated: open the link that 'offpay console' printed");
-    }
+    return MessageDigest.isEqual(("Bearer " + accessToken).getBytes(UTF_8), header.getBytes(UTF_8));
   }
 
   private static String getParameter(ServerRequest request, String name) {

@@ -12,6 +12,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.SynchronousQueue;
@@ -100,19 +101,28 @@ public final class MonitoringServer implements AutoCloseable {
       Response response = createResponse(exchange);
       byte[] body = response.body().getBytes(UTF_8);
       exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
-      exchange.sendResponseHeaders(response.status(), body.length);
-      exchange.getResponseBody().write(body);
+      if (exchange.getRequestMethod().equals("HEAD")) {
+        exchange.sendResponseHeaders(response.status(), /* responseLength= */ -1);
+      } else {
+        exchange.sendResponseHeaders(response.status(), body.length);
+        exchange.getResponseBody().write(body);
+      }
     }
   }
 
   private Response createResponse(HttpExchange exchange) {
+    int hostCount = exchange.getRequestHeaders().getOrDefault("Host", List.of()).size();
+    if (hostCount > 1 || (hostCount == 0 && !exchange.getProtocol().equals("HTTP/1.0"))) {
+      return new Response(400, "expected one Host header, but got " + hostCount + "\n");
+    }
     TokenCheck.Scope scope = tokenCheck.getScope(exchange);
     if (scope == TokenCheck.Scope.NONE) {
       exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
       return new Response(401, "a valid monitoring token is required\n");
     }
-    if (!exchange.getRequestMethod().equals("GET")) {
-      return new Response(405, "method must be GET\n");
+    if (!List.of("GET", "HEAD").contains(exchange.getRequestMethod())) {
+      exchange.getResponseHeaders().set("Allow", "GET, HEAD");
+      return new Response(405, "method must be GET or HEAD\n");
     }
     return switch (exchange.getRequestURI().getPath()) {
       case "/health" -> new Response(200, "ok\n");

@@ -1,5 +1,6 @@
 package org.offpay.cluster.monitoring;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -133,6 +134,28 @@ class MonitoringServerTest {
       for (Socket socket : sockets) {
         socket.close();
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          HEAD /ready HTTP/1.1~Host: a         | (?s)HTTP/1.1 200 .*\\r\\n\\r\\n
+          GET /ready HTTP/1.0                  | (?s)HTTP/1.1 200 .*ready\\n
+          POST /ready HTTP/1.1~Host: a         | (?s)HTTP/1.1 405 .*Allow: GET, HEAD.*
+          GET /ready HTTP/1.1                  | (?s)HTTP/1.1 400 .*
+          GET /ready HTTP/1.1~Host: a~Host: b  | (?s)HTTP/1.1 400 .*
+          """)
+  void request_methodAndHost_followRfc9110(String lines, String expectedPattern) throws Exception {
+    ACCESS.write(directory);
+    try (Socket socket = new Socket("127.0.0.1", server.getPort())) {
+      String request = lines + "~Authorization: Bearer probe-1~Connection: close~~";
+      socket.getOutputStream().write(request.replace("~", "\r\n").getBytes(US_ASCII));
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII))
+          .matches(expectedPattern);
     }
   }
 

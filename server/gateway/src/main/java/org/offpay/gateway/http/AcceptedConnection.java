@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -28,8 +29,7 @@ import java.util.concurrent.Executor;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
-import org.offpay.api.ErrorCode;
-import org.offpay.api.Validation;
+import org.offpay.api.Problem;
 import org.offpay.gateway.http.ConnectionMetrics.DropReason;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +55,10 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   private boolean isReading;
   private boolean isResponding;
 
+  /** Whether the final response of this exchange has been passed to the channel. */
+  private boolean hasResponse;
+
+  private boolean isLingering;
   private boolean isHeadRequest;
   private boolean isKeepAlive;
   private HttpVersion version = HttpVersion.HTTP_1_1;
@@ -78,8 +82,8 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
     return channel.eventLoop();
   }
 
-  boolean isOpen() {
-    return channel.isOpen();
+  boolean isInputOpen() {
+    return channel.isOpen() && !decoder.isInputEnded();
   }
 
   SSLSession getTlsSession() {
@@ -109,13 +113,17 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     try {
-      readMessage((HttpObject) message);
+      if (!isLingering) {
+        readMessage((HttpObject) message);
+      }
+    } catch (Router.MethodNotAllowedException e) {
+      writeResponse(e.toResponse());
     } catch (RuntimeException e) {
       handleFailure(e);
     } finally {
       ReferenceCountUtil.release(message);
     }
-    if (message instanceof LastHttpContent) {
+    if (message instanceof LastHttpContent last && last.decoderResult().isSuccess()) {
       isReading = false;
       finishExchangeIfComplete();
     }
@@ -146,14 +154,18 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
 
   private void readMessage(HttpObject message) {
     table.markIdle(this);
-    if (message.decoderResult().isFailure()) {
+    if (message instanceof HttpRequest head) {
+      startExchange(head);
+    }
+    Problem violation = RequestSyntax.findViolation(message);
+    if (violation != null) {
       // The end of a malformed request is unknown, so its connection cannot be reused.
-      isReading = false;
-      isResponding = true;
       isKeepAlive = false;
-      String cause = String.valueOf(message.decoderResult().cause().getMessage());
-      throw new ApiException(
-          ErrorCode.INVALID_REQUEST, "malformed HTTP request: " + Validation.abbreviate(cause));
+      if (hasResponse) {
+        finishExchangeIfComplete();
+        return;
+      }
+      throw new ApiException(violation);
     }
     if (message instanceof HttpRequest head) {
       readHead(head);
@@ -200,30 +212,43 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void readHead(HttpRequest head) {
+  private void startExchange(HttpRequest head) {
     table.getMetrics().countRequest();
     isReading = true;
     isResponding = true;
+    hasResponse = false;
     isHeadRequest = head.method().equals(HttpMethod.HEAD);
     isKeepAlive = HttpUtil.isKeepAlive(head);
     version = head.protocolVersion();
-    if (HttpUtil.is100ContinueExpected(head)) {
+  }
+
+  private void readHead(HttpRequest head) {
+    boolean isContinueExpected = HttpUtil.is100ContinueExpected(head);
+    try {
+      request = new ServerRequest(this, head, router);
+      Route route = request.getRoute();
+      route.handler().checkAccess(request);
+      body = new BodyBuffer(route, HttpUtil.getContentLength(head, -1L), lease);
+    } catch (RuntimeException refusal) {
+      // Such a client may or may not send its body, so the start of its next request is unknown.
+      isKeepAlive = isKeepAlive && !isContinueExpected;
+      throw refusal;
+    }
+    if (isContinueExpected) {
       channel.writeAndFlush(
           new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
-    request = new ServerRequest(this, head, router.findRoute(head.method().name(), head.uri()));
-    Route route = request.getRoute();
-    route.handler().checkAccess(request);
-    body = new BodyBuffer(route, HttpUtil.getContentLength(head, -1L), lease);
   }
 
   private void writeResponse(ServerResponse response) {
+    hasResponse = true;
     FullHttpResponse message =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
             HttpResponseStatus.valueOf(response.status()),
             isHeadRequest ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(response.body()));
     response.headers().forEach(message.headers()::add);
+    message.headers().add(HttpHeaderNames.DATE, DateHeader.formatTime(System.currentTimeMillis()));
     if (response.status() != HttpURLConnection.HTTP_NOT_MODIFIED) {
       message.headers().addInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length);
     }
@@ -249,11 +274,16 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void finishExchangeIfComplete() {
-    if (isReading || isResponding) {
+    if (isResponding || isLingering) {
       return;
     }
     if (isKeepAlive) {
-      decoder.resumeDecoding(channel);
+      if (!isReading) {
+        decoder.resumeDecoding(channel);
+      }
+    } else if (isReading && isInputOpen()) {
+      isLingering = true;
+      LingeringClose.start((DuplexChannel) channel);
     } else {
       channel.close();
     }

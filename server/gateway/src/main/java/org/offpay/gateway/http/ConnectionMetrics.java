@@ -19,6 +19,7 @@ final class ConnectionMetrics {
     CONNECTION_LIMIT,
     BUFFER_LIMIT,
     IDLE_TIMEOUT,
+    OVERLOAD,
     SLOW_START
   }
 

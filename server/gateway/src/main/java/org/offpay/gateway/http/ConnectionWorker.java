@@ -1,6 +1,7 @@
 package org.offpay.gateway.http;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
@@ -107,13 +108,14 @@ final class ConnectionWorker {
 
   private void openConnection(Channel channel) {
     channel.config().setRecvByteBufAllocator(READ_BUFFERS);
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     // Registration is synchronous on the event loop, and closes the channel if it fails.
     eventLoop.register(channel);
     try {
       SerialRequestDecoder decoder = new SerialRequestDecoder();
       AcceptedConnection connection =
           new AcceptedConnection(channel, decoder, router, table, largeRequests);
-      tls.ifPresent(context -> addTlsHandlers(context.get(), channel));
+      tls.ifPresent(context -> addTlsHandlers(context.get(), channel, decoder));
       channel
           .pipeline()
           .addLast("decoder", decoder)
@@ -128,10 +130,14 @@ final class ConnectionWorker {
     }
   }
 
-  private static void addTlsHandlers(SslContext context, Channel channel) {
+  private static void addTlsHandlers(
+      SslContext context, Channel channel, SerialRequestDecoder decoder) {
     SslHandler handler = context.newHandler(channel.alloc());
     // An unfinished handshake is an idle connection like any other.
     handler.setHandshakeTimeoutMillis(0);
-    channel.pipeline().addLast("filter", new CloseNotifyFilter(handler)).addLast("tls", handler);
+    channel
+        .pipeline()
+        .addLast("filter", new CloseNotifyFilter(handler, decoder))
+        .addLast("tls", handler);
   }
 }

@@ -1,14 +1,18 @@
 package org.offpay.gateway.http;
 
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /** The I/O threads of listeners. A thread starts with its first task. */
@@ -18,13 +22,29 @@ public final class EventLoops implements AutoCloseable {
   private final EventLoopGroup group;
   private final List<EventLoop> loops;
 
+  /** Creates loops that wake for each event. */
   public EventLoops(String threadName, int threadCount) {
+    this(threadName, threadCount, DefaultSelectStrategyFactory.INSTANCE);
+  }
+
+  /** Creates loops that, under load, poll every {@code sleepTime}; see {@link PollCoalescer}. */
+  public EventLoops(String threadName, int threadCount, Duration sleepTime) {
+    this(
+        threadName,
+        threadCount,
+        () -> new PollCoalescer(sleepTime, System::nanoTime, LockSupport::parkNanos));
+  }
+
+  private EventLoops(String threadName, int threadCount, SelectStrategyFactory strategies) {
     group =
         new MultiThreadIoEventLoopGroup(
             threadCount,
             new DefaultThreadFactory(threadName, true),
             Epoll.isAvailable()
-                ? EpollIoHandler.newFactory(/* maxEvents= */ 0, PollCoalescer::new)
+                ? executor ->
+                    new HalfClosureIoHandler(
+                        EpollIoHandler.newFactory(/* maxEvents= */ 0, strategies)
+                            .newHandler(executor))
                 : NioIoHandler.newFactory());
     loops = Stream.generate(group::next).limit(threadCount).toList();
   }

@@ -5,7 +5,6 @@ import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -20,8 +19,8 @@ import org.offpay.cluster.config.Address;
 
 /** An HTTP/1.1 server on one address. */
 public final class HttpListener implements AutoCloseable {
-  /** Under a second of handshakes, so that a client has not given up when its turn comes. */
-  private static final int BACKLOG_PER_LOOP = 1024;
+  /** The acceptor limits the waiting time. An overflow would cost the client a SYN timeout. */
+  private static final int BACKLOG_LENGTH = 16_384;
 
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(3);
   private static final int MAX_PLAIN_CONNECTION_COUNT = 256;
@@ -49,12 +48,7 @@ public final class HttpListener implements AutoCloseable {
     metrics.registerGauges(this::getConnectionCount, options.maxConnectionCount());
 
     serverChannel.config().setOption(ChannelOption.SO_REUSEADDR, true);
-    serverChannel.config().setOption(ChannelOption.SO_BACKLOG, loops.size() * BACKLOG_PER_LOOP);
-    serverChannel
-        .config()
-        .setRecvByteBufAllocator(
-            new ServerChannelRecvByteBufAllocator()
-                .maxMessagesPerRead(loops.size() * ConnectionWorker.MAX_QUEUED_COUNT));
+    serverChannel.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG_LENGTH);
     serverChannel
         .pipeline()
         .addLast(

@@ -5,6 +5,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -25,6 +26,9 @@ public final class Listeners implements AutoCloseable {
 
   /** If present, the public listener presents this key and chain, which browsers can trust. */
   private static final String PUBLIC_IDENTITY = "public-tls-identity.pem";
+
+  /** The bank's loop never sleeps: its few clients send their requests in sequence. */
+  private static final Duration PUBLIC_SLEEP_TIME = Duration.ofMillis(10);
 
   private static final long RELOAD_INTERVAL_MILLIS = 1_000;
 
@@ -51,7 +55,7 @@ public final class Listeners implements AutoCloseable {
     bankTls =
         new ListenerTls(
             credentials::getIdentityFile, Optional.of(credentials.getAuthoritiesFile()));
-    publicLoops = new EventLoops("http-public", eventLoopCount);
+    publicLoops = new EventLoops("http-public", eventLoopCount, PUBLIC_SLEEP_TIME);
     bankLoops = new EventLoops("http-bank", 1);
     reloadThread.scheduleWithFixedDelay(
         () -> List.of(publicTls, bankTls).forEach(Listeners::reloadFiles),

@@ -1,14 +1,14 @@
 package org.offpay.gateway.http;
 
-import io.netty.handler.codec.http.QueryStringDecoder;
-import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
+import org.offpay.api.Problem;
 import org.offpay.api.PublicEndpoints;
 import org.offpay.api.Validation;
 
@@ -16,6 +16,23 @@ import org.offpay.api.Validation;
 final class Router {
   /** A route with the decoded values of its template's parameters. */
   record Match(Route route, Map<String, String> pathParameters) {}
+
+  /** The path exists, but only for other methods. */
+  static final class MethodNotAllowedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final String allowedMethods;
+
+    private MethodNotAllowedException(String detail, String allowedMethods) {
+      super(detail);
+      this.allowedMethods = allowedMethods;
+    }
+
+    ServerResponse toResponse() {
+      Problem problem = Problem.of(ErrorCode.METHOD_NOT_ALLOWED, String.valueOf(getMessage()));
+      return ServerResponse.ofProblem(problem).withHeader("Allow", allowedMethods);
+    }
+  }
 
   private record Template(Route route, String[] segments) {
     boolean matchesPath(String[] pathSegments) {
@@ -30,13 +47,13 @@ final class Router {
       return true;
     }
 
-    Match bindParameters(String[] pathSegments) {
+    Match bindParameters(RequestTarget target, String[] pathSegments) {
       Map<String, String> parameters = new HashMap<>();
       for (int index = 0; index < segments.length; index++) {
         if (isParameter(index)) {
           parameters.put(
               segments[index].substring(1, segments[index].length() - 1),
-              new QueryStringDecoder(pathSegments[index]).path());
+              target.decodePathSegment(pathSegments[index]));
         }
       }
       return new Match(route, parameters);
@@ -61,44 +78,36 @@ final class Router {
     }
   }
 
-  /** Throws an {@link ApiException} if no route serves {@code method} on {@code target}. */
-  Match findRoute(String method, String target) {
-    try {
-      String path = parsePath(target);
-      Match match = literalMatches.get(List.of(method, path));
-      return match != null ? match : matchTemplates(method, path);
-    } catch (IllegalArgumentException e) {
-      throw new ApiException(
-          ErrorCode.INVALID_REQUEST,
-          "the request target '" + Validation.abbreviate(target) + "' is not a valid URI");
-    }
+  /** A route for GET also serves HEAD. Throws if no route serves the request. */
+  Match findRoute(String method, RequestTarget target) {
+    String routeMethod = method.equals("HEAD") ? "GET" : method;
+    Match match = literalMatches.get(List.of(routeMethod, target.getRawPath()));
+    return match != null ? match : matchTemplates(routeMethod, target);
   }
 
-  private Match matchTemplates(String method, String path) {
+  private Match matchTemplates(String method, RequestTarget target) {
+    String path = target.getRawPath();
     String[] segments = splitPath(path);
-    ErrorCode error = ErrorCode.NOT_FOUND;
+    Set<String> allowedMethods = new TreeSet<>();
     for (Template template : templates) {
       if (template.matchesPath(segments)) {
-        if (template.route().method().equals(method)) {
-          return template.bindParameters(segments);
+        String routeMethod = template.route().method();
+        if (routeMethod.equals(method)) {
+          return template.bindParameters(target, segments);
         }
-        error = ErrorCode.METHOD_NOT_ALLOWED;
+        allowedMethods.add(routeMethod.equals("GET") ? "GET, HEAD" : routeMethod);
       }
     }
-    throw new ApiException(
-        error,
+    String detail =
         "this listener does not serve %s %s; see %s"
             .formatted(
                 Validation.abbreviate(method),
                 Validation.abbreviate(path),
-                PublicEndpoints.OPENAPI_PATH));
-  }
-
-  /** A proxy may send an absolute URI as the target (RFC 9112, section 3.2.2). */
-  private static String parsePath(String target) {
-    return target.startsWith("/")
-        ? new QueryStringDecoder(target).rawPath()
-        : Objects.toString(URI.create(target).getRawPath(), "");
+                PublicEndpoints.OPENAPI_PATH);
+    if (allowedMethods.isEmpty()) {
+      throw new ApiException(ErrorCode.NOT_FOUND, detail);
+    }
+    throw new MethodNotAllowedException(detail, String.join(", ", allowedMethods));
   }
 
   /** Ignores trailing slashes. */

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -15,17 +16,38 @@ import java.util.List;
  */
 final class SerialRequestDecoder extends HttpRequestDecoder {
   private static final int MAX_CHUNK_BYTES = 64 << 10;
+  private static final int MAX_REQUEST_LINE_BYTES = 8 << 10;
 
   private boolean isPaused;
+  private volatile boolean isInputEnded;
 
   SerialRequestDecoder() {
-    super(new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES));
+    super(
+        new HttpDecoderConfig()
+            .setMaxChunkSize(MAX_CHUNK_BYTES)
+            .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES));
+  }
+
+  /** Returns whether a complete request waits for the end of its exchange. */
+  boolean isPaused() {
+    return isPaused;
+  }
+
+  boolean isInputEnded() {
+    return isInputEnded;
+  }
+
+  /** Closes the channel once the complete requests of a half-closed client have been answered. */
+  void endInput(Channel channel) {
+    isInputEnded = true;
+    closeIfInputExhausted(channel);
   }
 
   void resumeDecoding(Channel channel) {
     if (actualReadableBytes() == 0) {
       isPaused = false;
       channel.config().setAutoRead(true);
+      closeIfInputExhausted(channel);
     } else {
       // A separate task, because the decoder is not reentrant and other connections have a turn.
       channel.eventLoop().execute(() -> decodeBufferedBytes(channel));
@@ -41,6 +63,16 @@ final class SerialRequestDecoder extends HttpRequestDecoder {
     }
     super.decode(context, input, output);
     isPaused = !output.isEmpty() && output.get(output.size() - 1) instanceof LastHttpContent;
+  }
+
+  /** At the end of the input, the superclass would discard pipelined requests. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
+    if (event instanceof ChannelInputShutdownEvent) {
+      endInput(context.channel());
+    } else {
+      super.userEventTriggered(context, event);
+    }
   }
 
   /** The superclass requests more input whenever a read has produced no message. */
@@ -62,6 +94,13 @@ final class SerialRequestDecoder extends HttpRequestDecoder {
       channelRead(context, Unpooled.EMPTY_BUFFER);
     } catch (Exception e) {
       context.fireExceptionCaught(e);
+    }
+    closeIfInputExhausted(channel);
+  }
+
+  private void closeIfInputExhausted(Channel channel) {
+    if (isInputEnded && !isPaused) {
+      channel.close();
     }
   }
 }

@@ -1,7 +1,6 @@
 package org.offpay.gateway.http;
 
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
@@ -9,7 +8,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
-import org.offpay.api.ErrorCode;
 
 /** A request that a {@link Route} serves. Its handler may pass it to any thread. */
 public final class ServerRequest {
@@ -17,22 +15,36 @@ public final class ServerRequest {
 
   private final AcceptedConnection connection;
   private final HttpRequest head;
+  private final RequestTarget target;
   private final Router.Match match;
   private byte[] body = NO_BODY;
 
-  ServerRequest(AcceptedConnection connection, HttpRequest head, Router.Match match) {
+  /** Throws if the target is invalid or no route serves the request. */
+  ServerRequest(AcceptedConnection connection, HttpRequest head, Router router) {
     this.connection = connection;
     this.head = head;
-    this.match = match;
+    target = RequestTarget.parse(head.uri());
+    match = router.findRoute(getMethod(), target);
+  }
+
+  /** Returns the method as sent, so {@code HEAD} is possible on a route for {@code GET}. */
+  public String getMethod() {
+    return head.method().name();
   }
 
   /** Returns the path and query as the client sent them. */
   public String getTarget() {
-    return head.uri();
+    return target.originForm();
   }
 
+  /** Joins the values of a repeated header with commas (RFC 9110, section 5.3). */
   public @Nullable String getHeader(CharSequence name) {
-    return head.headers().get(name);
+    List<String> values = head.headers().getAll(name);
+    return switch (values.size()) {
+      case 0 -> null;
+      case 1 -> values.get(0);
+      default -> String.join(", ", values);
+    };
   }
 
   public Map<String, String> getPathParameters() {
@@ -41,11 +53,7 @@ public final class ServerRequest {
 
   /** Returns the values of each query parameter, or throws an {@link ApiException}. */
   public Map<String, List<String>> parseQuery() {
-    try {
-      return new QueryStringDecoder(head.uri()).parameters();
-    } catch (IllegalArgumentException e) {
-      throw new ApiException(ErrorCode.INVALID_REQUEST, "the query's percent-encoding is invalid");
-    }
+    return target.parseQuery();
   }
 
   /** Returns the body once, so that a request in progress does not keep it on the heap. */
@@ -65,9 +73,12 @@ public final class ServerRequest {
     return connection.getEventLoop();
   }
 
-  /** Returns false once the client has disconnected or the server has closed the connection. */
+  /**
+   * Returns false once the connection is closed in either direction. A client that has closed only
+   * its own direction still reads, so the request needs its response regardless.
+   */
   public boolean isConnected() {
-    return connection.isOpen();
+    return connection.isInputOpen();
   }
 
   /** Answers the request, from any thread. It has no effect if the connection has closed. */

@@ -51,7 +51,7 @@ record ApiRequest<Q>(
                 + (isDeclared ? "' is repeated" : "' is unknown"));
       }
     }
-    HttpCall call = new HttpCall(endpoint.method(), request.getTarget(), request.takeBody());
+    HttpCall call = new HttpCall(request.getMethod(), request.getTarget(), request.takeBody());
     return new ApiRequest<>(
         endpoint,
         call,

@@ -5,9 +5,14 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.util.Base64;
+import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 import org.offpay.gateway.http.RequestHandler;
 import org.offpay.gateway.http.ServerRequest;
 import org.offpay.gateway.http.ServerResponse;
@@ -30,7 +35,12 @@ public final class StaticFile implements RequestHandler {
           "svg",
           "image/svg+xml");
 
-  private final String entityTag;
+  private static final Pattern WEIGHTED_CODING =
+      Pattern.compile("(?:x-)?(gzip|identity|\\*)(?:\\s*;\\s*q=([01](?:\\.\\d*)?))?");
+  private static final ServerResponse PRECONDITION_FAILED =
+      new ServerResponse(HttpURLConnection.HTTP_PRECON_FAILED, Map.of(), new byte[0]);
+
+  private final String opaqueTag;
   private final ServerResponse plainResponse;
   private final ServerResponse compressedResponse;
   private final ServerResponse notModifiedResponse;
@@ -42,7 +52,7 @@ public final class StaticFile implements RequestHandler {
    * @param securityPolicy the value of the Content-Security-Policy header
    */
   public StaticFile(String fileName, byte[] content, String securityPolicy) throws IOException {
-    entityTag = "W/\"" + formatDigest(content) + "\"";
+    opaqueTag = "\"" + formatDigest(content) + "\"";
     String extension = fileName.substring(fileName.lastIndexOf('.') + 1);
     Map<String, String> headers =
         Map.ofEntries(
@@ -50,7 +60,7 @@ public final class StaticFile implements RequestHandler {
                 ServerResponse.CONTENT_TYPE,
                 CONTENT_TYPES_BY_EXTENSION.getOrDefault(extension, "text/plain")),
             Map.entry("Cache-Control", "no-cache"),
-            Map.entry("ETag", entityTag),
+            Map.entry("ETag", "W/" + opaqueTag),
             Map.entry("Vary", "accept-encoding"),
             Map.entry("Content-Security-Policy", securityPolicy),
             Map.entry("Cross-Origin-Opener-Policy", "same-origin"),
@@ -71,14 +81,34 @@ public final class StaticFile implements RequestHandler {
 
   @Override
   public void handleRequest(ServerRequest request) {
-    if (entityTag.equals(request.getHeader(HttpHeaderNames.IF_NONE_MATCH))) {
+    // If-Match compares strongly, so no weak entity tag satisfies it.
+    String requiredTags = request.getHeader(HttpHeaderNames.IF_MATCH);
+    if (requiredTags != null && !requiredTags.equals("*")) {
+      request.sendResponse(PRECONDITION_FAILED);
+    } else if (isCached(request.getHeader(HttpHeaderNames.IF_NONE_MATCH))) {
       request.sendResponse(notModifiedResponse);
-    } else if (Objects.toString(request.getHeader(HttpHeaderNames.ACCEPT_ENCODING), "")
-        .contains("gzip")) {
+    } else if (isGzipAccepted(request.getHeader(HttpHeaderNames.ACCEPT_ENCODING))) {
       request.sendResponse(compressedResponse);
     } else {
       request.sendResponse(plainResponse);
     }
+  }
+
+  private boolean isCached(@Nullable String cachedTags) {
+    return cachedTags != null && (cachedTags.equals("*") || cachedTags.contains(opaqueTag));
+  }
+
+  /** RFC 9110, section 12.5.3: the weight of a named coding overrides that of {@code *}. */
+  private static boolean isGzipAccepted(@Nullable String acceptedCodings) {
+    Map<String, Double> weights = new HashMap<>();
+    for (String element : Objects.toString(acceptedCodings, "").split(",", -1)) {
+      Matcher coding = WEIGHTED_CODING.matcher(element.strip().toLowerCase(Locale.ROOT));
+      if (coding.matches()) {
+        weights.put(coding.group(1), Double.valueOf(Objects.toString(coding.group(2), "1")));
+      }
+    }
+    double gzipWeight = weights.getOrDefault("gzip", weights.getOrDefault("*", 0.0));
+    return gzipWeight > 0 && gzipWeight >= weights.getOrDefault("identity", 0.0);
   }
 
   private static byte[] compressContent(byte[] content) throws IOException {

@@ -44,10 +44,8 @@ public final class WebWalletRoutes {
           shortPath, request -> request.sendResponse(ServerResponse.ofRedirect(PATH)));
     }
     List<Route> routes = new ArrayList<>();
-    for (String method : List.of("GET", "HEAD")) {
-      handlersByPath.forEach(
-          (path, handler) -> routes.add(new Route(method, path, /* maxBodyBytes= */ 0, handler)));
-    }
+    handlersByPath.forEach(
+        (path, handler) -> routes.add(new Route("GET", path, /* maxBodyBytes= */ 0, handler)));
     return routes;
   }
 

@@ -21,8 +21,8 @@ class ConnectionTableTest {
     EmbeddedChannel uploading = openConnection();
     EmbeddedChannel busy = openConnection();
     EmbeddedChannel silent = openConnection();
-    writeText(uploading, "POST / HTTP/1.1\r\nContent-Length: 2\r\n\r\n");
-    writeText(busy, "POST / HTTP/1.1\r\n\r\n");
+    writeText(uploading, "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n\r\n");
+    writeText(busy, "POST / HTTP/1.1\r\nHost: a\r\n\r\n");
     nowNanos = ConnectionTable.IDLE_TIMEOUT.toNanos() - 1;
     writeText(uploading, "a");
     table.sweepConnections();

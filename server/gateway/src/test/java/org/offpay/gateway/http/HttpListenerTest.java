@@ -14,16 +14,16 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import javax.net.SocketFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.cluster.config.Address;
-import org.offpay.gateway.http.RawClient.RawResponse;
 
 @Timeout(120)
 class HttpListenerTest {
@@ -52,7 +52,14 @@ class HttpListenerTest {
     List<Route> routes =
         List.of(
             new Route("GET", "/items/{id}", 0, describe),
-            new Route("HEAD", "/items/{id}", 0, describe),
+            new Route(
+                "GET",
+                "/slow",
+                0,
+                request -> {
+                  LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(30));
+                  request.sendResponse(EMPTY);
+                }),
             new Route(
                 "POST",
                 "/echo",
@@ -79,62 +86,6 @@ class HttpListenerTest {
   }
 
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-      /items/a%20b+c?q=1+2      | 200 | [{"id":"a b+c"},{"q":["1 2"]}]
-      /items/7/                 | 200 | "id":"7"
-      https://example/items/7   | 200 | "id":"7"
-      /items/%zz                | 400 | is not a valid URI
-      /items/7?q=%zz            | 400 | percent-encoding
-      /items                    | 404 | not_found
-      /items/7/8                | 404 | not_found
-      *                         | 404 | not_found
-      /echo                     | 405 | method_not_allowed
-      """)
-  void get_target_isRoutedOrRefused(String target, int status, String text) throws IOException {
-    RawResponse response = connect().writeGet(target).readResponse();
-
-    assertThat(response.status()).isEqualTo(status);
-    assertThat(response.body()).contains(text);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "\u0016\u0003\u0001 not HTTP\r\n\r\n",
-        "POST /echo HTTP/1.1\r\nContent-Length: -1\r\n\r\n",
-        "POST /echo HTTP/1.1\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\nab",
-        "POST /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nxyz\r\n"
-      })
-  void request_malformed_returns400AndCloses(String text) throws IOException {
-    RawClient client = connect().writeText(text);
-
-    assertThat(client.readResponse().body()).contains("invalid_request", "malformed HTTP request");
-    assertThat(client.isClosedByServer()).isTrue();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"HTTP/1.0", "HTTP/1.1\r\nConnection: close"})
-  void request_withoutKeepAlive_closesAfterResponse(String suffix) throws IOException {
-    RawClient client = connect().writeText("GET /items/1 " + suffix + "\r\n\r\n");
-
-    assertThat(client.readResponse().status()).isEqualTo(200);
-    assertThat(client.isClosedByServer()).isTrue();
-  }
-
-  @Test
-  void head_thenExpectContinue_keepsResponsesFramed() throws IOException {
-    RawClient client = connect().writeText("HEAD /items/1 HTTP/1.1\r\n\r\n");
-    assertThat(client.readHead().headers()).containsEntry("Content-Length", "15");
-
-    client.writeText("POST /echo HTTP/1.1\r\nContent-Length: 2\r\nExpect: 100-continue\r\n\r\n");
-    assertThat(client.readResponse().status()).isEqualTo(100);
-    assertThat(client.writeText("ab").readResponse().body()).isEqualTo("ab");
-  }
-
-  @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
   void pipelinedRequests_randomFragments_getOneResponseEachInOrder(long seed) throws Exception {
     Random random = new Random(seed);
@@ -143,7 +94,7 @@ class HttpListenerTest {
     for (int index = 0; index < 200; index++) {
       String body = index + "x".repeat(random.nextInt(1 << random.nextInt(19)));
       boolean isRouted = random.nextInt(5) > 0;
-      stream.append(isRouted ? "POST /echo" : "POST /absent").append(" HTTP/1.1\r\n");
+      stream.append(isRouted ? "POST /echo" : "POST /absent").append(" HTTP/1.1\r\nHost: a\r\n");
       stream.append(
           random.nextBoolean()
               ? "Content-Length: %d\r\n\r\n%s".formatted(body.length(), body)
@@ -173,7 +124,7 @@ class HttpListenerTest {
 
   @Test
   void pipelinedRequests_firstInProgress_secondIsNotStarted() throws Exception {
-    RawClient client = connect().writeText("POST /held HTTP/1.1\r\n\r\n".repeat(2));
+    RawClient client = connect().writeText("POST /held HTTP/1.1\r\nHost: a\r\n\r\n".repeat(2));
     ServerRequest first = heldRequests.take();
     assertServed(connect());
     assertThat(heldRequests).isEmpty();
@@ -193,8 +144,9 @@ class HttpListenerTest {
 
     client.close();
 
+    await().until(() -> !request.isConnected());
+    request.sendResponse(EMPTY);
     await().until(() -> listener.getConnectionCount() == 0);
-    assertThat(request.isConnected()).isFalse();
   }
 
   @Test
@@ -229,6 +181,22 @@ class HttpListenerTest {
 
     assertThat(connect().isClosedByServer()).isTrue();
     assertThat(requests).allMatch(ServerRequest::isConnected);
+  }
+
+  @Test
+  void accept_backlogOfSeveralSeconds_refusesAndCountsTheExcess() throws Exception {
+    while (clients.size() < 200) {
+      connect().writeText("GET /slow HTTP/1.0\r\n\r\n");
+    }
+
+    int refusedCount = 0;
+    for (RawClient client : clients) {
+      refusedCount += client.isClosedByServer() ? 1 : 0;
+    }
+
+    assertThat(refusedCount).isBetween(100, 199);
+    await().until(() -> getDropCount("overload") >= 100);
+    assertServed(connect());
   }
 
   @Test

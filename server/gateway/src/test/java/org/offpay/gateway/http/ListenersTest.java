@@ -20,7 +20,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterEach;
@@ -107,6 +109,31 @@ class ListenersTest {
                 .gauge()
                 .value())
         .isBetween(1.0, (double) LIMITS.publicCount());
+  }
+
+  @Test
+  void publicListener_closeNotifyAfterRequest_stillAnswers() throws Exception {
+    BlockingQueue<ServerRequest> heldRequests = new LinkedBlockingQueue<>();
+    List<Route> heldRoutes = List.of(new Route("GET", "/", 0, heldRequests::add));
+    int port = listeners.startPublicListener(FREE_PORT, heldRoutes, registry).getPort();
+    RawClient client = connect(port, createSocketFactory(directory, null));
+
+    client.writeGet("/").closeOutput();
+    ServerRequest request = heldRequests.take();
+    await().until(() -> !request.isConnected());
+    request.sendResponse(ServerResponse.ofJson(true));
+
+    assertThat(client.readResponse().body()).isEqualTo("true");
+    assertThat(client.isClosedByServer()).isTrue();
+  }
+
+  @Test
+  void publicListener_malformedRequest_answersAndCloses() throws Exception {
+    RawClient client =
+        connect(startPublicListener(FREE_PORT), createSocketFactory(directory, null));
+
+    assertThat(client.writeText("not HTTP\r\n\r\n").readResponse().status()).isEqualTo(400);
+    assertThat(client.isClosedByServer()).isTrue();
   }
 
   @Test

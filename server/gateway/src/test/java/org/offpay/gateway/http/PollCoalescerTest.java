@@ -1,39 +1,74 @@
 package org.offpay.gateway.http;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.SelectStrategy;
-import java.util.concurrent.atomic.AtomicLong;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class PollCoalescerTest {
-  private final AtomicLong clockNanos = new AtomicLong();
-  private final PollCoalescer coalescer = new PollCoalescer(clockNanos::get, clockNanos::addAndGet);
+  private static final Duration SLEEP_TIME = Duration.ofMillis(10);
+
+  private long nowNanos;
+  private long sleptNanos;
+  private long polledNanos;
+  private final PollCoalescer coalescer =
+      new PollCoalescer(
+          SLEEP_TIME,
+          () -> nowNanos,
+          nanos -> {
+            nowNanos += nanos;
+            sleptNanos += nanos;
+          });
 
   @Test
-  void calculateStrategy_rareEvents_waitsForEachEvent() throws Exception {
-    for (int index = 0; index < 500; index++) {
-      clockNanos.addAndGet(MILLISECONDS.toNanos(3));
-      assertThat(coalescer.calculateStrategy(() -> 0, false)).isEqualTo(SelectStrategy.SELECT);
-    }
+  void calculateStrategy_rareEvents_neverSleeps() throws Exception {
+    assertThat(measureSleepFraction(Duration.ofMillis(3), Integer.MAX_VALUE, false)).isZero();
   }
 
   @Test
-  void calculateStrategy_frequentEvents_sleepsOnlyWithoutWorkUntilEventsEnd() throws Exception {
-    for (int index = 0; index < 200; index++) {
-      clockNanos.addAndGet(MILLISECONDS.toNanos(1));
-      coalescer.calculateStrategy(() -> 1, false);
-    }
+  void calculateStrategy_sequentialClient_hardlySleeps() throws Exception {
+    assertThat(measureSleepFraction(Duration.ofNanos(200_000), 1, false)).isLessThan(0.03);
+  }
 
-    assertThat(coalescer.calculateStrategy(() -> 3, false)).isEqualTo(3);
-    assertThat(coalescer.calculateStrategy(() -> 0, true)).isZero();
-    assertThat(clockNanos).hasValue(MILLISECONDS.toNanos(200));
+  @Test
+  void calculateStrategy_manyClients_sleepsUntilTheyLeave() throws Exception {
+    assertThat(measureSleepFraction(Duration.ofMillis(1), Integer.MAX_VALUE, false))
+        .isGreaterThan(0.9);
+    assertThat(coalescer.calculateStrategy(() -> 0, /* hasTasks= */ true)).isZero();
 
-    for (int index = 0; index < 20; index++) {
-      assertThat(coalescer.calculateStrategy(() -> 0, false)).isZero();
+    assertThat(measureSleepFraction(Duration.ofSeconds(1), 1, false)).isLessThan(0.02);
+  }
+
+  @Test
+  void countEvent_manyEventsOnOneSocket_keepsSleeping() throws Exception {
+    assertThat(measureSleepFraction(Duration.ofMillis(1), Integer.MAX_VALUE, true))
+        .isGreaterThan(0.9);
+  }
+
+  /** Runs a loop for 10 s. At most {@code clientCount} events are ready at once. */
+  private double measureSleepFraction(Duration eventInterval, int clientCount, boolean isOneSocket)
+      throws Exception {
+    long intervalNanos = eventInterval.toNanos();
+    long startNanos = nowNanos;
+    sleptNanos = 0;
+    while (nowNanos - startNanos < Duration.ofSeconds(10).toNanos()) {
+      int strategy =
+          coalescer.calculateStrategy(
+              () -> {
+                int eventCount = (int) (nowNanos / intervalNanos - polledNanos / intervalNanos);
+                polledNanos = nowNanos;
+                for (int index = 1; isOneSocket && index < eventCount; index++) {
+                  PollCoalescer.countEvent();
+                }
+                return Math.min(eventCount, isOneSocket ? 1 : clientCount);
+              },
+              /* hasTasks= */ false);
+      if (strategy == SelectStrategy.SELECT) {
+        nowNanos += intervalNanos;
+        polledNanos = nowNanos;
+      }
     }
-    assertThat(clockNanos).hasValue(MILLISECONDS.toNanos(400));
-    assertThat(coalescer.calculateStrategy(() -> 0, false)).isEqualTo(SelectStrategy.SELECT);
+    return (double) sleptNanos / (nowNanos - startNanos);
   }
 }

@@ -34,13 +34,23 @@ final class RawClient implements Closeable {
   }
 
   RawClient writeGet(String target) throws IOException {
-    return writeText("GET " + target + " HTTP/1.1\r\n\r\n");
+    return writeText("GET " + target + " HTTP/1.1\r\nHost: a\r\n\r\n");
   }
 
   RawClient writePost(String target, long declaredLength, byte[] body) throws IOException {
-    writeText("POST " + target + " HTTP/1.1\r\nContent-Length: " + declaredLength + "\r\n\r\n");
+    writeText(
+        "POST "
+            + target
+            + " HTTP/1.1\r\nHost: a\r\nContent-Length: "
+            + declaredLength
+            + "\r\n\r\n");
     socket.getOutputStream().write(body);
     return this;
+  }
+
+  /** On a TLS socket, this sends {@code close_notify}. */
+  void closeOutput() throws IOException {
+    socket.shutdownOutput();
   }
 
   RawResponse readResponse() throws IOException {

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.cluster.config.Address;
 import org.offpay.gateway.http.EventLoops;
@@ -66,6 +67,45 @@ class WebWalletRoutesTest {
         .isEqualTo(304);
     assertThat(fetchPath("/wallet/style.css", "If-None-Match", entityTag).statusCode())
         .isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      gzip;q=0               | false
+      br, GZIP ; q=0.000     | false
+      gzip;q=0, *            | false
+      gzip;q=0.5, identity   | false
+      notgzip                | false
+      gzip;q=0.5, br         | true
+      *                      | true
+      """)
+  void get_acceptEncoding_followsTheWeights(String codings, boolean isCompressed) throws Exception {
+    HttpResponse<byte[]> response = fetchPath("/wallet/", "Accept-Encoding", codings);
+
+    assertThat(response.headers().firstValue("Content-Encoding").isPresent())
+        .isEqualTo(isCompressed);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      If-None-Match | *            | 304
+      If-None-Match | "a", W/TAG   | 304
+      If-None-Match | TAG          | 304
+      If-None-Match | "a"          | 200
+      If-Match      | *            | 200
+      If-Match      | "a"          | 412
+      """)
+  void get_precondition_isEvaluated(String header, String value, int status) throws Exception {
+    String tag = fetchPath("/wallet/").headers().firstValue("ETag").orElseThrow().substring(2);
+
+    assertThat(fetchPath("/wallet/", header, value.replace("TAG", tag)).statusCode())
+        .isEqualTo(status);
   }
 
   @ParameterizedTest

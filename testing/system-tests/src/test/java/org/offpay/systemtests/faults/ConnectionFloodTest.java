@@ -51,7 +51,7 @@ class ConnectionFloodTest {
       abandonConnections(
           address,
           ClientTls.trustAuthorities(authorities).context().getSocketFactory(),
-          "GET /v1/keys HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
+          "GET /v1/keys HTTP/1.1\r\nHost: gateway\r\n\r\n".getBytes(US_ASCII));
       test.reconnectBank();
       test.settlePayment(payer.createPayment(0, payee, 1));
       abandonConnections(address, SocketFactory.getDefault(), PARTIAL_CLIENT_HELLO);
