@@ -55,6 +55,9 @@ tests:
       - { series: 'offpay_gateway_batch_verifier_state{instance="a",state="failed"}', values: 1+0x10 }
       - { series: 'offpay_gateway_batch_verifier_state{instance="b",state="failed"}', values: 0+0x10 }
       - { series: 'offpay_gateway_batch_verifier_state{instance="b",state="active"}', values: 1+0x10 }
+      - { series: 'offpay_shard_clock_gap_seconds{shard="0"}', values: 900+0x10 }
+      - { series: 'offpay_shard_clock_gap_seconds{shard="1"}', values: -900+0x10 }
+      - { series: 'offpay_shard_clock_gap_seconds{shard="2"}', values: 500+0x10 }
       - { series: 'offpay_audit_violations{scope="full"}', values: 2+0x10 }
       - { series: 'offpay_audit_timestamp_seconds{scope="full"}', values: -180000+0x10 }
     promql_expr_test:
@@ -67,6 +70,7 @@ tests:
           - { labels: '{alertname="OffpaySpoolAgeHigh"}', value: 1 }
           - { labels: '{alertname="OffpaySpoolErrors"}', value: 1 }
           - { labels: '{alertname="OffpayExpiryHeld"}', value: 1 }
+          - { labels: '{alertname="OffpayClockGap"}', value: 2 }
           - { labels: '{alertname="OffpayOutboxAgeHigh"}', value: 1 }
           - { labels: '{alertname="OffpayUploadLatencyHigh"}', value: 1 }
           - { labels: '{alertname="OffpayDamageNotRepaired"}', value: 1 }

@@ -43,6 +43,12 @@ groups:
         annotations:
           summary: "A gateway has kept shard {{ $labels.shard }} from releasing escrow for {{ $value | humanizeDuration }}."
 
+      - alert: OffpayClockGap
+        expr: abs(offpay_shard_clock_gap_seconds) > 600
+        labels: { severity: critical }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from the confirmed time of shard {{ $labels.shard }} by {{ $value | humanizeDuration }}."
+
       - alert: OffpayOutboxAgeHigh
         expr: offpay_shard_outbox_age_seconds > 30 and offpay_shard_leader == 1
         for: 30s

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.admin.ClusterStatus.ServerStatus;
 import org.offpay.cluster.config.Address;
@@ -17,6 +18,7 @@ import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.config.Topology.Gateway;
 import org.offpay.cluster.config.Topology.Node;
 import org.offpay.cluster.config.Topology.Shard;
+import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.ledgerclient.document.DocumentWatcher.Versioned;
 import org.offpay.ledgerclient.shard.NodeStatus;
@@ -53,6 +55,17 @@ public final class ClusterAdmin implements AutoCloseable {
   /** Reads the current topology from shard 0. */
   public Topology fetchTopology() {
     return ledger.getTopologyWatcher().refresh().join().value();
+  }
+
+  /** Reads the earliest time of any active shard, which no step of this machine's clock affects. */
+  public long readTimeMillis() {
+    return IntStream.range(0, ledger.getTopology().getActiveShardCount())
+        .mapToObj(shard -> ledger.callShard(shard, new ReadShard()))
+        .toList()
+        .stream()
+        .mapToLong(state -> state.join().timeMillis())
+        .min()
+        .orElseThrow();
   }
 
   /** Commits an idempotent change to the topology, and saves the result in {@code cluster.json}. */

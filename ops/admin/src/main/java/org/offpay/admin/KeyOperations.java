@@ -17,6 +17,7 @@ import org.offpay.crypto.keyring.KeyRingEditor;
 import org.offpay.crypto.keyring.KeyState;
 import org.offpay.crypto.keyring.OfflineKeys;
 import org.offpay.crypto.keyring.OfflineRing;
+import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledgerclient.document.DocumentWatcher;
 
 /** Changes the key ring of a running cluster. Each change needs the offline directory. */
@@ -55,11 +56,12 @@ public final class KeyOperations {
         published.entries().stream()
             .filter(key -> key.state() == KeyState.PUBLISHED && kinds.contains(key.kind()))
             .toList();
+    long timeMillis = admin.getLedger().callShard(0, new ReadShard()).join().timeMillis();
     return distributeChange(
         editor ->
             newKeys.stream()
                 .filter(editor::hasEntry)
-                .forEach(key -> editor.activateKey(key.kind(), System.currentTimeMillis())));
+                .forEach(key -> editor.activateKey(key.kind(), timeMillis)));
   }
 
   /** Revokes a key that is not active, and waits until every running gateway knows. */

@@ -48,7 +48,7 @@ public interface RaftGroup<P extends Proposal> extends AutoCloseable {
   /**
    * Returns the highest Unix time that a majority of the members' clocks is known to have reached,
    * or 0 if it is unknown. It is current only on the leader, and a later call or another leader may
-   * return less: the state machine keeps the maximum.
+   * return less.
    */
   long getMajorityTimeMillis();
 

@@ -44,7 +44,7 @@ public final class RaftHost implements AutoCloseable {
         new HostEnvironment(
             options.nodeId(),
             new LinkNetwork(links),
-            new MemberClocks(options.nodeId(), InstantSource.system()),
+            new MemberClocks(options.nodeId(), options.clock()),
             Disk.SYSTEM,
             () -> RecoveryRecords.createClusterDirectory(options.clusterId())));
     registerServices(server);

@@ -2,6 +2,7 @@ package org.offpay.consensus;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +42,9 @@ final class TlsCluster implements AutoCloseable {
     Topology topology = new Topology(1, nodes, List.of(), List.of(shard), List.of());
     for (int id = 0; id < NODE_COUNT; id++) {
       NodeLinks links = new NodeLinks(transports.get(id), topology, Map.of());
-      hosts.add(new RaftHost(new HostOptions(clusterId, id), servers.get(id), links));
+      hosts.add(
+          new RaftHost(
+              new HostOptions(clusterId, id, InstantSource.system()), servers.get(id), links));
     }
   }
 

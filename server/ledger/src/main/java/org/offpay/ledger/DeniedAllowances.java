@@ -104,7 +104,7 @@ final class DeniedAllowances {
   }
 
   void runMaintenanceStep() {
-    queue.takeBelow(clock.getTimeMillis(), MAX_STEP_SIZE);
+    queue.takeBelow(clock.getConfirmedTimeMillis(), MAX_STEP_SIZE);
     if (isBackfillDue()) {
       runBackfillStep();
     }

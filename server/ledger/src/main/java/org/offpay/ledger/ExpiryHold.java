@@ -1,24 +1,49 @@
 package org.offpay.ledger;
 
+import java.util.List;
 import java.util.Objects;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.command.AdvanceExpiry;
+import org.offpay.ledger.api.command.SetSilentGateways;
 import org.offpay.ledger.store.RowStore;
 
 /**
  * Keeps the expiry time behind the packets that gateways have not yet had decided, up to a cap. The
  * cap counts only time with a leader, so no outage of the shard uses it up.
  */
-record ExpiryHold(RowStore rows, ShardClock clock) {
+final class ExpiryHold {
   /** A leader advances expiry every second, so most of a longer gap was an outage. */
   private static final long MAX_COUNTED_GAP_MILLIS = 2_000;
 
   /** {@code heldMillis} is at most the time with a leader since the expiry time. */
   record State(long updatedAtMillis, long heldMillis) {}
 
+  private final RowStore rows;
+  private final ShardClock clock;
+  private volatile List<Integer> silentGatewayIds;
+
+  ExpiryHold(RowStore rows, ShardClock clock) {
+    this.rows = rows;
+    this.clock = clock;
+    SetSilentGateways stored =
+        Rows.read(rows, Table.SILENT_GATEWAYS.createKey(), SetSilentGateways.class);
+    silentGatewayIds = stored == null ? List.of() : stored.gatewayIds();
+  }
+
+  /** Thread-safe. */
+  List<Integer> getSilentGatewayIds() {
+    return silentGatewayIds;
+  }
+
+  Done setSilentGateways(SetSilentGateways command) {
+    rows.put(Table.SILENT_GATEWAYS.createKey(), Cbor.encode(command));
+    silentGatewayIds = command.gatewayIds();
+    return new Done();
+  }
+
   Done advanceExpiry(AdvanceExpiry command) {
-    long nowMillis = clock.getTimeMillis();
+    long nowMillis = clock.getConfirmedTimeMillis();
     byte[] key = Table.EXPIRY_HOLD.createKey();
     State state =
         Objects.requireNonNullElse(Rows.read(rows, key, State.class), new State(nowMillis, 0));

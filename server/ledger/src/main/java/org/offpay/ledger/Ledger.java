@@ -101,6 +101,16 @@ public final class Ledger {
     return shard.format.getVersion();
   }
 
+  /** Does not wait for the lock. */
+  public ClockState getClockState() {
+    return shard.clock.getState();
+  }
+
+  /** Returns the ids of the latest {@code SetSilentGateways}. Does not wait for the lock. */
+  public List<Integer> getSilentGatewayIds() {
+    return shard.expiryHold.getSilentGatewayIds();
+  }
+
   /** Answers from the entries applied so far. The caller waits for a read index first. */
   public Reply query(Query<?> query) {
     return query instanceof ScanQuery
@@ -224,7 +234,7 @@ public final class Ledger {
   private ListDeniedAllowances.Result listDeniedAllowances(ListDeniedAllowances query) {
     return DeniedAllowances.collectPages(
         query.limit(),
-        getState().timeMillis(),
+        callLocked(shard.clock::getConfirmedTimeMillis),
         fromKey -> callLocked(() -> shard.deniedAllowances.readPage(fromKey)));
   }
 

@@ -10,7 +10,8 @@ import org.offpay.ledger.api.command.Command;
  * One entry of a shard's log: {@code version:u8 holds_expiry:u8 time:i64 count:i32 (length:i32
  * command)*}, then payments. An entry with neither commands nor payments is a tick.
  *
- * @param timeMillis the time that a majority of the group's clocks has reached
+ * @param timeMillis the shard's time, or the leader's prediction of it if an {@code AdvanceClock}
+ *     among the commands sets it
  * @param holdsExpiry whether the entry leaves the shard's expiry time where it is
  */
 record LogEntry(

@@ -9,6 +9,7 @@ import org.offpay.ledger.api.TransferBatch;
 import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.command.AcknowledgeTransfer;
 import org.offpay.ledger.api.command.AddDevice;
+import org.offpay.ledger.api.command.AdvanceClock;
 import org.offpay.ledger.api.command.AdvanceExpiry;
 import org.offpay.ledger.api.command.ApplyTransfer;
 import org.offpay.ledger.api.command.Command;
@@ -34,6 +35,7 @@ import org.offpay.ledger.api.command.RevokeDevice;
 import org.offpay.ledger.api.command.SealOutbox;
 import org.offpay.ledger.api.command.SetFeedCursor;
 import org.offpay.ledger.api.command.SetShardCount;
+import org.offpay.ledger.api.command.SetSilentGateways;
 import org.offpay.ledger.api.command.SetWalletStatus;
 import org.offpay.ledger.api.command.Withdraw;
 import org.offpay.ledger.api.query.CheckClaim;
@@ -75,7 +77,8 @@ final class Shard {
 
   private final int number;
   private final RowStore rows;
-  private final ShardClock clock;
+  final ShardClock clock;
+  final ExpiryHold expiryHold;
   private final WalletRequests requests;
   private final WalletKeys keys;
   final LiveAllowances live;
@@ -89,7 +92,8 @@ final class Shard {
     number = stored.shard();
     format = new ShardFormat(rows);
     snapshotEpoch = stored.snapshotEpoch();
-    clock = new ShardClock(stored.timeMillis(), stored.expiryTimeMillis());
+    clock = new ShardClock(stored, rows);
+    expiryHold = new ExpiryHold(rows, clock);
     wallets = new Wallets(rows, format);
     devices = new Devices(rows, wallets);
     restore = new RestoreState(rows);
@@ -131,7 +135,7 @@ final class Shard {
   EntryResult apply(LogEntry entry) {
     cutIfEpochAdvances(entry.commands());
     format.advanceTo(entry.formatVersion());
-    clock.advanceTo(entry.timeMillis());
+    clock.advanceTo(entry);
     List<Reply> replies = new ArrayList<>(entry.commands().size());
     for (Command<?> command : entry.commands()) {
       if (!format.isAtLeast(command.getRequiredFormat())) {
@@ -155,6 +159,7 @@ final class Shard {
   /** Writes the state that lives in memory to the rows. */
   void flush() {
     live.flush(rows);
+    clock.flush(rows);
     new ShardRow(
             number,
             clock.getTimeMillis(),
@@ -296,7 +301,9 @@ final class Shard {
     handlers.add(ReadEntryFormat.class, query -> format.getVersion());
     handlers.add(GetDocument.class, documents::get);
     handlers.add(SetShardCount.class, command -> transfers.raiseShardCount(command.shardCount()));
-    handlers.add(AdvanceExpiry.class, new ExpiryHold(rows, clock)::advanceExpiry);
+    handlers.add(AdvanceClock.class, command -> new Done());
+    handlers.add(AdvanceExpiry.class, expiryHold::advanceExpiry);
+    handlers.add(SetSilentGateways.class, expiryHold::setSilentGateways);
     handlers.add(ReadShard.class, query -> getState());
     handlers.add(CutSnapshot.class, command -> new Done());
     handlers.add(SealOutbox.class, command -> transfers.seal(command.destinationShard()));

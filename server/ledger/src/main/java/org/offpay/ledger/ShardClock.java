@@ -1,18 +1,36 @@
 package org.offpay.ledger;
 
-/** A shard's time, which enters only through the log and never decreases. */
+import org.offpay.ledger.api.Cbor;
+import org.offpay.ledger.api.command.AdvanceClock;
+import org.offpay.ledger.api.command.Command;
+import org.offpay.ledger.store.RowStore;
+
+/** A shard's {@link ClockState} and expiry time, which change only through the log. */
 final class ShardClock {
+  private volatile ClockState state;
   private long timeMillis;
   private long expiryTimeMillis;
   private long graceEndMillis;
 
-  ShardClock(long timeMillis, long expiryTimeMillis) {
-    this.timeMillis = timeMillis;
-    this.expiryTimeMillis = expiryTimeMillis;
+  ShardClock(ShardRow stored, RowStore rows) {
+    ClockState storedState = Rows.read(rows, Table.CLOCK.createKey(), ClockState.class);
+    timeMillis = stored.timeMillis();
+    expiryTimeMillis = stored.expiryTimeMillis();
+    state = storedState == null ? new ClockState(timeMillis, 0, 0, 0) : storedState;
+  }
+
+  /** Thread-safe. */
+  ClockState getState() {
+    return state;
   }
 
   long getTimeMillis() {
     return timeMillis;
+  }
+
+  /** Returns a time that never decreases, and that no step of the clocks has advanced. */
+  long getConfirmedTimeMillis() {
+    return state.confirmedMillis() == 0 ? timeMillis : state.confirmedMillis();
   }
 
   /** Returns the time that upload deadlines and retention are compared with. */
@@ -25,14 +43,40 @@ final class ShardClock {
     graceEndMillis = endMillis;
   }
 
-  void advanceTo(long entryTimeMillis) {
-    timeMillis = Math.max(timeMillis, entryTimeMillis);
+  /** Applies the entry's {@link AdvanceClock} commands or, if it has none, its time. */
+  void advanceTo(LogEntry entry) {
+    ClockState next = state;
+    for (Command<?> command : entry.commands()) {
+      if (command instanceof AdvanceClock reading) {
+        next = next.advance(reading);
+      }
+    }
+    if (entry.commands().stream().noneMatch(AdvanceClock.class::isInstance)) {
+      next =
+          new ClockState(
+              Math.max(timeMillis, entry.timeMillis()),
+              next.confirmedMillis(),
+              next.bootId(),
+              next.uptimeMillis());
+    }
+    state = next;
+    timeMillis = next.timeMillis();
   }
 
-  /** Advances the expiry time to {@code limitMillis}, or to the current time if that is earlier. */
+  /**
+   * Advances the expiry time to {@code limitMillis}, or to the confirmed time if that is earlier.
+   */
   void advanceExpiryTo(long limitMillis) {
-    if (timeMillis >= graceEndMillis) {
-      expiryTimeMillis = Math.max(expiryTimeMillis, Math.min(timeMillis, limitMillis));
+    long confirmedMillis = getConfirmedTimeMillis();
+    if (confirmedMillis >= graceEndMillis) {
+      expiryTimeMillis = Math.max(expiryTimeMillis, Math.min(confirmedMillis, limitMillis));
+    }
+  }
+
+  /** Writes no row before the first {@link AdvanceClock}, since earlier releases have none. */
+  void flush(RowStore rows) {
+    if (state.confirmedMillis() != 0) {
+      rows.put(Table.CLOCK.createKey(), Cbor.encode(state));
     }
   }
 }

@@ -81,6 +81,10 @@ enum Table {
   REFUSED_KEY_CHANGE(41),
   /** Wallet: its latest {@code StatusCause}. */
   STATUS_CAUSE(42),
+  /** No fields: the {@link ClockState}. */
+  CLOCK(22),
+  /** No fields: the latest {@code SetSilentGateways}. */
+  SILENT_GATEWAYS(23),
   /** No fields: the state of the {@link ExpiryHold}. */
   EXPIRY_HOLD(21);
 

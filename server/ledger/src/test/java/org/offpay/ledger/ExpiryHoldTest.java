@@ -7,11 +7,15 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.ShardCodec;
+import org.offpay.ledger.api.command.AdvanceClock;
 import org.offpay.ledger.api.command.AdvanceExpiry;
+import org.offpay.ledger.api.command.Command;
+import org.offpay.ledger.api.command.SetSilentGateways;
 
 class ExpiryHoldTest {
   private static final long MAX_HOLD_MILLIS = 60_000;
@@ -88,6 +92,26 @@ class ExpiryHoldTest {
       }
     }
     assertThat(cappedTickCount).isPositive();
+  }
+
+  @Test
+  void advanceExpiry_wallClockStepsForward_followsUptimeAcrossRestart() {
+    applyCommands(new AdvanceClock(START_MILLIS, 1, 0, false), new SetSilentGateways(List.of(7)));
+    shard.restart();
+
+    applyCommands(
+        new AdvanceClock(START_MILLIS + OUTAGE_MILLIS, 1, 1_000, false),
+        new AdvanceExpiry(Long.MAX_VALUE, MAX_HOLD_MILLIS));
+
+    assertThat(shard.ledger.getState().timeMillis()).isEqualTo(START_MILLIS + OUTAGE_MILLIS);
+    assertThat(shard.ledger.getState().expiryTimeMillis()).isEqualTo(START_MILLIS + 1_000);
+    assertThat(shard.ledger.getSilentGatewayIds()).containsExactly(7);
+  }
+
+  private void applyCommands(Command<?>... commands) {
+    List<byte[]> encoded = Stream.of(commands).map(ShardCodec::encodeRequest).toList();
+    shard.ledger.apply(
+        new LogEntryEncoder(EntryFormat.V4, shard.timeMillis, true, encoded, 0).finishEntry());
   }
 
   private long runTicks(int count, long limitMillis) {

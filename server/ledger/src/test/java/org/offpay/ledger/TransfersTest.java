@@ -65,6 +65,7 @@ class TransfersTest {
   }
 
   private Transfers openTransfers(Transfers.State state) {
-    return new Transfers(0, format, new ShardClock(0, 0), null, state);
+    return new Transfers(
+        0, format, new ShardClock(ShardRow.createEmpty(0, 1), new MemoryStore()), null, state);
   }
 }

@@ -47,6 +47,10 @@ final class DataDirectory implements AutoCloseable {
     return new ReplicaDirectory(path.resolve("shard-" + shard));
   }
 
+  Path getClockFile() {
+    return path.resolve("clock.json");
+  }
+
   Path getWarmUpDirectory() {
     return path.resolve("warm-up");
   }

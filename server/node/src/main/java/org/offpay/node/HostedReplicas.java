@@ -80,6 +80,14 @@ final class HostedReplicas implements AutoCloseable {
     return Optional.ofNullable(replicas.get(shard));
   }
 
+  /** Returns the latest time of a running replica, or 0. */
+  long getLatestTimeMillis() {
+    return replicas.values().stream()
+        .mapToLong(replica -> replica.getState().timeMillis())
+        .max()
+        .orElse(0);
+  }
+
   /** Returns the status of every running or failed replica, in order of shard. */
   List<ReplicaStatus> listStatuses() {
     Map<Integer, ReplicaStatus> statuses = new TreeMap<>();

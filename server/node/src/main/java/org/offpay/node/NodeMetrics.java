@@ -92,6 +92,11 @@ final class NodeMetrics {
             replica -> replica.getExpiryHoldMillis() / MILLIS_PER_SECOND),
         addGauge(
             shard,
+            "clock.gap.seconds",
+            "How far this node's wall clock is ahead of the shard's confirmed time",
+            replica -> replica.getClockGapMillis() / MILLIS_PER_SECOND),
+        addGauge(
+            shard,
             "live.allowances",
             "Allowances that hold escrow",
             replica -> replica.getState().liveAllowanceCount()),

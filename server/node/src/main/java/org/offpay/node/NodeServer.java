@@ -4,9 +4,12 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.offpay.cluster.config.DocumentType;
 import org.offpay.cluster.config.NodeConfig;
 import org.offpay.cluster.config.Topology;
@@ -15,11 +18,13 @@ import org.offpay.cluster.monitoring.MonitoringServer;
 import org.offpay.cluster.tls.TlsCredentials;
 import org.offpay.consensus.HostOptions;
 import org.offpay.consensus.RaftHost;
+import org.offpay.io.CriticalThreads;
 import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.ledgerclient.admin.NodeAdminClient;
 import org.offpay.ledgerclient.document.DocumentWatcher;
 import org.offpay.ledgerclient.document.TopologyDiscovery;
 import org.offpay.ledgerclient.shard.ShardServer;
+import org.offpay.node.replica.BootClock;
 import org.offpay.node.replica.ReplicaResources;
 import org.offpay.node.replica.ReplicaRestore;
 import org.offpay.node.replica.ShardReplica;
@@ -103,8 +108,15 @@ public final class NodeServer implements AutoCloseable {
     NodeLinks raftLinks =
         addComponent(new NodeLinks(transport, topology.getValue(), config.peerAddresses()));
     topology.addListener(raftLinks::updateTopology);
+    NodeClock clock =
+        new NodeClock(
+            dataDirectory.getClockFile(),
+            InstantSource.system(),
+            BootClock.SYSTEM.getBootId(),
+            BootClock.SYSTEM::getUptimeMillis);
     RaftHost host =
-        addComponent(new RaftHost(new HostOptions(config.clusterId(), nodeId), server, raftLinks));
+        addComponent(
+            new RaftHost(new HostOptions(config.clusterId(), nodeId, clock), server, raftLinks));
 
     host.declineLeadershipUntil(warmUp.getCompletion());
     HostedReplicas.ReplicaFactory replicaFactory =
@@ -114,6 +126,10 @@ public final class NodeServer implements AutoCloseable {
     HostedReplicas replicas =
         addComponent(new HostedReplicas(nodeId, dataDirectory, topology::getValue, replicaFactory));
     warmUp.stopUnderLoad(replicas::listStatuses);
+    ScheduledExecutorService clockThread = CriticalThreads.createScheduler("clock");
+    components.push(clockThread::shutdown);
+    clockThread.scheduleWithFixedDelay(
+        () -> clock.updateCap(replicas.getLatestTimeMillis()), 1, 1, TimeUnit.SECONDS);
     ShardServer.registerServices(
         server, new ReplicaRouter(nodeId, replicas, () -> topology.getCurrent().version()));
     server.register(Service.VERDICT_CACHE, new EmptyVerdictCache());

@@ -91,11 +91,12 @@ public final class BackupWriter {
   }
 
   private BackupManifest downloadCluster(boolean hasLog) throws IOException {
-    long startedAtMillis = System.currentTimeMillis();
+
     Topology topology = admin.fetchTopology();
     for (Topology.Shard shard : topology.shards()) {
       sources.add(new NodeAdminClient(ledger.getShardClient(), selectSource(shard)));
     }
+    long startedAtMillis = admin.readTimeMillis();
     LedgerSnapshot snapshot = cutWithRetries();
     if (snapshot.shards().size() != sources.size()
         || topology.getActiveShardCount() != sources.size()) {

@@ -7,15 +7,16 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import org.offpay.gateway.spool.Partition;
 import org.offpay.ledger.api.ReportBacklog;
 import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.ledgerclient.shard.ShardUnavailableException;
 import org.offpay.transport.Scheduler;
 
 /**
- * Tells each shard, once a second, when this gateway received its oldest undecided packet that may
- * be for that shard. The time is the shard's, derived from its responses, so neither this gateway's
- * wall clock nor a delayed report can make it too late. Runs on the client's scheduler.
+ * Tells each shard when this gateway received its oldest undecided packet that may be for that
+ * shard. The time is the shard's, derived from its responses, so neither this gateway's wall clock
+ * nor a delayed report can make it too late. Runs on the client's scheduler.
  */
 final class BacklogReporter {
   private static final long INTERVAL_MILLIS = 1_000;
@@ -28,6 +29,7 @@ final class BacklogReporter {
   private final IntToLongFunction oldestReceivedAtNanos;
   private final Set<Integer> reportingShards = new HashSet<>();
   private final Map<Integer, ShardTimeConverter> convertersByShard = new HashMap<>();
+  private final Map<Integer, Long> nextIdleReportMillisByShard = new HashMap<>();
   private volatile boolean isStopped;
 
   BacklogReporter(
@@ -52,6 +54,7 @@ final class BacklogReporter {
       return;
     }
     IntStream.range(0, client.getTopology().shards().size())
+        .filter(this::isReportDue)
         .filter(reportingShards::add)
         .forEach(this::sendReport);
     // On the wall clock's second, so that the reports of all gateways share a node's wake-up.
@@ -61,7 +64,29 @@ final class BacklogReporter {
     scheduler.scheduleTask(this::sendReports, TimeUnit.MILLISECONDS.toNanos(delayMillis));
   }
 
+  /** Reports are sent every second while they hold expiry back or probe a shard. */
+  private boolean isReportDue(int shard) {
+    Partition partition = new Partition(shard);
+    return hasBacklog(shard)
+        || !breaker.isAvailable(partition)
+        || breaker.isSaturated(partition)
+        || scheduler.getNowMillis()
+            >= nextIdleReportMillisByShard.getOrDefault(shard, Long.MIN_VALUE);
+  }
+
+  private boolean hasBacklog(int shard) {
+    return scheduler.getNowNanos() - oldestReceivedAtNanos.applyAsLong(shard)
+        > TimeUnit.MILLISECONDS.toNanos(INTERVAL_MILLIS);
+  }
+
   private void sendReport(int shard) {
+    nextIdleReportMillisByShard.remove(shard);
+    boolean hasBacklog = hasBacklog(shard);
+    // Half an interval early, so that the report is due at a whole number of intervals.
+    long nextIdleReportMillis =
+        scheduler.getNowMillis()
+            + ReportBacklog.getIdleIntervalMillis(client.getTopology().gateways().size())
+            - INTERVAL_MILLIS / 2;
     ShardTimeConverter converter =
         convertersByShard.computeIfAbsent(shard, unused -> new ShardTimeConverter());
     long oldestMillis =
@@ -81,6 +106,9 @@ final class BacklogReporter {
               breaker.recordResponse(shard);
               if (error == null) {
                 converter.recordResponse(result.timeMillis(), scheduler.getNowMillis());
+                if (!hasBacklog && oldestMillis > 0) {
+                  nextIdleReportMillisByShard.put(shard, nextIdleReportMillis);
+                }
               }
             });
   }

@@ -8,6 +8,18 @@ package org.offpay.ledger.api;
  */
 public record ReportBacklog(int gatewayId, long oldestReceivedAtMillis)
     implements ShardRequest<ReportBacklog.Result> {
-  /** A time that a majority of the shard's clocks has reached, or 0 if the leader knows none. */
+  private static final int MAX_IDLE_REPORTS_PER_SECOND = 12;
+  private static final int MAX_IDLE_INTERVAL_SECONDS = 10;
+
+  /**
+   * Returns the interval between the reports of a gateway without a backlog. It grows with the
+   * cluster, so that a leader's rate of reports does not.
+   */
+  public static long getIdleIntervalMillis(int gatewayCount) {
+    return 1_000L
+        * Math.min(MAX_IDLE_INTERVAL_SECONDS, 1 + (gatewayCount - 1) / MAX_IDLE_REPORTS_PER_SECOND);
+  }
+
+  /** The shard's time, or a lower bound of it. */
   public record Result(long timeMillis) {}
 }

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.offpay.ledger.api.command.AcknowledgeTransfer;
 import org.offpay.ledger.api.command.AddDevice;
+import org.offpay.ledger.api.command.AdvanceClock;
 import org.offpay.ledger.api.command.AdvanceExpiry;
 import org.offpay.ledger.api.command.ApplyTransfer;
 import org.offpay.ledger.api.command.Compensate;
@@ -30,6 +31,7 @@ import org.offpay.ledger.api.command.RevokeDevice;
 import org.offpay.ledger.api.command.SealOutbox;
 import org.offpay.ledger.api.command.SetFeedCursor;
 import org.offpay.ledger.api.command.SetShardCount;
+import org.offpay.ledger.api.command.SetSilentGateways;
 import org.offpay.ledger.api.command.SetWalletStatus;
 import org.offpay.ledger.api.command.Withdraw;
 import org.offpay.ledger.api.query.CheckClaim;
@@ -127,7 +129,10 @@ public final class ShardCodec {
           ListRestoreClaims.class,
           ReportBacklog.class,
           AdvanceExpiry.class,
-          ReadStatusCause.class);
+          ReadStatusCause.class,
+          AdvanceClock.class,
+          SetSilentGateways.class,
+          ConfirmTime.class);
 
   private static final ClassValue<Class<?>> RESULT_TYPES =
       new ClassValue<>() {

@@ -1,7 +1,8 @@
 package org.offpay.ledger.api;
 
 /**
- * A request to one shard: a command, a query, {@link FlushOutbox} or {@link ReportBacklog}.
+ * A request to one shard: a command, a query, {@link FlushOutbox}, {@link ReportBacklog} or {@link
+ * ConfirmTime}.
  *
  * @param <R> the type of its result
  */

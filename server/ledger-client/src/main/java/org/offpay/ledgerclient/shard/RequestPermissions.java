@@ -3,9 +3,11 @@ package org.offpay.ledgerclient.shard;
 import java.util.Set;
 import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.tls.Identity;
+import org.offpay.ledger.api.ConfirmTime;
 import org.offpay.ledger.api.ReportBacklog;
 import org.offpay.ledger.api.ShardRequest;
 import org.offpay.ledger.api.command.AcknowledgeTransfer;
+import org.offpay.ledger.api.command.AdvanceClock;
 import org.offpay.ledger.api.command.AdvanceExpiry;
 import org.offpay.ledger.api.command.ApplyTransfer;
 import org.offpay.ledger.api.command.CutSnapshot;
@@ -13,6 +15,7 @@ import org.offpay.ledger.api.command.PutDocument;
 import org.offpay.ledger.api.command.PutDocumentOnce;
 import org.offpay.ledger.api.command.SealOutbox;
 import org.offpay.ledger.api.command.SetShardCount;
+import org.offpay.ledger.api.command.SetSilentGateways;
 import org.offpay.ledger.api.query.GetDocument;
 import org.offpay.ledger.api.query.Query;
 import org.offpay.ledger.api.query.ReadShard;
@@ -28,7 +31,9 @@ final class RequestPermissions {
     if (request instanceof ReportBacklog report) {
       return caller.equals(Identity.ofGateway(report.gatewayId()));
     }
-    if (request instanceof AdvanceExpiry) {
+    if (request instanceof AdvanceExpiry
+        || request instanceof AdvanceClock
+        || request instanceof SetSilentGateways) {
       return false;
     }
     boolean isTransferStep =
@@ -49,6 +54,7 @@ final class RequestPermissions {
 
   private static boolean changesCluster(ShardRequest<?> request) {
     return request instanceof SetShardCount
+        || request instanceof ConfirmTime
         || (request instanceof PutDocumentOnce once && changesCluster(once.update()))
         || (request instanceof PutDocument put && OPERATOR_DOCUMENTS.contains(put.name()));
   }

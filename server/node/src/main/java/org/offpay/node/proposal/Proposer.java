@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.offpay.cluster.monitoring.StageTimers;
@@ -45,15 +46,15 @@ public final class Proposer implements AutoCloseable {
 
   /**
    * Starts the thread that proposes to {@code group}, in the format that {@code formatVersion}
-   * gives. Each entry ends with {@code trailingCommands}, whose replies nobody reads.
+   * gives. {@code timingFactory} receives the group's majority time for each entry.
    */
   public void start(
       String threadName,
       RaftGroup<ProposedEntry> group,
       IntSupplier formatVersion,
-      Supplier<List<? extends Command<?>>> trailingCommands) {
+      LongFunction<EntryTiming> timingFactory) {
     CriticalThreads.startThread(
-        threadName, () -> proposeUntilClosed(group, formatVersion, trailingCommands));
+        threadName, () -> proposeUntilClosed(group, formatVersion, timingFactory));
   }
 
   /** Submits {@code command}, of which {@code encoded} is the encoding. */
@@ -98,12 +99,13 @@ public final class Proposer implements AutoCloseable {
   private void proposeUntilClosed(
       RaftGroup<ProposedEntry> group,
       IntSupplier formatVersion,
-      Supplier<List<? extends Command<?>>> trailingCommands) {
+      LongFunction<EntryTiming> timingFactory) {
     try {
       for (SubmissionQueue.Batch batch = queue.takeBatch();
           batch != null;
           batch = queue.takeBatch()) {
-        proposeBatch(group, trailingCommands.get(), formatVersion.getAsInt(), batch);
+        proposeBatch(
+            group, timingFactory.apply(awaitMajorityTime(group)), formatVersion.getAsInt(), batch);
       }
     } catch (InterruptedException e) {
       throw new IllegalStateException("the proposer was interrupted", e);
@@ -112,19 +114,18 @@ public final class Proposer implements AutoCloseable {
 
   private void proposeBatch(
       RaftGroup<ProposedEntry> group,
-      List<? extends Command<?>> trailingCommands,
+      EntryTiming timing,
       int formatVersion,
-      SubmissionQueue.Batch batch)
-      throws InterruptedException {
+      SubmissionQueue.Batch batch) {
     List<PendingCommand> commands = batch.commands();
     LogEntryEncoder encoder =
         new LogEntryEncoder(
             formatVersion,
-            awaitMajorityTime(group),
+            timing.timeMillis(),
             /* holdsExpiry= */ true,
             Stream.concat(
                     commands.stream().map(PendingCommand::encoded),
-                    trailingCommands.stream().map(ShardCodec::encodeRequest))
+                    timing.trailingCommands().stream().map(ShardCodec::encodeRequest))
                 .toList(),
             batch.paymentCount());
     ProposedEntry entry = new ProposedEntry(encoder, batch.paymentCount(), stageTimers);

@@ -26,6 +26,7 @@ import org.offpay.consensus.ReplicaUnavailableException;
 import org.offpay.io.CriticalThreads;
 import org.offpay.ledger.Ledger;
 import org.offpay.ledger.PaymentScreening;
+import org.offpay.ledger.api.ConfirmTime;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.FlushOutbox;
@@ -34,7 +35,7 @@ import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.ReportBacklog;
 import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.ShardRequest;
-import org.offpay.ledger.api.command.AdvanceExpiry;
+import org.offpay.ledger.api.command.AdvanceClock;
 import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.query.Query;
 import org.offpay.ledger.api.query.ScanQuery;
@@ -74,7 +75,7 @@ public final class ShardReplica implements AutoCloseable {
   private final AdmissionLimit commandLimit;
   private final AdmissionLimit queryLimit;
   private final AdmissionLimit scanLimit;
-  private final GatewayBacklogs backlogs = new GatewayBacklogs();
+  private final Timekeeper timekeeper;
   private final Proposer proposer;
   private final LedgerStateMachine stateMachine;
   private final RaftGroup<ProposedEntry> group;
@@ -125,7 +126,8 @@ public final class ShardReplica implements AutoCloseable {
             stateMachine::getStore,
             stateMachine::getCurrentIndex,
             System::nanoTime);
-    proposer.start("proposer-" + shard, group, this::selectEntryFormat, this::createExpiryCommands);
+    timekeeper = new Timekeeper(group, stateMachine::getLedger, shardClient::getTopology);
+    proposer.start("proposer-" + shard, group, this::selectEntryFormat, timekeeper::createTiming);
     scheduler = CriticalThreads.createScheduler("transfers-" + shard);
     transferSender =
         new TransferSender(shard, stateMachine::getLedger, this::executeTransferStep, scheduler);
@@ -155,6 +157,9 @@ public final class ShardReplica implements AutoCloseable {
     }
     if (request instanceof ReportBacklog report) {
       return serveCall(queryLimit, encoded.length, () -> recordBacklog(report));
+    }
+    if (request instanceof ConfirmTime confirmation) {
+      return serveCall(commandLimit, encoded.length, () -> confirmTime(confirmation));
     }
     if (request instanceof SnapshotQuery<?> query) {
       return serveCall(scanLimit, encoded.length, () -> queryCut(query, MAX_CUT_POLLS));
@@ -209,10 +214,17 @@ public final class ShardReplica implements AutoCloseable {
   /** Returns how far the gateways' reports, or an unfinished upgrade, hold expiry back. */
   public long getExpiryHoldMillis() {
     ShardState state = getState();
-    long limitMillis =
-        createExpiryCommands().stream().mapToLong(AdvanceExpiry::limitMillis).findAny().orElse(0);
+    long limitMillis = timekeeper.getExpiryLimitMillis();
     return group.isLeader()
         ? Math.max(0, state.timeMillis() - Math.max(limitMillis, state.expiryTimeMillis()))
+        : 0;
+  }
+
+  /** Returns how far this node's wall clock is ahead of the confirmed time of a current replica. */
+  public long getClockGapMillis() {
+    long confirmedMillis = stateMachine.getLedger().getClockState().confirmedMillis();
+    return confirmedMillis > 0 && group.getStatus().caughtUp()
+        ? System.currentTimeMillis() - confirmedMillis
         : 0;
   }
 
@@ -309,17 +321,15 @@ public final class ShardReplica implements AutoCloseable {
 
   private CompletableFuture<Reply> recordBacklog(ReportBacklog report) {
     requireLeader();
-    backlogs.recordReport(report);
-    return CompletableFuture.completedFuture(
-        new Reply.Success(new ReportBacklog.Result(group.getMajorityTimeMillis())));
+    return CompletableFuture.completedFuture(new Reply.Success(timekeeper.recordReport(report)));
   }
 
-  /** Until every replica can apply the command, nothing expires. */
-  private List<AdvanceExpiry> createExpiryCommands() {
-    AdvanceExpiry command = backlogs.createCommand(shardClient.getTopology());
-    return stateMachine.getLedger().getAppliedFormatVersion() < command.getRequiredFormat()
-        ? List.of()
-        : List.of(command);
+  private CompletableFuture<Reply> confirmTime(ConfirmTime request) {
+    requireLeader();
+    long previousMillis = stateMachine.getLedger().getClockState().confirmedMillis();
+    AdvanceClock command = timekeeper.createConfirmation(request);
+    Reply reply = new Reply.Success(new ConfirmTime.Result(command.wallMillis(), previousMillis));
+    return submitCommand(command, ShardCodec.encodeRequest(command)).thenApply(done -> reply);
   }
 
   private CompletableFuture<Reply> flushOutbox(FlushOutbox request) {

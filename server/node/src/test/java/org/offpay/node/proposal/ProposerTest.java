@@ -174,7 +174,7 @@ class ProposerTest {
                       default -> throw new UnsupportedOperationException(method.getName());
                     }),
         () -> LogEntryEncoder.LATEST_FORMAT,
-        List::of);
+        timeMillis -> new EntryTiming(timeMillis, List.of()));
   }
 
   private CompletableFuture<long[]> submitPayments(long payee, long... serials) {

@@ -10,7 +10,8 @@ import java.util.List;
  *
  * @param bankClockOffsetMicros the shards' time minus the history's time
  * @param retentionMicros how long after an upload deadline the bank keeps decisions
- * @param isExpiryDelayPossible whether an election or spooled packets may have held expiry back
+ * @param isExpiryDelayPossible whether an election, spooled packets or infrequent reports may have
+ *     held expiry back
  * @param outages periods, ordered by start, without a majority of some shard or without a gateway
  */
 public record RunConditions(

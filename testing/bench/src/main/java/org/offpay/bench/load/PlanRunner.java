@@ -33,6 +33,7 @@ import org.offpay.bench.setup.PolicyOverride;
 import org.offpay.bench.setup.RunPreparation;
 import org.offpay.bench.workload.Fault;
 import org.offpay.bench.workload.Workload;
+import org.offpay.ledger.api.ReportBacklog;
 import org.offpay.ledgerclient.shard.ReplicaStatus;
 import org.offpay.protocol.PacketHeader;
 
@@ -138,6 +139,8 @@ public final class PlanRunner {
         !load.faults().isEmpty()
             || workload.junkConnections() > 0
             || load.statistics().computeFigures().retryCount() > 0
+            || ReportBacklog.getIdleIntervalMillis(connection.getTopology().gateways().size())
+                > 1_000
             || !readTerms().equals(initialTerms);
     return new RunConditions(
         context.wallets().getBankClockOffsetMicros(),

@@ -22,6 +22,7 @@ import org.offpay.api.wallet.Balance;
 import org.offpay.api.wallet.Consistency;
 import org.offpay.client.BankCalls;
 import org.offpay.ledger.api.query.ReadShard;
+import org.offpay.ledger.api.query.ShardState;
 import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.localcluster.sample.SamplePayer;
@@ -90,6 +91,28 @@ class DeliveredPaymentTest {
       cluster.startServer(GATEWAY);
       waitUntilAsserted(
           () -> assertThat(test.sumMetric(NODE, HOLD_METRIC)).isLessThan(MAX_HOLD_SECONDS));
+    }
+
+    @Test
+    void escrow_idleGatewayStaysDownAcrossRestartOfShard_isReleasedAfterShortHold()
+        throws IOException {
+      List<String> options = List.of("-Doffpay.expiry.silentHoldSeconds=" + MAX_HOLD_SECONDS);
+      cluster.killServer(NODE);
+      cluster.getServers().startServer(NODE, options);
+      cluster.waitUntilCaughtUp(NODE);
+      long startMillis = readShardTimeMillis() + REPLAY_DELAY.toMillis();
+      waitUntilAsserted(
+          () -> assertThat(readShardState().expiryTimeMillis()).isGreaterThan(startMillis));
+      cluster.killServer(GATEWAY);
+      long killMillis = System.currentTimeMillis();
+      waitUntilAsserted(
+          () -> assertThat(readShardState().expiryTimeMillis()).isGreaterThan(killMillis));
+
+      createShortLivedPayer();
+      cluster.killServer(NODE);
+      cluster.getServers().startServer(NODE, options);
+
+      waitUntilAsserted(() -> assertThat(readAvailableFunds().escrow()).isZero());
     }
 
     @Test
@@ -235,11 +258,10 @@ class DeliveredPaymentTest {
   }
 
   private long readShardTimeMillis() {
-    return cluster
-        .getAdmin()
-        .getLedger()
-        .callShard(wallet.id().shard(), new ReadShard())
-        .join()
-        .timeMillis();
+    return readShardState().timeMillis();
+  }
+
+  private ShardState readShardState() {
+    return cluster.getAdmin().getLedger().callShard(wallet.id().shard(), new ReadShard()).join();
   }
 }

@@ -1,15 +1,19 @@
 package org.offpay.systemtests.support;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.ProtectionDomain;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.Date;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
@@ -24,10 +28,20 @@ import net.bytebuddy.jar.asm.Opcodes;
  * after every read of the clock, in libraries and in the JDK's certificate validation too.
  */
 public final class ClockSkewAgent implements ClassFileTransformer {
-  private final long offsetMillis;
+  /** A system property, because the JDK's classes cannot refer to this one. */
+  private static final String OFFSET_PROPERTY = "offpay.test.clockOffsetMillis";
 
-  private ClockSkewAgent(long offsetMillis) {
-    this.offsetMillis = offsetMillis;
+  private static final String OFFSET_FILE = "clock-offset";
+  private static final long POLL_INTERVAL_MILLIS = 50;
+
+  private ClockSkewAgent() {}
+
+  /** Steps the clock of the JVM that was started with the agent in {@code directory}. */
+  public static void setOffset(Path directory, Duration offset) throws IOException {
+    Path temporaryFile =
+        Files.writeString(
+            directory.resolve(OFFSET_FILE + ".tmp"), Long.toString(offset.toMillis()));
+    Files.move(temporaryFile, directory.resolve(OFFSET_FILE), StandardCopyOption.ATOMIC_MOVE);
   }
 
   /** Writes the agent's jar to {@code directory}, and returns the JVM option that loads it. */
@@ -42,12 +56,22 @@ public final class ClockSkewAgent implements ClassFileTransformer {
     attributes.putValue("Can-Retransform-Classes", "true");
     Path jar = directory.resolve("clock-skew-agent.jar");
     new JarOutputStream(Files.newOutputStream(jar), manifest).close();
-    return "-javaagent:" + jar + "=" + offset.toMillis();
+    setOffset(directory, offset);
+    return "-javaagent:" + jar + "=" + directory.resolve(OFFSET_FILE);
   }
 
-  public static void premain(String offsetMillis, Instrumentation instrumentation)
+  public static void premain(String offsetFile, Instrumentation instrumentation)
       throws UnmodifiableClassException {
-    instrumentation.addTransformer(new ClockSkewAgent(Long.parseLong(offsetMillis)), true);
+    loadOffset(Path.of(offsetFile));
+    Executors.newSingleThreadScheduledExecutor(
+            task -> {
+              Thread thread = new Thread(task, "clock-offset");
+              thread.setDaemon(true);
+              return thread;
+            })
+        .scheduleWithFixedDelay(
+            () -> loadOffset(Path.of(offsetFile)), 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    instrumentation.addTransformer(new ClockSkewAgent(), true);
     instrumentation.retransformClasses(Clock.class, Date.class);
   }
 
@@ -64,11 +88,19 @@ public final class ClockSkewAgent implements ClassFileTransformer {
     return inserter.hasChanged ? writer.toByteArray() : null;
   }
 
+  private static void loadOffset(Path file) {
+    try {
+      System.setProperty(OFFSET_PROPERTY, Files.readString(file));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private static String findLocation(Class<?> type) {
     return type.getProtectionDomain().getCodeSource().getLocation().toString();
   }
 
-  private final class OffsetInserter extends ClassVisitor {
+  private static final class OffsetInserter extends ClassVisitor {
     private boolean hasChanged;
 
     OffsetInserter(ClassWriter writer) {
@@ -85,15 +117,25 @@ public final class ClockSkewAgent implements ClassFileTransformer {
             int opcode, String owner, String method, String type, boolean isInterface) {
           super.visitMethodInsn(opcode, owner, method, type, isInterface);
           if (owner.equals("java/lang/System") && method.equals("currentTimeMillis")) {
-            addOffset(offsetMillis);
+            addOffset(1);
           } else if (owner.equals("jdk/internal/misc/VM")
               && method.equals("getNanoTimeAdjustment")) {
-            addOffset(offsetMillis * 1_000_000);
+            addOffset(1_000_000);
           }
         }
 
-        private void addOffset(long offset) {
-          super.visitLdcInsn(offset);
+        private void addOffset(long unitsPerMillisecond) {
+          super.visitLdcInsn(OFFSET_PROPERTY);
+          super.visitMethodInsn(
+              Opcodes.INVOKESTATIC,
+              "java/lang/System",
+              "getProperty",
+              "(Ljava/lang/String;)Ljava/lang/String;",
+              false);
+          super.visitMethodInsn(
+              Opcodes.INVOKESTATIC, "java/lang/Long", "parseLong", "(Ljava/lang/String;)J", false);
+          super.visitLdcInsn(unitsPerMillisecond);
+          super.visitInsn(Opcodes.LMUL);
           super.visitInsn(Opcodes.LADD);
           hasChanged = true;
         }

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.offpay.admin.MonitoringClient;
 import org.offpay.admin.backup.BackupDirectory;
 import org.offpay.cluster.config.Address;
@@ -24,6 +25,15 @@ public final class FollowerProcess implements AutoCloseable {
 
   public FollowerProcess(LocalCluster cluster, Path backupDirectory, String... options)
       throws IOException {
+    this(cluster, backupDirectory, Map.of(), options);
+  }
+
+  public FollowerProcess(
+      LocalCluster cluster,
+      Path backupDirectory,
+      Map<String, String> environment,
+      String... options)
+      throws IOException {
     monitoring = cluster.getAdmin().getMonitoring();
     backup = new BackupDirectory(backupDirectory);
     address = ports.allocatePorts(1);
@@ -36,8 +46,10 @@ public final class FollowerProcess implements AutoCloseable {
                 "--cluster=" + cluster.getDirectory().getPath(),
                 "--monitoring-address=" + address));
     arguments.addAll(List.of(options));
+    ProcessBuilder builder = Distribution.createProcessBuilder(arguments);
+    builder.environment().putAll(environment);
     process =
-        Distribution.createProcessBuilder(arguments)
+        builder
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
             .start();
@@ -52,6 +64,10 @@ public final class FollowerProcess implements AutoCloseable {
 
   public long readSavedUntilMillis() throws IOException {
     return backup.findProgress().map(BackupDirectory.Progress::savedUntilMillis).orElse(0L);
+  }
+
+  public Address getAddress() {
+    return address;
   }
 
   public String fetchMetrics() {

@@ -20,6 +20,7 @@ import org.offpay.admin.ClusterAdmin;
 import org.offpay.admin.backup.BackupDirectory;
 import org.offpay.admin.backup.BackupDirectory.Progress;
 import org.offpay.admin.backup.BaseBackup;
+import org.offpay.admin.backup.follow.ShardFollower.CaughtUp;
 import org.offpay.admin.provision.ClusterProvisioner;
 import org.offpay.io.DirectoryLock;
 import org.offpay.transport.Futures;
@@ -47,6 +48,8 @@ public final class BackupFollower implements AutoCloseable {
   private final CountDownLatch stopRequest = new CountDownLatch(1);
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
   private volatile Progress progress;
+  private volatile long caughtUpAtNanos = System.nanoTime();
+  private volatile boolean hasCaughtUp;
   private volatile @Nullable BaseBackup latestBase;
 
   /** Locks {@code directory}, which is new or was written by a follower of the same cluster. */
@@ -72,9 +75,17 @@ public final class BackupFollower implements AutoCloseable {
     repeatStep(this::addBaseIfDue);
   }
 
-  /** Returns the time before which a restore would keep every receipt, or 0 without a base. */
-  public long getSavedUntilMillis() {
-    return progress.savedUntilMillis();
+  /**
+   * Returns the age of the oldest receipt that a restore could lose. The wall clock can only
+   * increase it, and only until this process has caught up once.
+   */
+  public double getLagSeconds() {
+    long savedUntilMillis = progress.savedUntilMillis();
+    if (savedUntilMillis == 0) {
+      return Double.POSITIVE_INFINITY;
+    }
+    long wallLagMillis = hasCaughtUp ? 0 : System.currentTimeMillis() - savedUntilMillis;
+    return Math.max(wallLagMillis / 1e3, (System.nanoTime() - caughtUpAtNanos) / 1e9);
   }
 
   /** Blocks for as long as the follower works, and throws what has stopped it. */
@@ -100,30 +111,33 @@ public final class BackupFollower implements AutoCloseable {
 
   private long recordProgress() throws IOException {
     // Taken first: a shard that had settled a payment by then is in the topology read next.
-    long caughtUpAtMillis =
-        shards.stream().mapToLong(ShardFollower::getCaughtUpAtMillis).min().orElse(0);
-    int followedCount = shards.size();
+    List<CaughtUp> caughtUp =
+        shards.stream().flatMap(shard -> shard.findCaughtUp().stream()).toList();
     int shardCount;
     try {
       shardCount = admin.fetchTopology().shards().size();
     } catch (CompletionException e) {
       reporter.accept("Cannot read the topology: " + Futures.unwrapError(e).getMessage());
       shardCount = admin.getLedger().getTopology().shards().size();
-      caughtUpAtMillis = 0;
+      caughtUp = List.of();
     }
     followShards(shardCount);
     BaseBackup base = latestBase;
     long savedUntilMillis = progress.savedUntilMillis();
-    if (base != null) {
-      boolean isCurrent = followedCount == shardCount && isContinued(base);
-      savedUntilMillis =
-          Math.max(
-              savedUntilMillis, isCurrent ? caughtUpAtMillis : base.manifest().startedAtMillis());
+    boolean isCurrent = base != null && caughtUp.size() == shardCount && isContinued(base);
+    if (isCurrent) {
+      savedUntilMillis = caughtUp.stream().mapToLong(CaughtUp::shardTimeMillis).min().orElseThrow();
+    } else if (base != null) {
+      savedUntilMillis = Math.max(savedUntilMillis, base.manifest().startedAtMillis());
     }
     List<Long> lastIndexes = shards.stream().map(shard -> shard.getRange().lastIndex()).toList();
     Progress next = new Progress(progress.clusterId(), savedUntilMillis, lastIndexes);
     directory.writeProgress(next);
     progress = next;
+    if (isCurrent) {
+      caughtUpAtNanos = caughtUp.stream().mapToLong(CaughtUp::monotonicNanos).min().orElseThrow();
+      hasCaughtUp = true;
+    }
     return PROGRESS_INTERVAL_MILLIS;
   }
 
@@ -148,14 +162,14 @@ public final class BackupFollower implements AutoCloseable {
   /** A base is cut only while every log is being saved, so that the logs continue it. */
   private long addBaseIfDue() {
     BaseBackup base = latestBase;
-    if (shards.isEmpty() || shards.stream().anyMatch(shard -> shard.getCaughtUpAtMillis() == 0)) {
+    if (shards.isEmpty() || shards.stream().anyMatch(shard -> shard.findCaughtUp().isEmpty())) {
       return PROGRESS_INTERVAL_MILLIS;
     }
     if (base != null && !isContinued(base)) {
       reporter.accept(
           "The nodes have compacted entries that were not saved; downloading a new base.");
     } else if (base != null
-        && System.currentTimeMillis() - base.manifest().startedAtMillis()
+        && Math.abs(progress.savedUntilMillis() - base.manifest().startedAtMillis())
             < schedule.interval().toMillis()) {
       return PROGRESS_INTERVAL_MILLIS;
     }

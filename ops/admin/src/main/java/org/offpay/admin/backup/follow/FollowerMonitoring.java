@@ -21,7 +21,7 @@ public final class FollowerMonitoring {
       Address address, ClusterDirectory cluster, BackupDirectory backup, BackupFollower follower)
       throws IOException {
     PrometheusMeterRegistry registry = MonitoringServer.createRegistry();
-    Gauge.builder("offpay.backup.lag", () -> computeLagSeconds(follower))
+    Gauge.builder("offpay.backup.lag", follower::getLagSeconds)
         .baseUnit("seconds")
         .description("The age of the oldest receipt that a restore could lose")
         .register(registry);
@@ -31,15 +31,8 @@ public final class FollowerMonitoring {
         new MonitoringTokens(cluster).getDirectory(),
         registry,
         () ->
-            computeLagSeconds(follower) <= MAX_READY_LAG_SECONDS
+            follower.getLagSeconds() <= MAX_READY_LAG_SECONDS
                 ? Optional.empty()
                 : Optional.of("the backup lags by more than " + MAX_READY_LAG_SECONDS + " s"));
-  }
-
-  private static double computeLagSeconds(BackupFollower follower) {
-    long savedUntilMillis = follower.getSavedUntilMillis();
-    return savedUntilMillis == 0
-        ? Double.POSITIVE_INFINITY
-        : (System.currentTimeMillis() - savedUntilMillis) / 1e3;
   }
 }

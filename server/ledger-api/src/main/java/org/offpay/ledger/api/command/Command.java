@@ -24,6 +24,8 @@ public sealed interface Command<R> extends ShardRequest<R>
         PutDocument,
         SetShardCount,
         AdvanceExpiry,
+        AdvanceClock,
+        SetSilentGateways,
         SetFeedCursor,
         RemoveFeedConsumer,
         SealOutbox,
