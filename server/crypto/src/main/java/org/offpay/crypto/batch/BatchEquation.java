@@ -15,28 +15,25 @@ import java.util.Random;
  * <p>It can only accept: a signature that it does not return may still be valid. One thread.
  */
 class BatchEquation {
-  /** Three eightfold splits isolate one bad signature. A larger batch is no cheaper. */
-  static final int CAPACITY = 512;
+  static final int CAPACITY = Blocks.MAX_COUNT * Blocks.SIZE;
 
-  /** An evaluation has a fixed cost of two to three library verifications. */
-  static final int MIN_SIZE = 4;
+  /** An evaluation has a fixed cost of about five library verifications. */
+  static final int MIN_SIZE = 6;
 
   private final BatchPoints points;
   private final BatchScalars scalars;
   private final GroupEvaluator evaluator;
 
   /** {@code random} supplies the coefficients, and must be unpredictable. */
-  BatchEquation(KeyBlinding blinding, Random random) {
+  BatchEquation(Blinding blinding, Random random) {
     this(new FieldArithmetic(), new ScalarArithmetic(), blinding, random);
   }
 
   BatchEquation(
-      FieldArithmetic field,
-      ScalarArithmetic scalarArithmetic,
-      KeyBlinding blinding,
-      Random random) {
+      FieldArithmetic field, ScalarArithmetic scalarArithmetic, Blinding blinding, Random random) {
     var adder =
-        new AffineAdder(field, Math.max(GroupEvaluator.MAX_QUEUED_ADDITIONS, 2 * CAPACITY / LANES));
+        new AffineAdder(
+            field, Math.max(GroupEvaluator.MAX_QUEUED_ADDITIONS, SumTables.MAX_QUEUED_ADDITIONS));
     points = new BatchPoints(field, adder, blinding);
     scalars = new BatchScalars(scalarArithmetic, blinding, random);
     evaluator = new GroupEvaluator(field, adder, points, scalars);
@@ -48,32 +45,31 @@ class BatchEquation {
    * @param signatures 1 to {@link #CAPACITY}, each {@link HintedSignature#isBatchable batchable}
    */
   BitSet findValidSignatures(List<HintedSignature> signatures) {
+    BitSet validBlocks = new BitSet();
+    int[] indexes = points.decodeSignatures(signatures);
+    if (indexes.length >= MIN_SIZE
+        && scalars.loadSignatures(signatures, indexes)
+        && points.buildTables(indexes)) {
+      searchBlocks(0, Blocks.countBlocks(indexes.length), validBlocks);
+    }
     BitSet validIndexes = new BitSet(signatures.size());
-    if (scalars.loadSignatures(signatures)) {
-      searchGroups(points.loadSignatures(signatures), validIndexes);
+    for (int slot = 0; slot < indexes.length; slot++) {
+      validIndexes.set(indexes[slot], validBlocks.get(slot / Blocks.SIZE));
     }
     return validIndexes;
   }
 
-  /** Evaluates {@code indexes} as eight groups, and likewise each group that fails. */
-  private void searchGroups(int[] indexes, BitSet validIndexes) {
-    if (indexes.length < MIN_SIZE) {
-      return;
-    }
-    int[][] groups = new int[Math.min(LANES, indexes.length)][];
-    for (int lane = 0; lane < groups.length; lane++) {
-      int start = lane * indexes.length / groups.length;
-      int end = (lane + 1) * indexes.length / groups.length;
-      groups[lane] = Arrays.copyOfRange(indexes, start, end);
-    }
-    int validLanes = evaluator.findValidGroups(groups);
-    for (int lane = 0; lane < groups.length; lane++) {
-      if (Limbs.containsLane(validLanes, lane)) {
-        for (int index : groups[lane]) {
-          validIndexes.set(index);
-        }
-      } else {
-        searchGroups(groups[lane], validIndexes);
+  /** Evaluates a range of blocks as a group in each lane, and likewise each group that fails. */
+  private void searchBlocks(int start, int end, BitSet validBlocks) {
+    int groupCount = Math.min(LANES, end - start);
+    int[] boundaries = new int[groupCount + 1];
+    Arrays.setAll(boundaries, group -> start + group * (end - start) / groupCount);
+    int validLanes = evaluator.findValidGroups(boundaries);
+    for (int group = 0; group < groupCount; group++) {
+      if (Limbs.containsLane(validLanes, group)) {
+        validBlocks.set(boundaries[group], boundaries[group + 1]);
+      } else if (boundaries[group + 1] - boundaries[group] > 1) {
+        searchBlocks(boundaries[group], boundaries[group + 1], validBlocks);
       }
     }
   }

@@ -3,27 +3,17 @@ package org.offpay.crypto.batch;
 import static org.offpay.crypto.batch.Limbs.LANES;
 
 import java.math.BigInteger;
-import java.util.Arrays;
-import org.bouncycastle.math.raw.Mod;
-import org.bouncycastle.math.raw.Nat;
-import org.bouncycastle.math.raw.Nat256;
-import org.bouncycastle.util.Pack;
 
 /** Montgomery's trick: inverts many values with three multiplications each and one inversion. */
 final class BatchInverter {
   private final MontgomeryArithmetic arithmetic;
-  private final long[] one;
-  private final long[] product = Limbs.allocate();
-  private final long[] swappedProduct = Limbs.allocate();
-  private final long[] inverse = Limbs.allocate();
-  private final int[] modulusWords;
-  private final int[] productWords = Nat256.create();
-  private final int[] inverseWords = Nat256.create();
-  private final byte[] inverseBytes = new byte[Limbs.ENCODED_LENGTH];
+  private final double[] one;
+  private final double[] product = Limbs.allocate();
+  private final double[] swappedProduct = Limbs.allocate();
+  private final double[] inverse = Limbs.allocate();
 
   BatchInverter(MontgomeryArithmetic arithmetic) {
     this.arithmetic = arithmetic;
-    modulusWords = Nat.fromBigInteger(Limbs.ENCODED_LENGTH * Byte.SIZE, arithmetic.getModulus());
     one = arithmetic.createConstant(BigInteger.ONE);
   }
 
@@ -31,7 +21,7 @@ final class BatchInverter {
    * Writes the inverses of the first {@code count} values, at least one, to {@code inverses}.
    * Returns false, with no usable result, if any lane is zero.
    */
-  boolean invertAll(long[][] inverses, long[][] values, int count) {
+  boolean invertAll(double[][] inverses, double[][] values, int count) {
     // Each element first holds the product of the values before it.
     System.arraycopy(one, 0, inverses[0], 0, one.length);
     for (int index = 1; index < count; index++) {
@@ -58,16 +48,11 @@ final class BatchInverter {
       arithmetic.multiply(product, product, swappedProduct);
     }
     arithmetic.fromMontgomery(product, product);
-    Arrays.setAll(productWords, wordIndex -> Limbs.getWord(product, 0, wordIndex));
-    if (Nat256.isZero(productWords) || Arrays.equals(productWords, modulusWords)) {
+    long[] residue = arithmetic.getResidue(product, 0);
+    if (Modulus.isZero(residue)) {
       return false;
     }
-    Mod.checkedModOddInverseVar(modulusWords, productWords, inverseWords);
-    for (int word = 0; word < inverseWords.length; word++) {
-      Pack.intToBigEndian(
-          inverseWords[word], inverseBytes, inverseBytes.length - (word + 1) * Integer.BYTES);
-    }
-    Limbs.decodeAllLanes(product, inverseBytes);
+    Limbs.decodeAllLanes(product, arithmetic.getModulus().invertResidue(residue));
     arithmetic.toMontgomery(product, product);
     arithmetic.multiply(inverse, inverse, product);
     return true;

@@ -1,120 +1,110 @@
 package org.offpay.crypto.batch;
 
 import static org.offpay.crypto.batch.Limbs.LANES;
+import static org.offpay.crypto.batch.Limbs.LIMB_BITS;
 
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
-import org.bouncycastle.math.ec.ECPoint;
 import org.offpay.protocol.crypto.ParityHint;
 
 /**
- * The points of a batch's equation: for each signature the blinded key Q + bG and the negated nonce
- * point -R, each as a table of its odd multiples. While these are built, a lane is a signature.
+ * The points of a batch's equation, as {@link SumTables}: each key Q and each negated nonce point
+ * -R, both blinded, and the generator G.
  */
 final class BatchPoints {
-  private static final int VECTOR_COUNT = BatchEquation.CAPACITY / LANES;
-
   private final FieldArithmetic field;
-  private final KeyBlinding blinding;
+  private final Blinding blinding;
   private final CurveEquation curve;
   private final AffineAdder adder;
-  private final PointVector generatorTable = PointVector.allocate();
 
-  // In these three, vectors of keys alternate with vectors of nonce points.
-  private final PointVector[] multiples = PointVector.allocate(2 * VECTOR_COUNT);
-  private final PointVector[] doubles = PointVector.allocate(2 * VECTOR_COUNT);
-  private final PointVector[][] tables = new PointVector[2 * VECTOR_COUNT][];
+  // In these two a lane is a signature, in the caller's order.
+  private final PointVector[] decodedKeys = PointVector.allocate(Blocks.MAX_VECTOR_COUNT);
+  private final PointVector[] decodedNoncePoints = PointVector.allocate(Blocks.MAX_VECTOR_COUNT);
 
-  BatchPoints(FieldArithmetic field, AffineAdder adder, KeyBlinding blinding) {
+  private final PointVector[] keys = PointVector.allocate(Blocks.MAX_VECTOR_COUNT);
+  private final PointVector[] noncePoints = PointVector.allocate(Blocks.MAX_VECTOR_COUNT);
+  private final SumTables keyTables = new SumTables(keys);
+  private final SumTables nonceTables = new SumTables(noncePoints);
+  private final SumTables generatorTable;
+
+  BatchPoints(FieldArithmetic field, AffineAdder adder, Blinding blinding) {
     this.field = field;
     this.adder = adder;
     this.blinding = blinding;
     curve = new CurveEquation(field);
-    Arrays.setAll(tables, unused -> PointVector.allocate(LANES));
-    for (int lane = 0; lane < LANES; lane++) {
-      ECPoint multiple = P256.multiplyGenerator(BigInteger.valueOf(2L * lane + 1));
-      generatorTable.copyLane(lane, PointVector.broadcast(field, multiple), 0);
+    PointVector[] multiples = new PointVector[Blocks.SIZE];
+    for (int limb = 0; limb < multiples.length; limb++) {
+      BigInteger weight = BigInteger.ONE.shiftLeft(limb * LIMB_BITS);
+      multiples[limb] = PointVector.broadcast(field, P256.multiplyGenerator(weight));
+    }
+    generatorTable = new SumTables(multiples);
+    if (!generatorTable.build(adder, multiples.length)) {
+      throw new IllegalStateException("the generator's table has a zero denominator");
     }
   }
 
-  /**
-   * Builds the tables, and returns the indexes of the signatures whose points are both on the
-   * curve. Returns none after a zero denominator.
-   */
-  int[] loadSignatures(List<HintedSignature> signatures) {
+  /** Returns the indexes of the signatures whose points are both on the curve. */
+  int[] decodeSignatures(List<HintedSignature> signatures) {
     int[] usableIndexes = new int[signatures.size()];
     int usableCount = 0;
-    int vectorCount = 0;
     for (int start = 0; start < signatures.size(); start += LANES) {
-      int laneCount = Math.min(LANES, signatures.size() - start);
-      PointVector keys = multiples[vectorCount++];
-      PointVector noncePoints = multiples[vectorCount++];
-      int usableLanes =
-          decodePoints(keys, noncePoints, signatures.subList(start, start + laneCount));
-      for (int lane = 0; lane < LANES; lane++) {
-        if (lane < laneCount && Limbs.containsLane(usableLanes, lane)) {
-          usableIndexes[usableCount++] = start + lane;
-        } else {
-          // A point off the curve could give all lanes a zero denominator.
-          keys.copyLane(lane, generatorTable, 0);
-          noncePoints.copyLane(lane, generatorTable, 0);
+      int end = Math.min(start + LANES, signatures.size());
+      int usableLanes = decodePoints(start / LANES, signatures.subList(start, end));
+      for (int index = start; index < end; index++) {
+        if (Limbs.containsLane(usableLanes, index - start)) {
+          usableIndexes[usableCount++] = index;
         }
       }
-      adder.queueAddition(keys, blinding.points()[start / LANES]);
     }
-    boolean hasTables = adder.flush() && buildTables(vectorCount);
-    return Arrays.copyOf(usableIndexes, hasTables ? usableCount : 0);
+    return Arrays.copyOf(usableIndexes, usableCount);
   }
 
-  PointVector getKeyTable(int index) {
-    return tables[index / LANES * 2][index % LANES];
+  /** Builds the tables of the decoded {@code indexes}. Returns false after a zero denominator. */
+  boolean buildTables(int[] indexes) {
+    int vectorCount = Blocks.countVectors(indexes.length);
+    for (int vector = 0; vector < vectorCount; vector++) {
+      for (int lane = 0; lane < LANES; lane++) {
+        int index = Blocks.getSignatureIndex(indexes, vector, lane);
+        keys[vector].copyLane(lane, decodedKeys[index / LANES], index % LANES, 1);
+        noncePoints[vector].copyLane(lane, decodedNoncePoints[index / LANES], index % LANES, -1);
+      }
+      adder.queueAddition(keys[vector], blinding.keys().points()[vector]);
+      adder.queueAddition(noncePoints[vector], blinding.noncePoints().points()[vector]);
+    }
+    return adder.flush()
+        && keyTables.build(adder, vectorCount)
+        && nonceTables.build(adder, vectorCount);
   }
 
-  PointVector getNonceTable(int index) {
-    return tables[index / LANES * 2 + 1][index % LANES];
+  SumTables getKeyTables() {
+    return keyTables;
   }
 
-  PointVector getGeneratorTable() {
+  SumTables getNonceTables() {
+    return nonceTables;
+  }
+
+  /** Block 0 has the points 2^(48 i) G, so its six scalars are the limbs of one. */
+  SumTables getGeneratorTable() {
     return generatorTable;
   }
 
   /** Returns a mask of the lanes whose points are both on the curve. */
-  private int decodePoints(
-      PointVector keys, PointVector noncePoints, List<HintedSignature> signatures) {
+  private int decodePoints(int vector, List<HintedSignature> signatures) {
+    PointVector key = decodedKeys[vector];
+    PointVector noncePoint = decodedNoncePoints[vector];
     int oddLanes = 0;
     for (int lane = 0; lane < signatures.size(); lane++) {
       HintedSignature signature = signatures.get(lane);
-      Limbs.decodeLane(keys.x(), lane, signature.publicKey(), HintedSignature.X_OFFSET);
-      Limbs.decodeLane(keys.y(), lane, signature.publicKey(), HintedSignature.Y_OFFSET);
-      Limbs.decodeLane(noncePoints.x(), lane, signature.signature(), HintedSignature.R_OFFSET);
-      // -R has the opposite parity of R.
-      oddLanes |= signature.hint() == ParityHint.EVEN ? 1 << lane : 0;
+      Limbs.decodeLane(key.x(), lane, signature.publicKey(), HintedSignature.X_OFFSET);
+      Limbs.decodeLane(key.y(), lane, signature.publicKey(), HintedSignature.Y_OFFSET);
+      Limbs.decodeLane(noncePoint.x(), lane, signature.signature(), HintedSignature.R_OFFSET);
+      oddLanes |= signature.hint() == ParityHint.ODD ? 1 << lane : 0;
     }
-    field.toMontgomery(keys.x(), keys.x());
-    field.toMontgomery(keys.y(), keys.y());
-    field.toMontgomery(noncePoints.x(), noncePoints.x());
-    return curve.findLanesOnCurve(keys) & curve.decompressPoints(noncePoints, oddLanes);
-  }
-
-  private boolean buildTables(int vectorCount) {
-    for (int vector = 0; vector < vectorCount; vector++) {
-      doubles[vector].copyLanes(multiples[vector]);
-      adder.queueAddition(doubles[vector], doubles[vector]);
-    }
-    for (int entry = 0; entry < LANES; entry++) {
-      if (!adder.flush()) {
-        return false;
-      }
-      for (int vector = 0; vector < vectorCount; vector++) {
-        for (int lane = 0; lane < LANES; lane++) {
-          tables[vector][lane].copyLane(entry, multiples[vector], lane);
-        }
-        if (entry + 1 < LANES) {
-          adder.queueAddition(multiples[vector], doubles[vector]);
-        }
-      }
-    }
-    return true;
+    field.toMontgomery(key.x(), key.x());
+    field.toMontgomery(key.y(), key.y());
+    field.toMontgomery(noncePoint.x(), noncePoint.x());
+    return curve.findLanesOnCurve(key) & curve.decompressPoints(noncePoint, oddLanes);
   }
 }

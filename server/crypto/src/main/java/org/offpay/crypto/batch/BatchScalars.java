@@ -1,120 +1,153 @@
 package org.offpay.crypto.batch;
 
 import static org.offpay.crypto.batch.Limbs.LANES;
+import static org.offpay.crypto.batch.Limbs.LIMB_BITS;
+import static org.offpay.crypto.batch.Limbs.LIMB_COUNT;
 
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.offpay.protocol.crypto.Sha256;
 
 /**
- * The scalars of a batch's equation, recoded as {@link OddDigits}: for each signature a random z
- * for the nonce point, k = zr/s for the blinded key, and ze/s - kb for the generator.
+ * The scalars of a batch's equation, as {@link SignDigits}. Each slot has a random z for its nonce
+ * point -R + cG, k = zr/s for its key Q + bG, and ze/s - kb - zc for the generator.
  */
 final class BatchScalars {
-  static final int SCALAR_WORDS = 8;
-  static final int COEFFICIENT_WORDS = 4;
-
-  private static final int COEFFICIENT_BYTES = COEFFICIENT_WORDS * Integer.BYTES;
-  private static final int VECTOR_COUNT = BatchEquation.CAPACITY / LANES;
+  static final int SCALAR_BITS = 256;
+  static final int COEFFICIENT_BITS = 128;
 
   private final ScalarArithmetic scalars;
-  private final KeyBlinding blinding;
+  private final Blinding blinding;
   private final Random random;
   private final BatchInverter inverter;
-  private final long[] scalarOffset;
-  private final long[] negatedCoefficientOffset;
+  private final double[] coefficientOffset =
+      Limbs.broadcast(SignDigits.computeOffset(COEFFICIENT_BITS));
+  private final double[] keyScalarOffset = Limbs.broadcast(SignDigits.computeOffset(SCALAR_BITS));
 
-  private final long[][] coefficients = Limbs.allocate(VECTOR_COUNT);
-  private final long[][] keyScalars = Limbs.allocate(VECTOR_COUNT);
-  private final long[][] generatorTerms = Limbs.allocate(VECTOR_COUNT);
-  private final long[][] digests = Limbs.allocate(VECTOR_COUNT);
-  private final long[][] r = Limbs.allocate(VECTOR_COUNT);
-  private final long[][] s = Limbs.allocate(VECTOR_COUNT);
-  private final long[][] inverses = Limbs.allocate(VECTOR_COUNT);
-  private final long[] scratch = Limbs.allocate();
+  /** Also cancels the term 2^256 G with which {@link GroupEvaluator} starts. */
+  private final double[] generatorOffset =
+      Limbs.broadcast(
+          SignDigits.computeOffset(LIMB_COUNT * LIMB_BITS)
+              .subtract(BigInteger.ONE.shiftLeft(SCALAR_BITS - 1))
+              .mod(P256.ORDER));
 
-  BatchScalars(ScalarArithmetic scalars, KeyBlinding blinding, Random random) {
+  private final double[][] digests = Limbs.allocate(Blocks.MAX_VECTOR_COUNT);
+  private final double[][] r = Limbs.allocate(Blocks.MAX_VECTOR_COUNT);
+  private final double[][] s = Limbs.allocate(Blocks.MAX_VECTOR_COUNT);
+  private final double[][] inverses = Limbs.allocate(Blocks.MAX_VECTOR_COUNT);
+  private final double[] randomBits = Limbs.allocate();
+  private final double[] coefficient = Limbs.allocate();
+  private final double[] keyScalar = Limbs.allocate();
+  private final double[] scratch = Limbs.allocate();
+
+  // These three have an element for each block.
+  private final SignDigits[] keyDigits = new SignDigits[Blocks.MAX_COUNT];
+  private final SignDigits[] nonceDigits = new SignDigits[Blocks.MAX_COUNT];
+  private final long[][] generatorScalars = new long[Blocks.MAX_COUNT][LIMB_COUNT];
+
+  BatchScalars(ScalarArithmetic scalars, Blinding blinding, Random random) {
     this.scalars = scalars;
     this.blinding = blinding;
     this.random = random;
     inverter = new BatchInverter(scalars);
-    scalarOffset = scalars.createConstant(OddDigits.computeOffset(SCALAR_WORDS * Integer.SIZE));
-    negatedCoefficientOffset =
-        scalars.createConstant(OddDigits.computeOffset(COEFFICIENT_WORDS * Integer.SIZE).negate());
+    Arrays.setAll(keyDigits, unused -> new SignDigits(SCALAR_BITS));
+    Arrays.setAll(nonceDigits, unused -> new SignDigits(COEFFICIENT_BITS));
   }
 
-  /** Draws new coefficients and derives the scalars. Returns false if some s has no inverse. */
-  boolean loadSignatures(List<HintedSignature> signatures) {
-    int vectorCount = (signatures.size() + LANES - 1) / LANES;
-    for (int index = 0; index < vectorCount * LANES; index++) {
-      // Spare lanes repeat the last signature, so that they can be inverted.
-      HintedSignature signature = signatures.get(Math.min(index, signatures.size() - 1));
-      int vector = index / LANES;
-      int lane = index % LANES;
-      Limbs.decodeLane(digests[vector], lane, Sha256.computeDigest(signature.message()), 0);
-      Limbs.decodeLane(r[vector], lane, signature.signature(), HintedSignature.R_OFFSET);
-      Limbs.decodeLane(s[vector], lane, signature.signature(), HintedSignature.S_OFFSET);
+  /**
+   * Draws new coefficients for the signatures at {@code indexes}, and derives their scalars.
+   * Returns false if some s has no inverse.
+   */
+  boolean loadSignatures(List<HintedSignature> signatures, int[] indexes) {
+    int vectorCount = Blocks.countVectors(indexes.length);
+    for (int vector = 0; vector < vectorCount; vector++) {
+      for (int lane = 0; lane < LANES; lane++) {
+        HintedSignature signature = signatures.get(Blocks.getSignatureIndex(indexes, vector, lane));
+        Limbs.decodeLane(digests[vector], lane, Sha256.computeDigest(signature.message()), 0);
+        Limbs.decodeLane(r[vector], lane, signature.signature(), HintedSignature.R_OFFSET);
+        Limbs.decodeLane(s[vector], lane, signature.signature(), HintedSignature.S_OFFSET);
+      }
     }
-    drawCoefficients(vectorCount * LANES);
     if (!inverter.invertAll(inverses, s, vectorCount)) {
       return false;
     }
+    for (long[] generatorScalar : generatorScalars) {
+      Arrays.fill(generatorScalar, 0);
+    }
+    byte[] randomBytes = new byte[vectorCount * LANES * COEFFICIENT_BITS / Byte.SIZE];
+    random.nextBytes(randomBytes);
+    ByteBuffer randomWords = ByteBuffer.wrap(randomBytes);
     for (int vector = 0; vector < vectorCount; vector++) {
+      for (int lane = 0; lane < LANES; lane++) {
+        Limbs.setLane(randomBits, lane, 0, 0, randomWords.getLong(), randomWords.getLong());
+      }
       deriveScalars(vector);
     }
     return true;
   }
 
-  int getCoefficientWord(int index, int wordIndex) {
-    return Limbs.getWord(coefficients[index / LANES], index % LANES, wordIndex);
+  SignDigits getKeyDigits(int block) {
+    return keyDigits[block];
   }
 
-  int getKeyScalarWord(int index, int wordIndex) {
-    return Limbs.getWord(keyScalars[index / LANES], index % LANES, wordIndex);
+  SignDigits getNonceDigits(int block) {
+    return nonceDigits[block];
   }
 
-  /** Returns in lane i the generator's scalar for the signatures in {@code groups[i]}. */
-  long[] sumGeneratorScalars(int[][] groups) {
-    long[] sums = scalarOffset.clone();
-    for (int lane = 0; lane < groups.length; lane++) {
-      for (int index : groups[lane]) {
-        Limbs.addLane(sums, lane, generatorTerms[index / LANES], index % LANES);
+  /**
+   * Returns the limbs of the generator's scalar for the blocks from {@code start} to {@code end}.
+   */
+  SignDigits computeGeneratorDigits(int start, int end) {
+    long[] sum = scalars.getResidue(generatorOffset, 0);
+    for (int block = start; block < end; block++) {
+      for (int limb = 0; limb < LIMB_COUNT; limb++) {
+        sum[limb] += generatorScalars[block][limb];
       }
     }
-    // No term is negative, so the result is not either, and it exceeds n by too little to overflow.
-    scalars.fromMontgomery(sums, sums);
-    return sums;
+    scalars.getModulus().reduceToResidue(sum);
+    var digits = new SignDigits(LIMB_BITS);
+    for (int limb = 0; limb < LIMB_COUNT; limb++) {
+      digits.setScalar(limb, sum, limb);
+    }
+    return digits;
   }
 
-  private void drawCoefficients(int count) {
-    byte[] randomBytes = new byte[count * COEFFICIENT_BYTES];
-    random.nextBytes(randomBytes);
-    byte[] encoded = new byte[Limbs.ENCODED_LENGTH];
-    for (int index = 0; index < count; index++) {
-      System.arraycopy(
-          randomBytes,
-          index * COEFFICIENT_BYTES,
-          encoded,
-          encoded.length - COEFFICIENT_BYTES,
-          COEFFICIENT_BYTES);
-      Limbs.decodeLane(coefficients[index / LANES], index % LANES, encoded, 0);
+  /**
+   * The inverse of s has the Montgomery factor twice, so z/s has it once, as the blinding scalars
+   * do. Their products with plain integers are plain.
+   */
+  private void deriveScalars(int vector) {
+    storeDigits(nonceDigits, vector, randomBits);
+    scalars.subtract(coefficient, randomBits, coefficientOffset);
+    scalars.multiply(scratch, coefficient, inverses[vector]);
+    scalars.multiply(keyScalar, scratch, r[vector]);
+
+    addGeneratorTerm(vector, scratch, digests[vector]);
+    addGeneratorTerm(vector, keyScalar, blinding.keys().negatedScalars()[vector]);
+    addGeneratorTerm(vector, coefficient, blinding.noncePoints().negatedScalars()[vector]);
+
+    scalars.add(keyScalar, keyScalar, keyScalarOffset);
+    storeDigits(keyDigits, vector, keyScalar);
+  }
+
+  private void storeDigits(SignDigits[] digits, int vector, double[] values) {
+    for (int lane = 0; lane < LANES; lane++) {
+      digits[Blocks.getBlock(vector, lane)].setScalar(
+          vector % Blocks.SIZE, scalars.getResidue(values, lane), 0);
     }
   }
 
-  /** e, r and s are not converted to Montgomery form, because the factor cancels in e/s and r/s. */
-  private void deriveScalars(int vector) {
-    long[] keyScalar = keyScalars[vector];
-    long[] generatorTerm = generatorTerms[vector];
-    scalars.toMontgomery(scratch, coefficients[vector]);
-    scalars.add(scratch, scratch, negatedCoefficientOffset);
-    scalars.multiply(scratch, scratch, inverses[vector]);
-    scalars.multiply(keyScalar, scratch, r[vector]);
-    scalars.multiply(generatorTerm, scratch, digests[vector]);
-
-    scalars.multiply(scratch, keyScalar, blinding.negatedScalars()[vector]);
-    scalars.add(generatorTerm, generatorTerm, scratch);
-
-    scalars.add(keyScalar, keyScalar, scalarOffset);
-    scalars.fromMontgomery(keyScalar, keyScalar);
+  /** The terms are summed in longs, which hold those of a whole batch without a carry. */
+  private void addGeneratorTerm(int vector, double[] a, double[] b) {
+    scalars.multiply(scratch, a, b);
+    for (int lane = 0; lane < LANES; lane++) {
+      long[] sum = generatorScalars[Blocks.getBlock(vector, lane)];
+      for (int limb = 0; limb < LIMB_COUNT; limb++) {
+        sum[limb] += (long) scratch[limb * LANES + lane];
+      }
+    }
   }
 }

@@ -1,5 +1,6 @@
 package org.offpay.crypto.batch;
 
+import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
@@ -126,10 +127,11 @@ public final class BatchVerifier implements AutoCloseable {
         markUnsupported(missingRequirement);
         return;
       }
-      KeyBlinding blinding = KeyBlinding.generate(createRandom());
+      Blinding blinding = Blinding.generate(createRandom());
       Supplier<BatchEquation> equationFactory = () -> new BatchEquation(blinding, createRandom());
       var warmUp = new BatchWarmUp(library, cpuClock, createRandom());
-      if (warmUp.runUntilFaster(equationFactory.get())) {
+      CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+      if (warmUp.runUntilFaster(equationFactory.get(), compiler::getTotalCompilationTime)) {
         activate(new Acceleration(equationFactory, new BatchBudget(warmUp.measureLibraryNanos())));
         LOG.info("Signatures are verified in batches");
       } else {

@@ -23,12 +23,17 @@ final class BatchWarmUp {
   private static final String VECTOR_MODULE = "jdk.incubator.vector";
   private static final String OPTIMIZING_COMPILER_LEVEL = "4";
   private static final long MAX_CPU_NANOS = Duration.ofSeconds(60).toNanos();
-  private static final int SIGNATURE_COUNT = 64;
+
+  /** The compiler's time advances only when a method is finished, and a kernel takes under 1 s. */
+  private static final long MAX_CPU_NANOS_WITHOUT_PROGRESS = Duration.ofSeconds(4).toNanos();
+
+  private static final long MIN_COMPILATION_MILLIS = 100;
+  private static final int SIGNATURE_COUNT = 16 * Blocks.SIZE;
   private static final int REQUIRED_FAST_ROUNDS = 300;
   private static final int FORGED_INDEX = 0;
 
   /** By then every kernel is queued for compilation, and more rounds would delay the compiler. */
-  private static final int ROUNDS_WITHOUT_PAUSE = 16;
+  private static final int ROUNDS_WITHOUT_PAUSE = 8;
 
   private static final long PAUSE_MILLIS = 100;
 
@@ -51,46 +56,62 @@ final class BatchWarmUp {
     }
   }
 
-  /** Returns why this JVM cannot run the vector code at speed, or null if it can. */
+  /** Returns why this JVM cannot run the vector code at speed, or null if no reason is known. */
   static @Nullable String findMissingRequirement() {
     if (ModuleLayer.boot().findModule(VECTOR_MODULE).isEmpty()) {
       return "the JVM was started without --add-modules=" + VECTOR_MODULE;
     }
     var hotSpot = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-    if (!hotSpot.getVMOption("TieredStopAtLevel").getValue().equals(OPTIMIZING_COMPILER_LEVEL)) {
+    if (ManagementFactory.getCompilationMXBean() == null
+        || !hotSpot.getVMOption("TieredStopAtLevel").getValue().equals(OPTIMIZING_COMPILER_LEVEL)) {
       return "the C2 compiler is disabled";
     }
-    return Registers.hasHardwareSupport() ? null : "the JVM has no 256-bit vectors";
+    if (!Boolean.parseBoolean(hotSpot.getVMOption("UseFMA").getValue())) {
+      return "the JVM has no fused multiply-add instruction";
+    }
+    return Limbs.hasHardwareSupport() ? null : "the JVM has no 256-bit vectors";
   }
 
   /**
-   * Returns whether {@code equation} became faster than the library within the CPU time limit. On
-   * 256-bit registers a round may take twice the library's time.
+   * Returns whether {@code equation} became faster than the library. It gives up once the compiler
+   * has stopped working, so it need not know every reason for which vector code stays slow.
    *
-   * @throws IllegalStateException if it gives a wrong result
+   * @param compilationMillis the JIT compiler's total time so far
+   * @throws IllegalStateException if the equation gives a wrong result
    */
-  boolean runUntilFaster(BatchEquation equation) throws InterruptedException {
-    // A round is small and has a forgery, so on narrow registers it may not beat the library even
-    // when compiled.
-    long fastRoundNanos = measureLibraryNanos() * SIGNATURE_COUNT * Registers.PART_COUNT;
+  boolean runUntilFaster(BatchEquation equation, LongSupplier compilationMillis)
+      throws InterruptedException {
+    long fastRoundNanos = measureLibraryNanos() * SIGNATURE_COUNT;
     long deadlineNanos = cpuClock.getAsLong() + MAX_CPU_NANOS;
+    long lastProgressNanos = cpuClock.getAsLong();
+    long lastCompilationMillis = compilationMillis.getAsLong();
     int fastRoundCount = 0;
     for (int round = 0; fastRoundCount < REQUIRED_FAST_ROUNDS; round++) {
       long startNanos = cpuClock.getAsLong();
-      if (startNanos > deadlineNanos) {
+      if (compilationMillis.getAsLong() - lastCompilationMillis >= MIN_COMPILATION_MILLIS) {
+        lastCompilationMillis = compilationMillis.getAsLong();
+        lastProgressNanos = startNanos;
+      }
+      if (startNanos
+          > Math.min(deadlineNanos, lastProgressNanos + MAX_CPU_NANOS_WITHOUT_PROGRESS)) {
         return false;
       }
-      BitSet accepted = equation.findValidSignatures(signatures);
-      if (accepted.get(FORGED_INDEX) || accepted.cardinality() != SIGNATURE_COUNT - 1) {
-        throw new IllegalStateException("the self-test accepted the indexes " + accepted);
-      }
+      runSelfTest(equation);
       if (cpuClock.getAsLong() - startNanos < fastRoundNanos) {
         fastRoundCount++;
+        lastProgressNanos = startNanos;
       } else if (round >= ROUNDS_WITHOUT_PAUSE) {
         Thread.sleep(PAUSE_MILLIS);
       }
     }
     return true;
+  }
+
+  private void runSelfTest(BatchEquation equation) {
+    BitSet accepted = equation.findValidSignatures(signatures);
+    if (accepted.get(FORGED_INDEX) || accepted.cardinality() != SIGNATURE_COUNT - Blocks.SIZE) {
+      throw new IllegalStateException("the self-test accepted the indexes " + accepted);
+    }
   }
 
   /** Returns the median CPU time of one verification by the library. */

@@ -4,18 +4,18 @@ import static org.offpay.crypto.batch.Limbs.LANES;
 
 import java.math.BigInteger;
 
-/** Checks and solves y^2 = x^3 - 3x + b for eight points at once. */
+/** Checks and solves y^2 = x^3 - 3x + b for a point in each lane. */
 final class CurveEquation {
   private final FieldArithmetic field;
-  private final long[] three;
-  private final long[] b;
-  private final long[] rightSide = Limbs.allocate();
-  private final long[] scratch = Limbs.allocate();
+  private final double[] three;
+  private final double[] negatedB;
+  private final double[] rightSide = Limbs.allocate();
+  private final double[] scratch = Limbs.allocate();
 
   CurveEquation(FieldArithmetic field) {
     this.field = field;
     three = field.createConstant(BigInteger.valueOf(3));
-    b = field.createConstant(P256.B);
+    negatedB = field.createConstant(P256.B.negate());
   }
 
   /** Returns a mask of the lanes whose point is on the curve. */
@@ -33,30 +33,28 @@ final class CurveEquation {
     computeSquareRoot(points.y());
     field.fromMontgomery(scratch, points.y());
     for (int lane = 0; lane < LANES; lane++) {
-      boolean isOdd = (Limbs.getWord(scratch, lane, 0) & 1) != 0;
-      if (isOdd != Limbs.containsLane(oddLanes, lane)) {
-        Limbs.negateLane(points.y(), lane);
-      }
+      boolean isOdd = (field.getResidue(scratch, lane)[0] & 1) != 0;
+      points.copyLane(lane, points, lane, isOdd == Limbs.containsLane(oddLanes, lane) ? 1 : -1);
     }
     return findSquareRootLanes(points.y());
   }
 
-  private void computeRightSide(long[] x) {
+  private void computeRightSide(double[] x) {
     field.square(rightSide, x);
     field.subtract(rightSide, rightSide, three);
     field.multiply(rightSide, rightSide, x);
-    field.combine(rightSide, 1, rightSide, 1, b);
+    field.subtractAndReduce(rightSide, rightSide, negatedB);
   }
 
-  private int findSquareRootLanes(long[] y) {
+  private int findSquareRootLanes(double[] y) {
     field.square(scratch, y);
     field.subtract(scratch, scratch, rightSide);
     return field.findZeroLanes(scratch);
   }
 
   /** Raises the right side to the power (p + 1) / 4 = (2^32 - 1) 2^222 + 2^190 + 2^94. */
-  private void computeSquareRoot(long[] root) {
-    long[] power = rightSide;
+  private void computeSquareRoot(double[] root) {
+    double[] power = rightSide;
     for (int oneBitCount = 1; oneBitCount < 32; oneBitCount *= 2) {
       squareRepeatedly(scratch, power, oneBitCount);
       field.multiply(root, scratch, power);
@@ -69,7 +67,7 @@ final class CurveEquation {
     squareRepeatedly(root, root, 94);
   }
 
-  private void squareRepeatedly(long[] out, long[] a, int count) {
+  private void squareRepeatedly(double[] out, double[] a, int count) {
     field.square(out, a);
     for (int step = 1; step < count; step++) {
       field.square(out, out);

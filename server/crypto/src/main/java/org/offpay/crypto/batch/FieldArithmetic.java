@@ -1,411 +1,370 @@
 package org.offpay.crypto.batch;
 
-import static jdk.incubator.vector.LongVector.fromArray;
-import static jdk.incubator.vector.VectorOperators.ASHR;
-import static jdk.incubator.vector.VectorOperators.L2D;
-import static jdk.incubator.vector.VectorOperators.LSHL;
-import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.DoubleVector.broadcast;
+import static jdk.incubator.vector.DoubleVector.fromArray;
 import static org.offpay.crypto.batch.Limbs.LANES;
-import static org.offpay.crypto.batch.Limbs.LIMB_BITS;
-import static org.offpay.crypto.batch.Limbs.LIMB_MASK;
-import static org.offpay.crypto.batch.Registers.DOUBLES;
-import static org.offpay.crypto.batch.Registers.LONGS;
-import static org.offpay.crypto.batch.Registers.PART_COUNT;
-import static org.offpay.crypto.batch.Registers.UNIT_BIAS;
-import static org.offpay.crypto.batch.Registers.UNIT_BIAS_BITS;
-import static org.offpay.crypto.batch.Registers.getFirstLane;
+import static org.offpay.crypto.batch.Limbs.SPECIES;
 
 import jdk.incubator.vector.DoubleVector;
-import jdk.incubator.vector.LongVector;
 
 /**
- * Arithmetic modulo p = 2^256 - 2^224 + 2^192 + 2^96 - 1, whose limbs are (-1, P1, 0, P3, P4).
- * Because of the -1, the Montgomery quotient m of a column is simply its low 52 bits. m * P1 is
- * split between two columns by shifts, which has a lower latency than a conversion to double.
+ * Arithmetic modulo p = 2^256 - 2^224 + 2^192 + 2^96 - 1, whose limbs are (-1, 0, 1, 0, P4, P5).
+ * Because of the -1, the Montgomery quotient m of a column is the column itself: adding m * p
+ * cancels it without a carry.
  *
  * <p>The methods are unrolled and pass no vector to a helper, because a vector that crosses a call
- * which the compiler does not inline is allocated on the heap. A name that ends in {@code d} holds
- * the same value as a double. {@code LimbBoundsTest} proves that no caller makes a limb overflow.
- * One thread.
+ * which the compiler does not inline is allocated on the heap.
  */
 class FieldArithmetic extends MontgomeryArithmetic {
-  static final int P1_SHIFT = 44;
-  static final int P3_SHIFT = 36;
-  static final int TOP_LIMB_BITS = 48;
-  static final long P1 = 1L << P1_SHIFT;
-  static final long P3 = 1L << P3_SHIFT;
-  static final long P4 = (1L << TOP_LIMB_BITS) - (1L << 16);
+  static final double P4 = 1 - 0x1p32;
+  static final double P5 = 0x1p16;
 
-  private final double[] aDoubles = new double[Limbs.LIMB_COUNT * LANES];
-  private final double[] bDoubles = new double[aDoubles.length];
+  /** Adding and subtracting this rounds to an integer. */
+  private static final double INTEGER_BIAS = 0x1.8p52;
 
   FieldArithmetic() {
     super(P256.FIELD_PRIME);
   }
 
+  /**
+   * Each paragraph sums one column of a * b + m * p. Columns 0 to 5 become m. Columns 6 to 10
+   * become the result, after each has passed its {@code excess}, a multiple of 2^48, to the next.
+   */
   @Override
-  void multiply(long[] out, long[] a, long[] b) {
-    if (PART_COUNT > 1) {
-      Registers.convertLimbs(aDoubles, a);
-      Registers.convertLimbs(bDoubles, b);
-    }
-    for (int part = 0; part < PART_COUNT; part++) {
-      multiplyPart(out, a, b, part);
-    }
+  void multiply(double[] out, double[] a, double[] b) {
+    DoubleVector a0 = fromArray(SPECIES, a, 0);
+    DoubleVector a1 = fromArray(SPECIES, a, LANES);
+    DoubleVector a2 = fromArray(SPECIES, a, 2 * LANES);
+    DoubleVector a3 = fromArray(SPECIES, a, 3 * LANES);
+    DoubleVector a4 = fromArray(SPECIES, a, 4 * LANES);
+    DoubleVector a5 = fromArray(SPECIES, a, 5 * LANES);
+    DoubleVector b0 = fromArray(SPECIES, b, 0);
+    DoubleVector b1 = fromArray(SPECIES, b, LANES);
+    DoubleVector b2 = fromArray(SPECIES, b, 2 * LANES);
+    DoubleVector b3 = fromArray(SPECIES, b, 3 * LANES);
+    DoubleVector b4 = fromArray(SPECIES, b, 4 * LANES);
+    DoubleVector b5 = fromArray(SPECIES, b, 5 * LANES);
+    DoubleVector p4 = broadcast(SPECIES, P4);
+    DoubleVector p5 = broadcast(SPECIES, P5);
+    DoubleVector bias = broadcast(SPECIES, BIAS);
+    DoubleVector scale = broadcast(SPECIES, INVERSE_RADIX);
+    DoubleVector carryBias = broadcast(SPECIES, CARRY_BIAS);
+
+    DoubleVector h1 = a0.fma(b0, bias);
+    DoubleVector m0 = a0.fma(b0, bias.sub(h1));
+    DoubleVector carry = h1.fma(scale, carryBias);
+
+    h1 = a0.fma(b1, bias);
+    DoubleVector h2 = a1.fma(b0, h1);
+    DoubleVector m1 = a0.fma(b1, bias.sub(h1)).add(a1.fma(b0, h1.sub(h2))).add(carry);
+    carry = h2.fma(scale, carryBias);
+
+    h1 = a0.fma(b2, bias);
+    h2 = a1.fma(b1, h1);
+    DoubleVector h3 = a2.fma(b0, h2);
+    DoubleVector m2 =
+        a0.fma(b2, bias.sub(h1))
+            .add(a1.fma(b1, h1.sub(h2)))
+            .add(a2.fma(b0, h2.sub(h3)))
+            .add(m0)
+            .add(carry);
+    carry = h3.fma(scale, carryBias);
+
+    h1 = a0.fma(b3, bias);
+    h2 = a1.fma(b2, h1);
+    h3 = a2.fma(b1, h2);
+    DoubleVector h4 = a3.fma(b0, h3);
+    DoubleVector m3 =
+        a0.fma(b3, bias.sub(h1))
+            .add(a1.fma(b2, h1.sub(h2)))
+            .add(a2.fma(b1, h2.sub(h3)))
+            .add(a3.fma(b0, h3.sub(h4)))
+            .add(m1)
+            .add(carry);
+    carry = h4.fma(scale, carryBias);
+
+    h1 = a0.fma(b4, bias);
+    h2 = a1.fma(b3, h1);
+    h3 = a2.fma(b2, h2);
+    h4 = a3.fma(b1, h3);
+    DoubleVector h5 = a4.fma(b0, h4);
+    DoubleVector h6 = m0.fma(p4, h5);
+    DoubleVector m4 =
+        a0.fma(b4, bias.sub(h1))
+            .add(a1.fma(b3, h1.sub(h2)))
+            .add(a2.fma(b2, h2.sub(h3)))
+            .add(a3.fma(b1, h3.sub(h4)))
+            .add(a4.fma(b0, h4.sub(h5)))
+            .add(m0.fma(p4, h5.sub(h6)))
+            .add(m2)
+            .add(carry);
+    carry = h6.fma(scale, carryBias);
+
+    h1 = a0.fma(b5, bias);
+    h2 = a1.fma(b4, h1);
+    h3 = a2.fma(b3, h2);
+    h4 = a3.fma(b2, h3);
+    h5 = a4.fma(b1, h4);
+    h6 = a5.fma(b0, h5);
+    DoubleVector h7 = m0.fma(p5, h6);
+    DoubleVector h8 = m1.fma(p4, h7);
+    DoubleVector m5 =
+        a0.fma(b5, bias.sub(h1))
+            .add(a1.fma(b4, h1.sub(h2)))
+            .add(a2.fma(b3, h2.sub(h3)))
+            .add(a3.fma(b2, h3.sub(h4)))
+            .add(a4.fma(b1, h4.sub(h5)))
+            .add(a5.fma(b0, h5.sub(h6)))
+            .add(m0.fma(p5, h6.sub(h7)))
+            .add(m1.fma(p4, h7.sub(h8)))
+            .add(m3)
+            .add(carry);
+    carry = h8.fma(scale, carryBias);
+
+    h1 = a1.fma(b5, bias);
+    h2 = a2.fma(b4, h1);
+    h3 = a3.fma(b3, h2);
+    h4 = a4.fma(b2, h3);
+    h5 = a5.fma(b1, h4);
+    h6 = m1.fma(p5, h5);
+    h7 = m2.fma(p4, h6);
+    DoubleVector column =
+        a1.fma(b5, bias.sub(h1))
+            .add(a2.fma(b4, h1.sub(h2)))
+            .add(a3.fma(b3, h2.sub(h3)))
+            .add(a4.fma(b2, h3.sub(h4)))
+            .add(a5.fma(b1, h4.sub(h5)))
+            .add(m1.fma(p5, h5.sub(h6)))
+            .add(m2.fma(p4, h6.sub(h7)))
+            .add(m4)
+            .add(carry);
+    carry = h7.fma(scale, carryBias);
+    DoubleVector excess0 = column.add(bias).sub(bias);
+    column.sub(excess0).intoArray(out, 0);
+
+    h1 = a2.fma(b5, bias);
+    h2 = a3.fma(b4, h1);
+    h3 = a4.fma(b3, h2);
+    h4 = a5.fma(b2, h3);
+    h5 = m2.fma(p5, h4);
+    h6 = m3.fma(p4, h5);
+    column =
+        a2.fma(b5, bias.sub(h1))
+            .add(a3.fma(b4, h1.sub(h2)))
+            .add(a4.fma(b3, h2.sub(h3)))
+            .add(a5.fma(b2, h3.sub(h4)))
+            .add(m2.fma(p5, h4.sub(h5)))
+            .add(m3.fma(p4, h5.sub(h6)))
+            .add(m5)
+            .add(carry);
+    carry = h6.fma(scale, carryBias);
+    DoubleVector excess1 = column.add(bias).sub(bias);
+    excess0.fma(scale, column.sub(excess1)).intoArray(out, LANES);
+
+    h1 = a3.fma(b5, bias);
+    h2 = a4.fma(b4, h1);
+    h3 = a5.fma(b3, h2);
+    h4 = m3.fma(p5, h3);
+    h5 = m4.fma(p4, h4);
+    column =
+        a3.fma(b5, bias.sub(h1))
+            .add(a4.fma(b4, h1.sub(h2)))
+            .add(a5.fma(b3, h2.sub(h3)))
+            .add(m3.fma(p5, h3.sub(h4)))
+            .add(m4.fma(p4, h4.sub(h5)))
+            .add(carry);
+    carry = h5.fma(scale, carryBias);
+    DoubleVector excess2 = column.add(bias).sub(bias);
+    excess1.fma(scale, column.sub(excess2)).intoArray(out, 2 * LANES);
+
+    h1 = a4.fma(b5, bias);
+    h2 = a5.fma(b4, h1);
+    h3 = m4.fma(p5, h2);
+    h4 = m5.fma(p4, h3);
+    column =
+        a4.fma(b5, bias.sub(h1))
+            .add(a5.fma(b4, h1.sub(h2)))
+            .add(m4.fma(p5, h2.sub(h3)))
+            .add(m5.fma(p4, h3.sub(h4)))
+            .add(carry);
+    carry = h4.fma(scale, carryBias);
+    DoubleVector excess3 = column.add(bias).sub(bias);
+    excess2.fma(scale, column.sub(excess3)).intoArray(out, 3 * LANES);
+
+    h1 = m5.fma(p5, bias);
+    column = m5.fma(p5, bias.sub(h1)).add(a5.fma(b5, carry));
+    carry = h1.fma(scale, carryBias);
+    DoubleVector excess4 = column.add(bias).sub(bias);
+    excess3.fma(scale, column.sub(excess4)).intoArray(out, 4 * LANES);
+    excess4.fma(scale, carry).intoArray(out, 5 * LANES);
   }
 
-  private void multiplyPart(long[] out, long[] a, long[] b, int part) {
-    int lane = getFirstLane(part);
-    LongVector a0 = fromArray(LONGS, a, lane);
-    LongVector a1 = fromArray(LONGS, a, LANES + lane);
-    LongVector a2 = fromArray(LONGS, a, 2 * LANES + lane);
-    LongVector a3 = fromArray(LONGS, a, 3 * LANES + lane);
-    LongVector a4 = fromArray(LONGS, a, 4 * LANES + lane);
-    LongVector b0 = fromArray(LONGS, b, lane);
-    LongVector b1 = fromArray(LONGS, b, LANES + lane);
-    LongVector b2 = fromArray(LONGS, b, 2 * LANES + lane);
-    LongVector b3 = fromArray(LONGS, b, 3 * LANES + lane);
-    LongVector b4 = fromArray(LONGS, b, 4 * LANES + lane);
-    DoubleVector a0d =
-        PART_COUNT == 1
-            ? (DoubleVector) a0.convertShape(L2D, DOUBLES, 0)
-            : DoubleVector.fromArray(DOUBLES, aDoubles, lane);
-    DoubleVector a1d =
-        PART_COUNT == 1
-            ? (DoubleVector) a1.convertShape(L2D, DOUBLES, 0)
-            : DoubleVector.fromArray(DOUBLES, aDoubles, LANES + lane);
-    DoubleVector a2d =
-        PART_COUNT == 1
-            ? (DoubleVector) a2.convertShape(L2D, DOUBLES, 0)
-            : DoubleVector.fromArray(DOUBLES, aDoubles, 2 * LANES + lane);
-    DoubleVector a3d =
-        PART_COUNT == 1
-            ? (DoubleVector) a3.convertShape(L2D, DOUBLES, 0)
-            : DoubleVector.fromArray(DOUBLES, aDoubles, 3 * LANES + lane);
-    DoubleVector a4d =
-        PART_COUNT == 1
-            ? (DoubleVector) a4.convertShape(L2D, DOUBLES, 0)
-            : DoubleVector.fromArray(DOUBLES, aDoubles, 4 * LANES + lane);
-    DoubleVector b0d =
-        PART_COUNT == 1
-            ? (DoubleVector) b0.convertShape(L2D, DOUBLES, 0)
-            : DoubleVector.fromArray(DOUBLES, bDoubles, lane);
-    DoubleVector b1d =
-        PART_COUNT == 1
-            ? (DoubleVector) b1.convertShape(L2D, DOUBLES, 0)
-            : DoubleVector.fromArray(DOUBLES, bDoubles, LANES + lane);
-    DoubleVector b2d =
-        PART_COUNT == 1
-            ? (DoubleVector) b2.convertShape(L2D, DOUBLES, 0)
-            : DoubleVector.fromArray(DOUBLES, bDoubles, 2 * LANES + lane);
-    DoubleVector b3d =
-        PART_COUNT == 1
-            ? (DoubleVector) b3.convertShape(L2D, DOUBLES, 0)
-            : DoubleVector.fromArray(DOUBLES, bDoubles, 3 * LANES + lane);
-    DoubleVector b4d =
-        PART_COUNT == 1
-            ? (DoubleVector) b4.convertShape(L2D, DOUBLES, 0)
-            : DoubleVector.fromArray(DOUBLES, bDoubles, 4 * LANES + lane);
-    DoubleVector bias = DoubleVector.broadcast(DOUBLES, BIAS);
-    DoubleVector p3d = DoubleVector.broadcast(DOUBLES, (double) P3);
-    DoubleVector p4d = DoubleVector.broadcast(DOUBLES, (double) P4);
-    LongVector p4 = LongVector.broadcast(LONGS, P4);
-    LongVector mask = LongVector.broadcast(LONGS, LIMB_MASK);
-    LongVector carryBias = LongVector.broadcast(LONGS, CARRY_BIAS);
-    LongVector unitBiasBits = LongVector.broadcast(LONGS, UNIT_BIAS_BITS);
-    DoubleVector unitBias = DoubleVector.broadcast(DOUBLES, UNIT_BIAS);
+  /** As {@link #multiply}, with 21 limb products instead of 36. */
+  void square(double[] out, double[] a) {
+    DoubleVector a0 = fromArray(SPECIES, a, 0);
+    DoubleVector a1 = fromArray(SPECIES, a, LANES);
+    DoubleVector a2 = fromArray(SPECIES, a, 2 * LANES);
+    DoubleVector a3 = fromArray(SPECIES, a, 3 * LANES);
+    DoubleVector a4 = fromArray(SPECIES, a, 4 * LANES);
+    DoubleVector a5 = fromArray(SPECIES, a, 5 * LANES);
+    DoubleVector twiceA0 = a0.add(a0);
+    DoubleVector twiceA1 = a1.add(a1);
+    DoubleVector twiceA2 = a2.add(a2);
+    DoubleVector twiceA3 = a3.add(a3);
+    DoubleVector twiceA4 = a4.add(a4);
+    DoubleVector p4 = broadcast(SPECIES, P4);
+    DoubleVector p5 = broadcast(SPECIES, P5);
+    DoubleVector bias = broadcast(SPECIES, BIAS);
+    DoubleVector scale = broadcast(SPECIES, INVERSE_RADIX);
+    DoubleVector carryBias = broadcast(SPECIES, CARRY_BIAS);
 
-    LongVector low = a0.mul(b0);
-    LongVector high = a0d.fma(b0d, bias).reinterpretAsLongs();
-    LongVector error = low.sub(high.lanewise(LSHL, HIGH_SHIFT));
-    LongVector m0 = low.and(mask);
-    DoubleVector m0d = m0.or(unitBiasBits).reinterpretAsDoubles().sub(unitBias);
+    DoubleVector h1 = a0.fma(a0, bias);
+    DoubleVector m0 = a0.fma(a0, bias.sub(h1));
+    DoubleVector carry = h1.fma(scale, carryBias);
 
-    low = a0.mul(b1).add(a1.mul(b0));
-    low = low.add(high.lanewise(LSHL, CARRY_SHIFT).sub(carryBias));
-    low = low.add(m0.lanewise(LSHL, P1_SHIFT).and(mask));
-    low = low.add(error.lanewise(ASHR, LIMB_BITS));
-    high = a1d.fma(b0d, a0d.fma(b1d, bias)).reinterpretAsLongs();
-    error = low.sub(high.lanewise(LSHL, HIGH_SHIFT));
-    LongVector m1 = low.and(mask);
-    DoubleVector m1d = m1.or(unitBiasBits).reinterpretAsDoubles().sub(unitBias);
+    h1 = twiceA0.fma(a1, bias);
+    DoubleVector m1 = twiceA0.fma(a1, bias.sub(h1)).add(carry);
+    carry = h1.fma(scale, carryBias);
 
-    low = a0.mul(b2).add(a1.mul(b1)).add(a2.mul(b0));
-    low = low.add(high.lanewise(LSHL, CARRY_SHIFT).sub(carryBias));
-    low =
-        low.add(m0.lanewise(LSHR, LIMB_BITS - P1_SHIFT)).add(m1.lanewise(LSHL, P1_SHIFT).and(mask));
-    low = low.add(error.lanewise(ASHR, LIMB_BITS));
-    high = a2d.fma(b0d, a1d.fma(b1d, a0d.fma(b2d, bias))).reinterpretAsLongs();
-    error = low.sub(high.lanewise(LSHL, HIGH_SHIFT));
-    LongVector m2 = low.and(mask);
-    DoubleVector m2d = m2.or(unitBiasBits).reinterpretAsDoubles().sub(unitBias);
+    h1 = twiceA0.fma(a2, bias);
+    DoubleVector h2 = a1.fma(a1, h1);
+    DoubleVector m2 = twiceA0.fma(a2, bias.sub(h1)).add(a1.fma(a1, h1.sub(h2))).add(m0).add(carry);
+    carry = h2.fma(scale, carryBias);
 
-    low =
-        a0.mul(b3).add(a1.mul(b2)).add(a2.mul(b1)).add(a3.mul(b0)).add(m0.lanewise(LSHL, P3_SHIFT));
-    low = low.add(high.lanewise(LSHL, CARRY_SHIFT).sub(carryBias));
-    low =
-        low.add(m1.lanewise(LSHR, LIMB_BITS - P1_SHIFT)).add(m2.lanewise(LSHL, P1_SHIFT).and(mask));
-    low = low.add(error.lanewise(ASHR, LIMB_BITS));
-    high =
-        m0d.fma(p3d, a3d.fma(b0d, a2d.fma(b1d, a1d.fma(b2d, a0d.fma(b3d, bias)))))
-            .reinterpretAsLongs();
-    error = low.sub(high.lanewise(LSHL, HIGH_SHIFT));
-    LongVector m3 = low.and(mask);
-    DoubleVector m3d = m3.or(unitBiasBits).reinterpretAsDoubles().sub(unitBias);
+    h1 = twiceA0.fma(a3, bias);
+    h2 = twiceA1.fma(a2, h1);
+    DoubleVector m3 =
+        twiceA0.fma(a3, bias.sub(h1)).add(twiceA1.fma(a2, h1.sub(h2))).add(m1).add(carry);
+    carry = h2.fma(scale, carryBias);
 
-    low =
-        a0.mul(b4)
-            .add(a1.mul(b3))
-            .add(a2.mul(b2))
-            .add(a3.mul(b1))
-            .add(a4.mul(b0))
-            .add(m0.mul(p4))
-            .add(m1.lanewise(LSHL, P3_SHIFT));
-    low = low.add(high.lanewise(LSHL, CARRY_SHIFT).sub(carryBias));
-    low =
-        low.add(m2.lanewise(LSHR, LIMB_BITS - P1_SHIFT)).add(m3.lanewise(LSHL, P1_SHIFT).and(mask));
-    low = low.add(error.lanewise(ASHR, LIMB_BITS));
-    high =
-        m1d.fma(
-                p3d,
-                m0d.fma(
-                    p4d,
-                    a4d.fma(b0d, a3d.fma(b1d, a2d.fma(b2d, a1d.fma(b3d, a0d.fma(b4d, bias)))))))
-            .reinterpretAsLongs();
-    error = low.sub(high.lanewise(LSHL, HIGH_SHIFT));
-    LongVector m4 = low.and(mask);
-    DoubleVector m4d = m4.or(unitBiasBits).reinterpretAsDoubles().sub(unitBias);
-
-    low =
-        a1.mul(b4)
-            .add(a2.mul(b3))
-            .add(a3.mul(b2))
-            .add(a4.mul(b1))
-            .add(m1.mul(p4))
-            .add(m2.lanewise(LSHL, P3_SHIFT));
-    low = low.add(high.lanewise(LSHL, CARRY_SHIFT).sub(carryBias));
-    low =
-        low.add(m3.lanewise(LSHR, LIMB_BITS - P1_SHIFT)).add(m4.lanewise(LSHL, P1_SHIFT).and(mask));
-    low = low.add(error.lanewise(ASHR, LIMB_BITS));
-    high =
-        m2d.fma(p3d, m1d.fma(p4d, a4d.fma(b1d, a3d.fma(b2d, a2d.fma(b3d, a1d.fma(b4d, bias))))))
-            .reinterpretAsLongs();
-    error = low.sub(high.lanewise(LSHL, HIGH_SHIFT));
-    low.and(mask).intoArray(out, lane);
-
-    low =
-        a2.mul(b4).add(a3.mul(b3)).add(a4.mul(b2)).add(m2.mul(p4)).add(m3.lanewise(LSHL, P3_SHIFT));
-    low = low.add(high.lanewise(LSHL, CARRY_SHIFT).sub(carryBias));
-    low = low.add(m4.lanewise(LSHR, LIMB_BITS - P1_SHIFT));
-    low = low.add(error.lanewise(ASHR, LIMB_BITS));
-    high =
-        m3d.fma(p3d, m2d.fma(p4d, a4d.fma(b2d, a3d.fma(b3d, a2d.fma(b4d, bias)))))
-            .reinterpretAsLongs();
-    error = low.sub(high.lanewise(LSHL, HIGH_SHIFT));
-    low.and(mask).intoArray(out, LANES + lane);
-
-    low = a3.mul(b4).add(a4.mul(b3)).add(m3.mul(p4)).add(m4.lanewise(LSHL, P3_SHIFT));
-    low = low.add(high.lanewise(LSHL, CARRY_SHIFT).sub(carryBias));
-    low = low.add(error.lanewise(ASHR, LIMB_BITS));
-    high = m4d.fma(p3d, m3d.fma(p4d, a4d.fma(b3d, a3d.fma(b4d, bias)))).reinterpretAsLongs();
-    error = low.sub(high.lanewise(LSHL, HIGH_SHIFT));
-    low.and(mask).intoArray(out, 2 * LANES + lane);
-
-    low = a4.mul(b4).add(m4.mul(p4));
-    low = low.add(high.lanewise(LSHL, CARRY_SHIFT).sub(carryBias));
-    low = low.add(error.lanewise(ASHR, LIMB_BITS));
-    high = m4d.fma(p4d, a4d.fma(b4d, bias)).reinterpretAsLongs();
-    error = low.sub(high.lanewise(LSHL, HIGH_SHIFT));
-    low.and(mask).intoArray(out, 3 * LANES + lane);
-    high.lanewise(LSHL, CARRY_SHIFT)
-        .sub(carryBias)
-        .add(error.lanewise(ASHR, LIMB_BITS))
-        .intoArray(out, 4 * LANES + lane);
-  }
-
-  /** As {@link #multiply}, with 15 limb products instead of 25. */
-  void square(long[] out, long[] a) {
-    if (PART_COUNT > 1) {
-      Registers.convertLimbs(aDoubles, a);
-    }
-    for (int part = 0; part < PART_COUNT; part++) {
-      squarePart(out, a, part);
-    }
-  }
-
-  private void squarePart(long[] out, long[] a, int part) {
-    int lane = getFirstLane(part);
-    LongVector a0 = fromArray(LONGS, a, lane);
-    LongVector a1 = fromArray(LONGS, a, LANES + lane);
-    LongVector a2 = fromArray(LONGS, a, 2 * LANES + lane);
-    LongVector a3 = fromArray(LONGS, a, 3 * LANES + lane);
-    LongVector a4 = fromArray(LONGS, a, 4 * LANES + lane);
-    DoubleVector a0d =
-        PART_COUNT == 1
-            ? (DoubleVector) a0.convertShape(L2D, DOUBLES, 0)
-            : DoubleVector.fromArray(DOUBLES, aDoubles, lane);
-    DoubleVector a1d =
-        PART_COUNT == 1
-            ? (DoubleVector) a1.convertShape(L2D, DOUBLES, 0)
-            : DoubleVector.fromArray(DOUBLES, aDoubles, LANES + lane);
-    DoubleVector a2d =
-        PART_COUNT == 1
-            ? (DoubleVector) a2.convertShape(L2D, DOUBLES, 0)
-            : DoubleVector.fromArray(DOUBLES, aDoubles, 2 * LANES + lane);
-    DoubleVector a3d =
-        PART_COUNT == 1
-            ? (DoubleVector) a3.convertShape(L2D, DOUBLES, 0)
-            : DoubleVector.fromArray(DOUBLES, aDoubles, 3 * LANES + lane);
-    DoubleVector a4d =
-        PART_COUNT == 1
-            ? (DoubleVector) a4.convertShape(L2D, DOUBLES, 0)
-            : DoubleVector.fromArray(DOUBLES, aDoubles, 4 * LANES + lane);
-    LongVector twiceA0 = a0.add(a0);
-    LongVector twiceA1 = a1.add(a1);
-    LongVector twiceA2 = a2.add(a2);
-    LongVector twiceA3 = a3.add(a3);
-    DoubleVector twiceA0d = a0d.add(a0d);
-    DoubleVector twiceA1d = a1d.add(a1d);
-    DoubleVector twiceA2d = a2d.add(a2d);
-    DoubleVector twiceA3d = a3d.add(a3d);
-    DoubleVector bias = DoubleVector.broadcast(DOUBLES, BIAS);
-    DoubleVector p3d = DoubleVector.broadcast(DOUBLES, (double) P3);
-    DoubleVector p4d = DoubleVector.broadcast(DOUBLES, (double) P4);
-    LongVector p4 = LongVector.broadcast(LONGS, P4);
-    LongVector mask = LongVector.broadcast(LONGS, LIMB_MASK);
-    LongVector carryBias = LongVector.broadcast(LONGS, CARRY_BIAS);
-    LongVector unitBiasBits = LongVector.broadcast(LONGS, UNIT_BIAS_BITS);
-    DoubleVector unitBias = DoubleVector.broadcast(DOUBLES, UNIT_BIAS);
-
-    LongVector low = a0.mul(a0);
-    LongVector high = a0d.fma(a0d, bias).reinterpretAsLongs();
-    LongVector error = low.sub(high.lanewise(LSHL, HIGH_SHIFT));
-    LongVector m0 = low.and(mask);
-    DoubleVector m0d = m0.or(unitBiasBits).reinterpretAsDoubles().sub(unitBias);
-
-    low = twiceA0.mul(a1);
-    low = low.add(high.lanewise(LSHL, CARRY_SHIFT).sub(carryBias));
-    low = low.add(m0.lanewise(LSHL, P1_SHIFT).and(mask));
-    low = low.add(error.lanewise(ASHR, LIMB_BITS));
-    high = twiceA0d.fma(a1d, bias).reinterpretAsLongs();
-    error = low.sub(high.lanewise(LSHL, HIGH_SHIFT));
-    LongVector m1 = low.and(mask);
-    DoubleVector m1d = m1.or(unitBiasBits).reinterpretAsDoubles().sub(unitBias);
-
-    low = twiceA0.mul(a2).add(a1.mul(a1));
-    low = low.add(high.lanewise(LSHL, CARRY_SHIFT).sub(carryBias));
-    low =
-        low.add(m0.lanewise(LSHR, LIMB_BITS - P1_SHIFT)).add(m1.lanewise(LSHL, P1_SHIFT).and(mask));
-    low = low.add(error.lanewise(ASHR, LIMB_BITS));
-    high = a1d.fma(a1d, twiceA0d.fma(a2d, bias)).reinterpretAsLongs();
-    error = low.sub(high.lanewise(LSHL, HIGH_SHIFT));
-    LongVector m2 = low.and(mask);
-    DoubleVector m2d = m2.or(unitBiasBits).reinterpretAsDoubles().sub(unitBias);
-
-    low = twiceA0.mul(a3).add(twiceA1.mul(a2)).add(m0.lanewise(LSHL, P3_SHIFT));
-    low = low.add(high.lanewise(LSHL, CARRY_SHIFT).sub(carryBias));
-    low =
-        low.add(m1.lanewise(LSHR, LIMB_BITS - P1_SHIFT)).add(m2.lanewise(LSHL, P1_SHIFT).and(mask));
-    low = low.add(error.lanewise(ASHR, LIMB_BITS));
-    high = m0d.fma(p3d, twiceA1d.fma(a2d, twiceA0d.fma(a3d, bias))).reinterpretAsLongs();
-    error = low.sub(high.lanewise(LSHL, HIGH_SHIFT));
-    LongVector m3 = low.and(mask);
-    DoubleVector m3d = m3.or(unitBiasBits).reinterpretAsDoubles().sub(unitBias);
-
-    low =
+    h1 = twiceA0.fma(a4, bias);
+    h2 = twiceA1.fma(a3, h1);
+    DoubleVector h3 = a2.fma(a2, h2);
+    DoubleVector h4 = m0.fma(p4, h3);
+    DoubleVector m4 =
         twiceA0
-            .mul(a4)
-            .add(twiceA1.mul(a3))
-            .add(a2.mul(a2))
-            .add(m0.mul(p4))
-            .add(m1.lanewise(LSHL, P3_SHIFT));
-    low = low.add(high.lanewise(LSHL, CARRY_SHIFT).sub(carryBias));
-    low =
-        low.add(m2.lanewise(LSHR, LIMB_BITS - P1_SHIFT)).add(m3.lanewise(LSHL, P1_SHIFT).and(mask));
-    low = low.add(error.lanewise(ASHR, LIMB_BITS));
-    high =
-        m1d.fma(p3d, m0d.fma(p4d, a2d.fma(a2d, twiceA1d.fma(a3d, twiceA0d.fma(a4d, bias)))))
-            .reinterpretAsLongs();
-    error = low.sub(high.lanewise(LSHL, HIGH_SHIFT));
-    LongVector m4 = low.and(mask);
-    DoubleVector m4d = m4.or(unitBiasBits).reinterpretAsDoubles().sub(unitBias);
+            .fma(a4, bias.sub(h1))
+            .add(twiceA1.fma(a3, h1.sub(h2)))
+            .add(a2.fma(a2, h2.sub(h3)))
+            .add(m0.fma(p4, h3.sub(h4)))
+            .add(m2)
+            .add(carry);
+    carry = h4.fma(scale, carryBias);
 
-    low = twiceA1.mul(a4).add(twiceA2.mul(a3)).add(m1.mul(p4)).add(m2.lanewise(LSHL, P3_SHIFT));
-    low = low.add(high.lanewise(LSHL, CARRY_SHIFT).sub(carryBias));
-    low =
-        low.add(m3.lanewise(LSHR, LIMB_BITS - P1_SHIFT)).add(m4.lanewise(LSHL, P1_SHIFT).and(mask));
-    low = low.add(error.lanewise(ASHR, LIMB_BITS));
-    high =
-        m2d.fma(p3d, m1d.fma(p4d, twiceA2d.fma(a3d, twiceA1d.fma(a4d, bias)))).reinterpretAsLongs();
-    error = low.sub(high.lanewise(LSHL, HIGH_SHIFT));
-    low.and(mask).intoArray(out, lane);
+    h1 = twiceA0.fma(a5, bias);
+    h2 = twiceA1.fma(a4, h1);
+    h3 = twiceA2.fma(a3, h2);
+    h4 = m0.fma(p5, h3);
+    DoubleVector h5 = m1.fma(p4, h4);
+    DoubleVector m5 =
+        twiceA0
+            .fma(a5, bias.sub(h1))
+            .add(twiceA1.fma(a4, h1.sub(h2)))
+            .add(twiceA2.fma(a3, h2.sub(h3)))
+            .add(m0.fma(p5, h3.sub(h4)))
+            .add(m1.fma(p4, h4.sub(h5)))
+            .add(m3)
+            .add(carry);
+    carry = h5.fma(scale, carryBias);
 
-    low = twiceA2.mul(a4).add(a3.mul(a3)).add(m2.mul(p4)).add(m3.lanewise(LSHL, P3_SHIFT));
-    low = low.add(high.lanewise(LSHL, CARRY_SHIFT).sub(carryBias));
-    low = low.add(m4.lanewise(LSHR, LIMB_BITS - P1_SHIFT));
-    low = low.add(error.lanewise(ASHR, LIMB_BITS));
-    high = m3d.fma(p3d, m2d.fma(p4d, a3d.fma(a3d, twiceA2d.fma(a4d, bias)))).reinterpretAsLongs();
-    error = low.sub(high.lanewise(LSHL, HIGH_SHIFT));
-    low.and(mask).intoArray(out, LANES + lane);
+    h1 = twiceA1.fma(a5, bias);
+    h2 = twiceA2.fma(a4, h1);
+    h3 = a3.fma(a3, h2);
+    h4 = m1.fma(p5, h3);
+    h5 = m2.fma(p4, h4);
+    DoubleVector column =
+        twiceA1
+            .fma(a5, bias.sub(h1))
+            .add(twiceA2.fma(a4, h1.sub(h2)))
+            .add(a3.fma(a3, h2.sub(h3)))
+            .add(m1.fma(p5, h3.sub(h4)))
+            .add(m2.fma(p4, h4.sub(h5)))
+            .add(m4)
+            .add(carry);
+    carry = h5.fma(scale, carryBias);
+    DoubleVector excess0 = column.add(bias).sub(bias);
+    column.sub(excess0).intoArray(out, 0);
 
-    low = twiceA3.mul(a4).add(m3.mul(p4)).add(m4.lanewise(LSHL, P3_SHIFT));
-    low = low.add(high.lanewise(LSHL, CARRY_SHIFT).sub(carryBias));
-    low = low.add(error.lanewise(ASHR, LIMB_BITS));
-    high = m4d.fma(p3d, m3d.fma(p4d, twiceA3d.fma(a4d, bias))).reinterpretAsLongs();
-    error = low.sub(high.lanewise(LSHL, HIGH_SHIFT));
-    low.and(mask).intoArray(out, 2 * LANES + lane);
+    h1 = twiceA2.fma(a5, bias);
+    h2 = twiceA3.fma(a4, h1);
+    h3 = m2.fma(p5, h2);
+    h4 = m3.fma(p4, h3);
+    column =
+        twiceA2
+            .fma(a5, bias.sub(h1))
+            .add(twiceA3.fma(a4, h1.sub(h2)))
+            .add(m2.fma(p5, h2.sub(h3)))
+            .add(m3.fma(p4, h3.sub(h4)))
+            .add(m5)
+            .add(carry);
+    carry = h4.fma(scale, carryBias);
+    DoubleVector excess1 = column.add(bias).sub(bias);
+    excess0.fma(scale, column.sub(excess1)).intoArray(out, LANES);
 
-    low = a4.mul(a4).add(m4.mul(p4));
-    low = low.add(high.lanewise(LSHL, CARRY_SHIFT).sub(carryBias));
-    low = low.add(error.lanewise(ASHR, LIMB_BITS));
-    high = m4d.fma(p4d, a4d.fma(a4d, bias)).reinterpretAsLongs();
-    error = low.sub(high.lanewise(LSHL, HIGH_SHIFT));
-    low.and(mask).intoArray(out, 3 * LANES + lane);
-    high.lanewise(LSHL, CARRY_SHIFT)
-        .sub(carryBias)
-        .add(error.lanewise(ASHR, LIMB_BITS))
-        .intoArray(out, 4 * LANES + lane);
+    h1 = twiceA3.fma(a5, bias);
+    h2 = a4.fma(a4, h1);
+    h3 = m3.fma(p5, h2);
+    h4 = m4.fma(p4, h3);
+    column =
+        twiceA3
+            .fma(a5, bias.sub(h1))
+            .add(a4.fma(a4, h1.sub(h2)))
+            .add(m3.fma(p5, h2.sub(h3)))
+            .add(m4.fma(p4, h3.sub(h4)))
+            .add(carry);
+    carry = h4.fma(scale, carryBias);
+    DoubleVector excess2 = column.add(bias).sub(bias);
+    excess1.fma(scale, column.sub(excess2)).intoArray(out, 2 * LANES);
+
+    h1 = twiceA4.fma(a5, bias);
+    h2 = m4.fma(p5, h1);
+    h3 = m5.fma(p4, h2);
+    column =
+        twiceA4
+            .fma(a5, bias.sub(h1))
+            .add(m4.fma(p5, h1.sub(h2)))
+            .add(m5.fma(p4, h2.sub(h3)))
+            .add(carry);
+    carry = h3.fma(scale, carryBias);
+    DoubleVector excess3 = column.add(bias).sub(bias);
+    excess2.fma(scale, column.sub(excess3)).intoArray(out, 3 * LANES);
+
+    h1 = m5.fma(p5, bias);
+    column = m5.fma(p5, bias.sub(h1)).add(a5.fma(a5, carry));
+    carry = h1.fma(scale, carryBias);
+    DoubleVector excess4 = column.add(bias).sub(bias);
+    excess3.fma(scale, column.sub(excess4)).intoArray(out, 4 * LANES);
+    excess4.fma(scale, carry).intoArray(out, 5 * LANES);
   }
 
-  /** Computes {@code aFactor * a + bFactor * b} for small factors, reduced to about [0, 2^256). */
-  void combine(long[] out, long aFactor, long[] a, long bFactor, long[] b) {
-    for (int part = 0; part < PART_COUNT; part++) {
-      combinePart(out, aFactor, a, bFactor, b, part);
-    }
-  }
+  /** Subtracts, removes the multiple of p that the top limb indicates, and carries. */
+  void subtractAndReduce(double[] out, double[] a, double[] b) {
+    DoubleVector t0 = fromArray(SPECIES, a, 0).sub(fromArray(SPECIES, b, 0));
+    DoubleVector t1 = fromArray(SPECIES, a, LANES).sub(fromArray(SPECIES, b, LANES));
+    DoubleVector t2 = fromArray(SPECIES, a, 2 * LANES).sub(fromArray(SPECIES, b, 2 * LANES));
+    DoubleVector t3 = fromArray(SPECIES, a, 3 * LANES).sub(fromArray(SPECIES, b, 3 * LANES));
+    DoubleVector t4 = fromArray(SPECIES, a, 4 * LANES).sub(fromArray(SPECIES, b, 4 * LANES));
+    DoubleVector t5 = fromArray(SPECIES, a, 5 * LANES).sub(fromArray(SPECIES, b, 5 * LANES));
 
-  private static void combinePart(
-      long[] out, long aFactor, long[] a, long bFactor, long[] b, int part) {
-    int lane = getFirstLane(part);
-    LongVector u = LongVector.broadcast(LONGS, aFactor);
-    LongVector v = LongVector.broadcast(LONGS, bFactor);
-    LongVector t0 = fromArray(LONGS, a, lane).mul(u).add(fromArray(LONGS, b, lane).mul(v));
-    LongVector t1 =
-        fromArray(LONGS, a, LANES + lane).mul(u).add(fromArray(LONGS, b, LANES + lane).mul(v));
-    LongVector t2 =
-        fromArray(LONGS, a, 2 * LANES + lane)
-            .mul(u)
-            .add(fromArray(LONGS, b, 2 * LANES + lane).mul(v));
-    LongVector t3 =
-        fromArray(LONGS, a, 3 * LANES + lane)
-            .mul(u)
-            .add(fromArray(LONGS, b, 3 * LANES + lane).mul(v));
-    LongVector t4 =
-        fromArray(LONGS, a, 4 * LANES + lane)
-            .mul(u)
-            .add(fromArray(LONGS, b, 4 * LANES + lane).mul(v));
-
-    LongVector quotient = t4.lanewise(ASHR, TOP_LIMB_BITS);
+    DoubleVector integerBias = broadcast(SPECIES, INTEGER_BIAS);
+    DoubleVector quotient = t5.fma(broadcast(SPECIES, 1 / P5), integerBias).sub(integerBias);
     t0 = t0.add(quotient);
-    t1 = t1.sub(quotient.lanewise(LSHL, P1_SHIFT));
-    t3 = t3.sub(quotient.lanewise(LSHL, P3_SHIFT));
-    t4 = t4.sub(quotient.mul(LongVector.broadcast(LONGS, P4)));
+    t2 = t2.sub(quotient);
+    t4 = quotient.fma(broadcast(SPECIES, -P4), t4);
+    t5 = quotient.fma(broadcast(SPECIES, -P5), t5);
 
-    LongVector mask = LongVector.broadcast(LONGS, LIMB_MASK);
-    t0.and(mask).intoArray(out, lane);
-    t1.and(mask).add(t0.lanewise(ASHR, LIMB_BITS)).intoArray(out, LANES + lane);
-    t2.and(mask).add(t1.lanewise(ASHR, LIMB_BITS)).intoArray(out, 2 * LANES + lane);
-    t3.and(mask).add(t2.lanewise(ASHR, LIMB_BITS)).intoArray(out, 3 * LANES + lane);
-    t4.add(t3.lanewise(ASHR, LIMB_BITS)).intoArray(out, 4 * LANES + lane);
+    DoubleVector bias = broadcast(SPECIES, BIAS);
+    DoubleVector scale = broadcast(SPECIES, INVERSE_RADIX);
+    DoubleVector excess0 = t0.add(bias).sub(bias);
+    DoubleVector excess1 = t1.add(bias).sub(bias);
+    DoubleVector excess2 = t2.add(bias).sub(bias);
+    DoubleVector excess3 = t3.add(bias).sub(bias);
+    DoubleVector excess4 = t4.add(bias).sub(bias);
+    t0.sub(excess0).intoArray(out, 0);
+    excess0.fma(scale, t1.sub(excess1)).intoArray(out, LANES);
+    excess1.fma(scale, t2.sub(excess2)).intoArray(out, 2 * LANES);
+    excess2.fma(scale, t3.sub(excess3)).intoArray(out, 3 * LANES);
+    excess3.fma(scale, t4.sub(excess4)).intoArray(out, 4 * LANES);
+    excess4.fma(scale, t5).intoArray(out, 5 * LANES);
   }
 }

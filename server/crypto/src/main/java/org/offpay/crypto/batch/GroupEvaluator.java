@@ -1,33 +1,30 @@
 package org.offpay.crypto.batch;
 
+import static org.offpay.crypto.batch.BatchScalars.SCALAR_BITS;
 import static org.offpay.crypto.batch.Limbs.LANES;
 
-import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Deque;
 
 /**
- * Evaluates the batch equation for up to eight groups of signatures, by Straus's method.
+ * Evaluates the batch equation for up to {@code LANES} groups of blocks, by Straus's method.
  *
- * <p>A <em>row</em> is 64 points, one for each digit position, in eight vectors. First the rows of
- * each group are summed, with a digit position in each lane. Then Horner's rule weights the
- * positions by powers of 16, with a group in each lane.
+ * <p>A <em>row</em> is a point for each bit position of the scalars. First the rows that each
+ * group's tables give are summed, with a position in each lane. Then Horner's rule weights the
+ * positions by powers of 2, with a group in each lane.
  */
 final class GroupEvaluator {
-  /** More would share an inversion more widely, but the rows would outgrow the L2 cache. */
-  private static final int NEW_ROWS_PER_ROUND = 2;
+  private static final int ROW_LENGTH = SCALAR_BITS / LANES;
 
   /** The number of additions that a round may queue. */
-  static final int MAX_QUEUED_ADDITIONS =
-      LANES * NEW_ROWS_PER_ROUND * (BatchScalars.SCALAR_WORDS + BatchScalars.COEFFICIENT_WORDS);
-
-  private static final int DIGIT_COUNT = BatchScalars.SCALAR_WORDS * LANES;
+  static final int MAX_QUEUED_ADDITIONS = LANES * ROW_LENGTH;
 
   private final BatchPoints points;
   private final BatchScalars scalars;
   private final AffineAdder adder;
   private final JacobianAccumulator accumulator;
-  private final GroupSum[] sums = new GroupSum[LANES];
+  private final PointVector[][] sums = new PointVector[LANES][];
+  private final PointVector[][] addends = new PointVector[LANES][];
+  private final PointVector generator;
   private final PointVector column = PointVector.allocate();
 
   GroupEvaluator(
@@ -36,121 +33,71 @@ final class GroupEvaluator {
     this.scalars = scalars;
     this.adder = adder;
     accumulator = new JacobianAccumulator(field);
-    Arrays.setAll(sums, unused -> new GroupSum());
+    generator = PointVector.broadcast(field, P256.GENERATOR);
+    Arrays.setAll(sums, unused -> PointVector.allocate(ROW_LENGTH));
+    Arrays.setAll(addends, unused -> PointVector.allocate(ROW_LENGTH));
   }
 
   /**
-   * Returns a mask of the groups whose terms add up to the point at infinity. Each group holds at
-   * least one signature index. A zero denominator fails every group that shared the inversion.
+   * Returns a mask of the groups whose terms add up to the point at infinity. A zero denominator in
+   * a row fails every group.
+   *
+   * @param boundaries increasing; group i has the blocks from element i to before element i + 1
    */
-  int findValidGroups(int[][] groups) {
-    long[] generatorScalars = scalars.sumGeneratorScalars(groups);
-    for (int lane = 0; lane < groups.length; lane++) {
-      sums[lane].reset(groups[lane], generatorScalars, lane);
+  int findValidGroups(int[] boundaries) {
+    int groupCount = boundaries.length - 1;
+    return sumRows(boundaries) ? applyHornersRule(groupCount) & ((1 << groupCount) - 1) : 0;
+  }
+
+  private boolean sumRows(int[] boundaries) {
+    int maxBlockCount = 0;
+    for (int group = 0; group < boundaries.length - 1; group++) {
+      int start = boundaries[group];
+      int end = boundaries[group + 1];
+      maxBlockCount = Math.max(maxBlockCount, end - start);
+      points.getKeyTables().selectSums(sums[group], start, scalars.getKeyDigits(start));
+      queueRow(group, points.getGeneratorTable(), 0, scalars.computeGeneratorDigits(start, end));
     }
-    while (queueRound(groups.length)) {
+    // Rounds of nonce points alternate with rounds of keys. Round 0 was the first keys.
+    for (int round = 1; round < 2 * maxBlockCount; round++) {
       if (!adder.flush()) {
-        return 0;
+        return false;
+      }
+      for (int group = 0; group < boundaries.length - 1; group++) {
+        int block = boundaries[group] + round / 2;
+        if (block >= boundaries[group + 1]) {
+          continue;
+        }
+        if (round % 2 == 0) {
+          queueRow(group, points.getKeyTables(), block, scalars.getKeyDigits(block));
+        } else {
+          queueRow(group, points.getNonceTables(), block, scalars.getNonceDigits(block));
+        }
       }
     }
-    return applyHornersRule(groups.length) & ((1 << groups.length) - 1);
+    return adder.flush();
   }
 
-  private boolean queueRound(int groupCount) {
-    boolean hasAdditions = false;
-    for (int lane = 0; lane < groupCount; lane++) {
-      hasAdditions |= sums[lane].queueRound();
+  private void queueRow(int group, SumTables tables, int block, SignDigits digits) {
+    tables.selectSums(addends[group], block, digits);
+    for (int vector = 0; vector < digits.size() / LANES; vector++) {
+      adder.queueAddition(sums[group][vector], addends[group][vector]);
     }
-    return hasAdditions;
   }
 
+  /** Starts at G rather than at the top position, whose point can equal the next position's. */
   private int applyHornersRule(int groupCount) {
-    accumulator.setPoints(gatherColumn(DIGIT_COUNT - 1, groupCount));
-    for (int position = DIGIT_COUNT - 2; position > 0; position--) {
-      shiftAccumulator();
-      accumulator.addPoints(gatherColumn(position, groupCount));
+    accumulator.setPoints(generator);
+    for (int position = SCALAR_BITS - 1; position > 0; position--) {
+      accumulator.doubleAndAdd(gatherColumn(position, groupCount));
     }
-    shiftAccumulator();
-    return accumulator.findOppositeLanes(gatherColumn(0, groupCount));
-  }
-
-  private void shiftAccumulator() {
-    for (int bit = 0; bit < OddDigits.DIGIT_BITS; bit++) {
-      accumulator.doublePoints();
-    }
+    return accumulator.findInfiniteLanes(gatherColumn(0, groupCount));
   }
 
   private PointVector gatherColumn(int position, int groupCount) {
-    for (int lane = 0; lane < groupCount; lane++) {
-      column.copyLane(lane, sums[lane].rows.getFirst()[position / LANES], position % LANES);
+    for (int group = 0; group < groupCount; group++) {
+      column.copyLane(group, sums[group][position / LANES], position % LANES, 1);
     }
     return column;
-  }
-
-  /** The rows of one group that remain to be added. One is left at the end. */
-  private final class GroupSum {
-    private final Deque<PointVector[]> rows = new ArrayDeque<>();
-    private final Deque<PointVector[]> freeRows = new ArrayDeque<>();
-    private final PointVector[][] nonceRows = new PointVector[NEW_ROWS_PER_ROUND][];
-    private int[] indexes = {};
-    private int startedCount;
-
-    GroupSum() {
-      Arrays.setAll(nonceRows, unused -> PointVector.allocate(BatchScalars.COEFFICIENT_WORDS));
-      // A round starts with at most twice as many rows as it adds.
-      for (int row = 0; row < 3 * NEW_ROWS_PER_ROUND; row++) {
-        freeRows.add(PointVector.allocate(BatchScalars.SCALAR_WORDS));
-      }
-    }
-
-    /** Starts with the generator's row alone. */
-    void reset(int[] signatureIndexes, long[] generatorScalars, int lane) {
-      indexes = signatureIndexes;
-      startedCount = 0;
-      freeRows.addAll(rows);
-      rows.clear();
-      PointVector[] row = appendRow();
-      for (int word = 0; word < row.length; word++) {
-        OddDigits.selectMultiples(
-            row[word], points.getGeneratorTable(), Limbs.getWord(generatorScalars, lane, word));
-      }
-    }
-
-    /** Starts new rows and adds the older ones in pairs. Returns false once the sum is complete. */
-    boolean queueRound() {
-      int pairCount = rows.size() / 2;
-      int newRowCount = Math.min(NEW_ROWS_PER_ROUND, indexes.length - startedCount);
-      for (int row = 0; row < newRowCount; row++) {
-        queueSignature(indexes[startedCount++], appendRow(), nonceRows[row]);
-      }
-      for (int pair = 0; pair < pairCount; pair++) {
-        PointVector[] target = rows.removeFirst();
-        PointVector[] addend = rows.removeFirst();
-        for (int word = 0; word < target.length; word++) {
-          adder.queueAddition(target[word], addend[word]);
-        }
-        rows.addLast(target);
-        freeRows.addLast(addend);
-      }
-      return newRowCount + pairCount > 0;
-    }
-
-    /** Nonce points are not blinded, so they meet other rows only after joining their key's. */
-    private void queueSignature(int index, PointVector[] row, PointVector[] nonceRow) {
-      for (int word = 0; word < row.length; word++) {
-        OddDigits.selectMultiples(
-            row[word], points.getKeyTable(index), scalars.getKeyScalarWord(index, word));
-      }
-      for (int word = 0; word < nonceRow.length; word++) {
-        OddDigits.selectMultiples(
-            nonceRow[word], points.getNonceTable(index), scalars.getCoefficientWord(index, word));
-        adder.queueAddition(row[word], nonceRow[word]);
-      }
-    }
-
-    private PointVector[] appendRow() {
-      rows.addLast(freeRows.removeLast());
-      return rows.getLast();
-    }
   }
 }

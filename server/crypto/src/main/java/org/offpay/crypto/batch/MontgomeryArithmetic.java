@@ -1,122 +1,119 @@
 package org.offpay.crypto.batch;
 
-import static jdk.incubator.vector.LongVector.fromArray;
+import static jdk.incubator.vector.DoubleVector.fromArray;
 import static org.offpay.crypto.batch.Limbs.LANES;
 import static org.offpay.crypto.batch.Limbs.LIMB_BITS;
 import static org.offpay.crypto.batch.Limbs.LIMB_COUNT;
-import static org.offpay.crypto.batch.Registers.LONGS;
-import static org.offpay.crypto.batch.Registers.PART_COUNT;
-import static org.offpay.crypto.batch.Registers.getFirstLane;
+import static org.offpay.crypto.batch.Limbs.SPECIES;
 
 import java.math.BigInteger;
 
 /**
- * Arithmetic modulo a 256-bit prime on the eight lanes of {@link Limbs}. The Montgomery form of x
- * is any integer congruent to x * 2^260. A result may overwrite an operand.
+ * Arithmetic modulo a 256-bit prime on the lanes of {@link Limbs}. The Montgomery form of x is any
+ * integer congruent to x * 2^288. A result may overwrite an operand. One thread.
  *
- * <p>The Vector API has no wide multiplication, so each column of a product is summed twice: in
- * wrapping longs, which gives its {@code low} 64 bits exactly, and in doubles, which gives its
- * {@code high} bits with an error below 2^63. Together they determine the column and its carry.
+ * <p>The Vector API has no wide integer multiplication, so two fused multiply-adds split each limb
+ * product x * y. While {@code h} is within 2^99 of {@link #BIAS}, {@code next = fma(x, y, h)}
+ * rounds to a multiple of 2^48, and {@code fma(x, y, h - next)} is exactly what that rounding
+ * dropped: an integer within ±2^47. Every other operation has an integer result within ±2^53, or a
+ * multiple of 2^48 within ±2^101, so it does not round.
+ *
+ * <p>An element is <em>reduced</em> if its limbs are within ±(2^47 + 2^6) and its top limb is
+ * within ±2^21. An operand may be reduced, or the sum or difference of two reduced elements. A
+ * column then has at most five products above 2^81, each of about 2^96. {@code LimbBoundsTest}
+ * proves these bounds.
  */
 abstract class MontgomeryArithmetic {
+  static final double INVERSE_RADIX = 0x1p-48;
 
-  /** A sum that starts at {@link #BIAS} counts units of 2^HIGH_SHIFT in its mantissa. */
-  static final int HIGH_SHIFT = 60;
+  /** The doubles around this are 2^48 apart. */
+  static final double BIAS = 0x1.8p100;
 
-  static final double BIAS = Math.scalb(1.5, HIGH_SHIFT + 52);
-  static final int CARRY_SHIFT = HIGH_SHIFT - LIMB_BITS;
-  static final long CARRY_BIAS = Double.doubleToRawLongBits(BIAS) << CARRY_SHIFT;
+  /** {@code fma(h, INVERSE_RADIX, CARRY_BIAS)} is the carry that {@code h} has accumulated. */
+  static final double CARRY_BIAS = -BIAS * INVERSE_RADIX;
 
-  private static final long[] ZERO = Limbs.allocate();
-  private static final long[] ONE = Limbs.broadcast(BigInteger.ONE);
+  private static final double[] ONE = Limbs.broadcast(BigInteger.ONE);
 
-  private final BigInteger modulus;
-  private final long[] modulusLimbs;
-  private final long[] radixSquared;
+  private final Modulus modulus;
+  private final double[] radixSquared;
+  private final long[] residue = new long[LIMB_COUNT];
 
-  MontgomeryArithmetic(BigInteger modulus) {
-    this.modulus = modulus;
-    modulusLimbs = Limbs.broadcast(modulus);
-    radixSquared =
-        Limbs.broadcast(BigInteger.ONE.shiftLeft(2 * LIMB_COUNT * LIMB_BITS).mod(modulus));
+  MontgomeryArithmetic(BigInteger prime) {
+    modulus = new Modulus(prime);
+    radixSquared = Limbs.broadcast(BigInteger.ONE.shiftLeft(2 * LIMB_COUNT * LIMB_BITS).mod(prime));
   }
 
-  /** Computes a * b / 2^260, plus less than the modulus. Limbs 0 to 3 end in [0, 2^52). */
-  abstract void multiply(long[] out, long[] a, long[] b);
+  /** Computes a reduced element that is congruent to a * b / 2^288. */
+  abstract void multiply(double[] out, double[] a, double[] b);
 
   /**
-   * Adds without carrying or reducing. As a loop over limbs it would be small enough to be inlined
-   * into its callers, where the Vector API's own calls can exceed the inlining depth.
+   * Adds reduced elements without carrying. As a loop over limbs it would be small enough to be
+   * inlined into its callers, where the Vector API's own calls can exceed the inlining depth.
    */
-  void add(long[] out, long[] a, long[] b) {
-    for (int part = 0; part < PART_COUNT; part++) {
-      addPart(out, a, b, part);
-    }
+  void add(double[] out, double[] a, double[] b) {
+    fromArray(SPECIES, a, 0).add(fromArray(SPECIES, b, 0)).intoArray(out, 0);
+    fromArray(SPECIES, a, LANES).add(fromArray(SPECIES, b, LANES)).intoArray(out, LANES);
+    fromArray(SPECIES, a, 2 * LANES)
+        .add(fromArray(SPECIES, b, 2 * LANES))
+        .intoArray(out, 2 * LANES);
+    fromArray(SPECIES, a, 3 * LANES)
+        .add(fromArray(SPECIES, b, 3 * LANES))
+        .intoArray(out, 3 * LANES);
+    fromArray(SPECIES, a, 4 * LANES)
+        .add(fromArray(SPECIES, b, 4 * LANES))
+        .intoArray(out, 4 * LANES);
+    fromArray(SPECIES, a, 5 * LANES)
+        .add(fromArray(SPECIES, b, 5 * LANES))
+        .intoArray(out, 5 * LANES);
   }
 
-  private static void addPart(long[] out, long[] a, long[] b, int part) {
-    int lane = getFirstLane(part);
-    fromArray(LONGS, a, lane).add(fromArray(LONGS, b, lane)).intoArray(out, lane);
-    fromArray(LONGS, a, LANES + lane)
-        .add(fromArray(LONGS, b, LANES + lane))
-        .intoArray(out, LANES + lane);
-    fromArray(LONGS, a, 2 * LANES + lane)
-        .add(fromArray(LONGS, b, 2 * LANES + lane))
-        .intoArray(out, 2 * LANES + lane);
-    fromArray(LONGS, a, 3 * LANES + lane)
-        .add(fromArray(LONGS, b, 3 * LANES + lane))
-        .intoArray(out, 3 * LANES + lane);
-    fromArray(LONGS, a, 4 * LANES + lane)
-        .add(fromArray(LONGS, b, 4 * LANES + lane))
-        .intoArray(out, 4 * LANES + lane);
+  /** Subtracts reduced elements without carrying. */
+  void subtract(double[] out, double[] a, double[] b) {
+    fromArray(SPECIES, a, 0).sub(fromArray(SPECIES, b, 0)).intoArray(out, 0);
+    fromArray(SPECIES, a, LANES).sub(fromArray(SPECIES, b, LANES)).intoArray(out, LANES);
+    fromArray(SPECIES, a, 2 * LANES)
+        .sub(fromArray(SPECIES, b, 2 * LANES))
+        .intoArray(out, 2 * LANES);
+    fromArray(SPECIES, a, 3 * LANES)
+        .sub(fromArray(SPECIES, b, 3 * LANES))
+        .intoArray(out, 3 * LANES);
+    fromArray(SPECIES, a, 4 * LANES)
+        .sub(fromArray(SPECIES, b, 4 * LANES))
+        .intoArray(out, 4 * LANES);
+    fromArray(SPECIES, a, 5 * LANES)
+        .sub(fromArray(SPECIES, b, 5 * LANES))
+        .intoArray(out, 5 * LANES);
   }
 
-  /** Subtracts without carrying or reducing. */
-  void subtract(long[] out, long[] a, long[] b) {
-    for (int part = 0; part < PART_COUNT; part++) {
-      subtractPart(out, a, b, part);
-    }
-  }
-
-  private static void subtractPart(long[] out, long[] a, long[] b, int part) {
-    int lane = getFirstLane(part);
-    fromArray(LONGS, a, lane).sub(fromArray(LONGS, b, lane)).intoArray(out, lane);
-    fromArray(LONGS, a, LANES + lane)
-        .sub(fromArray(LONGS, b, LANES + lane))
-        .intoArray(out, LANES + lane);
-    fromArray(LONGS, a, 2 * LANES + lane)
-        .sub(fromArray(LONGS, b, 2 * LANES + lane))
-        .intoArray(out, 2 * LANES + lane);
-    fromArray(LONGS, a, 3 * LANES + lane)
-        .sub(fromArray(LONGS, b, 3 * LANES + lane))
-        .intoArray(out, 3 * LANES + lane);
-    fromArray(LONGS, a, 4 * LANES + lane)
-        .sub(fromArray(LONGS, b, 4 * LANES + lane))
-        .intoArray(out, 4 * LANES + lane);
-  }
-
-  final void toMontgomery(long[] out, long[] a) {
+  final void toMontgomery(double[] out, double[] a) {
     multiply(out, a, radixSquared);
   }
 
-  /** The result is in [0, modulus] if the absolute value of {@code a} is below 2^260. */
-  final void fromMontgomery(long[] out, long[] a) {
+  final void fromMontgomery(double[] out, double[] a) {
     multiply(out, a, ONE);
   }
 
   /** Returns the Montgomery form of {@code value} in every lane. */
-  final long[] createConstant(BigInteger value) {
-    return Limbs.broadcast(value.shiftLeft(LIMB_COUNT * LIMB_BITS).mod(modulus));
+  final double[] createConstant(BigInteger value) {
+    return Limbs.broadcast(value.shiftLeft(LIMB_COUNT * LIMB_BITS).mod(modulus.getValue()));
+  }
+
+  /** Returns the residue of a lane, in an array that the next call overwrites. */
+  final long[] getResidue(double[] a, int lane) {
+    modulus.readResidue(residue, a, lane);
+    return residue;
   }
 
   /** Returns a mask of the lanes that are multiples of the modulus. */
-  final int findZeroLanes(long[] a) {
-    long[] residue = Limbs.allocate();
-    fromMontgomery(residue, a);
-    return Limbs.findEqualLanes(residue, ZERO) | Limbs.findEqualLanes(residue, modulusLimbs);
+  final int findZeroLanes(double[] a) {
+    int mask = 0;
+    for (int lane = 0; lane < LANES; lane++) {
+      mask |= Modulus.isZero(getResidue(a, lane)) ? 1 << lane : 0;
+    }
+    return mask;
   }
 
-  final BigInteger getModulus() {
+  final Modulus getModulus() {
     return modulus;
   }
 }

@@ -3,8 +3,8 @@ package org.offpay.crypto.batch;
 import java.util.stream.Stream;
 import org.bouncycastle.math.ec.ECPoint;
 
-/** Eight affine points, none at infinity, with coordinates in Montgomery form. Mutable. */
-record PointVector(long[] x, long[] y) {
+/** An affine point in each lane, none at infinity, in reduced Montgomery form. Mutable. */
+record PointVector(double[] x, double[] y) {
   static PointVector allocate() {
     return new PointVector(Limbs.allocate(), Limbs.allocate());
   }
@@ -20,13 +20,9 @@ record PointVector(long[] x, long[] y) {
         field.createConstant(point.getAffineYCoord().toBigInteger()));
   }
 
-  void copyLane(int lane, PointVector source, int sourceLane) {
-    Limbs.copyLane(x, lane, source.x, sourceLane);
-    Limbs.copyLane(y, lane, source.y, sourceLane);
-  }
-
-  void copyLanes(PointVector source) {
-    System.arraycopy(source.x, 0, x, 0, x.length);
-    System.arraycopy(source.y, 0, y, 0, y.length);
+  /** Copies a point, negated if {@code sign} is -1 and unchanged if it is 1. */
+  void copyLane(int lane, PointVector source, int sourceLane, double sign) {
+    Limbs.copyLane(x, lane, source.x, sourceLane, 1);
+    Limbs.copyLane(y, lane, source.y, sourceLane, sign);
   }
 }

@@ -90,11 +90,14 @@ public final class SignatureBatch {
   private void applyEquation(BatchVerifier.Acceleration acceleration) {
     int[] indexes =
         IntStream.range(0, size()).filter(index -> signatures.get(index).isBatchable()).toArray();
-    int start = 0;
-    while (indexes.length - start >= BatchEquation.MIN_SIZE) {
-      int end = Math.min(start + BatchEquation.CAPACITY, indexes.length);
+    if (indexes.length < BatchEquation.MIN_SIZE) {
+      return;
+    }
+    int chunkCount = (indexes.length + BatchEquation.CAPACITY - 1) / BatchEquation.CAPACITY;
+    int chunkSize = (indexes.length + chunkCount - 1) / chunkCount;
+    for (int start = 0; start < indexes.length; start += chunkSize) {
+      int end = Math.min(start + chunkSize, indexes.length);
       applyEquationToChunk(acceleration, Arrays.copyOfRange(indexes, start, end));
-      start = end;
     }
   }
 

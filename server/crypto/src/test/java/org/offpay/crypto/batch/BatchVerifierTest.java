@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.protocol.crypto.CryptoProvider;
@@ -121,21 +122,30 @@ class BatchVerifierTest {
   @Test
   void runUntilFaster_equationAcceptsForgery_failsSelfTest() {
     var warmUp = new BatchWarmUp(LIBRARY, cpuNanos::get, new Random(1));
-    assertThatThrownBy(() -> warmUp.runUntilFaster(equation)).hasMessageContaining("self-test");
+    assertThatThrownBy(() -> warmUp.runUntilFaster(equation, () -> 0))
+        .hasMessageContaining("self-test");
   }
 
-  @Test
-  void runUntilFaster_equationStaysSlow_givesUp() throws InterruptedException {
+  @ParameterizedTest
+  @CsvSource({"0, 6", "1000, 63"})
+  void runUntilFaster_equationStaysSlow_givesUpOnceCompilerIsIdleOrAtLimit(
+      long compilationMillisPerRound, long expectedCpuSeconds) throws InterruptedException {
+    var compilationMillis = new AtomicLong();
     var slowEquation =
         new BatchEquation(BLINDING, new Random(1)) {
           @Override
           BitSet findValidSignatures(List<HintedSignature> chunk) {
-            cpuNanos.addAndGet(Duration.ofSeconds(40).toNanos());
-            return super.findValidSignatures(chunk);
+            cpuNanos.addAndGet(Duration.ofSeconds(3).toNanos());
+            compilationMillis.addAndGet(compilationMillisPerRound);
+            BitSet accepted = new BitSet();
+            accepted.set(Blocks.SIZE, chunk.size());
+            return accepted;
           }
         };
-    assertThat(new BatchWarmUp(LIBRARY, cpuNanos::get, new Random(1)).runUntilFaster(slowEquation))
-        .isFalse();
+    var warmUp = new BatchWarmUp(LIBRARY, cpuNanos::get, new Random(1));
+
+    assertThat(warmUp.runUntilFaster(slowEquation, compilationMillis::get)).isFalse();
+    assertThat(Duration.ofNanos(cpuNanos.get())).hasSeconds(expectedCpuSeconds);
   }
 
   @Test
@@ -156,16 +166,17 @@ class BatchVerifierTest {
       strings = {
         "-Xshare:auto",
         "--add-modules=jdk.incubator.vector -XX:TieredStopAtLevel=1",
+        "--add-modules=jdk.incubator.vector -XX:-UseFMA",
         "--add-modules=jdk.incubator.vector -XX:MaxVectorSize=16"
       })
-  void start_withoutModuleCompilerOrWideVectors_usesLibrary(String jvmOptions) throws Exception {
+  void start_missingRequirement_isDetectedAndUsesLibrary(String jvmOptions) throws Exception {
     List<String> command = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/java"));
     command.addAll(List.of(jvmOptions.split(" ")));
     command.addAll(
         List.of("-cp", System.getProperty("java.class.path"), VerifierProcess.class.getName()));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
 
-    assertThat(process.inputReader().lines()).contains("UNSUPPORTED true false");
+    assertThat(process.inputReader().lines()).contains("detected", "UNSUPPORTED true false");
   }
 
   /** Prints the state after the warm-up, and the verdicts of a valid and a bad signature. */
@@ -173,6 +184,7 @@ class BatchVerifierTest {
     private VerifierProcess() {}
 
     public static void main(String[] arguments) throws InterruptedException {
+      System.out.println(BatchWarmUp.findMissingRequirement() == null ? "undetected" : "detected");
       CryptoProvider library = NativeCryptoProvider.INSTANCE;
       BatchVerifier started = BatchVerifier.start(library);
       started.awaitWarmUp(Duration.ofMinutes(1));

@@ -4,276 +4,334 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.offpay.crypto.batch.Limbs.LANES;
 import static org.offpay.crypto.batch.Limbs.LIMB_BITS;
 import static org.offpay.crypto.batch.Limbs.LIMB_COUNT;
-import static org.offpay.crypto.batch.Limbs.LIMB_MASK;
 
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Proves by induction that no limb overflows. An element is <em>reduced</em> if it is within {@link
- * #REDUCED}, as inputs and constants are, and a <em>sum</em> if it is the sum or difference of two
- * reduced elements. Interval arithmetic shows that each kernel maps such operands exactly to a
- * reduced element, and a trace of the real formulas shows that they pass no other operands.
+ * Proves by induction that the arithmetic is exact. An element is <em>reduced</em> if the
+ * magnitudes of its limbs are within {@link #REDUCED}, and a <em>sum</em> if it is the sum or
+ * difference of two reduced elements. Bounds on magnitudes show that each kernel maps sums exactly
+ * to a reduced element, and a trace of the real formulas shows that they pass no other operands.
  */
 class LimbBoundsTest {
-  private static final Interval LONG_RANGE = Interval.of(Long.MIN_VALUE, Long.MAX_VALUE);
-  private static final Interval MASKED = Interval.of(0, LIMB_MASK);
-  private static final int MAX_FACTOR = 9;
+  private static final int TOP_LIMB = LIMB_COUNT - 1;
+  private static final long HALF_RADIX = 1L << (LIMB_BITS - 1);
+  private static final long MAX_EXACT_INTEGER = 1L << 53;
+  private static final long[] REDUCED = createBounds(HALF_RADIX + (1 << 6), 1 << 21);
+  private static final long[] SUM = Arrays.stream(REDUCED).map(limb -> 2 * limb).toArray();
+  private static final long[] PRIME_LIMBS = {
+    -1, 0, 1, 0, (long) FieldArithmetic.P4, (long) FieldArithmetic.P5
+  };
 
-  private static final List<Interval> REDUCED = createBounds((1L << 52) + (1L << 10), 5L << 46);
-  private static final List<Interval> SUM = REDUCED.stream().map(limb -> limb.add(limb)).toList();
+  private final FieldArithmetic field = new FieldArithmetic();
+  private final ScalarArithmetic scalars = new ScalarArithmetic();
+  private final Random random = new Random(1);
 
-  /** The product of two sums has a larger top limb, so it must not be added or subtracted. */
-  private static final List<Interval> WIDE_PRODUCT = createBounds(1L << 52, 6L << 46);
-
-  private enum Kind {
-    REDUCED,
-    WIDE_PRODUCT,
-    SUM
-  }
-
+  /** A square has the same products, with pairs merged into one. */
   @Test
-  void multiply_boundedOperands_isExactAndBounded() {
-    for (BigInteger modulus : List.of(P256.FIELD_PRIME, P256.ORDER)) {
-      assertWithin(REDUCED, boundProduct(SUM, REDUCED, modulus));
-      assertWithin(REDUCED, boundProduct(SUM, WIDE_PRODUCT, modulus));
-      assertWithin(WIDE_PRODUCT, boundProduct(SUM, SUM, modulus));
+  void fieldMultiply_sums_isExactAndReduced() {
+    assertThat(computeValue(PRIME_LIMBS)).isEqualTo(P256.FIELD_PRIME);
+    long[] columns = new long[2 * LIMB_COUNT];
+    for (int index = 0; index < columns.length - 1; index++) {
+      List<BigInteger> products = listProducts(SUM, SUM, index);
+      for (int limb = 4; limb < LIMB_COUNT; limb++) {
+        products.add(multiplyMagnitudes(getQuotient(columns, index - limb), PRIME_LIMBS[limb]));
+      }
+      columns[index] += products.size() * HALF_RADIX + getQuotient(columns, index - 2);
+      columns[index + 1] = boundCarry(products);
     }
+    assertCarryReduces(Arrays.copyOfRange(columns, LIMB_COUNT, columns.length));
+    assertThat(Arrays.stream(columns).max().orElseThrow()).isLessThan(MAX_EXACT_INTEGER);
   }
 
   @Test
-  void combine_sumsWithSmallFactors_isReduced() {
-    Interval factors = Interval.of(-2 * MAX_FACTOR, 2 * MAX_FACTOR);
-    Interval quotient = SUM.get(4).multiply(factors).shiftRight(FieldArithmetic.TOP_LIMB_BITS);
-    long[] primeLimbs = {-1, FieldArithmetic.P1, 0, FieldArithmetic.P3};
-    List<Interval> result = new ArrayList<>();
-    Interval carry = Interval.of(0);
-    for (int limb = 0; limb < 4; limb++) {
-      Interval value = SUM.get(limb).multiply(factors).add(quotient.multiply(-primeLimbs[limb]));
-      assertThat(LONG_RANGE.contains(value)).isTrue();
-      result.add(MASKED.add(carry));
-      carry = value.shiftRight(LIMB_BITS);
+  void scalarMultiply_sums_isExactAndReduced() {
+    assertThat(boundScalarProductTopLimb()).isLessThanOrEqualTo(REDUCED[TOP_LIMB]);
+  }
+
+  /** Also asserts that every column is exact. The other limbs end with a carry. */
+  private static long boundScalarProductTopLimb() {
+    long[] quotients = createBounds(HALF_RADIX, HALF_RADIX);
+    long[] orderLimbs = readLimbs(Limbs.broadcast(P256.ORDER), 0);
+    long carry = 0;
+    for (int index = 0; index < 2 * LIMB_COUNT - 1; index++) {
+      List<BigInteger> products = listProducts(SUM, SUM, index);
+      products.addAll(listProducts(quotients, orderLimbs, index));
+      long column = carry + products.size() * HALF_RADIX;
+      assertThat(column).isLessThan(MAX_EXACT_INTEGER);
+      // A low column is carried twice.
+      carry = 2 * boundExcess(column);
+      carry += products.stream().mapToLong(product -> boundCarry(List.of(product))).sum();
     }
-    // t4 - quotient * P4 = (t4 mod 2^48) + quotient * (2^48 - P4)
-    long topRadix = 1L << FieldArithmetic.TOP_LIMB_BITS;
-    result.add(
-        Interval.of(0, topRadix - 1)
-            .add(quotient.multiply(topRadix - FieldArithmetic.P4))
-            .add(carry));
-    assertWithin(REDUCED, result);
+    return carry;
   }
 
   @Test
-  void fromMontgomery_sum_isBelowRadix() {
-    BigInteger magnitude = BigInteger.ZERO;
-    for (int limb = 0; limb < LIMB_COUNT; limb++) {
-      magnitude = magnitude.add(SUM.get(limb).getMagnitude().shiftLeft(limb * LIMB_BITS));
-    }
-    assertThat(magnitude.bitLength()).isLessThanOrEqualTo(LIMB_COUNT * LIMB_BITS);
+  void subtractAndReduce_sums_isExactAndReduced() {
+    long quotient = 2 * SUM[TOP_LIMB] / PRIME_LIMBS[TOP_LIMB] + 1;
+    long[] columns = new long[LIMB_COUNT];
+    Arrays.setAll(columns, limb -> 2 * SUM[limb] + quotient * Math.abs(PRIME_LIMBS[limb]));
+    columns[TOP_LIMB] = PRIME_LIMBS[TOP_LIMB] / 2;
+    assertCarryReduces(columns);
   }
 
+  /** Each slot adds three products to the offset. */
   @Test
-  void sumGeneratorScalars_largestGroup_fitsIn256Bits() {
-    Interval termCount = Interval.of(0, BatchEquation.CAPACITY / LANES + 1);
-    List<Interval> total =
-        SUM.stream().map(limb -> termCount.multiply(limb.max().longValueExact())).toList();
-    List<Interval> one = Stream.of(1, 0, 0, 0, 0).map(Interval::of).toList();
-    total.forEach(limb -> assertThat(LONG_RANGE.contains(limb)).isTrue());
-
-    assertThat(Interval.of(0, (1L << 48) - 1).contains(boundProduct(total, one, P256.ORDER).get(4)))
-        .isTrue();
+  void computeGeneratorDigits_fullBatch_isInRangeOfReduceToResidue() {
+    long termCount = 3L * BatchEquation.CAPACITY + 2;
+    assertThat(termCount * REDUCED[0]).isLessThan(1L << 60);
+    assertThat(termCount * (boundScalarProductTopLimb() + 1)).isLessThan(1L << (268 - 240));
   }
 
   /** The formulas do not branch on values, so one batch with a failure runs all of them. */
   @Test
   void findValidSignatures_everyFormula_passesBoundedOperands() {
     var trace = new OperandTrace();
-    List<HintedSignature> signatures = new SampleSignatures(1).createValid(45);
-    signatures.set(9, SampleSignatures.forgeMessage(signatures.get(9)));
-    var equation =
-        new BatchEquation(trace.field, trace.scalars, SampleSignatures.BLINDING, new Random(1));
+    List<HintedSignature> signatures = new SampleSignatures(1).createValid(63);
+    signatures.set(20, SampleSignatures.forgeMessage(signatures.get(20)));
+    var equation = new BatchEquation(trace.field, trace.scalars, SampleSignatures.BLINDING, random);
 
-    assertThat(equation.findValidSignatures(signatures).cardinality()).isEqualTo(44);
+    assertThat(equation.findValidSignatures(signatures).cardinality()).isEqualTo(57);
     assertThat(trace.operationCount).isGreaterThan(10_000);
   }
 
   @Test
   void kernels_operandsAtTheirBounds_agreeWithBigInteger() {
-    var field = new FieldArithmetic();
-    var scalars = new ScalarArithmetic();
-    Random random = new Random(1);
-    long[][] results = Limbs.allocate(4);
-    for (int round = 0; round < 20_000; round++) {
-      long[] a = drawSum(random);
-      long[] b = drawSum(random);
-      field.multiply(results[0], a, b);
-      field.square(results[1], a);
-      field.combine(results[2], MAX_FACTOR, a, -MAX_FACTOR, b);
-      scalars.multiply(results[3], a, b);
+    double[] result = Limbs.allocate();
+    for (int round = 0; round < 10_000; round++) {
+      double[] a = drawSum(round % 3);
+      double[] b = drawSum(round / 3 % 3);
       int lane = round % LANES;
-      BigInteger x = getLane(a, lane);
-      BigInteger y = getLane(b, lane);
-      assertCongruent(getLane(results[0], lane).shiftLeft(260), x.multiply(y), field);
-      assertCongruent(getLane(results[1], lane).shiftLeft(260), x.multiply(x), field);
-      assertCongruent(
-          getLane(results[2], lane), x.subtract(y).multiply(BigInteger.valueOf(MAX_FACTOR)), field);
-      assertCongruent(getLane(results[3], lane).shiftLeft(260), x.multiply(y), scalars);
+      BigInteger x = computeValue(readLimbs(a, lane));
+      BigInteger y = computeValue(readLimbs(b, lane));
+      int radixBits = LIMB_COUNT * LIMB_BITS;
+      field.multiply(result, a, b);
+      assertResult(field, result, lane, radixBits, x.multiply(y));
+      field.square(result, a);
+      assertResult(field, result, lane, radixBits, x.multiply(x));
+      field.subtractAndReduce(result, a, b);
+      assertResult(field, result, lane, 0, x.subtract(y));
+      scalars.multiply(result, a, b);
+      assertResult(scalars, result, lane, radixBits, x.multiply(y));
     }
   }
 
-  /** Bounds a Montgomery product, and asserts that every column's carry is recovered exactly. */
-  private static List<Interval> boundProduct(
-      List<Interval> a, List<Interval> b, BigInteger modulus) {
-    long[] modulusLimbs =
-        modulus.equals(P256.FIELD_PRIME)
-            ? new long[] {-1, FieldArithmetic.P1, 0, FieldArithmetic.P3, FieldArithmetic.P4}
-            : IntStream.range(0, LIMB_COUNT)
-                .mapToLong(limb -> Limbs.broadcast(modulus)[limb * LANES])
-                .toArray();
-    List<Interval> result = new ArrayList<>(Collections.nCopies(LIMB_COUNT - 1, MASKED));
-    Interval carry = Interval.of(0);
-    for (int column = 0; column < 2 * LIMB_COUNT - 1; column++) {
-      List<Interval> terms = new ArrayList<>();
-      for (int limb = Math.max(0, column - 4); limb <= Math.min(4, column); limb++) {
-        terms.add(a.get(limb).multiply(b.get(column - limb)));
-        terms.add(MASKED.multiply(modulusLimbs[column - limb]));
+  @Test
+  void decodeLane_everyPatternOfExtremeLimbs_isExactAndReduced() {
+    long[] choices = {0, HALF_RADIX - 1, HALF_RADIX, Limbs.LIMB_MASK};
+    for (int pattern = 0; pattern < 1 << (2 * LIMB_COUNT); pattern++) {
+      long[] limbs = new long[LIMB_COUNT];
+      for (int limb = 0; limb < LIMB_COUNT; limb++) {
+        limbs[limb] = choices[(pattern >>> (2 * limb)) & 3];
       }
-      assertColumnIsRecoverable(terms, carry);
-      carry = terms.stream().reduce(carry, Interval::add).shiftRight(LIMB_BITS);
-      assertThat(LONG_RANGE.contains(carry)).isTrue();
+      limbs[TOP_LIMB] >>>= 32;
+      long[] decoded = readLimbs(Limbs.broadcast(computeValue(limbs)), LANES - 1);
+
+      assertThat(computeValue(decoded)).isEqualTo(computeValue(limbs));
+      assertReduced(decoded);
     }
-    result.add(carry);
-    return result;
   }
 
-  private static void assertColumnIsRecoverable(List<Interval> terms, Interval carry) {
-    BigInteger magnitude =
-        terms.stream().map(Interval::getMagnitude).reduce(BigInteger.ZERO, BigInteger::add);
-    // Each FMA rounds by half a unit, and each of its two operands by a relative 2^-53.
-    BigInteger roundingError =
-        BigInteger.valueOf(terms.size())
-            .shiftLeft(MontgomeryArithmetic.HIGH_SHIFT - 1)
-            .add(magnitude.shiftRight(51));
-    // The double sum omits the carry, and the two parts of m * P1.
-    BigInteger omitted = carry.getMagnitude().add(BigInteger.ONE.shiftLeft(LIMB_BITS + 1));
-    assertThat(roundingError.add(omitted).bitLength()).isLessThan(Long.SIZE);
+  @Test
+  void reduceToResidue_nearMultiplesOfModulusAndOfRadix_agreesWithBigInteger() {
+    for (Modulus modulus : List.of(field.getModulus(), scalars.getModulus())) {
+      for (BigInteger base : List.of(modulus.getValue(), BigInteger.ONE.shiftLeft(256))) {
+        for (int factor : new int[] {0, 1, -1, 2, -2, 4_095, -4_095}) {
+          for (int offset = -1; offset <= 1; offset++) {
+            BigInteger value =
+                base.multiply(BigInteger.valueOf(factor)).add(BigInteger.valueOf(offset));
+            long[] limbs = splitRedundantly(value);
 
-    double deviation = Math.nextUp(magnitude.add(roundingError).doubleValue());
-    double unit = Math.scalb(1.0, MontgomeryArithmetic.HIGH_SHIFT);
-    assertThat(Math.ulp(MontgomeryArithmetic.BIAS - deviation)).isEqualTo(unit);
-    assertThat(Math.ulp(MontgomeryArithmetic.BIAS + deviation)).isEqualTo(unit);
+            modulus.reduceToResidue(limbs);
+
+            assertThat(computeValue(limbs)).isEqualTo(value.mod(modulus.getValue()));
+            assertThat(Arrays.stream(limbs)).allMatch(limb -> limb >>> LIMB_BITS == 0);
+          }
+        }
+      }
+    }
   }
 
-  private static void assertWithin(List<Interval> bounds, List<Interval> limbs) {
+  private static long getQuotient(long[] columns, int index) {
+    return index >= 0 && index < LIMB_COUNT ? columns[index] : 0;
+  }
+
+  private static List<BigInteger> listProducts(long[] a, long[] b, int column) {
+    List<BigInteger> products = new ArrayList<>();
+    for (int limb = Math.max(0, column - TOP_LIMB); limb <= Math.min(TOP_LIMB, column); limb++) {
+      products.add(multiplyMagnitudes(a[limb], b[column - limb]));
+    }
+    return products;
+  }
+
+  private static BigInteger multiplyMagnitudes(long a, long b) {
+    return BigInteger.valueOf(a).multiply(BigInteger.valueOf(b)).abs();
+  }
+
+  /** Bounds a chain of rounded sums, and asserts that each is rounded to a multiple of 2^48. */
+  private static long boundCarry(List<BigInteger> products) {
+    long carry =
+        products.stream().mapToLong(term -> term.shiftRight(LIMB_BITS).longValueExact() + 1).sum();
+    for (double deviation : new double[] {0x1p48 * carry, -0x1p48 * carry}) {
+      assertThat(Math.ulp(MontgomeryArithmetic.BIAS + deviation)).isEqualTo(0x1p48);
+    }
+    return carry;
+  }
+
+  private static long boundExcess(long column) {
+    return (column >> LIMB_BITS) + 1;
+  }
+
+  private static void assertCarryReduces(long[] columns) {
+    long[] result = new long[LIMB_COUNT];
     for (int limb = 0; limb < LIMB_COUNT; limb++) {
-      assertThat(bounds.get(limb).contains(limbs.get(limb)))
-          .as("limb %d is %s", limb, limbs.get(limb))
-          .isTrue();
+      assertThat(columns[limb]).isLessThan(MAX_EXACT_INTEGER);
+      long remainder = limb == TOP_LIMB ? columns[limb] : HALF_RADIX;
+      result[limb] = remainder + (limb == 0 ? 0 : boundExcess(columns[limb - 1]));
+    }
+    assertReduced(result);
+  }
+
+  private static void assertReduced(long[] limbs) {
+    for (int limb = 0; limb < LIMB_COUNT; limb++) {
+      assertThat(limbs[limb]).as("limb %d", limb).isBetween(-REDUCED[limb], REDUCED[limb]);
     }
   }
 
-  private static void assertCongruent(
-      BigInteger actual, BigInteger expected, MontgomeryArithmetic arithmetic) {
-    assertThat(actual.subtract(expected).mod(arithmetic.getModulus())).isZero();
+  /** Asserts that a lane is reduced, and times 2^{@code shift} congruent to {@code expected}. */
+  private static void assertResult(
+      MontgomeryArithmetic arithmetic, double[] result, int lane, int shift, BigInteger expected) {
+    BigInteger modulus = arithmetic.getModulus().getValue();
+    long[] limbs = readLimbs(result, lane);
+    assertReduced(limbs);
+    assertThat(computeValue(limbs).shiftLeft(shift).subtract(expected).mod(modulus)).isZero();
+    assertThat(computeValue(arithmetic.getResidue(result, lane)))
+        .isEqualTo(computeValue(limbs).mod(modulus));
   }
 
-  private static List<Interval> createBounds(long limbMagnitude, long topLimbMagnitude) {
-    Interval limb = Interval.of(-limbMagnitude, limbMagnitude);
-    return List.of(limb, limb, limb, limb, Interval.of(-topLimbMagnitude, topLimbMagnitude));
+  private static long[] createBounds(long limbMagnitude, long topLimbMagnitude) {
+    long[] bounds = new long[LIMB_COUNT];
+    Arrays.fill(bounds, limbMagnitude);
+    bounds[TOP_LIMB] = topLimbMagnitude;
+    return bounds;
   }
 
-  private static BigInteger getLane(long[] limbs, int lane) {
+  /** Throws if a limb is not an integer. */
+  private static long[] readLimbs(double[] element, int lane) {
+    return IntStream.range(0, LIMB_COUNT)
+        .mapToLong(limb -> new BigDecimal(element[limb * LANES + lane]).longValueExact())
+        .toArray();
+  }
+
+  private static BigInteger computeValue(long[] limbs) {
     BigInteger value = BigInteger.ZERO;
-    for (int limb = LIMB_COUNT - 1; limb >= 0; limb--) {
-      value = value.shiftLeft(LIMB_BITS).add(BigInteger.valueOf(limbs[limb * LANES + lane]));
+    for (int limb = TOP_LIMB; limb >= 0; limb--) {
+      value = value.shiftLeft(LIMB_BITS).add(BigInteger.valueOf(limbs[limb]));
     }
     return value;
   }
 
-  private static long[] drawSum(Random random) {
-    long[] limbs = Limbs.allocate();
-    for (int index = 0; index < limbs.length; index++) {
-      long max = SUM.get(index / LANES).max().longValueExact();
-      long[] choices = {0, 1, -1, max, -max, max - 1, random.nextLong(-max, max)};
-      limbs[index] = choices[Math.min(random.nextInt(10), choices.length - 1)];
+  /** Returns limbs of up to 2^60 with that value. */
+  private long[] splitRedundantly(BigInteger value) {
+    long[] limbs = new long[LIMB_COUNT];
+    limbs[TOP_LIMB] = value.shiftRight(TOP_LIMB * LIMB_BITS).longValueExact();
+    for (int limb = 0; limb < TOP_LIMB; limb++) {
+      long borrow = random.nextLong(-4_094, 4_094);
+      limbs[limb] += value.shiftRight(limb * LIMB_BITS).longValue() & Limbs.LIMB_MASK;
+      limbs[limb] += borrow << LIMB_BITS;
+      limbs[limb + 1] -= borrow;
     }
     return limbs;
   }
 
-  /** Tracks the kind of each array by the operation that last wrote it, regardless of values. */
+  /** Modes 1 and 2 put all limbs near the upper or lower bound, so that no products cancel. */
+  private double[] drawSum(int mode) {
+    double[] limbs = Limbs.allocate();
+    for (int index = 0; index < limbs.length; index++) {
+      long max = SUM[index / LANES];
+      long nearMax = max - (random.nextLong(max) >> random.nextInt(8, 48));
+      long[] choices = {0, 1, -1, max, -max, max / 2, nearMax, random.nextLong(-max, max)};
+      long[] modes = {choices[Math.min(random.nextInt(12), choices.length - 1)], nearMax, -nearMax};
+      limbs[index] = (double) modes[mode];
+    }
+    return limbs;
+  }
+
+  /**
+   * Tracks which arrays hold sums by the operation that last wrote them, regardless of values.
+   * Arrays that no kernel wrote hold inputs, constants or copies of points, which are reduced.
+   */
   private static final class OperandTrace {
-    private final IdentityHashMap<long[], Kind> kinds = new IdentityHashMap<>();
+    private final Set<double[]> sums = Collections.newSetFromMap(new IdentityHashMap<>());
     int operationCount;
 
     final FieldArithmetic field =
         new FieldArithmetic() {
           @Override
-          void multiply(long[] out, long[] a, long[] b) {
-            super.multiply(recordProduct(out, a, b), a, b);
+          void multiply(double[] out, double[] a, double[] b) {
+            super.multiply(recordReduced(out), a, b);
           }
 
           @Override
-          void square(long[] out, long[] a) {
-            super.square(recordProduct(out, a, a), a);
+          void square(double[] out, double[] a) {
+            super.square(recordReduced(out), a);
           }
 
           @Override
-          void add(long[] out, long[] a, long[] b) {
+          void add(double[] out, double[] a, double[] b) {
             super.add(recordSum(out, a, b), a, b);
           }
 
           @Override
-          void subtract(long[] out, long[] a, long[] b) {
+          void subtract(double[] out, double[] a, double[] b) {
             super.subtract(recordSum(out, a, b), a, b);
           }
 
           @Override
-          void combine(long[] out, long aFactor, long[] a, long bFactor, long[] b) {
-            assertThat(Math.max(Math.abs(aFactor), Math.abs(bFactor)))
-                .isLessThanOrEqualTo(MAX_FACTOR);
-            super.combine(recordResult(out, Kind.REDUCED), aFactor, a, bFactor, b);
+          void subtractAndReduce(double[] out, double[] a, double[] b) {
+            super.subtractAndReduce(recordReduced(out), a, b);
           }
         };
 
     final ScalarArithmetic scalars =
         new ScalarArithmetic() {
           @Override
-          void multiply(long[] out, long[] a, long[] b) {
-            super.multiply(recordProduct(out, a, b), a, b);
+          void multiply(double[] out, double[] a, double[] b) {
+            super.multiply(recordReduced(out), a, b);
           }
 
           @Override
-          void add(long[] out, long[] a, long[] b) {
+          void add(double[] out, double[] a, double[] b) {
             super.add(recordSum(out, a, b), a, b);
+          }
+
+          @Override
+          void subtract(double[] out, double[] a, double[] b) {
+            super.subtract(recordSum(out, a, b), a, b);
           }
         };
 
-    private long[] recordProduct(long[] out, long[] a, long[] b) {
-      boolean isWide = getKind(a) == Kind.SUM && getKind(b) == Kind.SUM;
-      return recordResult(out, isWide ? Kind.WIDE_PRODUCT : Kind.REDUCED);
-    }
-
-    private long[] recordSum(long[] out, long[] a, long[] b) {
-      assertThat(List.of(getKind(a), getKind(b))).containsOnly(Kind.REDUCED);
-      return recordResult(out, Kind.SUM);
-    }
-
-    private long[] recordResult(long[] out, Kind kind) {
+    private double[] recordSum(double[] out, double[] a, double[] b) {
+      assertThat(sums.contains(a) || sums.contains(b)).as("an operand is a sum").isFalse();
+      sums.add(out);
       operationCount++;
-      kinds.put(out, kind);
       return out;
     }
 
-    /** Arrays that no kernel wrote hold inputs, constants or copies of reduced elements. */
-    private Kind getKind(long[] operand) {
-      return kinds.getOrDefault(operand, Kind.REDUCED);
+    private double[] recordReduced(double[] out) {
+      sums.remove(out);
+      operationCount++;
+      return out;
     }
   }
 }

@@ -18,7 +18,7 @@ final class SampleSignatures {
   static final BigInteger ORDER = P256.ORDER;
   static final CryptoProvider LIBRARY = NativeCryptoProvider.INSTANCE;
   static final long BLINDING_SEED = 7;
-  static final KeyBlinding BLINDING = KeyBlinding.generate(new Random(BLINDING_SEED));
+  static final Blinding BLINDING = Blinding.generate(new Random(BLINDING_SEED));
 
   private final Random random;
 

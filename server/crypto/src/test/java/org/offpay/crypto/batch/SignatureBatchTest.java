@@ -48,20 +48,40 @@ class SignatureBatchTest {
   @Test
   void verify_validSignaturesInReusedBatch_acceptsAllWithoutLibrary() {
     List<HintedSignature> signatures = samples.createValid(1_100);
-    for (int size : new int[] {4, 9, 7, 8, 65, 17, 512, 511, 1_100, 5}) {
+    for (int size : new int[] {6, 9, 7, 12, 65, 25, 384, 383, 385, 1_100, 49}) {
       assertVerdicts(signatures.subList(1_100 - size, 1_100), size, size);
     }
-    assertVerdicts(signatures.subList(0, 3), 3, 0);
+    assertVerdicts(signatures.subList(0, 5), 5, 0);
     assertVerdicts(List.of(), 0, 0);
   }
 
   @Test
-  void verify_forgeriesInFullBatch_areIsolated() {
-    List<HintedSignature> signatures = samples.createValid(512);
-    for (int index : new int[] {0, 1, 63, 64, 300, 511}) {
+  void verify_forgeriesInFullBatch_failOnlyTheirBlocks() {
+    List<HintedSignature> signatures = samples.createValid(384);
+    for (int index : new int[] {0, 1, 95, 96, 302, 383}) {
       signatures.set(index, forgeMessage(signatures.get(index)));
     }
-    assertVerdicts(signatures, 506, 506);
+    assertVerdicts(signatures, 378, 384 - 5 * Blocks.SIZE);
+  }
+
+  /** The last block of 13 signatures repeats the last one in five spare slots. */
+  @Test
+  void verify_forgeryAtEachIndex_isRefused() {
+    List<HintedSignature> valid = samples.createValid(13);
+    for (int index = 0; index < valid.size(); index++) {
+      List<HintedSignature> signatures = new ArrayList<>(valid);
+      signatures.set(index, forgeMessage(valid.get(index)));
+      assertVerdicts(signatures, 12, index == 12 ? 12 : 7);
+    }
+  }
+
+  /** In one of 32 evaluations of a single block, its two top positions have the same point. */
+  @Test
+  void verify_singleBlockRepeatedly_neverNeedsLibrary() {
+    List<HintedSignature> signatures = samples.createValid(Blocks.SIZE);
+    for (int round = 0; round < 200; round++) {
+      assertVerdicts(signatures, Blocks.SIZE, Blocks.SIZE);
+    }
   }
 
   @Test
@@ -79,11 +99,12 @@ class SignatureBatchTest {
   /** The first call shows that the forgery works if all 128 bits of each coefficient are known. */
   @Test
   void findValidSignatures_errorsCancelUnderPreviousCoefficients_refusesThem() {
-    byte[] randomBytes = new byte[32];
+    // Slots 0 and 1 are the first lanes of two vectors.
+    byte[] randomBytes = new byte[16 * (Limbs.LANES + 1)];
     new Random(3).nextBytes(randomBytes);
-    BigInteger offset = OddDigits.computeOffset(128);
+    BigInteger offset = SignDigits.computeOffset(128);
     BigInteger first = new BigInteger(1, randomBytes, 0, 16).subtract(offset);
-    BigInteger second = new BigInteger(1, randomBytes, 16, 16).subtract(offset);
+    BigInteger second = new BigInteger(1, randomBytes, 16 * Limbs.LANES, 16).subtract(offset);
     List<HintedSignature> signatures = samples.createValid(16);
     signatures.set(0, samples.signWithError(samples.drawScalar(), samples.drawScalar(), second));
     signatures.set(
@@ -91,7 +112,7 @@ class SignatureBatchTest {
     var equation = new BatchEquation(BLINDING, new Random(3));
 
     assertThat(equation.findValidSignatures(signatures).nextSetBit(0)).isZero();
-    assertThat(equation.findValidSignatures(signatures).nextSetBit(0)).isEqualTo(2);
+    assertThat(equation.findValidSignatures(signatures).nextSetBit(0)).isEqualTo(Blocks.SIZE);
   }
 
   @Test
@@ -143,9 +164,7 @@ class SignatureBatchTest {
     }
   }
 
-  /**
-   * A group of three is too small to split, so any of these in a group would fail its neighbors.
-   */
+  /** Any of these in a block would fail its neighbors. */
   @Test
   void verify_pointsOffCurve_enterNoGroup() {
     List<HintedSignature> signatures = samples.createValid(24);
@@ -173,20 +192,19 @@ class SignatureBatchTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, -1})
-  void findOppositeLanes_afterExceptionalAddition_isEmpty(int sign) {
-    var field = new FieldArithmetic();
-    var accumulator = new JacobianAccumulator(field);
-    PointVector generator = PointVector.broadcast(field, P256.GENERATOR);
-    PointVector negated = PointVector.broadcast(field, P256.GENERATOR.negate());
-    accumulator.setPoints(generator);
-    assertThat(accumulator.findOppositeLanes(negated)).isEqualTo(0xff);
-    assertThat(accumulator.findOppositeLanes(generator)).isZero();
+  void findInfiniteLanes_afterExceptionalAddition_isEmpty(int sign) {
+    var accumulator = new JacobianAccumulator(new FieldArithmetic());
+    for (int multiple : new int[] {-2, 2, 3, -1, 1}) {
+      accumulator.setPoints(broadcastMultiple(1));
+      assertThat(accumulator.findInfiniteLanes(broadcastMultiple(multiple)))
+          .isEqualTo(multiple == -2 ? (1 << Limbs.LANES) - 1 : 0);
+    }
 
-    accumulator.addPoints(sign > 0 ? generator : negated);
-    accumulator.doublePoints();
-    accumulator.addPoints(generator);
+    accumulator.setPoints(broadcastMultiple(1));
+    accumulator.doubleAndAdd(broadcastMultiple(sign));
+    accumulator.doubleAndAdd(broadcastMultiple(5));
 
-    assertThat(accumulator.findOppositeLanes(negated)).isZero();
+    assertThat(accumulator.findInfiniteLanes(broadcastMultiple(7))).isZero();
   }
 
   @Test
@@ -197,7 +215,8 @@ class SignatureBatchTest {
     ECPoint aboveOrder = findPoint(ORDER.add(BigInteger.ONE));
     byte[] reduced = encodePair(getX(aboveOrder).subtract(ORDER), BigInteger.TEN);
     signatures.set(60, replaceSignature(samples.recoverKey(aboveOrder, BigInteger.TEN), reduced));
-    assertVerdicts(signatures, 64, 61);
+    // The wrong hint fails its block. No point has the reduced x, so that signature enters none.
+    assertVerdicts(signatures, 64, 62 - Blocks.SIZE);
   }
 
   @Test
@@ -232,7 +251,7 @@ class SignatureBatchTest {
 
   @Test
   void isValid_signatureAddedAfterVerify_throws() {
-    assertVerdicts(samples.createValid(4), 4, 4);
+    assertVerdicts(samples.createValid(6), 6, 6);
     batch.clear();
     int index = batch.add(new byte[0], new byte[0], new byte[0], ParityHint.ODD);
     assertThatThrownBy(() -> batch.isValid(index)).isInstanceOf(IndexOutOfBoundsException.class);
@@ -248,6 +267,11 @@ class SignatureBatchTest {
         .as("batched")
         .isEqualTo(expectedBatchedCount);
     assertThat(verifier.getState()).isEqualTo(BatchVerifier.State.ACTIVE);
+  }
+
+  private static PointVector broadcastMultiple(int multiple) {
+    return PointVector.broadcast(
+        new FieldArithmetic(), P256.multiplyGenerator(BigInteger.valueOf(multiple).mod(ORDER)));
   }
 
   private static List<Boolean> verifyWithLibrary(List<HintedSignature> signatures) {
