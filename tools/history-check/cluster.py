@@ -42,14 +42,21 @@ def get_monitoring_port(server: str) -> int:
 class Cluster:
     """Commands and newly started servers use the current value of distribution."""
 
-    def __init__(self, distribution: Path, directory: Path) -> None:
+    def __init__(self, distribution: Path, directory: Path, has_slow_disks: bool = False) -> None:
+        self._has_slow_disks = has_slow_disks
         self.distribution = distribution
         self.directory = directory
         # With its own loopback address, no other cluster takes the port of a stopped server.
         self.host = "127." + ".".join(str(random.randint(1, 254)) for _ in range(3))
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self._links = [
-            Link(client_index, node_index, get_port(client) + 5 + node_index, get_port(node))
+            Link(
+                client_index,
+                node_index,
+                proxy_port=get_port(client) + 5 + node_index,
+                node_port=get_port(node),
+                is_from_gateway=client in GATEWAYS,
+            )
             for client_index, client in enumerate(SERVERS)
             for node_index, node in enumerate(NODES)
             if client != node
@@ -108,13 +115,26 @@ class Cluster:
         return result.stdout
 
     def start_server(self, server: str) -> None:
-        self.start_process(server, server.split("-")[0], "--directory", self.directory / server)
+        agent = next(self.distribution.glob("lib/offpay-local-cluster-*.jar"))
+        option = f"-javaagent:{agent}={self._get_sync_delay_file(server)}"
+        self.start_process(
+            server,
+            *(server.split("-")[0], "--directory", self.directory / server),
+            java_option=option if self._has_slow_disks else "",
+        )
 
-    def start_process(self, name: str, *arguments: object) -> None:
+    def set_sync_delay(self, server: str, delay_ms: int) -> None:
+        """SlowDiskAgent reads the delay from the length of its control file."""
+        self._get_sync_delay_file(server).write_bytes(bytes(delay_ms))
+
+    def _get_sync_delay_file(self, server: str) -> Path:
+        return self.directory / server / "fsync-delay"
+
+    def start_process(self, name: str, *arguments: object, java_option: str = "") -> None:
         with (self.directory / f"{name}.log").open("a") as log:
             self.processes[name] = subprocess.Popen(
                 [str(self.distribution / "bin/offpay"), *map(str, arguments)],
-                env=self._environment,
+                env={**self._environment, "OFFPAY_JAVA_OPTS": f"{JAVA_OPTIONS} {java_option}"},
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
@@ -127,12 +147,15 @@ class Cluster:
         process.send_signal(signal_number)
         process.wait(COMMAND_TIMEOUT_S)
 
+    def set_network_mode(self, server: str, mode: Mode) -> None:
+        self._proxies.set_mode(SERVERS.index(server), mode)
+
     def set_isolated(self, server: str, is_isolated: bool) -> None:
-        self._proxies.set_mode(SERVERS.index(server), Mode.STALL if is_isolated else Mode.FORWARD)
+        self.set_network_mode(server, Mode.STALL if is_isolated else Mode.FORWARD)
 
     def discard_stalled_traffic(self, server: str) -> None:
         """Reconnects a stopped server without delivering what it sent while it was isolated."""
-        self._proxies.set_mode(SERVERS.index(server), Mode.DISCARD)
+        self.set_network_mode(server, Mode.DISCARD)
         time.sleep(1)
         self.set_isolated(server, False)
 

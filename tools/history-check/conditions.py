@@ -16,6 +16,8 @@ SPOOL_DELAY_US = 3 * SECOND_US
 DEADLINE_TOLERANCE_US = 2 * SECOND_US
 
 SPOOL_LOSS_ACTIONS = ("wipe", "rollback", "spool-damage")
+# A server that is only slow excuses no late payment.
+SLOWDOWN_ACTIONS = ("delay", "slow_disk", "stutter")
 
 
 class Fault(NamedTuple):
@@ -42,7 +44,11 @@ class Conditions:
         return [interval for interval in pairwise(times) if self._is_outage(interval[0])]
 
     def _is_outage(self, time_us: float) -> bool:
-        servers = {f.server for f in self.faults if f.start_us <= time_us < f.end_us}
+        servers = {
+            fault.server
+            for fault in self.faults
+            if fault.start_us <= time_us < fault.end_us and fault.action not in SLOWDOWN_ACTIONS
+        }
         node_count = sum(server.startswith("node-") for server in servers)
         # On up to 5 nodes, any two hold a majority of some shard's 3 replicas.
         return node_count >= 2 or len(servers) - node_count >= self.gateway_count

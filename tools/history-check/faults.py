@@ -13,12 +13,18 @@ from pathlib import Path
 
 from cluster import GATEWAYS, NODES, SERVERS, Cluster, wait_until
 from conditions import SPOOL_LOSS_ACTIONS, Fault
+from proxies import Mode
 from recorder import Recorder, get_time_us, log_progress
 from tasks import Tasks
 from workloads import generate_faults
 
 # It never loses its spool, so that every `pending` from it is a promise that can be checked.
 DURABLE_GATEWAY = GATEWAYS[-1]
+NETWORK_MODES = {
+    "partition": Mode.STALL,
+    "isolate": Mode.STALL_GATEWAY_LINKS,
+    "delay": Mode.DELAY_SENT,
+}
 STORED_FILE_PATTERNS = (
     "*.json",
     "**/*.spool",
@@ -83,10 +89,19 @@ class FaultInjector:
         if action == "pause":
             with self._pause_server(server):
                 time.sleep(duration_s)
-        elif action == "partition":
-            self._cluster.set_isolated(server, True)
+        elif action == "stutter":
+            for _ in range(round(duration_s / 0.4)):
+                with self._pause_server(server):
+                    time.sleep(0.3)
+                time.sleep(0.1)
+        elif action == "slow_disk":
+            self._cluster.set_sync_delay(server, 600)
             time.sleep(duration_s)
-            self._cluster.set_isolated(server, False)
+            self._cluster.set_sync_delay(server, 0)
+        elif action in NETWORK_MODES:
+            self._cluster.set_network_mode(server, NETWORK_MODES[action])
+            time.sleep(duration_s)
+            self._cluster.set_network_mode(server, Mode.FORWARD)
         else:
             self._cluster.stop_process(server, signal.SIGKILL)
             directory = self._get_data_directory(server)

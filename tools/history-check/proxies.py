@@ -1,19 +1,25 @@
-"""TCP proxies between servers, which stall the traffic of an isolated one."""
+"""TCP proxies between servers, which stall or delay the traffic of a faulty one."""
 
 import asyncio
 import contextlib
 import multiprocessing
+import time
 from enum import IntEnum
 from functools import partial
 from typing import Any, NamedTuple
+
+DELAY_S = 0.2
+MAX_QUEUED_CHUNKS = 256
 
 
 class Mode(IntEnum):
     """A link uses the higher mode of its two servers."""
 
     FORWARD = 0
-    STALL = 1
-    DISCARD = 2
+    DELAY_SENT = 1
+    STALL_GATEWAY_LINKS = 2
+    STALL = 3
+    DISCARD = 4
 
 
 class Link(NamedTuple):
@@ -23,6 +29,7 @@ class Link(NamedTuple):
     node_index: int
     proxy_port: int
     node_port: int
+    is_from_gateway: bool
 
 
 class Proxies:
@@ -46,19 +53,33 @@ class Proxies:
 
 def run_proxies(host: str, links: list[Link], modes: Any) -> None:
     def get_mode(link: Link) -> Mode:
-        return Mode(max(modes[link.client_index], modes[link.node_index]))
+        mode = Mode(max(modes[link.client_index], modes[link.node_index]))
+        return Mode.STALL if mode == Mode.STALL_GATEWAY_LINKS and link.is_from_gateway else mode
 
     async def copy_stream(
-        link: Link, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+        link: Link, sender_index: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
+        chunks: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(MAX_QUEUED_CHUNKS)
+
+        async def read_chunks() -> None:
+            with contextlib.suppress(OSError):
+                while content := await reader.read(1 << 16):
+                    delay_s = DELAY_S if modes[sender_index] == Mode.DELAY_SENT else 0
+                    await chunks.put((time.monotonic() + delay_s, content))
+            await chunks.put((0, b""))
+
+        reading = asyncio.create_task(read_chunks())
         with contextlib.suppress(OSError), contextlib.closing(writer):
-            while content := await reader.read(1 << 16):
+            while (chunk := await chunks.get())[1]:
+                due_s, content = chunk
+                await asyncio.sleep(due_s - time.monotonic())
                 while (mode := get_mode(link)) == Mode.STALL:
                     await asyncio.sleep(0.05)
                 if mode == Mode.DISCARD:
-                    return
+                    break
                 writer.write(content)
                 await writer.drain()
+        reading.cancel()
 
     async def forward_connection(
         link: Link, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
@@ -66,7 +87,8 @@ def run_proxies(host: str, links: list[Link], modes: Any) -> None:
         with contextlib.suppress(OSError), contextlib.closing(writer):
             node_reader, node_writer = await asyncio.open_connection(host, link.node_port)
             await asyncio.gather(
-                copy_stream(link, reader, node_writer), copy_stream(link, node_reader, writer)
+                copy_stream(link, link.client_index, reader, node_writer),
+                copy_stream(link, link.node_index, node_reader, writer),
             )
 
     async def serve_link(link: Link) -> None:

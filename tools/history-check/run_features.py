@@ -97,7 +97,8 @@ def change_ledger_without_follower(cluster: Cluster, traffic: Traffic) -> int:
 
 def run_features(arguments: argparse.Namespace) -> bool:
     directory = arguments.output_directory
-    with closing(Cluster(arguments.distribution, directory / "cluster")) as cluster:
+    cluster = Cluster(arguments.distribution, directory / "cluster", has_slow_disks=True)
+    with closing(cluster):
         cluster.create_servers("init")
         operations = Operations(Client(cluster), Recorder(directory))
         traffic = Traffic(operations, arguments.payments_per_s, is_upgraded=True)

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import Any
 
 RESTART_ACTIONS = ("kill", "wipe", "rollback")
-STALL_ACTIONS = ("pause", "partition")
+STALL_ACTIONS = ("pause", "partition", "isolate", "delay", "slow_disk", "stutter")
 DURATION_S = 120
 # A server takes 20 s or more to start on a busy machine. More frequent restarts keep it down.
 RESTART_INTERVAL_S = 30

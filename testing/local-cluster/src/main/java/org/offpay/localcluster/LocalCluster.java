@@ -22,6 +22,7 @@ import org.offpay.localcluster.network.PortAllocator;
 import org.offpay.localcluster.process.ParentExitHook;
 import org.offpay.localcluster.process.ResourceUsage;
 import org.offpay.localcluster.process.ServerProcess;
+import org.offpay.localcluster.process.SlowDiskAgent;
 
 /**
  * A cluster of separate processes in a temporary directory, with fault injection that needs no root
@@ -36,7 +37,11 @@ public final class LocalCluster implements Closeable {
 
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
+  /** Relative to a server's directory, which is its working directory. */
+  private static final Path SYNC_DELAY_FILE = Path.of("fsync-delay");
+
   private final Deque<Closeable> resources;
+  private final boolean hasSlowDiskSupport;
   private final ClusterDirectory directory;
   private final LocalServers servers;
   private final Optional<ClusterNetwork> network;
@@ -61,6 +66,10 @@ public final class LocalCluster implements Closeable {
     network.ifPresent(resources::push);
     servers = new LocalServers(directory, options.capacity(), options.warmedUp());
     resources.push(servers::deleteCluster);
+    hasSlowDiskSupport = options.slowDisks();
+    if (hasSlowDiskSupport) {
+      servers.addJavaOption(SlowDiskAgent.createJavaOption(SYNC_DELAY_FILE));
+    }
     servers.startAll();
     admin = ClusterAdmin.connect(directory);
     resources.push(admin::close);
@@ -129,6 +138,21 @@ public final class LocalCluster implements Closeable {
 
   public void resumeServer(ServerId server) throws IOException {
     servers.getProcess(server).setPaused(false);
+  }
+
+  /** Pauses the server for {@code pause} of every {@code period}, until the result is closed. */
+  public Closeable startStutter(ServerId server, Duration pause, Duration period)
+      throws IOException {
+    return servers.getProcess(server).startStutter(pause, period);
+  }
+
+  /** Adds {@code delay} to each later fsync of the server, also after a restart. */
+  public void setSyncDelay(ServerId server, Duration delay) throws IOException {
+    if (!hasSlowDiskSupport) {
+      throw new IllegalStateException("a sync delay needs LocalClusterOptions.withSlowDiskSupport");
+    }
+    SlowDiskAgent.setSyncDelay(
+        directory.getServerDirectory(server).resolve(SYNC_DELAY_FILE), delay);
   }
 
   /** Kills the server and deletes its data. */

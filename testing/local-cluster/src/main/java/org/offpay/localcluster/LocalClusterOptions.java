@@ -15,13 +15,15 @@ import org.offpay.localcluster.process.MachineCapacity;
  * The size of a cluster on this machine. Everything else has its production default.
  *
  * @param capacity the share of the machine that the servers divide between them
- * @param partitionable whether servers connect through proxies, which partitions need
+ * @param partitionable whether servers connect through proxies, which partitions and delays need
+ * @param slowDisks whether servers load the agent that can delay their fsyncs
  */
 public record LocalClusterOptions(
     int nodeCount,
     int gatewayCount,
     MachineCapacity capacity,
     boolean partitionable,
+    boolean slowDisks,
     boolean warmedUp) {
   private static final int MAX_SERVER_COUNT = 64;
 
@@ -31,7 +33,7 @@ public record LocalClusterOptions(
   }
 
   public LocalClusterOptions(int nodeCount, int gatewayCount) {
-    this(nodeCount, gatewayCount, MachineCapacity.detect(), false, false);
+    this(nodeCount, gatewayCount, MachineCapacity.detect(), false, false, false);
   }
 
   /** Pins the servers to CPUs given as for {@code taskset --cpu-list}. */
@@ -39,7 +41,8 @@ public record LocalClusterOptions(
     CpuList cpus = CpuList.parse(cpuList);
     MachineCapacity pinned =
         new MachineCapacity(cpus.cpuCount(), capacity.memoryMib(), Optional.of(cpus));
-    return new LocalClusterOptions(nodeCount, gatewayCount, pinned, partitionable, warmedUp);
+    return new LocalClusterOptions(
+        nodeCount, gatewayCount, pinned, partitionable, slowDisks, warmedUp);
   }
 
   /** Sizes the servers' thread pools for at most {@code cpuCount} CPUs, without pinning them. */
@@ -47,16 +50,23 @@ public record LocalClusterOptions(
     MachineCapacity limited =
         new MachineCapacity(
             Math.min(cpuCount, capacity.cpuCount()), capacity.memoryMib(), capacity.pinnedCpus());
-    return new LocalClusterOptions(nodeCount, gatewayCount, limited, partitionable, warmedUp);
+    return new LocalClusterOptions(
+        nodeCount, gatewayCount, limited, partitionable, slowDisks, warmedUp);
   }
 
   public LocalClusterOptions withPartitionSupport() {
-    return new LocalClusterOptions(nodeCount, gatewayCount, capacity, true, warmedUp);
+    return new LocalClusterOptions(nodeCount, gatewayCount, capacity, true, slowDisks, warmedUp);
+  }
+
+  public LocalClusterOptions withSlowDiskSupport() {
+    return new LocalClusterOptions(
+        nodeCount, gatewayCount, capacity, partitionable, true, warmedUp);
   }
 
   /** Lets the servers warm up as in production, which takes a gateway about 20 s of CPU. */
   public LocalClusterOptions withWarmUp() {
-    return new LocalClusterOptions(nodeCount, gatewayCount, capacity, partitionable, true);
+    return new LocalClusterOptions(
+        nodeCount, gatewayCount, capacity, partitionable, slowDisks, true);
   }
 
   /** Returns a layout on free loopback ports, with one shard for each node. */

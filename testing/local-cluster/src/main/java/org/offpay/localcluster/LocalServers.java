@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
@@ -31,6 +32,7 @@ public final class LocalServers {
   private final String clusterId;
   private final MachineCapacity capacity;
   private final boolean warmedUp;
+  private final List<String> commonJavaOptions = new CopyOnWriteArrayList<>();
   private final Map<ServerId, ServerProcess> processes = new TreeMap<>();
 
   /** Attaches to every running server of {@code directory}, also one removed from the topology. */
@@ -57,6 +59,11 @@ public final class LocalServers {
     return List.copyOf(processes.keySet());
   }
 
+  /** Adds {@code option} to every later start of a server. */
+  void addJavaOption(String option) {
+    commonJavaOptions.add(option);
+  }
+
   /** Starts {@code server} unless it is running, and does not wait for it. */
   public void startServer(ServerId server, List<String> extraJavaOptions) throws IOException {
     long sameKindCount =
@@ -67,6 +74,7 @@ public final class LocalServers {
       options.add("-Doffpay.warmUp.maxSeconds=0");
     }
     options.add(System.getenv().getOrDefault("OFFPAY_" + server.kind() + "_JAVA_OPTS", ""));
+    options.addAll(commonJavaOptions);
     options.addAll(extraJavaOptions);
     getProcess(server).start(options, capacity.pinnedCpus());
   }

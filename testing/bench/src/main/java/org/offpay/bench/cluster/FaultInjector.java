@@ -1,6 +1,7 @@
 package org.offpay.bench.cluster;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -23,6 +24,11 @@ import org.offpay.localcluster.LocalCluster;
 
 /** Applies a workload's faults to a local cluster, undoes them, and times the recovery. */
 public final class FaultInjector {
+  private static final Duration NETWORK_DELAY = Duration.ofMillis(200);
+  private static final Duration SYNC_DELAY = Duration.ofMillis(600);
+  private static final Duration STUTTER_PAUSE = Duration.ofMillis(300);
+  private static final Duration STUTTER_PERIOD = Duration.ofMillis(400);
+
   private interface Undo {
     void undoFault() throws IOException;
   }
@@ -88,7 +94,7 @@ public final class FaultInjector {
     activity.expectOutageUntil(endMicros);
     List<ServerId> candidates =
         fault.target() == Fault.Target.NODE ? rankNodes(preferredShard) : rankGateways();
-    List<ServerId> servers = faulted.acquireServers(candidates, fault.count());
+    List<ServerId> servers = faulted.acquireServers(candidates, fault);
     progress.reportStep("fault " + fault.action() + " on " + servers);
     List<FaultPeriod> periods = new CopyOnWriteArrayList<>();
     DoubleAccumulator recoverySeconds = new DoubleAccumulator(Math::max, 0);
@@ -151,6 +157,19 @@ public final class FaultInjector {
       }
       case PARTITION -> {
         return cluster.getNetwork().isolateServer(server)::heal;
+      }
+      case ISOLATE -> {
+        return cluster.getNetwork().isolateFromOtherKind(server)::heal;
+      }
+      case DELAY -> {
+        return cluster.getNetwork().delayTraffic(server, NETWORK_DELAY)::heal;
+      }
+      case SLOW_DISK -> {
+        cluster.setSyncDelay(server, SYNC_DELAY);
+        return () -> cluster.setSyncDelay(server, Duration.ZERO);
+      }
+      case STUTTER -> {
+        return cluster.startStutter(server, STUTTER_PAUSE, STUTTER_PERIOD)::close;
       }
     }
     return () -> cluster.startServer(server);

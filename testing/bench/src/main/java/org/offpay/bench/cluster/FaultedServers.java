@@ -9,6 +9,7 @@ import java.util.Set;
 import org.offpay.admin.ServerId;
 import org.offpay.bench.check.RunConditions.Outage;
 import org.offpay.bench.history.HistoryClock;
+import org.offpay.bench.workload.Fault;
 import org.offpay.cluster.config.Topology;
 
 /** Which servers are under a fault or recovering from one, and the outages that this causes. */
@@ -16,6 +17,10 @@ final class FaultedServers {
   private final Topology topology;
   private final Set<ServerId> faulted = new HashSet<>();
   private final Set<ServerId> recovering = new HashSet<>();
+
+  /** The servers whose latest fault only slows them, and so causes no outage. */
+  private final Set<ServerId> slowed = new HashSet<>();
+
   private final List<Outage> outages = new ArrayList<>();
   private long outageStartMicros = NEVER;
 
@@ -23,13 +28,23 @@ final class FaultedServers {
     this.topology = topology;
   }
 
-  /** Takes the first {@code count} candidates that no other fault holds; waits if necessary. */
-  synchronized List<ServerId> acquireServers(List<ServerId> candidates, int count)
+  /** Takes the first candidates that no other fault holds; waits if necessary. */
+  synchronized List<ServerId> acquireServers(List<ServerId> candidates, Fault fault)
       throws InterruptedException {
     while (true) {
       List<ServerId> servers =
-          candidates.stream().filter(server -> !faulted.contains(server)).limit(count).toList();
-      if (servers.size() == count) {
+          candidates.stream()
+              .filter(server -> !faulted.contains(server))
+              .limit(fault.count())
+              .toList();
+      if (servers.size() == fault.count()) {
+        for (ServerId server : servers) {
+          if (fault.action().isSlowdown() && isAvailable(server)) {
+            slowed.add(server);
+          } else {
+            slowed.remove(server);
+          }
+        }
         faulted.addAll(servers);
         updateOutage();
         return servers;
@@ -53,6 +68,10 @@ final class FaultedServers {
     return !faulted.contains(server) && !recovering.contains(server);
   }
 
+  private boolean isAvailable(ServerId server) {
+    return isHealthy(server) || slowed.contains(server);
+  }
+
   synchronized List<Outage> listOutages() {
     return List.copyOf(outages);
   }
@@ -61,7 +80,7 @@ final class FaultedServers {
     boolean isAvailable =
         topology.shards().stream().allMatch(this::hasHealthyMajority)
             && topology.gateways().stream()
-                .anyMatch(gateway -> isHealthy(ServerId.ofGateway(gateway.id())));
+                .anyMatch(gateway -> isAvailable(ServerId.ofGateway(gateway.id())));
     if (!isAvailable) {
       outageStartMicros = Math.min(outageStartMicros, HistoryClock.getMicros());
     } else if (outageStartMicros != NEVER) {
@@ -72,7 +91,7 @@ final class FaultedServers {
 
   private boolean hasHealthyMajority(Topology.Shard shard) {
     long healthyCount =
-        shard.replicas().stream().map(ServerId::ofNode).filter(this::isHealthy).count();
+        shard.replicas().stream().map(ServerId::ofNode).filter(this::isAvailable).count();
     return healthyCount > shard.replicas().size() / 2;
   }
 }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.admin.ClusterDirectory;
 import org.offpay.admin.ServerId;
@@ -27,9 +28,14 @@ public record TargetCluster(
   public static TargetCluster start(LocalClusterOptions options, Workload workload)
       throws IOException {
     FaultInjector.checkServerCounts(workload.faults(), options.nodeCount(), options.gatewayCount());
-    boolean needsProxies = workload.hasFault(Fault.Action.PARTITION);
-    LocalCluster cluster =
-        LocalCluster.start(needsProxies ? options.withPartitionSupport() : options);
+    if (Stream.of(Fault.Action.PARTITION, Fault.Action.ISOLATE, Fault.Action.DELAY)
+        .anyMatch(workload::hasFault)) {
+      options = options.withPartitionSupport();
+    }
+    if (workload.hasFault(Fault.Action.SLOW_DISK)) {
+      options = options.withSlowDiskSupport();
+    }
+    LocalCluster cluster = LocalCluster.start(options);
     return new TargetCluster(cluster.getDirectory(), cluster, true);
   }
 

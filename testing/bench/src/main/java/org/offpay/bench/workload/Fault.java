@@ -17,10 +17,22 @@ public record Fault(
     KILL,
     PAUSE,
     PARTITION,
+    /** A node is cut off from the gateways only. */
+    ISOLATE,
+    DELAY,
+    SLOW_DISK,
+    STUTTER,
     /** Kill, then restart with an empty disk. */
     WIPE,
     /** Kill, then restart with a copy of the disk from before the timed run. */
-    ROLLBACK
+    ROLLBACK;
+
+    /**
+     * Returns whether the process still counts as available, so that it excuses no late payment.
+     */
+    public boolean isSlowdown() {
+      return this == DELAY || this == SLOW_DISK || this == STUTTER;
+    }
   }
 
   /** Which kind of process: a node that leads a shard, or the busiest gateway. */

@@ -3,6 +3,7 @@ package org.offpay.localcluster.network;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,8 +18,8 @@ import org.offpay.cluster.config.NodeConfig;
 import org.offpay.cluster.config.Topology.Node;
 
 /**
- * Partitions the servers of a local cluster from each other. Clients and the operator still reach
- * every server.
+ * Blocks or delays the traffic between the servers of a local cluster. That of clients and of the
+ * operator is not affected.
  */
 public final class ClusterNetwork implements Closeable {
   private final TcpProxies proxies = new TcpProxies();
@@ -49,6 +50,19 @@ public final class ClusterNetwork implements Closeable {
   public NetworkPartition isolateServer(ServerId server) {
     return blockTraffic(
         traffic -> traffic.sender().equals(server) || traffic.receiver().equals(server));
+  }
+
+  /** Cuts a node off from the gateways only, or a gateway from the nodes. */
+  public NetworkPartition isolateFromOtherKind(ServerId server) {
+    return blockTraffic(
+        traffic ->
+            traffic.sender().kind() != traffic.receiver().kind()
+                && (traffic.sender().equals(server) || traffic.receiver().equals(server)));
+  }
+
+  /** Delays all that {@code server} sends to other servers. */
+  public NetworkPartition delayTraffic(ServerId server, Duration delay) {
+    return proxies.delayTraffic(traffic -> traffic.sender().equals(server), delay);
   }
 
   /** Blocks the selected directions. */

@@ -1,5 +1,6 @@
 package org.offpay.localcluster.network;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.bootstrap.Bootstrap;
@@ -19,7 +20,10 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -32,12 +36,17 @@ import org.offpay.admin.ServerId;
  * arrives late once it is unblocked.
  */
 final class TcpProxies implements AutoCloseable {
+  private record DelayRule(Predicate<DirectedLink> selector, Duration delay) {}
+
+  private record DelayedWrite(long dueNanos, Runnable write) {}
+
   private final EventLoopGroup eventLoops =
       new MultiThreadIoEventLoopGroup(
           Math.max(1, Runtime.getRuntime().availableProcessors() / 8),
           new DefaultThreadFactory("proxy", true),
           NioIoHandler.newFactory());
   private final List<Predicate<DirectedLink>> blockRules = new CopyOnWriteArrayList<>();
+  private final List<DelayRule> delayRules = new CopyOnWriteArrayList<>();
   private final Set<Forwarder> forwarders = ConcurrentHashMap.newKeySet();
 
   /** Forwards the connections that {@code client} opens to {@code proxyPort} to the server. */
@@ -65,6 +74,13 @@ final class TcpProxies implements AutoCloseable {
       blockRules.remove(selector);
       applyBlockRules();
     };
+  }
+
+  /** Delays what is sent from now on in the selected directions, without limiting its rate. */
+  NetworkPartition delayTraffic(Predicate<DirectedLink> selector, Duration delay) {
+    DelayRule rule = new DelayRule(selector, delay);
+    delayRules.add(rule);
+    return () -> delayRules.remove(rule);
   }
 
   private void applyBlockRules() {
@@ -110,6 +126,7 @@ final class TcpProxies implements AutoCloseable {
     private final Channel source;
     private final Channel destination;
     private final DirectedLink direction;
+    private final Queue<DelayedWrite> delayedWrites = new ArrayDeque<>();
 
     Forwarder(Channel source, Channel destination, DirectedLink direction) {
       this.source = source;
@@ -124,14 +141,43 @@ final class TcpProxies implements AutoCloseable {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
-      destination.writeAndFlush(bytes).addListener(written -> updateReading());
-      updateReading();
+      writeAfterDelay(
+          () -> {
+            destination.writeAndFlush(bytes).addListener(written -> updateReading());
+            updateReading();
+          });
+    }
+
+    /** The queue keeps the order of the writes when the delay ends. */
+    private void writeAfterDelay(Runnable write) {
+      long delayNanos =
+          delayRules.stream()
+              .filter(rule -> rule.selector().test(direction))
+              .mapToLong(rule -> rule.delay().toNanos())
+              .sum();
+      delayedWrites.add(new DelayedWrite(System.nanoTime() + delayNanos, write));
+      if (delayNanos == 0) {
+        runDueWrites();
+      } else {
+        source.eventLoop().schedule(this::runDueWrites, delayNanos, NANOSECONDS);
+      }
+    }
+
+    private void runDueWrites() {
+      while (!delayedWrites.isEmpty()
+          && System.nanoTime() - delayedWrites.element().dueNanos() >= 0) {
+        delayedWrites.remove().write().run();
+      }
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
       forwarders.remove(this);
-      destination.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+      writeAfterDelay(
+          () ->
+              destination
+                  .writeAndFlush(Unpooled.EMPTY_BUFFER)
+                  .addListener(ChannelFutureListener.CLOSE));
     }
 
     @Override

@@ -1,5 +1,8 @@
 package org.offpay.localcluster.process;
 
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,15 +18,28 @@ public final class Distribution {
    * with the JVM, so signals to the process reach the JVM.
    */
   public static ProcessBuilder createProcessBuilder(List<String> arguments) {
+    List<String> command =
+        new ArrayList<>(List.of("bash", getHome().resolve("bin/offpay").toString()));
+    command.addAll(arguments);
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    return builder;
+  }
+
+  /** Returns the jar of {@code artifactId}, whatever its version. */
+  static Path findLibrary(String artifactId) throws IOException {
+    try (DirectoryStream<Path> jars =
+        Files.newDirectoryStream(getHome().resolve("lib"), artifactId + "-[0-9]*.jar")) {
+      return jars.iterator().next().toAbsolutePath();
+    }
+  }
+
+  private static Path getHome() {
     String home = System.getProperty(HOME_PROPERTY);
     if (home == null) {
       throw new IllegalStateException(
           "system property " + HOME_PROPERTY + " must name the directory that holds bin/offpay");
     }
-    List<String> command = new ArrayList<>(List.of("bash", Path.of(home, "bin/offpay").toString()));
-    command.addAll(arguments);
-    ProcessBuilder builder = new ProcessBuilder(command);
-    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-    return builder;
+    return Path.of(home);
   }
 }

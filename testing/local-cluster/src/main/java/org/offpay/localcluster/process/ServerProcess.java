@@ -3,11 +3,13 @@ package org.offpay.localcluster.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -115,6 +117,22 @@ public final class ServerProcess {
       throw new IOException("'" + command + "' failed for " + id);
     }
     this.paused = paused;
+  }
+
+  /**
+   * Pauses a running server for {@code pause} of every {@code period}, until the result is closed.
+   */
+  public synchronized Closeable startStutter(Duration pause, Duration period) throws IOException {
+    long pid = findRunningProcess().orElseThrow(this::createExitException).pid();
+    // One shell sends every signal, so that starting a process does not distort the period.
+    String script =
+        "while kill -s STOP %d; do sleep %s; kill -s CONT %d; sleep %s; done"
+            .formatted(pid, pause.toMillis() / 1e3, pid, period.minus(pause).toMillis() / 1e3);
+    Process shell = new ProcessBuilder("sh", "-c", script).start();
+    return () -> {
+      shell.destroyForcibly().onExit().join();
+      setPaused(false);
+    };
   }
 
   public synchronized Optional<ProcessHandle> findRunningProcess() {

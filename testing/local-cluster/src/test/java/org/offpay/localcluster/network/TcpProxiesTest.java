@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +65,23 @@ class TcpProxiesTest {
     assertReadTimesOut(server);
     second.heal();
     assertThat(readByte(server, TIMEOUT_MILLIS)).isEqualTo(-1);
+  }
+
+  @Test
+  void delayTraffic_healedWhileBytesAreDelayed_keepsTheDelayAndTheOrder() throws IOException {
+    Duration delay = Duration.ofSeconds(1);
+    NetworkPartition fault = proxies.delayTraffic(new DirectedLink(CLIENT, SERVER)::equals, delay);
+    long startNanos = System.nanoTime();
+    client.getOutputStream().write(1);
+    assertThat(readByte(server, TIMEOUT_MILLIS)).isEqualTo(1);
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(delay);
+
+    client.getOutputStream().write(2);
+    server.getOutputStream().write(9);
+    assertThat(readByte(client, TIMEOUT_MILLIS)).isEqualTo(9);
+    fault.heal();
+    client.getOutputStream().write(3);
+    assertThat(server.getInputStream().readNBytes(2)).containsExactly(2, 3);
   }
 
   private static void assertReadTimesOut(Socket socket) {
