@@ -33,6 +33,12 @@ abstract class Connection extends ByteToMessageDecoder {
   /** The last frame of a refused connection. Its payload is the cause, as text. */
   private static final int REFUSAL = 6;
 
+  /** Asks a node to connect to the node {@code call_id}, and to copy all later bytes both ways. */
+  static final int RELAY = 7;
+
+  /** The {@code service} of a ping on a connection through a relay. */
+  static final int RELAYED_PING = 1;
+
   private static final int VERSION = 1;
   private static final int HEADER_BYTES = 15;
 
@@ -71,10 +77,8 @@ abstract class Connection extends ByteToMessageDecoder {
   /** Writes a frame and releases {@code payload}. All tasks already queued share its flush. */
   final void writeFrame(int type, int serviceNumber, long callId, ByteBuf payload) {
     ChannelHandlerContext ctx = requireNonNull(context);
-    ByteBuf header = ctx.alloc().directBuffer(HEADER_BYTES);
-    header.writeByte(VERSION).writeByte(type).writeByte(serviceNumber);
-    header.writeLong(callId).writeInt(payload.readableBytes());
-    ctx.write(header, ctx.voidPromise());
+    ctx.write(
+        encodeHeader(ctx, type, serviceNumber, callId, payload.readableBytes()), ctx.voidPromise());
     ctx.write(payload, ctx.voidPromise());
     if (!isFlushScheduled) {
       isFlushScheduled = true;
@@ -85,6 +89,13 @@ abstract class Connection extends ByteToMessageDecoder {
                 ctx.flush();
               });
     }
+  }
+
+  static ByteBuf encodeHeader(
+      ChannelHandlerContext ctx, int type, int serviceNumber, long callId, int payloadBytes) {
+    ByteBuf header = ctx.alloc().directBuffer(HEADER_BYTES);
+    header.writeByte(VERSION).writeByte(type).writeByte(serviceNumber);
+    return header.writeLong(callId).writeInt(payloadBytes);
   }
 
   /**
@@ -149,8 +160,14 @@ abstract class Connection extends ByteToMessageDecoder {
       return;
     }
     try {
-      Identity peer =
-          credentials.authenticatePeer(ctx.pipeline().get(SslHandler.class).engine().getSession());
+      // The last one, because a relayed connection has an outer session with its relay.
+      SslHandler tls =
+          ctx.pipeline().toMap().values().stream()
+              .filter(SslHandler.class::isInstance)
+              .map(SslHandler.class::cast)
+              .reduce((outer, inner) -> inner)
+              .orElseThrow();
+      Identity peer = credentials.authenticatePeer(tls.engine().getSession());
       if (!isAuthenticated) {
         onAuthenticated(peer);
         isAuthenticated = true;

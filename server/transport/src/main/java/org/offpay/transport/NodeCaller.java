@@ -9,6 +9,14 @@ public interface NodeCaller extends AutoCloseable {
   /** See {@link NodeLink#call(Service, ByteBuf, long)}. An unknown node is {@code UNREACHABLE}. */
   CompletableFuture<byte[]> call(int nodeId, Service service, ByteBuf request, long timeoutMillis);
 
+  /**
+   * Waits briefly for a connection after a call has failed, and completes with whether the node now
+   * answers, directly or through a relay.
+   */
+  default CompletableFuture<Boolean> awaitRoute(int nodeId) {
+    return CompletableFuture.completedFuture(false);
+  }
+
   void updateTopology(Topology topology);
 
   @Override

@@ -10,6 +10,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +25,7 @@ import org.offpay.cluster.tls.Identity;
 import org.offpay.transport.RpcException.Reason;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Calls to one node over one connection, which is reopened on demand. Thread-safe and non-blocking.
@@ -58,6 +60,10 @@ public final class NodeLink implements AutoCloseable {
   private final Transport transport;
   private final Identity node;
   private final Address address;
+
+  /** If present, {@code address} is that of a relay to this node. */
+  private final OptionalInt relayTargetId;
+
   private final EventLoop eventLoop;
   private final AtomicLong outstandingBytes = new AtomicLong();
 
@@ -68,12 +74,18 @@ public final class NodeLink implements AutoCloseable {
   private long lastFailureNanos;
   private long nextCallId;
   private int unansweredTickCount;
-  private boolean isConnected;
-  private boolean isUnresponsive;
+  private volatile boolean isConnected;
+  private volatile boolean isUnresponsive;
   private boolean isTickScheduled;
   private boolean isClosed;
 
-  NodeLink(Transport transport, Identity node, Address address, EventLoop eventLoop) {
+  NodeLink(
+      Transport transport,
+      Identity node,
+      Address address,
+      OptionalInt relayTargetId,
+      EventLoop eventLoop) {
+    this.relayTargetId = relayTargetId;
     this.transport = transport;
     this.node = node;
     this.address = address;
@@ -87,6 +99,28 @@ public final class NodeLink implements AutoCloseable {
   /** Returns whether a new call could have to wait for the transmission of earlier requests. */
   boolean hasBacklog() {
     return outstandingBytes.get() > BACKLOG_BYTES;
+  }
+
+  boolean isResponsive() {
+    return isConnected && !isUnresponsive;
+  }
+
+  /** Returns whether a connection is open or being opened. Call it on the event loop. */
+  boolean hasConnection() {
+    return connection != null;
+  }
+
+  boolean isIdle() {
+    return outstandingBytes.get() == 0;
+  }
+
+  /** Connects or pings, so that {@link #isResponsive} stays current. Call it on the event loop. */
+  void probeNode() {
+    if (openConnection() == null) {
+      sendPing();
+      unansweredTickCount = Math.max(1, unansweredTickCount);
+      scheduleTick();
+    }
   }
 
   /**
@@ -127,7 +161,10 @@ public final class NodeLink implements AutoCloseable {
   }
 
   private void startCall(Call call) {
-    RpcException failure = prepareConnection(call);
+    RpcException failure = openConnection();
+    if (failure == null && isUnresponsive && failsIfUnresponsive(call)) {
+      failure = createUnresponsiveError();
+    }
     if (failure != null) {
       rejectCall(call, failure);
       return;
@@ -140,8 +177,8 @@ public final class NodeLink implements AutoCloseable {
     }
   }
 
-  /** Starts to connect if needed, and returns why {@code call} cannot be made now, or null. */
-  private @Nullable RpcException prepareConnection(Call call) {
+  /** Starts to connect if needed, and returns why that is impossible now, or null. */
+  private @Nullable RpcException openConnection() {
     if (isClosed || eventLoop.isShuttingDown()) {
       return createError(Reason.UNREACHABLE, "the link is closed");
     }
@@ -151,9 +188,16 @@ public final class NodeLink implements AutoCloseable {
       }
       connection = new ClientConnection();
       unansweredTickCount = 0;
-      transport.connect(address, eventLoop, connection);
+      transport.connect(address, relayTargetId, eventLoop, connection);
     }
-    return isUnresponsive && failsIfUnresponsive(call) ? createUnresponsiveError() : null;
+    return null;
+  }
+
+  private void sendPing() {
+    if (isConnected) {
+      int flag = relayTargetId.isPresent() ? Connection.RELAYED_PING : 0;
+      requireNonNull(connection).writeFrame(Connection.PING, flag, 0, Unpooled.EMPTY_BUFFER);
+    }
   }
 
   /**
@@ -187,10 +231,10 @@ public final class NodeLink implements AutoCloseable {
     }
 
     unansweredTickCount++;
-    if (unansweredTickCount == PING_AFTER_TICKS && isConnected) {
-      current.writeFrame(Connection.PING, 0, 0, Unpooled.EMPTY_BUFFER);
+    if (unansweredTickCount == PING_AFTER_TICKS) {
+      sendPing();
     } else if (unansweredTickCount == UNRESPONSIVE_AFTER_TICKS) {
-      logger.warn("{} at {} is unresponsive", node.name(), address);
+      logState(Level.WARN, "is unresponsive");
       isUnresponsive = true;
       failCalls(this::failsIfUnresponsive, this::createUnresponsiveError);
     } else if (unansweredTickCount >= RECONNECT_AFTER_TICKS && isConnected) {
@@ -221,12 +265,23 @@ public final class NodeLink implements AutoCloseable {
     call.response().completeExceptionally(error);
   }
 
+  /** Relayed links to a stopped node fail again and again, and add nothing to the direct one. */
+  private void logState(Level level, String state) {
+    logger
+        .atLevel(relayTargetId.isPresent() ? Level.DEBUG : level)
+        .log("{} {}", describeNode(), state);
+  }
+
+  private String describeNode() {
+    return node.name() + (relayTargetId.isPresent() ? " through " : " at ") + address;
+  }
+
   private RpcException createUnresponsiveError() {
     return createError(Reason.UNRESPONSIVE, "the node does not respond");
   }
 
   private RpcException createError(Reason reason, String cause) {
-    return new RpcException(reason, node.name() + " at " + address + ": " + cause);
+    return new RpcException(reason, describeNode() + ": " + cause);
   }
 
   @Override
@@ -256,7 +311,7 @@ public final class NodeLink implements AutoCloseable {
             "expected the certificate of " + node + ", got " + peer);
       }
       if (lastFailure != null) {
-        logger.info("Connected to {} at {}", node.name(), address);
+        logState(Level.INFO, "is connected");
       }
       lastFailure = null;
       isConnected = true;
@@ -289,7 +344,7 @@ public final class NodeLink implements AutoCloseable {
     void onClosed(String cause) {
       RpcException failure = createError(Reason.UNREACHABLE, cause);
       if (lastFailure == null && !isClosed && !eventLoop.isShuttingDown()) {
-        logger.info("No connection to {}", failure.getMessage());
+        logState(Level.INFO, "is not connected: " + cause);
       }
       lastFailure = failure;
       lastFailureNanos = System.nanoTime();

@@ -4,7 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -16,13 +18,13 @@ import org.offpay.transport.RpcException.Reason;
 /** The links to each node of a changing topology. Thread-safe. */
 public final class NodeLinks implements NodeCaller {
   /** {@code bypass} has no connection until an unordered call finds a backlog on the other link. */
-  private record LinkPair(NodeLink ordered, NodeLink bypass) {
+  private record LinkPair(NodeLink ordered, NodeLink bypass, NodeRoute route) {
     NodeLink selectUnorderedLink() {
       return ordered.hasBacklog() ? bypass : ordered;
     }
 
     void close() {
-      ordered.close();
+      route.close();
       bypass.close();
     }
   }
@@ -31,6 +33,7 @@ public final class NodeLinks implements NodeCaller {
   private final Map<Integer, Address> peerAddresses;
   private final Supplier<EventLoop> eventLoops;
   private final Map<Integer, LinkPair> links = new ConcurrentHashMap<>();
+  private volatile List<Topology.Shard> shards = List.of();
 
   /** Spreads the links over the I/O threads. {@code peerAddresses} overrides the topology. */
   public NodeLinks(Transport transport, Topology topology, Map<Integer, Address> peerAddresses) {
@@ -54,6 +57,7 @@ public final class NodeLinks implements NodeCaller {
   @Override
   public synchronized void updateTopology(Topology topology) {
     transport.getCredentials().setRevokedCertificates(topology.revokedCertificates());
+    shards = topology.shards();
     Map<Integer, LinkPair> obsoleteLinks = new HashMap<>(links);
     for (Topology.Node node : topology.nodes()) {
       Address address = peerAddresses.getOrDefault(node.id(), node.address());
@@ -61,16 +65,44 @@ public final class NodeLinks implements NodeCaller {
       if (pair != null && pair.ordered().getAddress().equals(address)) {
         obsoleteLinks.remove(node.id());
       } else {
-        EventLoop eventLoop = eventLoops.get();
-        links.put(
-            node.id(),
-            new LinkPair(
-                transport.createLink(node.id(), address, eventLoop),
-                transport.createLink(node.id(), address, eventLoop)));
+        links.put(node.id(), createLinks(node.id(), address));
       }
     }
     obsoleteLinks.forEach(links::remove);
     obsoleteLinks.values().forEach(LinkPair::close);
+  }
+
+  private LinkPair createLinks(int nodeId, Address address) {
+    EventLoop eventLoop = eventLoops.get();
+    NodeLink ordered = transport.createLink(nodeId, address, eventLoop);
+    return new LinkPair(
+        ordered,
+        transport.createLink(nodeId, address, eventLoop),
+        new NodeRoute(
+            nodeId, ordered, Scheduler.of(eventLoop), () -> createRelayedLinks(nodeId, eventLoop)));
+  }
+
+  /** A leader reaches a majority of its replicas, so one of any majority can relay to it. */
+  private List<NodeLink> createRelayedLinks(int nodeId, EventLoop eventLoop) {
+    return shards.stream()
+        .filter(shard -> shard.replicas().contains(nodeId))
+        .flatMap(shard -> shard.replicas().stream())
+        .filter(relayId -> relayId != nodeId)
+        .distinct()
+        .flatMap(relayId -> findAddress(relayId).stream())
+        .map(address -> transport.createRelayedLink(nodeId, address, eventLoop))
+        .toList();
+  }
+
+  /** Returns the address at which this process reaches a node of the topology. */
+  public Optional<Address> findAddress(int nodeId) {
+    return Optional.ofNullable(links.get(nodeId)).map(pair -> pair.ordered().getAddress());
+  }
+
+  @Override
+  public CompletableFuture<Boolean> awaitRoute(int nodeId) {
+    LinkPair pair = links.get(nodeId);
+    return pair == null ? CompletableFuture.completedFuture(false) : pair.route().awaitRoute();
   }
 
   public CompletableFuture<byte[]> call(
@@ -105,7 +137,13 @@ public final class NodeLinks implements NodeCaller {
       return CompletableFuture.failedFuture(
           new RpcException(Reason.UNREACHABLE, "the topology has no node " + nodeId));
     }
-    return selectLink.apply(pair).call(service, request, timeoutMillis);
+    NodeLink link = selectLink.apply(pair);
+    // Raft needs its messages in order, and judges its members by their direct links.
+    boolean allowsRelay =
+        link == pair.ordered() && service != Service.RAFT && service != Service.RECOVERY;
+    return allowsRelay
+        ? pair.route().call(service, request, timeoutMillis)
+        : link.call(service, request, timeoutMillis);
   }
 
   @Override

@@ -7,11 +7,8 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
-import io.netty.channel.group.ChannelGroup;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.offpay.cluster.tls.Identity;
 import org.offpay.cluster.tls.Role;
@@ -28,38 +25,43 @@ final class ServerConnection extends Connection {
   private static final long MAX_UNSENT_BYTES = 4L * Transport.MAX_PAYLOAD_BYTES;
   private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private final Map<Integer, Registration> registrations;
-  private final Consumer<Identity> disconnectListener;
-  private final ChannelGroup serverChannels;
+  /** A relay that was needed for fewer pings may only have covered a pause of this node. */
+  private static final int MIN_RELAYED_PING_COUNT = 2;
+
+  private static final long RELAYED_PING_LIFETIME_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(3 * NodeRoute.PROBE_INTERVAL_MILLIS);
+
+  private final RpcServer server;
   private final EventLoop nodeEventLoop;
   private @Nullable Channel channel;
   private @Nullable Identity caller;
   private int runningCallCount;
   private long lastWriteNanos = System.nanoTime();
+  private long relayedPingCount;
+  private volatile long relayedUntilNanos = System.nanoTime();
 
   /** The connection moves to {@code nodeEventLoop} if its peer is a node. */
-  ServerConnection(
-      TlsCredentials credentials,
-      Map<Integer, Registration> registrations,
-      Consumer<Identity> disconnectListener,
-      ChannelGroup serverChannels,
-      EventLoop nodeEventLoop) {
+  ServerConnection(TlsCredentials credentials, RpcServer server, EventLoop nodeEventLoop) {
     super(credentials);
-    this.registrations = registrations;
-    this.disconnectListener = disconnectListener;
-    this.serverChannels = serverChannels;
+    this.server = server;
     this.nodeEventLoop = nodeEventLoop;
+  }
+
+  /** Returns whether the peer reports that it has no direct connection. Thread-safe. */
+  boolean isRelayed() {
+    return System.nanoTime() - relayedUntilNanos < 0;
   }
 
   @Override
   public void channelActive(ChannelHandlerContext ctx) {
     channel = ctx.channel();
-    serverChannels.add(channel);
+    server.addChannel(channel);
   }
 
   @Override
   void onAuthenticated(Identity peer) {
     caller = peer;
+    server.addCaller(this, peer);
     if (peer.role() == Role.NODE) {
       moveToEventLoop(nodeEventLoop);
     }
@@ -69,7 +71,8 @@ final class ServerConnection extends Connection {
   void onFrame(int type, int serviceNumber, long callId, ByteBuf payload) {
     switch (type) {
       case REQUEST -> runCall(serviceNumber, callId, payload);
-      case PING -> writeReply(PONG, 0, Unpooled.EMPTY_BUFFER);
+      case PING -> answerPing(serviceNumber);
+      case RELAY -> startRelay(callId);
       default -> refuse("unexpected frame type " + type);
     }
   }
@@ -88,7 +91,20 @@ final class ServerConnection extends Connection {
       logger.info("Closed an unauthenticated connection {}: {}", channel, cause);
     } else {
       logger.debug("Closed the connection from {}: {}", caller, cause);
-      disconnectListener.accept(caller);
+      server.removeCaller(this, caller);
+    }
+  }
+
+  private void answerPing(int flag) {
+    if (flag == RELAYED_PING && ++relayedPingCount >= MIN_RELAYED_PING_COUNT) {
+      relayedUntilNanos = System.nanoTime() + RELAYED_PING_LIFETIME_NANOS;
+    }
+    writeReply(PONG, 0, Unpooled.EMPTY_BUFFER);
+  }
+
+  private void startRelay(long nodeId) {
+    if (runningCallCount > 0 || !server.startRelay(requireNonNull(channel), this, nodeId)) {
+      refuse("cannot relay to node " + nodeId);
     }
   }
 
@@ -104,7 +120,7 @@ final class ServerConnection extends Connection {
   }
 
   private ServiceHandler selectHandler(int serviceNumber) {
-    Registration registration = registrations.get(serviceNumber);
+    Registration registration = server.findRegistration(serviceNumber);
     if (registration == null) {
       throw new RpcException(Reason.UNREACHABLE, "service " + serviceNumber + " is not running");
     }

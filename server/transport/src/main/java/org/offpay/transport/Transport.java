@@ -21,14 +21,19 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.GlobalEventExecutor;
+import io.netty.util.concurrent.ImmediateEventExecutor;
+import io.netty.util.concurrent.Promise;
 import java.io.IOException;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.offpay.cluster.config.Address;
@@ -117,7 +122,14 @@ public final class Transport implements AutoCloseable {
 
   /** Returns a new link that runs, and completes its calls, on {@code eventLoop}. */
   public NodeLink createLink(int nodeId, Address address, EventLoop eventLoop) {
-    return new NodeLink(this, nodeIdentities.apply(nodeId), address, eventLoop);
+    return new NodeLink(
+        this, nodeIdentities.apply(nodeId), address, OptionalInt.empty(), eventLoop);
+  }
+
+  /** Returns a new link to {@code nodeId} through the node at {@code relayAddress}. */
+  NodeLink createRelayedLink(int nodeId, Address relayAddress, EventLoop eventLoop) {
+    return new NodeLink(
+        this, nodeIdentities.apply(nodeId), relayAddress, OptionalInt.of(nodeId), eventLoop);
   }
 
   /** Returns the next I/O thread in round-robin order. */
@@ -132,30 +144,76 @@ public final class Transport implements AutoCloseable {
             Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
         .childOption(ChannelOption.SO_KEEPALIVE, true)
-        .childHandler(createInitializer(credentials::getServerContext, connectionFactory))
+        .childHandler(
+            createInitializer(
+                channel ->
+                    addConnection(
+                        channel, credentials.getServerContext(), connectionFactory.get())))
         .bind(address.resolve());
   }
 
-  /** Connects in the background. {@code connection} is told of success and failure alike. */
-  void connect(Address address, EventLoop eventLoop, Connection connection) {
+  /**
+   * Connects in the background. {@code connection} is told of success and failure alike.
+   *
+   * @param relayTargetId if present, {@code address} is that of a relay to this node
+   */
+  void connect(
+      Address address, OptionalInt relayTargetId, EventLoop eventLoop, Connection connection) {
     clientConnections.add(connection);
+    Consumer<Channel> addHandlers =
+        channel -> {
+          if (relayTargetId.isPresent()) {
+            channel
+                .pipeline()
+                .addLast(
+                    createTlsHandler(channel, credentials.getClientContext()),
+                    new RelayHandshake(relayTargetId.getAsInt()));
+          }
+          addConnection(channel, credentials.getClientContext(), connection);
+        };
+    openChannel(address, eventLoop, addHandlers)
+        .addListener(
+            result -> {
+              if (!result.isSuccess()) {
+                connection.close("cannot connect: " + result.cause().getMessage());
+              }
+            });
+  }
+
+  /**
+   * Connects to {@code address}, and replaces {@code connection} with a copy of bytes both ways.
+   */
+  void startRelay(Channel source, Connection connection, Address address) {
+    RelayForwarder toSource = new RelayForwarder(source.eventLoop().newSucceededFuture(source));
+    Future<Channel> target =
+        openChannel(address, source.eventLoop(), channel -> channel.pipeline().addLast(toSource));
+    source.pipeline().replace(connection, "relay", new RelayForwarder(target));
+  }
+
+  private Future<Channel> openChannel(
+      Address address, EventLoop eventLoop, Consumer<Channel> addHandlers) {
+    // Its listeners must run even if the event loop has terminated.
+    Promise<Channel> result = ImmediateEventExecutor.INSTANCE.newPromise();
     Bootstrap bootstrap =
         new Bootstrap()
             .group(eventLoop)
             .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .disableResolver()
-            .handler(createInitializer(credentials::getClientContext, () -> connection));
+            .handler(createInitializer(addHandlers));
     blockingExecutor.execute(
-        () ->
-            bootstrap
-                .connect(address.resolve())
-                .addListener(
-                    result -> {
-                      if (!result.isSuccess()) {
-                        connection.close("cannot connect: " + result.cause().getMessage());
-                      }
-                    }));
+        () -> {
+          ChannelFuture connection = bootstrap.connect(address.resolve());
+          connection.addListener(
+              unused -> {
+                if (connection.isSuccess()) {
+                  result.setSuccess(connection.channel());
+                } else {
+                  result.setFailure(connection.cause());
+                }
+              });
+        });
+    return result;
   }
 
   void removeConnection(Connection connection) {
@@ -169,18 +227,25 @@ public final class Transport implements AutoCloseable {
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
-  private ChannelInitializer<Channel> createInitializer(
-      Supplier<SslContext> sslContext, Supplier<Connection> connectionFactory) {
+  private ChannelInitializer<Channel> createInitializer(Consumer<Channel> addHandlers) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        SslHandler sslHandler = sslContext.get().newHandler(channel.alloc());
-        sslHandler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
-        channel.pipeline().addLast(sslHandler, connectionFactory.get());
+        addHandlers.accept(channel);
         channels.add(channel);
       }
     };
+  }
+
+  private static void addConnection(Channel channel, SslContext context, Connection connection) {
+    channel.pipeline().addLast(createTlsHandler(channel, context), connection);
+  }
+
+  private static SslHandler createTlsHandler(Channel channel, SslContext context) {
+    SslHandler handler = context.newHandler(channel.alloc());
+    handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
+    return handler;
   }
 
   private void reloadCredentialsUntilClosed() {

@@ -1,0 +1,138 @@
+package org.offpay.transport;
+
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The direct link to a node and, while that is down, links through the nodes that share a shard
+ * with it. A call uses a relay only once the node has answered through it, so calls to a stopped
+ * node still fail at once. Thread-safe.
+ */
+final class NodeRoute {
+  private static final Logger logger = LoggerFactory.getLogger(NodeRoute.class);
+  static final long PROBE_INTERVAL_MILLIS = 500;
+  private static final long POLL_INTERVAL_MILLIS = 20;
+  private static final int MAX_POLL_COUNT = 75;
+
+  private final int nodeId;
+  private final NodeLink direct;
+  private final Scheduler scheduler;
+  private final Supplier<List<NodeLink>> relayedLinkFactory;
+
+  // Written on the event loop.
+  private volatile List<NodeLink> relayedLinks = List.of();
+  private boolean isRelayed;
+  private boolean isClosed;
+
+  /** All links must run on the thread of {@code scheduler}. */
+  NodeRoute(
+      int nodeId,
+      NodeLink direct,
+      Scheduler scheduler,
+      Supplier<List<NodeLink>> relayedLinkFactory) {
+    this.nodeId = nodeId;
+    this.direct = direct;
+    this.scheduler = scheduler;
+    this.relayedLinkFactory = relayedLinkFactory;
+  }
+
+  CompletableFuture<byte[]> call(Service service, ByteBuf request, long timeoutMillis) {
+    CompletableFuture<byte[]> response = selectLink().call(service, request, timeoutMillis);
+    response.whenComplete(
+        (unused, error) -> {
+          if (error != null) {
+            scheduler.execute(this::openRelayedLinks);
+          }
+        });
+    return response;
+  }
+
+  /** See {@link NodeCaller#awaitRoute}. */
+  CompletableFuture<Boolean> awaitRoute() {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    scheduler.execute(
+        () -> {
+          openRelayedLinks();
+          pollLinks(result, MAX_POLL_COUNT);
+        });
+    // The scheduler drops its tasks when the transport closes.
+    return result.completeOnTimeout(
+        false, 2 * MAX_POLL_COUNT * POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  void close() {
+    direct.close();
+    scheduler.execute(
+        () -> {
+          isClosed = true;
+          closeRelayedLinks();
+        });
+  }
+
+  private NodeLink selectLink() {
+    return direct.isResponsive()
+        ? direct
+        : relayedLinks.stream().filter(NodeLink::isResponsive).findFirst().orElse(direct);
+  }
+
+  private void pollLinks(CompletableFuture<Boolean> result, int remainingPollCount) {
+    boolean isResponsive = selectLink().isResponsive();
+    boolean mayConnect =
+        direct.hasConnection() || relayedLinks.stream().anyMatch(NodeLink::hasConnection);
+    if (isResponsive || !mayConnect || remainingPollCount == 0) {
+      result.complete(isResponsive);
+    } else {
+      scheduleTask(() -> pollLinks(result, remainingPollCount - 1), POLL_INTERVAL_MILLIS);
+    }
+  }
+
+  private void openRelayedLinks() {
+    if (relayedLinks.isEmpty() && !direct.isResponsive() && !isClosed) {
+      relayedLinks = relayedLinkFactory.get();
+      if (!relayedLinks.isEmpty()) {
+        relayedLinks.forEach(NodeLink::probeNode);
+        scheduleTask(this::checkLinks, PROBE_INTERVAL_MILLIS);
+      }
+    }
+  }
+
+  /** Runs until the direct link is back and no call needs a relay, or until every relay fails. */
+  private void checkLinks() {
+    setRelayed(selectLink() != direct);
+    boolean isFinished =
+        direct.isResponsive()
+            ? relayedLinks.stream().allMatch(NodeLink::isIdle)
+            : relayedLinks.stream().noneMatch(NodeLink::hasConnection);
+    if (isFinished) {
+      closeRelayedLinks();
+      return;
+    }
+    if (!direct.isResponsive()) {
+      direct.probeNode();
+      relayedLinks.forEach(NodeLink::probeNode);
+    }
+    scheduleTask(this::checkLinks, PROBE_INTERVAL_MILLIS);
+  }
+
+  private void setRelayed(boolean value) {
+    if (value != isRelayed) {
+      isRelayed = value;
+      logger.warn(
+          "Calls to node-{} {} through another node", nodeId, value ? "go" : "no longer go");
+    }
+  }
+
+  private void closeRelayedLinks() {
+    relayedLinks.forEach(NodeLink::close);
+    relayedLinks = List.of();
+  }
+
+  private void scheduleTask(Runnable task, long delayMillis) {
+    scheduler.scheduleTask(task, TimeUnit.MILLISECONDS.toNanos(delayMillis));
+  }
+}
