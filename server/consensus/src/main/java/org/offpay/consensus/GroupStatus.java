@@ -1,7 +1,9 @@
 package org.offpay.consensus;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
+import org.offpay.consensus.health.Slowness;
 import org.offpay.ledgerclient.shard.ReplicaRole;
 
 /**
@@ -11,7 +13,8 @@ import org.offpay.ledgerclient.shard.ReplicaRole;
  * @param caughtUp whether recovery is finished, and the replica is connected to a majority and has
  *     applied what a current leader had recently committed
  * @param awaitedNodeIds the members whose answer a recovering replica still needs
- * @param detail for operators: why the replica waits or has failed; otherwise empty
+ * @param slowness why the replica is avoided as leader
+ * @param detail for operators: why the replica waits, is avoided or has failed; otherwise empty
  */
 public record GroupStatus(
     int groupId,
@@ -25,4 +28,5 @@ public record GroupStatus(
     long snapshotIndex,
     boolean caughtUp,
     List<Integer> awaitedNodeIds,
+    Optional<Slowness> slowness,
     String detail) {}

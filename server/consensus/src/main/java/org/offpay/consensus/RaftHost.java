@@ -46,7 +46,8 @@ public final class RaftHost implements AutoCloseable {
             new LinkNetwork(links),
             new MemberClocks(options.nodeId(), options.clock()),
             Disk.SYSTEM,
-            () -> RecoveryRecords.createClusterDirectory(options.clusterId())));
+            () -> RecoveryRecords.createClusterDirectory(options.clusterId()),
+            server::getRelayedGatewayShare));
     registerServices(server);
   }
 
@@ -76,7 +77,8 @@ public final class RaftHost implements AutoCloseable {
                 new LinkNetwork(links),
                 new MemberClocks(memberId, InstantSource.system()),
                 Disk.VOLATILE,
-                () -> null),
+                () -> null,
+                () -> 0),
             senderId -> self,
             options ->
                 new GroupOptions(LOOPBACK_GROUP_ID, options.directory(), options.membership()));

@@ -1,10 +1,13 @@
 package org.offpay.consensus;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import io.netty.buffer.ByteBuf;
+import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +26,8 @@ final class InMemoryPeerNetwork implements AutoCloseable {
   private final Set<Link> cutLinks = ConcurrentHashMap.newKeySet();
   private final Set<Link> refusedLinks = ConcurrentHashMap.newKeySet();
   private final Map<MessageType, Integer> requestCounts = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> sendDelaysMillis = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> acknowledgedIndexes = new ConcurrentHashMap<>();
   private final ExecutorService eventLoop = Executors.newSingleThreadExecutor();
   private volatile Predicate<MessageType> dropRule = type -> false;
 
@@ -42,12 +47,22 @@ final class InMemoryPeerNetwork implements AutoCloseable {
     refusedLinks.add(new Link(sourceId, targetId));
   }
 
+  /** Delays all that {@code nodeId} sends. */
+  void setSendDelay(int nodeId, long delayMillis) {
+    sendDelaysMillis.put(nodeId, delayMillis);
+  }
+
+  void acceptConnections() {
+    refusedLinks.clear();
+  }
+
   void dropRequests(Predicate<MessageType> rule) {
     dropRule = rule;
   }
 
   void healLinks() {
     cutLinks.clear();
+    sendDelaysMillis.clear();
     dropRule = type -> false;
   }
 
@@ -55,10 +70,15 @@ final class InMemoryPeerNetwork implements AutoCloseable {
     return requestCounts.getOrDefault(type, 0);
   }
 
+  /** Returns the last entry whose append the leader has seen {@code nodeId} answer. */
+  long getAcknowledgedIndex(int nodeId) {
+    return acknowledgedIndexes.getOrDefault(nodeId, 0L);
+  }
+
   PeerNetwork createEndpoint(int sourceId) {
     return (targetId, service, request, timeoutMillis) -> {
       CompletableFuture<byte[]> response = new CompletableFuture<>();
-      eventLoop.execute(() -> deliverRequest(sourceId, targetId, request, response));
+      getSender(sourceId).execute(() -> deliverRequest(sourceId, targetId, request, response));
       return response.orTimeout(timeoutMillis, TimeUnit.MILLISECONDS);
     };
   }
@@ -66,7 +86,9 @@ final class InMemoryPeerNetwork implements AutoCloseable {
   private void deliverRequest(
       int sourceId, int targetId, ByteBuf request, CompletableFuture<byte[]> response) {
     try {
-      MessageType type = RequestHeader.readFrom(request.duplicate()).type();
+      ByteBuf body = request.duplicate();
+      MessageType type = RequestHeader.readFrom(body).type();
+      long appendedIndex = type == MessageType.APPEND_ENTRIES ? readLastIndex(body) : 0;
       RaftHost target = hosts.get(targetId);
       if (refusedLinks.contains(new Link(sourceId, targetId))) {
         throw new RpcException(RpcException.Reason.UNREACHABLE, "connection refused");
@@ -86,19 +108,32 @@ final class InMemoryPeerNetwork implements AutoCloseable {
                   response.completeExceptionally(error);
                 } else {
                   response.complete(bytes);
+                  acknowledgedIndexes.merge(targetId, appendedIndex, Math::max);
                 }
               },
-              eventLoop);
-    } catch (RpcException e) {
+              getSender(targetId));
+    } catch (RpcException | IOException e) {
       response.completeExceptionally(e);
     } finally {
       request.release();
     }
   }
 
+  private static long readLastIndex(ByteBuf body) throws IOException {
+    AppendEntriesRequest append = AppendEntriesRequest.parseFrom(body.nioBuffer());
+    return append.getEntriesCount() == 0 ? 0 : append.getPrevLogIndex() + append.getEntriesCount();
+  }
+
   /** The real transport fails the calls to a silent node after the same time. */
   private static void dropCall(CompletableFuture<byte[]> response) {
     response.orTimeout(600, TimeUnit.MILLISECONDS);
+  }
+
+  private Executor getSender(int nodeId) {
+    Long delayMillis = sendDelaysMillis.get(nodeId);
+    return delayMillis == null
+        ? eventLoop
+        : CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, eventLoop);
   }
 
   private boolean isConnected(int senderId, int receiverId) {

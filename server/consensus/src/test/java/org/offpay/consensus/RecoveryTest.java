@@ -121,9 +121,7 @@ class RecoveryTest extends ClusterTestBase {
     cluster.network.dropRequests(type -> type == MessageType.TIMEOUT_NOW);
     long index = node1.getStatus().lastLogIndex() + 1;
     CompletableFuture<Boolean> write = cluster.writeValue(node1);
-    cluster.waitUntil(() -> node2.getStatus().lastLogIndex() == index);
-    // The leader tries to resign once it has received an acknowledgement that its own disk lacks.
-    cluster.waitUntil(() -> !node1.getGroup().isLeader());
+    cluster.waitUntil(() -> cluster.network.getAcknowledgedIndex(2) == index);
 
     node2.kill();
     node2.wipeDisk();

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.file.PathUtils;
@@ -17,7 +18,7 @@ import org.offpay.consensus.recovery.RecoveryRecords;
 import org.offpay.consensus.replica.HostEnvironment;
 import org.offpay.ledgerclient.shard.ReplicaRole;
 
-/** One node with one replica, an adjustable clock and a disk that can stall or fail. */
+/** One node with one replica, an adjustable clock and a disk that can be slow, stall or fail. */
 final class TestNode {
   static final int GROUP_ID = 7;
 
@@ -25,6 +26,8 @@ final class TestNode {
   final Path directory;
   final Gate diskGate = new Gate();
   volatile boolean isDiskFull;
+  volatile long syncDelayMillis;
+  volatile double relayedGatewayShare;
   volatile Duration clockOffset = Duration.ZERO;
   volatile NodeProcess process;
 
@@ -53,7 +56,8 @@ final class TestNode {
                 cluster.network.createEndpoint(id),
                 new MemberClocks(id, () -> Instant.now().plus(clockOffset)),
                 this::syncData,
-                () -> cluster.recordDirectory));
+                () -> cluster.recordDirectory,
+                () -> relayedGatewayShare));
     cluster.network.attachHost(id, host);
     ValueListStateMachine stateMachine = new ValueListStateMachine(latestEntryFormat);
     GroupOptions options =
@@ -70,6 +74,7 @@ final class TestNode {
   void kill() {
     cluster.network.detachHost(id);
     diskGate.open();
+    syncDelayMillis = 0;
     process.stateMachine().applyGate.open();
     process.host().close();
   }
@@ -139,6 +144,11 @@ final class TestNode {
   /** No test here loses the page cache, so the real fdatasync would only add time. */
   private void syncData(FileChannel unused) throws IOException {
     diskGate.awaitOpen();
+    if (syncDelayMillis > 0) {
+      new CompletableFuture<>()
+          .completeOnTimeout(this, syncDelayMillis, TimeUnit.MILLISECONDS)
+          .join();
+    }
     if (isDiskFull) {
       throw new IOException("No space left on device");
     }

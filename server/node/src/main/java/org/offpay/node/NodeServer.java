@@ -108,6 +108,7 @@ public final class NodeServer implements AutoCloseable {
     NodeLinks raftLinks =
         addComponent(new NodeLinks(transport, topology.getValue(), config.peerAddresses()));
     topology.addListener(raftLinks::updateTopology);
+    server.enableRelay(raftLinks);
     NodeClock clock =
         new NodeClock(
             dataDirectory.getClockFile(),

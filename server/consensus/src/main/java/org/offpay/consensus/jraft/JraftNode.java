@@ -35,7 +35,7 @@ public final class JraftNode extends NodeImpl {
   public void start(JraftOptions options) throws IOException {
     ThreadPoolsFactory.registerThreadPool(getGroupId(), JraftThreads.CALLBACKS);
     NodeManager.getInstance().addAddress(getServerId().getEndpoint());
-    if (!init(options)) {
+    if (!JraftTimerFactory.runWithDelays(options.getDelays(), () -> init(options))) {
       throw new IOException("cannot start " + getNodeId() + "; the log names the cause");
     }
     internals = JraftInternals.readFrom(this);

@@ -21,11 +21,14 @@ public final class JraftOptions extends NodeOptions {
 
   private final MessageSender sender;
   private final IntPredicate hasQuorumRespondedWithinMillis;
+  private final MeasuredDelays delays;
 
   public JraftOptions(
       MessageSender sender,
       ExecutorService messageThread,
-      IntPredicate hasQuorumRespondedWithinMillis) {
+      IntPredicate hasQuorumRespondedWithinMillis,
+      MeasuredDelays delays) {
+    this.delays = delays;
     this.hasQuorumRespondedWithinMillis = hasQuorumRespondedWithinMillis;
     this.sender = sender;
     setElectionTimeoutMs(ELECTION_TIMEOUT_MILLIS);
@@ -50,6 +53,12 @@ public final class JraftOptions extends NodeOptions {
     raft.setMaxLogsInMemoryBytes(2 * MAX_PENDING_BYTES);
   }
 
+  /** A leader sends a heartbeat only after the response to the previous one. */
+  @Override
+  public int getElectionTimeoutMs() {
+    return super.getElectionTimeoutMs() + getRoundTripAllowanceMillis();
+  }
+
   /**
    * A leader steps down when its lease ends. The library counts the lease from when a request was
    * sent, so round trips of half a lease end it although responses keep arriving. This counts it
@@ -57,8 +66,18 @@ public final class JraftOptions extends NodeOptions {
    */
   @Override
   public int getLeaderLeaseTimeoutMs() {
-    int leaseMillis = super.getLeaderLeaseTimeoutMs();
-    return hasQuorumRespondedWithinMillis.test(leaseMillis) ? RPC_TIMEOUT_MILLIS : leaseMillis;
+    int leaseMillis = super.getLeaderLeaseTimeoutMs() + getRoundTripAllowanceMillis();
+    return hasQuorumRespondedWithinMillis.test(leaseMillis)
+        ? RPC_TIMEOUT_MILLIS + getRoundTripAllowanceMillis()
+        : leaseMillis;
+  }
+
+  MeasuredDelays getDelays() {
+    return delays;
+  }
+
+  private int getRoundTripAllowanceMillis() {
+    return (int) delays.getRoundTripMillis();
   }
 
   MessageSender getSender() {

@@ -3,23 +3,25 @@ package org.offpay.consensus.jraft;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Shortens the time that a candidate waits for votes in its first election, so that a split vote
- * costs little. Further elections wait the whole timeout, which slow disks may need.
+ * Scales the time that a candidate waits for votes. Its first election is short, so that a split
+ * vote costs little. Further ones grow, which covers delays that no measurement shows.
  */
 final class VoteBackoff {
-  private static final int FIRST_TIMEOUT_DIVISOR = 4;
+  private static final double[] FACTORS = {0.25, 1, 2, 4};
   private static final long RESET_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private long resetNanos;
+  private int factorIndex;
 
   VoteBackoff(long nowNanos) {
     resetNanos = nowNanos;
   }
 
-  /** Returns the number by which to divide the timeout of an election that starts now. */
-  synchronized int startElection(long nowNanos) {
-    boolean isFirst = nowNanos - resetNanos >= 0;
-    resetNanos = nowNanos + RESET_INTERVAL_NANOS;
-    return isFirst ? FIRST_TIMEOUT_DIVISOR : 1;
+  /** Returns the timeout of an election that starts now. */
+  synchronized long startElection(long baseMillis, long nowNanos) {
+    factorIndex = nowNanos - resetNanos >= 0 ? 0 : Math.min(factorIndex + 1, FACTORS.length - 1);
+    long timeoutMillis = (long) (baseMillis * FACTORS[factorIndex]);
+    resetNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMillis) + RESET_INTERVAL_NANOS;
+    return timeoutMillis;
   }
 }

@@ -2,9 +2,15 @@ package org.offpay.consensus.leader;
 
 import com.alipay.sofa.jraft.core.State;
 import java.util.Comparator;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.offpay.consensus.format.Members;
+import org.offpay.consensus.health.ReplicaHealth;
+import org.offpay.consensus.health.Slowness;
 import org.offpay.consensus.jraft.JraftNode;
+import org.offpay.consensus.jraft.JraftOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,14 +21,24 @@ public final class LeadershipBalancer {
   /** How long a replica declines leadership after giving it up, or delays another transfer. */
   private static final long BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** A transfer that times out suspends proposals for an election timeout. */
+  private static final long HANDOVER_RETRY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** A return to the preferred leader is not worth a longer interruption. */
+  private static final long MAX_REBALANCE_ELECTION_MILLIS = 500;
+
   private final int groupId;
   private final JraftNode node;
   private final Followers followers;
+  private final ReplicaHealth health;
   private final LeadershipPolicy policy = new LeadershipPolicy();
   private volatile long declineUntilNanos = System.nanoTime();
+  private long nextHandoverNanos = System.nanoTime();
   private long nextRebalanceNanos = System.nanoTime();
 
-  public LeadershipBalancer(int groupId, JraftNode node, Followers followers) {
+  public LeadershipBalancer(
+      int groupId, JraftNode node, Followers followers, ReplicaHealth health) {
+    this.health = health;
     this.groupId = groupId;
     this.node = node;
     this.followers = followers;
@@ -30,35 +46,54 @@ public final class LeadershipBalancer {
 
   /** May be called on any thread; the other methods belong to the control thread. */
   public boolean acceptsLeadership() {
-    return System.nanoTime() - declineUntilNanos >= 0;
+    return System.nanoTime() - declineUntilNanos >= 0 && health.findSlowness().isEmpty();
   }
 
   /** Called once per heartbeat interval, whatever the replica's role. */
-  public void checkLeadership(long durableIndex, long appliedIndex, int preferredLeaderId) {
+  public void checkLeadership(
+      long appliedIndex, Set<Integer> fasterMemberIds, int preferredLeaderId) {
     if (!node.isLeader(false)) {
       policy.reset();
       if (node.getNodeState() != State.STATE_TRANSFERRING) {
-        nextRebalanceNanos = System.nanoTime();
+        nextHandoverNanos = System.nanoTime();
+        nextRebalanceNanos = nextHandoverNanos;
       }
       return;
     }
     policy.addSample(
-        new LeadershipPolicy.Sample(durableIndex, appliedIndex, followers.listResponsive()),
-        preferredLeaderId);
-    if (policy.isLeaderSlow()) {
-      resignLeadership("its disk or state machine lags behind a follower");
-    } else if (policy.isPreferredLeaderReady() && System.nanoTime() - nextRebalanceNanos >= 0) {
-      // A transfer that times out suspends proposals for an election timeout.
-      if (transferTo(preferredLeaderId, "it is the preferred leader")) {
-        nextRebalanceNanos = System.nanoTime() + BACKOFF_NANOS;
-      }
+        new LeadershipPolicy.Sample(appliedIndex, followers.listResponsive()), preferredLeaderId);
+    if (policy.isStateMachineStalled()) {
+      health.recordSlowness(Slowness.STATE_MACHINE);
+      handOver(nodeId -> true);
+    } else if (!fasterMemberIds.isEmpty()) {
+      handOver(fasterMemberIds::contains);
+    } else if (policy.isPreferredLeaderReady()
+        && System.nanoTime() - nextRebalanceNanos >= 0
+        && health.getElectionMillis() <= MAX_REBALANCE_ELECTION_MILLIS
+        && transferTo(preferredLeaderId, "it is the preferred leader")) {
+      nextRebalanceNanos = System.nanoTime() + BACKOFF_NANOS;
     }
   }
 
   /** Starts a transfer to the most up-to-date follower, and returns whether there was one. */
   public boolean resignLeadership(String cause) {
     declineUntilNanos = System.nanoTime() + BACKOFF_NANOS;
-    return followers.listResponsive().stream()
+    return transferToBest(followers.listResponsive().stream(), cause);
+  }
+
+  /** The responses that a slow leader has seen are older than those of a healthy one. */
+  private void handOver(IntPredicate isEligible) {
+    Stream<FollowerProgress> candidates =
+        followers.listResponsive(JraftOptions.ELECTION_TIMEOUT_MILLIS).stream()
+            .filter(follower -> isEligible.test(follower.nodeId()));
+    String cause = health.findSlowness().map(Slowness::getDescription).orElse("");
+    if (System.nanoTime() - nextHandoverNanos >= 0 && transferToBest(candidates, cause)) {
+      nextHandoverNanos = System.nanoTime() + HANDOVER_RETRY_NANOS;
+    }
+  }
+
+  private boolean transferToBest(Stream<FollowerProgress> candidates, String cause) {
+    return candidates
         .filter(FollowerProgress::acceptsLeadership)
         .max(
             Comparator.comparingLong(FollowerProgress::matchIndex)

@@ -5,12 +5,14 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Decides when a leader should hand over. It compares the leader with its followers instead of with
- * a fixed latency, so a group whose members are all slow keeps its leader. Time is counted in
- * samples, so a pause of this process is not mistaken for a stall. Confined to one thread.
+ * Decides whether a leader's state machine has stalled, and whether the preferred leader keeps up.
+ * Time is counted in samples, so a pause of this process is not mistaken for a stall. Confined to
+ * one thread.
  */
 final class LeadershipPolicy {
-  /** A leader that lags a follower for this many samples is slow. */
+  /**
+   * A state machine that applies nothing for this many samples, while another does, has stalled.
+   */
   static final int SLOW_SAMPLE_COUNT = 7;
 
   /** A follower keeps up if it has what the leader had applied this many samples ago. */
@@ -19,8 +21,8 @@ final class LeadershipPolicy {
   /** The preferred leader must keep up for this many consecutive samples. */
   static final int STABLE_SAMPLE_COUNT = 10;
 
-  /** The leader's indexes and its responsive followers at one instant. */
-  record Sample(long durableIndex, long appliedIndex, List<FollowerProgress> followers) {
+  /** The leader's applied index and its responsive followers at one instant. */
+  record Sample(long appliedIndex, List<FollowerProgress> followers) {
     Stream<FollowerProgress> streamCandidates() {
       return followers.stream().filter(FollowerProgress::acceptsLeadership);
     }
@@ -44,19 +46,16 @@ final class LeadershipPolicy {
     stableSampleCount = 0;
   }
 
-  /** Returns whether the leader's log lags a follower's, or its state machine alone has stalled. */
-  boolean isLeaderSlow() {
+  /** Only a standstill counts, because a saturated leader always lags its followers. */
+  boolean isStateMachineStalled() {
     if (samples.size() <= SLOW_SAMPLE_COUNT) {
       return false;
     }
     Sample now = samples.get(0);
     Sample past = samples.get(SLOW_SAMPLE_COUNT);
-    boolean isApplyStalled = now.appliedIndex() == past.appliedIndex();
-    return past.followers().stream()
-        .anyMatch(
-            follower ->
-                follower.matchIndex() > now.durableIndex()
-                    || (isApplyStalled && follower.appliedIndex() > now.appliedIndex()));
+    return now.appliedIndex() == past.appliedIndex()
+        && past.followers().stream()
+            .anyMatch(follower -> follower.appliedIndex() > now.appliedIndex());
   }
 
   boolean isPreferredLeaderReady() {

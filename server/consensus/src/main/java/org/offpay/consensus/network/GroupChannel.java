@@ -36,7 +36,8 @@ public final class GroupChannel {
       int peerId, MessageType type, Encoding.Encoder body, long timeoutMillis) {
     byte[] bytes = Encoding.encode(body);
     ByteBuf request = startRequest(type, bytes.length).writeBytes(bytes);
-    return readResponse(peerId, network.call(peerId, type.getService(), request, timeoutMillis));
+    return sendFrame(
+        peerId, type, request, timeoutMillis, /* mayOvertake= */ type == MessageType.REPORT_DELAYS);
   }
 
   /** Copies {@code body} before it returns, because the library reuses the buffer behind it. */
@@ -54,11 +55,7 @@ public final class GroupChannel {
       return CompletableFuture.failedFuture(e);
     }
     request.writerIndex(RequestHeader.BYTES + bodyBytes);
-    return readResponse(
-        peerId,
-        isHeartbeat(body)
-            ? network.callUnordered(peerId, type.getService(), request, timeoutMillis)
-            : network.call(peerId, type.getService(), request, timeoutMillis));
+    return sendFrame(peerId, type, request, timeoutMillis, /* mayOvertake= */ isHeartbeat(body));
   }
 
   /** A probe has no entries either, but has empty data. It must stay in order with the appends. */
@@ -84,7 +81,12 @@ public final class GroupChannel {
     return request;
   }
 
-  private CompletableFuture<ByteBuffer> readResponse(int peerId, CompletableFuture<byte[]> call) {
+  private CompletableFuture<ByteBuffer> sendFrame(
+      int peerId, MessageType type, ByteBuf request, long timeoutMillis, boolean mayOvertake) {
+    CompletableFuture<byte[]> call =
+        mayOvertake
+            ? network.callUnordered(peerId, type.getService(), request, timeoutMillis)
+            : network.call(peerId, type.getService(), request, timeoutMillis);
     return call.thenApply(
         bytes -> {
           ByteBuffer response = ByteBuffer.wrap(bytes);

@@ -12,7 +12,8 @@ public enum MessageType {
   READ_CHUNK(6),
   VERIFY_FILE(7),
   REPORT_STATE(8),
-  FIND_SNAPSHOT(9);
+  FIND_SNAPSHOT(9),
+  REPORT_DELAYS(10);
 
   private static final MessageType[] TYPES = values();
 

@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.offpay.cluster.tls.Identity;
 import org.offpay.consensus.GroupStatus;
@@ -18,6 +20,8 @@ import org.offpay.consensus.ReplicaUnavailableException;
 import org.offpay.consensus.ReplicatedStateMachine;
 import org.offpay.consensus.format.EntryId;
 import org.offpay.consensus.format.Members;
+import org.offpay.consensus.health.ReplicaHealth;
+import org.offpay.consensus.health.Slowness;
 import org.offpay.consensus.jraft.JraftNode;
 import org.offpay.consensus.jraft.JraftOptions;
 import org.offpay.consensus.jraft.MessageSender;
@@ -41,7 +45,7 @@ final class ActiveReplica<P extends Proposal> {
   private final StateMachineDriver<P> driver;
   private final ElectionFilter electionFilter;
   private final LeaderCrashDetector crashDetector;
-  private final MemberConnections connections;
+  private final ReplicaHealth health;
   private final InboundMessages inbound;
   private final LeadershipBalancer balancer;
   private final MembershipReconciler reconciler;
@@ -50,6 +54,8 @@ final class ActiveReplica<P extends Proposal> {
 
   /** As of the last periodic check, to keep the library's locks off the proposal path. */
   private volatile Members members = Members.NONE;
+
+  private volatile boolean isPreferredLeader;
 
   ActiveReplica(
       ReplicaContext context, ReplicaStorage storage, ReplicatedStateMachine<P> stateMachine) {
@@ -61,11 +67,13 @@ final class ActiveReplica<P extends Proposal> {
     proposals = new PendingProposals<>(node);
     reads = new ReadIndexBatcher(node);
     driver = new StateMachineDriver<>(context, stateMachine, proposals);
-    electionFilter = new ElectionFilter(context.host().nodeId(), node, storage.getVotes());
+    health =
+        new ReplicaHealth(context.channel(), context.disk(), context.host().relayedGatewayShare());
+    electionFilter = new ElectionFilter(context.host().nodeId(), node, storage.getVotes(), health);
     crashDetector = new LeaderCrashDetector(context, node, this::getMembers);
-    connections = new MemberConnections(context.channel());
+
     inbound = new InboundMessages(context, node, storage, electionFilter, catchUp);
-    balancer = new LeadershipBalancer(groupId, node, followers);
+    balancer = new LeadershipBalancer(groupId, node, followers, health);
     reconciler = new MembershipReconciler(groupId, node, followers, balancer);
     snapshots = new SnapshotScheduler(context, node, stateMachine);
   }
@@ -74,9 +82,9 @@ final class ActiveReplica<P extends Proposal> {
   void start(Members initialMembers, Membership desired) throws IOException {
     members = initialMembers;
     MessageSender sender =
-        new OutboundMessages(context, electionFilter, followers, storage.getLogStorage());
+        new OutboundMessages(context, electionFilter, followers, health, storage.getLogStorage());
     JraftOptions options =
-        new JraftOptions(sender, context.messageThread(), this::hasQuorumRespondedWithin);
+        new JraftOptions(sender, context.messageThread(), this::hasQuorumRespondedWithin, health);
     options.setServiceFactory(storage);
     options.setFsm(driver);
     options.setInitialConf(new Configuration(initialMembers.getCurrentPeers()));
@@ -97,12 +105,12 @@ final class ActiveReplica<P extends Proposal> {
   /** Called on the control thread once per heartbeat interval. It does no disk access. */
   void runPeriodicChecks(Membership desired) {
     members = Members.from(node.getLatestConfiguration());
-    connections.connectMembers(members);
+    isPreferredLeader = desired.getPreferredLeaderId() == context.host().nodeId();
+    Set<Integer> fasterMemberIds = health.checkMembers(members);
     if (!holdsLeadership()) {
       failRequests(PendingProposals.createNotLeaderError("the replica lost its leadership"));
     }
-    balancer.checkLeadership(
-        storage.getDurableTail().index(), getAppliedIndex(), desired.getPreferredLeaderId());
+    balancer.checkLeadership(getAppliedIndex(), fasterMemberIds, desired.getPreferredLeaderId());
     if (isLeader()) {
       reconciler.reconcileMembers(members, desired);
     }
@@ -158,7 +166,10 @@ final class ActiveReplica<P extends Proposal> {
 
   void handleDisconnect(Identity caller) {
     crashDetector.handleDisconnect(caller);
-    connections.handleDisconnect(caller);
+  }
+
+  ByteBuffer answerProbe(int requesterId) {
+    return health.answerProbe(requesterId);
   }
 
   void resignLeadership() {
@@ -201,6 +212,9 @@ final class ActiveReplica<P extends Proposal> {
   }
 
   GroupStatus getStatus() {
+    // A distant replica that is not meant to lead is a choice of placement, not a fault.
+    Optional<Slowness> slowness =
+        health.findSlowness().filter(cause -> cause != Slowness.NETWORK || isPreferredLeader);
     VoteStore votes = storage.getVotes();
     long appliedIndex = getAppliedIndex();
     long commitIndex = node.getCommitIndex();
@@ -216,10 +230,21 @@ final class ActiveReplica<P extends Proposal> {
         storage.getSnapshots().getLastEntryId().index(),
         isCaughtUp(),
         List.of(),
-        votes.hasReachedFloor()
-            ? storage.getIntegrity().describeDamage()
-            : "the replica waits for a leader whose log reaches its recovery floor, "
-                + votes.getFloor());
+        slowness,
+        describeProblem(slowness));
+  }
+
+  private String describeProblem(Optional<Slowness> slowness) {
+    VoteStore votes = storage.getVotes();
+    if (!votes.hasReachedFloor()) {
+      return "the replica waits for a leader whose log reaches its recovery floor, "
+          + votes.getFloor();
+    }
+    String damage = storage.getIntegrity().describeDamage();
+    return slowness
+        .filter(unused -> damage.isEmpty())
+        .map(cause -> "avoided as leader, because " + cause.getDescription())
+        .orElse(damage);
   }
 
   private ReplicaRole getRole() {
@@ -241,7 +266,7 @@ final class ActiveReplica<P extends Proposal> {
     return isLeader()
         || (catchUp.isCaughtUp(getAppliedIndex())
             && storage.getVotes().hasReachedFloor()
-            && connections.hasQuorum()
+            && health.hasConnectedQuorum()
             && members.contains(context.host().nodeId()));
   }
 

@@ -5,6 +5,7 @@ import java.util.concurrent.TimeUnit;
 import org.offpay.consensus.format.EntryId;
 import org.offpay.consensus.jraft.JraftNode;
 import org.offpay.consensus.jraft.JraftOptions;
+import org.offpay.consensus.jraft.MeasuredDelays;
 import org.offpay.consensus.recovery.VoteStore;
 
 /** The election rules that this module adds to the library's. Thread-safe. */
@@ -15,10 +16,12 @@ final class ElectionFilter {
   private final int localNodeId;
   private final JraftNode node;
   private final VoteStore votes;
+  private final MeasuredDelays delays;
   private volatile long deferUntilNanos = System.nanoTime();
   private volatile long lastDeferredTerm;
 
-  ElectionFilter(int localNodeId, JraftNode node, VoteStore votes) {
+  ElectionFilter(int localNodeId, JraftNode node, VoteStore votes, MeasuredDelays delays) {
+    this.delays = delays;
     this.localNodeId = localNodeId;
     this.node = node;
     this.votes = votes;
@@ -52,8 +55,27 @@ final class ElectionFilter {
         && !getCandidateTail(request).isBehind(localTail)
         && request.getTerm() > lastDeferredTerm) {
       lastDeferredTerm = request.getTerm();
-      deferUntilNanos = System.nanoTime() + DEFERRAL_NANOS;
+      deferUntilNanos =
+          System.nanoTime()
+              + DEFERRAL_NANOS
+              + TimeUnit.MILLISECONDS.toNanos(delays.getRoundTripMillis());
     }
+  }
+
+  /**
+   * Gives the candidate time to win. The library restarts its election timer before it syncs the
+   * vote, so on a slow disk a voter would start the next election at once.
+   */
+  void recordGrantedVote() {
+    deferUntilNanos =
+        System.nanoTime()
+            + TimeUnit.MILLISECONDS.toNanos(
+                JraftOptions.ELECTION_TIMEOUT_MILLIS + delays.getElectionMillis());
+  }
+
+  /** Ends any deferral, which would otherwise delay the replacement of this leader. */
+  void recordLeaderMessage() {
+    deferUntilNanos = System.nanoTime();
   }
 
   private boolean reachesFloor(RequestVoteRequest request) {

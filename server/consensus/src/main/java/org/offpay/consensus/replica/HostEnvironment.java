@@ -1,6 +1,7 @@
 package org.offpay.consensus.replica;
 
 import java.nio.file.Path;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.format.Disk;
@@ -13,13 +14,15 @@ import org.offpay.consensus.recovery.RecoveryRecords;
  *
  * @param recordDirectory creates the directory of the recovery records; it gives null on a machine
  *     without tmpfs
+ * @param relayedGatewayShare the share of the gateways that reach this node only through a relay
  */
 public record HostEnvironment(
     int nodeId,
     PeerNetwork network,
     MemberClocks clocks,
     Disk disk,
-    Supplier<@Nullable Path> recordDirectory) {
+    Supplier<@Nullable Path> recordDirectory,
+    DoubleSupplier relayedGatewayShare) {
   @Nullable Path getRecordFile(int groupId) {
     Path directory = recordDirectory.get();
     return directory == null ? null : RecoveryRecords.getRecordFile(directory, nodeId, groupId);

@@ -79,6 +79,7 @@ final class InboundMessages {
     AppendEntriesRequest request = AppendEntriesRequest.parseFrom(input);
     if (request.getTerm() >= storage.getVotes().getTerm()) {
       catchUp.recordLeaderCommit(request.getCommittedIndex());
+      electionFilter.recordLeaderMessage();
     }
     Runnable append = () -> reply.runHandler(() -> node.handleAppendEntriesRequest(request, reply));
     if (!isRoutineAppend(request) || !node.tryRunAsFollower(append)) {
@@ -111,7 +112,11 @@ final class InboundMessages {
       return RequestVoteResponse.newBuilder().setTerm(term).setGranted(false).build();
     }
     if (!request.getPreVote()) {
-      return node.handleRequestVoteRequest(request);
+      Message response = node.handleRequestVoteRequest(request);
+      if (response instanceof RequestVoteResponse vote && vote.getGranted()) {
+        electionFilter.recordGrantedVote();
+      }
+      return response;
     }
     // The library refuses a pre-vote from a node outside its own configuration. A follower that
     // missed a membership change would then block the only candidate that can win.

@@ -12,6 +12,7 @@ import com.google.protobuf.Message;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import org.offpay.consensus.health.ReplicaHealth;
 import org.offpay.consensus.jraft.MessageSender;
 import org.offpay.consensus.leader.FollowerProgress;
 import org.offpay.consensus.leader.Followers;
@@ -24,13 +25,16 @@ final class OutboundMessages implements MessageSender {
   private final ReplicaContext context;
   private final ElectionFilter electionFilter;
   private final Followers followers;
+  private final ReplicaHealth health;
   private final JraftLogStorage log;
 
   OutboundMessages(
       ReplicaContext context,
       ElectionFilter electionFilter,
       Followers followers,
+      ReplicaHealth health,
       JraftLogStorage log) {
+    this.health = health;
     this.context = context;
     this.log = log;
     this.electionFilter = electionFilter;
@@ -70,9 +74,10 @@ final class OutboundMessages implements MessageSender {
     if (type == null) {
       return CompletableFuture.failedFuture(createSuppressionError(request));
     }
+    // The library's timeouts assume a fast disk, and it discards a response that comes later.
     return context
         .channel()
-        .sendProtobuf(peerId, type, request, timeoutMillis)
+        .sendProtobuf(peerId, type, request, timeoutMillis + 2 * health.getRequestMillis(peerId))
         .thenApply(body -> inspectResponse(peerId, request, RaftResponse.decode(type, body)));
   }
 

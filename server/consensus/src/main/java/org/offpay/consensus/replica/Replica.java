@@ -339,6 +339,7 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
         /* snapshotIndex= */ 0,
         /* caughtUp= */ false,
         awaitedNodeIds,
+        Optional.empty(),
         detail);
   }
 

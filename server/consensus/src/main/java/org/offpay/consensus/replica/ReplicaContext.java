@@ -12,6 +12,7 @@ import org.offpay.consensus.GroupOptions;
 import org.offpay.consensus.RepairCounters;
 import org.offpay.consensus.SnapshotFormat;
 import org.offpay.consensus.format.FailureHandler;
+import org.offpay.consensus.health.SyncTimer;
 import org.offpay.consensus.network.GroupChannel;
 
 /**
@@ -24,6 +25,7 @@ record ReplicaContext(
     HostEnvironment host,
     GroupOptions options,
     GroupChannel channel,
+    SyncTimer disk,
     ExecutorService messageThread,
     ExecutorService workers,
     FailureHandler failureHandler,
@@ -45,6 +47,7 @@ record ReplicaContext(
         host,
         options,
         new GroupChannel(host.network(), host.clocks(), options.groupId(), host.nodeId()),
+        new SyncTimer(host.disk()),
         Executors.newSingleThreadExecutor(createThreadFactory(options, "message")),
         Executors.newCachedThreadPool(createThreadFactory(options, "worker")),
         failureHandler,

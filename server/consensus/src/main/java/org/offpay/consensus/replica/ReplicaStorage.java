@@ -67,7 +67,7 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
   private ReplicaStorage(ReplicaContext context, List<Closeable> opened) throws IOException {
     this.context = context;
     GroupOptions options = context.options();
-    Disk disk = context.host().disk();
+    Disk disk = context.disk();
     FailureHandler failureHandler = context.failureHandler();
     Path directory = options.directory().resolve(CURRENT);
     snapshots =

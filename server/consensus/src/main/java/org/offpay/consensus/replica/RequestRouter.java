@@ -68,6 +68,8 @@ final class RequestRouter {
     return switch (header.type()) {
       case READ_MANIFEST, READ_CHUNK, VERIFY_FILE, FIND_SNAPSHOT ->
           serveSnapshot(header.type(), body, active);
+      case REPORT_DELAYS ->
+          CompletableFuture.completedFuture(active.answerProbe(header.senderId()));
       default -> active.handleMessage(header, body);
     };
   }

@@ -111,7 +111,8 @@ class JraftInternalsTest {
         new JraftOptions(
             (peerId, request, callback, timeoutMillis) -> sentMessages.add(request),
             ForkJoinPool.commonPool(),
-            timeoutMillis -> true);
+            timeoutMillis -> true,
+            MeasuredDelays.NONE);
     options.setElectionTimeoutMs((int) TimeUnit.DAYS.toMillis(1));
     options.setServiceFactory(createStorage());
     options.setSnapshotUri(null);

@@ -28,6 +28,7 @@ class JraftOptionsTest {
     return new JraftOptions(
         (peerId, request, callback, timeoutMillis) -> {},
         ForkJoinPool.commonPool(),
-        timeoutMillis -> responseAgeMillis < timeoutMillis);
+        timeoutMillis -> responseAgeMillis < timeoutMillis,
+        MeasuredDelays.NONE);
   }
 }

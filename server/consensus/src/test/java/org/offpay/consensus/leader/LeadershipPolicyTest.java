@@ -12,17 +12,15 @@ class LeadershipPolicyTest {
   /** Each index grows by the given number of entries per sample. */
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "healthy,                      10, 10, 10, 10, false, true",
-    "idle or all stalled,           0,  0,  0,  0, false, true",
-    "slow leader disk,              3, 10, 10, 10, true,  true",
-    "stalled leader state machine, 10,  0, 10, 10, true,  true",
-    "saturated leader,             10,  3, 10, 10, false, true",
-    "slow follower disk,           10, 10,  3,  3, false, false",
-    "slow follower state machine,  10, 10, 10,  3, false, false",
+    "healthy,                      10, 10, 10, false, true",
+    "idle or all stalled,           0,  0,  0, false, true",
+    "stalled leader state machine,  0, 10, 10, true,  true",
+    "saturated leader,              3, 10, 10, false, true",
+    "slow follower disk,           10,  3,  3, false, false",
+    "slow follower state machine,  10, 10,  3, false, false",
   })
   void addSample_steadyRates_givesTheExpectedDecision(
       String situation,
-      long leaderDurableRate,
       long leaderApplyRate,
       long followerMatchRate,
       long followerApplyRate,
@@ -35,12 +33,10 @@ class LeadershipPolicyTest {
           new FollowerProgress(
               FOLLOWER_ID, 1, i * followerMatchRate, i * followerApplyRate, true, 1, 0);
       policy.addSample(
-          new LeadershipPolicy.Sample(
-              i * leaderDurableRate, i * leaderApplyRate, List.of(follower)),
-          FOLLOWER_ID);
+          new LeadershipPolicy.Sample(i * leaderApplyRate, List.of(follower)), FOLLOWER_ID);
     }
 
-    assertThat(policy.isLeaderSlow()).as(situation).isEqualTo(isSlow);
+    assertThat(policy.isStateMachineStalled()).as(situation).isEqualTo(isSlow);
     assertThat(policy.isPreferredLeaderReady()).as(situation).isEqualTo(isPreferredReady);
   }
 }

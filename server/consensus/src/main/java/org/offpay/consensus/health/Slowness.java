@@ -1,0 +1,20 @@
+package org.offpay.consensus.health;
+
+/** Why a replica is avoided as leader. The names, in lower case, are labels of a metric. */
+public enum Slowness {
+  DISK("its fsyncs are slow"),
+  PAUSES("its process pauses or lacks CPU"),
+  NETWORK("its links to the other replicas are slow or cut"),
+  GATEWAYS("most gateways reach it only through another node"),
+  STATE_MACHINE("its ledger has stalled");
+
+  private final String description;
+
+  Slowness(String description) {
+    this.description = description;
+  }
+
+  public String getDescription() {
+    return description;
+  }
+}

@@ -1,0 +1,101 @@
+package org.offpay.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.offpay.consensus.health.Slowness;
+
+class SlowMemberTest extends ClusterTestBase {
+  /** A fault that leaves the leader able to lead. */
+  enum LeaderFault {
+    SLOW_DISK(Slowness.DISK),
+    DELAY(Slowness.NETWORK),
+    REFUSES_CONNECTIONS(Slowness.NETWORK),
+    CUT_OFF_FROM_GATEWAYS(Slowness.GATEWAYS);
+
+    final Slowness cause;
+
+    LeaderFault(Slowness cause) {
+      this.cause = cause;
+    }
+  }
+
+  @BeforeEach
+  void startNodes() {
+    cluster.startNodes(3);
+    cluster.commitValues(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(LeaderFault.class)
+  void leader_slowerThanItsFollowers_handsOverAndLeadsAgainAfterRepair(LeaderFault fault) {
+    switch (fault) {
+      case SLOW_DISK -> node1.syncDelayMillis = 600;
+      case DELAY -> cluster.network.setSendDelay(1, 200);
+      case REFUSES_CONNECTIONS ->
+          List.of(2, 3).forEach(id -> cluster.network.refuseConnections(id, 1));
+      case CUT_OFF_FROM_GATEWAYS -> node1.relayedGatewayShare = 1;
+    }
+
+    commitValuesUntil(
+        () ->
+            node1.getStatus().slowness().equals(Optional.of(fault.cause))
+                && cluster.findLeader().filter(leader -> leader != node1).isPresent());
+    assertThat(node1.getStatus().detail()).startsWith("avoided as leader, because ");
+
+    node1.syncDelayMillis = 0;
+    node1.relayedGatewayShare = 0;
+    cluster.network.healLinks();
+    cluster.network.acceptConnections();
+    commitValuesUntil(() -> node1.getGroup().isLeader());
+    cluster.waitUntilConverged();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {600, 1_000, 2_000})
+  void group_allDisksSlow_keepsItsLeaderAndReplacesItAfterACrash(long syncDelayMillis) {
+    long term = node1.getStatus().term();
+    cluster.listStartedNodes().forEach(node -> node.syncDelayMillis = syncDelayMillis);
+    for (long elapsedMillis = 0; elapsedMillis < 6_000; elapsedMillis += syncDelayMillis) {
+      cluster.commitValues(1);
+    }
+    assertThat(node1.getStatus().term()).isEqualTo(term);
+
+    node1.kill();
+    cluster.commitValues(1);
+  }
+
+  /** Every majority includes the slow follower, whichever of the two is the candidate. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void group_oneSlowFollowerAndLeaderCrashes_electsAnother(int slowNodeId) {
+    cluster.getNode(slowNodeId).syncDelayMillis = 1_500;
+    node1.kill();
+
+    cluster.commitValues(1);
+  }
+
+  @Test
+  void group_allLinksSlow_replacesACrashedLeader() {
+    List.of(1, 2, 3).forEach(id -> cluster.network.setSendDelay(id, 400));
+    cluster.commitValues(1);
+    node1.kill();
+
+    cluster.commitValues(1);
+  }
+
+  private void commitValuesUntil(BooleanSupplier condition) {
+    cluster.waitUntil(
+        () -> {
+          cluster.commitValues(1);
+          return condition.getAsBoolean();
+        });
+  }
+}
