@@ -2,6 +2,7 @@ package org.offpay.admin;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -19,6 +20,7 @@ import org.offpay.admin.provision.IssuedCertificate;
 import org.offpay.client.ClientTls;
 import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.Topology;
+import org.offpay.cluster.monitoring.CertificateMetrics;
 import org.offpay.cluster.tls.Identity;
 import org.offpay.cluster.tls.Role;
 import org.offpay.crypto.keyring.KeyFiles;
@@ -33,6 +35,8 @@ public final class CertificateOperations {
       Pattern.compile("(?!node-|gateway-)\\p{Alnum}[\\w.@-]{0,63}");
   private static final Duration RELOAD_TIMEOUT = Duration.ofSeconds(10);
   private static final int HANDSHAKE_TIMEOUT_MILLIS = 5_000;
+  private static final String OLD_CERTIFICATE_PROBLEM =
+      "still presents an old certificate: copy its tls-identity.pem first";
 
   /** Whether servers accept a certificate, and whether its holder has a newer one. */
   public enum State {
@@ -63,8 +67,9 @@ public final class CertificateOperations {
   public List<CertificateStatus> listCertificates() {
     List<String> revokedSerialNumbers = directory.readTopology().revokedCertificates();
     List<IssuedCertificate> certificates = authority.listCertificates();
-    Map<Identity, IssuedCertificate> newestByHolder = new HashMap<>();
-    certificates.forEach(certificate -> newestByHolder.put(certificate.identity(), certificate));
+    Map<String, IssuedCertificate> newestByHolder = new HashMap<>();
+    certificates.forEach(
+        certificate -> newestByHolder.put(certificate.identity().name(), certificate));
     return certificates.stream()
         .map(
             certificate -> {
@@ -106,6 +111,14 @@ public final class CertificateOperations {
       authority.issueCertificate(certificate.identity(), certificate.hostNames());
     }
     return certificates.stream().map(certificate -> certificate.identity().name()).toList();
+  }
+
+  /** Issues a certificate with the role of {@code identity}, unless the holder's newest has it. */
+  void changeRole(Identity identity) throws IOException {
+    IssuedCertificate newest = getNewestCertificate(identity.name());
+    if (!newest.identity().equals(identity)) {
+      authority.issueCertificate(identity, newest.hostNames());
+    }
   }
 
   /** Revokes one serial number or all of a holder's, and returns the serial numbers. */
@@ -175,11 +188,31 @@ public final class CertificateOperations {
               ? topology.getNode(server.index()).address()
               : topology.getGateway(server.index()).bankAddress();
       String expectedSerialNumber = getNewestCertificate(server.toString()).serialNumber();
+      // A public gateway's only TLS listener may present an external certificate.
+      boolean hasMutualTls = server.isNode() || topology.getGateway(server.index()).servesBankApi();
       Polling.waitForValue(
           RELOAD_TIMEOUT,
-          () -> findDeploymentProblem(tls, address, expectedSerialNumber),
+          () ->
+              hasMutualTls
+                  ? findDeploymentProblem(tls, address, expectedSerialNumber)
+                  : findReportedProblem(
+                      server.getMonitoringAddress(topology), expectedSerialNumber),
           problem -> problem.map(text -> server + " " + text));
     }
+  }
+
+  private Optional<String> findReportedProblem(
+      Address monitoringAddress, String expectedSerialNumber) {
+    Optional<Double> suffix =
+        new MonitoringClient(directory)
+            .readMetric(monitoringAddress, CertificateMetrics.SERIAL_METRIC);
+    if (suffix.isEmpty()) {
+      return Optional.of("cannot be checked at " + monitoringAddress);
+    }
+    return suffix.get()
+            == CertificateMetrics.getSerialSuffix(new BigInteger(expectedSerialNumber, 16))
+        ? Optional.empty()
+        : Optional.of(OLD_CERTIFICATE_PROBLEM);
   }
 
   private static Optional<String> findDeploymentProblem(
@@ -191,7 +224,7 @@ public final class CertificateOperations {
       X509Certificate presented = (X509Certificate) socket.getSession().getPeerCertificates()[0];
       return presented.getSerialNumber().toString(16).equals(expectedSerialNumber)
           ? Optional.empty()
-          : Optional.of("still presents an old certificate: copy its tls-identity.pem first");
+          : Optional.of(OLD_CERTIFICATE_PROBLEM);
     } catch (IOException e) {
       return Optional.of("cannot be checked at " + address + ": " + e.getMessage());
     }

@@ -151,7 +151,11 @@ public final class ClusterAdmin implements AutoCloseable {
     }
     for (Gateway gateway : topology.gateways()) {
       probes.add(
-          probeServer(topology, ServerId.ofGateway(gateway.id()), gateway.publicAddress(), null));
+          probeServer(
+              topology,
+              ServerId.ofGateway(gateway.id()),
+              gateway.servesPublicApi() ? gateway.publicAddress() : gateway.bankAddress(),
+              null));
     }
     return Futures.collectResults(probes);
   }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.offpay.admin.provision.PemFiles;
 import org.offpay.client.ApiClient;
 import org.offpay.client.ClientTls;
@@ -49,6 +50,10 @@ public record GatewayClients(
     return new GatewayClients(bankId, selected, publicTls, bankTls);
   }
 
+  public List<Gateway> listBankGateways() {
+    return gateways.stream().filter(Gateway::servesBankApi).toList();
+  }
+
   /** Returns a client of the listener for phones. */
   public ApiClient createPublicClient() {
     return new ApiClient(listPublicUris(), publicTls);
@@ -56,16 +61,17 @@ public record GatewayClients(
 
   /** Returns the origin of each gateway's listener for phones. */
   public List<URI> listPublicUris() {
-    return listUris(Gateway::publicAddress);
+    return listUris(Gateway::servesPublicApi, Gateway::publicAddress);
   }
 
   /** Returns a client of the bank listener. */
   public ApiClient createBankClient() {
-    return new ApiClient(listUris(Gateway::bankAddress), bankTls);
+    return new ApiClient(listUris(Gateway::servesBankApi, Gateway::bankAddress), bankTls);
   }
 
-  private List<URI> listUris(Function<Gateway, Address> listener) {
+  private List<URI> listUris(Predicate<Gateway> hasListener, Function<Gateway, Address> listener) {
     return gateways.stream()
+        .filter(hasListener)
         .map(listener)
         .map(address -> URI.create("https://" + address))
         .toList();

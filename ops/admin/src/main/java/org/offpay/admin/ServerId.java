@@ -49,8 +49,8 @@ public record ServerId(Kind kind, int index) implements Comparable<ServerId> {
     return kind == Kind.NODE;
   }
 
-  public Identity toIdentity() {
-    return isNode() ? Identity.ofNode(index) : Identity.ofGateway(index);
+  public Identity toIdentity(Topology topology) {
+    return isNode() ? Identity.ofNode(index) : topology.getGateway(index).toIdentity();
   }
 
   public Address getMonitoringAddress(Topology topology) {

@@ -1,16 +1,21 @@
 package org.offpay.admin;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.offpay.admin.provision.CertificateAuthority;
 import org.offpay.admin.provision.ClusterLayout;
 import org.offpay.admin.provision.ClusterProvisioner;
+import org.offpay.cluster.config.GatewayRole;
 import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.config.Topology.Gateway;
 import org.offpay.cluster.config.Topology.Node;
+import org.offpay.cluster.monitoring.CertificateMetrics;
 import org.offpay.crypto.keyring.KeyFiles;
 import org.offpay.protocol.keys.Curve25519Key;
 
@@ -37,10 +42,20 @@ public final class TopologyEditor {
     return server;
   }
 
-  /** Writes the directory of a new gateway, admits it and gives it the bank's online keys. */
-  public ServerId addGateway(String spec) throws IOException {
+  /**
+   * Writes the directory of a new gateway, admits it and gives it the bank's online keys.
+   *
+   * @param role null for public, or for both while every gateway has both roles
+   */
+  public ServerId addGateway(String spec, @Nullable GatewayRole role) throws IOException {
     ServerId server = findUnusedId(ServerId.Kind.GATEWAY);
-    Gateway gateway = ClusterLayout.parseGateway(server.index(), spec);
+    boolean hasRoles = hasRoles(admin.fetchTopology());
+    Gateway gateway =
+        ClusterLayout.parseGateway(server.index(), spec)
+            .withRole(requireNonNullElse(role, hasRoles ? GatewayRole.PUBLIC : GatewayRole.BOTH));
+    if (!hasRoles && gateway.role() != null) {
+      requireRoleSupport();
+    }
     UnaryOperator<Topology> change =
         topology -> topology.withGateways(append(topology.gateways(), gateway));
     writeServer(server, change);
@@ -52,6 +67,40 @@ public final class TopologyEditor {
             .updateRing(editor -> editor.addGateway(server.toString(), wrappingKey)));
     admin.updateTopology(change);
     return server;
+  }
+
+  /**
+   * Gives gateways {@code role} in the topology and in new certificates. Each keeps its rights
+   * until its old certificate is revoked. Repeating it completes an interrupted change.
+   */
+  public void setGatewayRole(List<ServerId> servers, GatewayRole role) throws IOException {
+    Topology current = admin.fetchTopology();
+    for (ServerId server : servers) {
+      if (server.isNode()) {
+        throw new IllegalArgumentException(server + " is not a gateway");
+      }
+      current.getGateway(server.index());
+    }
+    UnaryOperator<Topology> change =
+        topology ->
+            topology.withGateways(
+                topology.gateways().stream()
+                    .map(
+                        gateway ->
+                            servers.contains(ServerId.ofGateway(gateway.id()))
+                                ? gateway.withRole(role)
+                                : gateway)
+                    .toList());
+    Topology changed = change.apply(current);
+    requireBothApis(changed.gateways());
+    if (!hasRoles(current)) {
+      requireRoleSupport();
+    }
+
+    for (ServerId server : servers) {
+      new CertificateOperations(directory).changeRole(server.toIdentity(changed));
+    }
+    admin.updateTopology(change);
   }
 
   /**
@@ -71,11 +120,46 @@ public final class TopologyEditor {
       if (current.gateways().size() == 1) {
         throw new IllegalArgumentException(server + " is the only gateway: add another first");
       }
+      requireBothApis(remove(current.gateways(), gateway));
       requireEmptySpool(gateway);
       new KeyOperations(admin).updateRing(editor -> editor.removeGateway(server.toString()));
       change = topology -> topology.withGateways(remove(topology.gateways(), gateway));
     }
     admin.updateTopology(topology -> change.apply(topology).revokeCertificates(serialNumbers));
+  }
+
+  private static boolean hasRoles(Topology topology) {
+    return topology.gateways().stream().anyMatch(gateway -> gateway.role() != null);
+  }
+
+  private static void requireBothApis(List<Gateway> gateways) {
+    boolean hasPublicApi = gateways.stream().anyMatch(Gateway::servesPublicApi);
+    if (!hasPublicApi || gateways.stream().noneMatch(Gateway::servesBankApi)) {
+      throw new IllegalArgumentException(
+          "no gateway would serve the %s API: add one first"
+              .formatted(hasPublicApi ? "bank" : "public"));
+    }
+  }
+
+  /** A server before release 0.6.0, which lacks the metric, cannot read a topology with roles. */
+  private void requireRoleSupport() {
+    Topology topology = admin.fetchTopology();
+    directory.listServers().stream()
+        .filter(
+            server ->
+                admin
+                        .getMonitoring()
+                        .readMetric(
+                            server.getMonitoringAddress(topology), CertificateMetrics.SERIAL_METRIC)
+                        .orElse(0.0)
+                    == 0)
+        .findFirst()
+        .ifPresent(
+            server -> {
+              throw new IllegalStateException(
+                  "gateway roles need release 0.6.0 or later on every server: upgrade and start, or remove, "
+                      + server);
+            });
   }
 
   /** A removed gateway can no longer deliver the packets that it answered with "pending". */

@@ -87,10 +87,13 @@ final class ClusterMonitor implements AutoCloseable {
         poll.overview(), TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - poll.endNanos()));
   }
 
-  /** Returns the gateways that answered the last poll, or all if none did. */
+  /** Returns the bank gateways that answered the last poll, or all if none did. */
   List<Topology.Gateway> listResponsiveGateways() {
     Set<Integer> silentIds = lastPoll.join().silentGatewayIds();
-    List<Topology.Gateway> all = admin.getLedger().getTopology().gateways();
+    List<Topology.Gateway> all =
+        admin.getLedger().getTopology().gateways().stream()
+            .filter(Topology.Gateway::servesBankApi)
+            .toList();
     List<Topology.Gateway> responsive =
         all.stream().filter(gateway -> !silentIds.contains(gateway.id())).toList();
     return responsive.isEmpty() ? all : responsive;

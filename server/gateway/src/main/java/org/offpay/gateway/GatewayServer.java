@@ -16,6 +16,7 @@ import org.offpay.cluster.monitoring.CertificateMetrics;
 import org.offpay.cluster.monitoring.DiskMetrics;
 import org.offpay.cluster.monitoring.MonitoringServer;
 import org.offpay.cluster.tls.Identity;
+import org.offpay.cluster.tls.Role;
 import org.offpay.cluster.tls.TlsCredentials;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.crypto.batch.BatchVerifier;
@@ -133,10 +134,19 @@ public final class GatewayServer implements AutoCloseable {
 
     // Opens the links to the nodes that are up, so that no upload waits for a handshake.
     ledger.getTopology().nodes().forEach(node -> ledger.getShardClient().getNodeStatus(node.id()));
+    Identity identity = credentials.getIdentity();
+    if (identity.role() != Role.PUBLIC_GATEWAY) {
+      listeners.startBankListener(config.bankListenAddress(), api.listBankRoutes(), registry);
+      logger.info("{} serves the bank API on {}", identity, config.bankListenAddress());
+    }
+    if (identity.role() == Role.BANK_GATEWAY) {
+      readinessProblem = Optional::empty;
+      return;
+    }
+
     List<Route> publicRoutes = new ArrayList<>(api.listPublicRoutes());
     publicRoutes.add(UploadHandler.createRoute(pipeline, registry));
     publicRoutes.addAll(WebWalletRoutes.createRoutes());
-    listeners.startBankListener(config.bankListenAddress(), api.listBankRoutes(), registry);
     HttpListener publicListener =
         listeners.startPublicListener(config.publicListenAddress(), publicRoutes, registry);
     BackgroundWarmUp warmUp =
@@ -148,17 +158,13 @@ public final class GatewayServer implements AutoCloseable {
                     crypto,
                     batchVerifier,
                     directory,
-                    Identity.ofGateway(config.gatewayId()),
+                    identity,
                     dataDirectory.resolve("warm-up")),
                 batchVerifier,
                 MAX_WARM_UP_DURATION,
                 publicListener));
     readinessProblem = () -> warmUp.isRunning() ? Optional.of("warming up") : Optional.empty();
-    logger.info(
-        "Gateway {} listens on {} (public) and {} (bank)",
-        config.gatewayId(),
-        config.publicListenAddress(),
-        config.bankListenAddress());
+    logger.info("{} serves the public API on {}", identity, config.publicListenAddress());
   }
 
   private static DocumentWatcher<OnlineKeys> watchKeys(LedgerClient ledger, Path directory) {

@@ -151,9 +151,11 @@ final class WalletKeys {
       ReplaceKey replacement =
           new ReplaceKey(command.wallet(), command.keyVersion(), command.publicKey());
       if (!isApplied(replacement, profile)) {
+        // A public gateway may send this command, so it must not replace a key.
+        boolean isAvailable = profile.publicKey() == null || !format.isAtLeast(EntryFormat.V4);
         requireRedeemable(
             command,
-            profile.keyVersion() == command.keyVersion(),
+            isAvailable && profile.keyVersion() == command.keyVersion(),
             "the wallet's key has changed since it was issued");
       }
       return new EnrolKey.Result(replaceKey(replacement), null);

@@ -31,7 +31,7 @@ public enum Service {
   boolean allowsRole(Role role) {
     return switch (this) {
       case SHARD, STATUS, TOPOLOGY -> true;
-      case PAYMENTS, VERDICT_CACHE -> role == Role.GATEWAY;
+      case PAYMENTS, VERDICT_CACHE -> role.isGateway();
       case RAFT, RECOVERY -> role == Role.NODE;
       case BALANCES -> role != Role.NODE;
       case ADMINISTRATION -> role == Role.OPERATOR;

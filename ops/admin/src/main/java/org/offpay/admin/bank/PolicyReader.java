@@ -24,7 +24,7 @@ public final class PolicyReader {
    * Returns nothing if no gateway is reachable, or the first reachable one cannot read the policy.
    */
   public static Optional<VersionedPolicy> readCommitted(GatewayClients gateways) {
-    List<Gateway> candidates = new ArrayList<>(gateways.gateways());
+    List<Gateway> candidates = new ArrayList<>(gateways.listBankGateways());
     Collections.shuffle(candidates);
     for (Gateway gateway : candidates) {
       try (ApiClient client = gateways.selectGateway(gateway.id()).createBankClient()) {
@@ -42,7 +42,7 @@ public final class PolicyReader {
    * Asks every gateway, because one that missed a change of currency would scale amounts wrongly.
    */
   public static Optional<VersionedPolicy> readNewestCached(GatewayClients gateways) {
-    return gateways.gateways().parallelStream()
+    return gateways.listBankGateways().parallelStream()
         .flatMap(gateway -> readCached(gateways.selectGateway(gateway.id())).stream())
         .max(Comparator.comparingLong(VersionedPolicy::version));
   }

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.ClusterConfig;
+import org.offpay.cluster.config.GatewayRole;
 import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.config.Topology.Gateway;
 import org.offpay.cluster.config.Topology.Node;
@@ -20,9 +21,16 @@ import org.offpay.ledger.api.Limits;
  *
  * @param nodeSpecs each {@code host[:port][@zone]}; the monitoring port follows the port
  * @param gatewaySpecs each {@code host[:port]}; the bank and monitoring ports follow the port
+ * @param bankGatewaySpecs the gateways that serve the bank API; one that is also in {@code
+ *     gatewaySpecs} has both roles. If it is empty, that is the last of {@code gatewaySpecs}, or if
+ *     they are all on one host, each has both roles.
  */
 public record ClusterLayout(
-    List<String> nodeSpecs, List<String> gatewaySpecs, int shardCount, int replicaCount) {
+    List<String> nodeSpecs,
+    List<String> gatewaySpecs,
+    List<String> bankGatewaySpecs,
+    int shardCount,
+    int replicaCount) {
   public static final int DEFAULT_NODE_PORT = 7400;
   public static final int DEFAULT_GATEWAY_PORT = 8443;
   public static final int NODE_PORT_COUNT = 2;
@@ -38,6 +46,16 @@ public record ClusterLayout(
     ClusterConfig.checkReplicaCount(replicaCount);
   }
 
+  public ClusterLayout(
+      List<String> nodeSpecs, List<String> gatewaySpecs, int shardCount, int replicaCount) {
+    this(nodeSpecs, gatewaySpecs, List.of(), shardCount, replicaCount);
+  }
+
+  public ClusterLayout withShardCount(int newShardCount) {
+    return new ClusterLayout(
+        nodeSpecs, gatewaySpecs, bankGatewaySpecs, newShardCount, replicaCount);
+  }
+
   /** Throws if a server's specification is malformed, or two servers share a port. */
   public void checkAddresses() {
     createTopology(shardCount);
@@ -48,14 +66,46 @@ public record ClusterLayout(
         IntStream.range(0, nodeSpecs.size())
             .mapToObj(id -> parseNode(id, nodeSpecs.get(id)))
             .toList();
-    List<Gateway> gateways =
-        IntStream.range(0, gatewaySpecs.size())
-            .mapToObj(id -> parseGateway(id, gatewaySpecs.get(id)))
-            .toList();
+    List<Gateway> gateways = createGateways();
     checkDistinctAddresses(nodes, gateways);
     List<Shard> shards =
         ShardPlacement.placeShards(nodes, List.of(), shardCount, replicaCount, ShardState.ACTIVE);
     return new Topology(foundingShardCount, nodes, gateways, shards, List.of());
+  }
+
+  private List<Gateway> createGateways() {
+    List<Gateway> listed =
+        IntStream.range(0, gatewaySpecs.size())
+            .mapToObj(id -> parseGateway(id, gatewaySpecs.get(id)))
+            .toList();
+    if (bankGatewaySpecs.isEmpty()) {
+      boolean isOneHost =
+          listed.stream().map(gateway -> gateway.publicAddress().host()).distinct().count() == 1;
+      return isOneHost
+          ? listed
+          : listed.stream()
+              .map(
+                  gateway ->
+                      gateway.withRole(
+                          gateway.id() == listed.size() - 1
+                              ? GatewayRole.BANK
+                              : GatewayRole.PUBLIC))
+              .toList();
+    }
+
+    List<Address> listedAddresses = listed.stream().map(Gateway::publicAddress).toList();
+    List<Gateway> gateways = new ArrayList<>(listed);
+    gateways.replaceAll(gateway -> gateway.withRole(GatewayRole.PUBLIC));
+    for (String spec : bankGatewaySpecs) {
+      Gateway gateway = parseGateway(gateways.size(), spec);
+      int index = listedAddresses.indexOf(gateway.publicAddress());
+      if (index < 0) {
+        gateways.add(gateway.withRole(GatewayRole.BANK));
+      } else {
+        gateways.set(index, listed.get(index));
+      }
+    }
+    return gateways;
   }
 
   /** Parses {@code host[:port][@zone]}. Without a zone, each host is its own. */

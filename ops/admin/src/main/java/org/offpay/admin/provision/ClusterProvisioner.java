@@ -87,7 +87,7 @@ public final class ClusterProvisioner {
     String host = server.getMonitoringAddress(topology).host();
     new CertificateAuthority(directory.getPath())
         .issueCertificate(
-            server.toIdentity(),
+            server.toIdentity(topology),
             host.equals("127.0.0.1") ? List.of(host, "localhost") : List.of(host));
     new MonitoringTokens(directory).copyAccess(serverDirectory);
     if (server.isNode()) {

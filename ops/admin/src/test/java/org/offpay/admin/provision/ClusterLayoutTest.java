@@ -33,6 +33,25 @@ class ClusterLayoutTest {
         .isInstanceOf(IllegalArgumentException.class);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "a, '', gateway",
+    "a:1 a:11, '', gateway gateway",
+    "a b c, '', public_gateway public_gateway bank_gateway",
+    "a b, c d, public_gateway public_gateway bank_gateway bank_gateway",
+    "a b, A:8443, gateway public_gateway"
+  })
+  void createTopology_gateways_haveExpectedRoles(
+      String gateways, String bankGateways, String expectedRoles) {
+    List<String> bankSpecs = bankGateways.isEmpty() ? List.of() : List.of(bankGateways.split(" "));
+    ClusterLayout layout =
+        new ClusterLayout(List.of("db"), List.of(gateways.split(" ")), bankSpecs, 1, 3);
+
+    assertThat(layout.createTopology(1).gateways())
+        .map(gateway -> gateway.toIdentity().role().toString())
+        .containsExactly(expectedRoles.split(" "));
+  }
+
   @Test
   void createTopology_portOverlapsAMonitoringPort_namesTheAddress() {
     ClusterLayout layout = new ClusterLayout(List.of("a"), List.of("a:7401"), 1, 3);

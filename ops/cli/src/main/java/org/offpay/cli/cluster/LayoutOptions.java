@@ -1,5 +1,6 @@
 package org.offpay.cli.cluster;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.offpay.admin.ClusterDirectory;
 import org.offpay.admin.ServerId;
@@ -38,6 +39,17 @@ final class LayoutOptions {
   private List<String> gatewaySpecs;
 
   @Option(
+      names = "--bank-gateways",
+      paramLabel = "HOST[:PORT]",
+      split = ",",
+      arity = "1..*",
+      hideParamSyntax = true,
+      description =
+          "The gateways that serve the bank API, off the internet. One that is also in --gateways serves both APIs."
+              + " Default: the last of --gateways serves only the bank API, unless all are on one host and serve both.")
+  private List<String> bankGatewaySpecs = new ArrayList<>();
+
+  @Option(
       names = "--replicas",
       paramLabel = "N",
       description = "Replicas of each shard: 3 (default) or 5; at most one on each node.")
@@ -48,17 +60,18 @@ final class LayoutOptions {
   }
 
   ClusterLayout createLayout(int shardCount) {
-    return new ClusterLayout(nodeSpecs, gatewaySpecs, shardCount, replicaCount);
+    return new ClusterLayout(nodeSpecs, gatewaySpecs, bankGatewaySpecs, shardCount, replicaCount);
   }
 
   /** Tells the operator where each server's directory goes and how to start it. */
   static String describeDeployment(ClusterDirectory directory, List<ServerId> servers) {
     Topology topology = directory.readTopology();
-    TextTable table = new TextTable("COPY", "TO HOST", "AND RUN THERE");
+    TextTable table = new TextTable("COPY", "TO HOST", "ROLE", "AND RUN THERE");
     for (ServerId server : servers) {
       table.addRow(
           directory.getServerDirectory(server),
           server.getMonitoringAddress(topology).host(),
+          server.toIdentity(topology).role(),
           "offpay " + server.kind().getCommandName() + " --directory " + server);
     }
     return table.toString();

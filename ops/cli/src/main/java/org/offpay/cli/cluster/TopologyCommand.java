@@ -2,11 +2,13 @@ package org.offpay.cli.cluster;
 
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.offpay.admin.ClusterAdmin;
 import org.offpay.admin.ServerId;
 import org.offpay.admin.ShardMover;
 import org.offpay.admin.TopologyEditor;
 import org.offpay.cli.common.ClusterOption;
+import org.offpay.cluster.config.GatewayRole;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -30,10 +32,35 @@ public final class TopologyCommand {
   }
 
   @Command(name = "add-gateway", description = "Write the directory of a new gateway and admit it.")
-  void addGateway(@Mixin ClusterOption cluster, @Parameters(paramLabel = "HOST[:PORT]") String spec)
+  void addGateway(
+      @Mixin ClusterOption cluster,
+      @Parameters(paramLabel = "HOST[:PORT]") String spec,
+      @Option(
+              names = "--role",
+              paramLabel = "ROLE",
+              description =
+                  "public, bank or both (default: public, or both while every gateway has both).")
+          @Nullable GatewayRole role)
       throws IOException {
     try (ClusterAdmin admin = cluster.connectAdmin()) {
-      printDeployment(admin, new TopologyEditor(admin).addGateway(spec));
+      printDeployment(admin, new TopologyEditor(admin).addGateway(spec, role));
+    }
+  }
+
+  @Command(name = "set-role", description = "Change which APIs gateways serve, and their rights.")
+  void setRole(
+      @Mixin ClusterOption cluster,
+      @Parameters(index = "0", paramLabel = "ROLE", description = "public, bank or both")
+          GatewayRole role,
+      @Parameters(index = "1..*", arity = "1..*", paramLabel = "GATEWAY", description = "gateway-N")
+          List<String> names)
+      throws IOException {
+    try (ClusterAdmin admin = cluster.connectAdmin()) {
+      new TopologyEditor(admin).setGatewayRole(names.stream().map(ServerId::parse).toList(), role);
+      printLine(
+          "For each in turn, stop the gateway, copy its tls-identity.pem to its host and start it.");
+      printLine(
+          "Then run 'offpay tls revoke-superseded': until then, the old certificates keep their rights.");
     }
   }
 

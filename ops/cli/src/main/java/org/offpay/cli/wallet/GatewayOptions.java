@@ -11,6 +11,7 @@ import org.offpay.admin.ClusterDirectory;
 import org.offpay.admin.GatewayClients;
 import org.offpay.cli.common.ClusterOption;
 import org.offpay.cluster.config.FileNames;
+import org.offpay.cluster.config.Topology;
 import org.offpay.protocol.BankId;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -47,6 +48,7 @@ final class GatewayOptions {
     return new GatewaySettings(
         GatewaySettings.VERSION,
         directory.readTopology().gateways().stream()
+            .filter(Topology.Gateway::servesPublicApi)
             .map(gateway -> URI.create("https://" + gateway.publicAddress()))
             .toList(),
         Files.readString(authoritiesFile == null ? clusterAuthoritiesFile : authoritiesFile));

@@ -1,9 +1,13 @@
 package org.offpay.cluster.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.offpay.cluster.tls.Identity;
+import org.offpay.cluster.tls.Role;
 
 /**
  * The members of a cluster and the placement of its shards.
@@ -34,15 +38,47 @@ public record Topology(
     }
   }
 
-  /** A gateway, with the addresses of its public API and its bank API. */
-  public record Gateway(int id, Address publicAddress, Address bankAddress, int monitoringPort) {
+  /**
+   * A gateway, with the addresses of its public API and its bank API. It listens only on those of
+   * its role.
+   *
+   * @param role null for both, which is the only form that releases before 0.6.0 read
+   */
+  public record Gateway(
+      int id,
+      Address publicAddress,
+      Address bankAddress,
+      int monitoringPort,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable GatewayRole role) {
     public Gateway {
+      role = role == GatewayRole.BOTH ? null : role;
       check(id >= 0, "id must not be negative, got %d", id);
       Address.checkPort("monitoring_port", monitoringPort);
     }
 
+    public Gateway(int id, Address publicAddress, Address bankAddress, int monitoringPort) {
+      this(id, publicAddress, bankAddress, monitoringPort, null);
+    }
+
     public Address getMonitoringAddress() {
       return new Address(bankAddress.host(), monitoringPort);
+    }
+
+    public boolean servesPublicApi() {
+      return role != GatewayRole.BANK;
+    }
+
+    public boolean servesBankApi() {
+      return role != GatewayRole.PUBLIC;
+    }
+
+    public Identity toIdentity() {
+      return new Identity(
+          role == null ? Role.GATEWAY : role.getCertificateRole(), Identity.ofGateway(id).name());
+    }
+
+    public Gateway withRole(GatewayRole newRole) {
+      return new Gateway(id, publicAddress, bankAddress, monitoringPort, newRole);
     }
   }
 

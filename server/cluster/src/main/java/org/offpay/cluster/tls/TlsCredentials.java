@@ -13,7 +13,6 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -40,7 +39,10 @@ public final class TlsCredentials {
   private static final String PROTOCOL = "TLSv1.3";
 
   private record Contexts(
-      SslContext server, SslContext client, X509TrustManager trustManager, Instant expiry) {}
+      SslContext server,
+      SslContext client,
+      X509TrustManager trustManager,
+      X509Certificate certificate) {}
 
   private final Path identityFile;
   private final Path authoritiesFile;
@@ -84,9 +86,18 @@ public final class TlsCredentials {
     return contexts.client();
   }
 
-  /** Returns when the certificate in use expires. */
-  public Instant getCertificateExpiry() {
-    return contexts.expiry();
+  /** Returns the certificate in use. */
+  public X509Certificate getCertificate() {
+    return contexts.certificate();
+  }
+
+  /** Returns the holder of the certificate in use, or throws a {@link ConfigException}. */
+  public Identity getIdentity() {
+    try {
+      return Identity.fromCertificate(getCertificate());
+    } catch (CertificateException e) {
+      throw new ConfigException(identityFile + ": " + e.getMessage(), e);
+    }
   }
 
   /** Runs {@code listener} after each change of the files or of the revoked certificates. */
@@ -164,10 +175,7 @@ public final class TlsCredentials {
               .build();
       KeyPairCheck.requireMatchingKey(identityPem);
       return new Contexts(
-          server,
-          client,
-          trustManager,
-          KeyPairCheck.decodeCertificate(identityPem).getNotAfter().toInstant());
+          server, client, trustManager, KeyPairCheck.decodeCertificate(identityPem));
     } catch (SSLException | GeneralSecurityException | IllegalArgumentException e) {
       throw new ConfigException(
           identityFile + ": expected a PKCS#8 private key and its certificate: " + e.getMessage(),

@@ -92,6 +92,7 @@ public final class TicketSupport {
         .thenApply(document -> document.version() > 0);
   }
 
+  /** The only document that nodes let a public gateway write. */
   private static String getDocumentName(int gatewayId) {
     return "gateway-" + gatewayId + "-protocol";
   }

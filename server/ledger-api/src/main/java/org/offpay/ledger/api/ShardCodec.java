@@ -157,7 +157,17 @@ public final class ShardCodec {
 
   /** Decodes and validates a request. */
   public static ShardRequest<?> decodeRequest(byte[] bytes) {
-    return Cbor.decode(bytes, 1, REQUEST_TYPES.get(readTag(bytes, REQUEST_TYPES.size())));
+    return Cbor.decode(bytes, 1, getRequestType(bytes));
+  }
+
+  /** Returns the type of an encoded request, without decoding the rest. */
+  public static Class<? extends ShardRequest<?>> getRequestType(byte[] bytes) {
+    return REQUEST_TYPES.get(readTag(bytes, REQUEST_TYPES.size()));
+  }
+
+  /** Returns every request type, in order of tag. */
+  public static List<Class<? extends ShardRequest<?>>> listRequestTypes() {
+    return REQUEST_TYPES;
   }
 
   /** Encodes {@code reply}. */

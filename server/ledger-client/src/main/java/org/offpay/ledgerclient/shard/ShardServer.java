@@ -13,7 +13,6 @@ import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.ShardRequest;
 import org.offpay.transport.Futures;
 import org.offpay.transport.RpcException;
-import org.offpay.transport.RpcException.Reason;
 import org.offpay.transport.RpcServer;
 import org.offpay.transport.Service;
 import org.offpay.transport.ServiceHandler;
@@ -44,11 +43,7 @@ public final class ShardServer {
     int shard = payload.getUnsignedShort(payload.readerIndex());
     byte[] encodedRequest =
         ByteBufUtil.getBytes(payload.skipBytes(ShardMessages.REQUEST_HEADER_BYTES));
-    ShardRequest<?> request = ShardCodec.decodeRequest(encodedRequest);
-    if (!RequestPermissions.isAllowed(caller, request)) {
-      throw new RpcException(
-          Reason.FORBIDDEN, caller + " may not send " + request.getClass().getSimpleName());
-    }
+    ShardRequest<?> request = RequestPermissions.decodePermitted(caller, encodedRequest);
     return Futures.captureError(() -> handler.executeRequest(shard, request, encodedRequest))
         .exceptionally(ShardServer::convertRefusal)
         .thenApply(ShardServer::encodeReply);

@@ -11,8 +11,6 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
-import java.util.List;
-import java.util.function.Function;
 import javax.net.ssl.X509ExtendedTrustManager;
 import org.offpay.admin.ClusterAdmin;
 import org.offpay.admin.ClusterDirectory;
@@ -25,7 +23,6 @@ import org.offpay.bench.http.GatewayClient.Reply;
 import org.offpay.client.ApiCall;
 import org.offpay.client.ClientTls;
 import org.offpay.client.PublicCalls;
-import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.FileNames;
 import org.offpay.cluster.config.Topology;
 import org.offpay.crypto.NativeCryptoProvider;
@@ -54,11 +51,19 @@ public final class BankConnection implements AutoCloseable {
             .keyManager(identity, identity)
             .build();
     admin = connectAdmin(directory);
-    topology = admin.getLedger().getTopology();
+    Topology complete = admin.getLedger().getTopology();
+    topology =
+        complete.withGateways(
+            complete.gateways().stream().filter(Topology.Gateway::servesPublicApi).toList());
     publicClient = createPublicClient(ConnectionProfile.UNTIMED);
     bankClient =
         new GatewayClient(
-            listAddresses(Topology.Gateway::bankAddress), operatorTls, ConnectionProfile.UNTIMED);
+            complete.gateways().stream()
+                .filter(Topology.Gateway::servesBankApi)
+                .map(Topology.Gateway::bankAddress)
+                .toList(),
+            operatorTls,
+            ConnectionProfile.UNTIMED);
   }
 
   public BankId getBankId() {
@@ -69,7 +74,10 @@ public final class BankConnection implements AutoCloseable {
     return admin;
   }
 
-  /** Returns the topology at connection time. A gateway's index is its position in it. */
+  /**
+   * Returns the topology at connection time, without bank gateways. A gateway's index is its
+   * position in it.
+   */
   public Topology getTopology() {
     return topology;
   }
@@ -91,7 +99,10 @@ public final class BankConnection implements AutoCloseable {
 
   /** Returns a new client of the public listener, which the caller closes. */
   public GatewayClient createPublicClient(ConnectionProfile profile) {
-    return new GatewayClient(listAddresses(Topology.Gateway::publicAddress), phoneTls, profile);
+    return new GatewayClient(
+        topology.gateways().stream().map(Topology.Gateway::publicAddress).toList(),
+        phoneTls,
+        profile);
   }
 
   /** Sends a call to the bank listener and waits for its reply. */
@@ -114,10 +125,6 @@ public final class BankConnection implements AutoCloseable {
     bankClient.close();
     admin.close();
     ReferenceCountUtil.release(phoneTls);
-  }
-
-  private List<Address> listAddresses(Function<Topology.Gateway, Address> listener) {
-    return topology.gateways().stream().map(listener).toList();
   }
 
   private static SslContext createPhoneTls(File authorities) throws IOException {

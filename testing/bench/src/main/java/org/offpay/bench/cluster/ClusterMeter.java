@@ -38,7 +38,7 @@ public final class ClusterMeter {
   private final @Nullable LocalCluster localCluster;
 
   public ClusterMeter(BankConnection connection, @Nullable LocalCluster localCluster) {
-    this.topology = connection.getTopology();
+    this.topology = connection.getAdmin().getLedger().getTopology();
     this.shardClient = connection.getAdmin().getLedger().getShardClient();
     this.monitoring = connection.getAdmin().getMonitoring();
     this.servers = connection.getAdmin().getDirectory().listServers();

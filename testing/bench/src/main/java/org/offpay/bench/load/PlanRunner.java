@@ -139,7 +139,8 @@ public final class PlanRunner {
         !load.faults().isEmpty()
             || workload.junkConnections() > 0
             || load.statistics().computeFigures().retryCount() > 0
-            || ReportBacklog.getIdleIntervalMillis(connection.getTopology().gateways().size())
+            || ReportBacklog.getIdleIntervalMillis(
+                    connection.getAdmin().getLedger().getTopology().gateways().size())
                 > 1_000
             || !readTerms().equals(initialTerms);
     return new RunConditions(

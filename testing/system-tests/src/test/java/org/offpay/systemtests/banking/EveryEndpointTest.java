@@ -85,7 +85,8 @@ import org.offpay.testsupport.TestAuthority;
 class EveryEndpointTest {
   /** Restored, because only such a cluster accepts a claim. */
   @RegisterExtension
-  static final SharedCluster cluster = new SharedCluster(Restores::writeRestoredBank);
+  static final SharedCluster cluster =
+      SharedCluster.createWithRoles(Restores::writeRestoredBank, 3, List.of(0, 1));
 
   private static final ObjectMapper JSON = new ObjectMapper();
   private static ApiClient auditorApi;
@@ -146,7 +147,9 @@ class EveryEndpointTest {
         endpoint.access() == Access.WALLET
             ? cluster.createCalls(payee.id(), payee.key()).signCall(unsigned, 1)
             : unsigned;
-    String response = connectToGateway(0, endpoint).execute(call);
+    // Nodes refuse gateway 2 any request that is not listed for the public role.
+    boolean isPublic = endpoint.access() == Access.PUBLIC || endpoint.access() == Access.WALLET;
+    String response = connectToGateway(isPublic ? 2 : 0, endpoint).execute(call);
     assertDocumented(endpoint, call.body(), response);
 
     List<Object> finalState = readState();

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.offpay.admin.provision.ClusterProvisioner;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.bank.DeviceRegistration;
 import org.offpay.api.bank.Registration;
@@ -48,7 +49,10 @@ import org.offpay.wallet.WalletSummary.Totals;
 
 /** Apps that embed the phone libraries, against a real cluster. */
 class PhoneLibraryTest {
-  @RegisterExtension static final SharedCluster cluster = new SharedCluster();
+  @RegisterExtension
+  static final SharedCluster cluster =
+      SharedCluster.createWithRoles(ClusterProvisioner::createCluster, 2, List.of(2));
+
   private static final long DEPOSIT_AMOUNT = 500_000;
 
   @TempDir static Path directory;

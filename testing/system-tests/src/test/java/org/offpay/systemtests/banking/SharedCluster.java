@@ -17,6 +17,7 @@ import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.offpay.admin.GatewayClients;
+import org.offpay.admin.provision.ClusterLayout;
 import org.offpay.admin.provision.ClusterProvisioner;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
@@ -67,6 +68,26 @@ final class SharedCluster implements BeforeAllCallback, AfterAllCallback {
 
   SharedCluster(TestCluster test) {
     this.test = test;
+  }
+
+  /**
+   * Returns a cluster of three gateways, of which the first {@code publicCount} serve the public
+   * API and {@code bankIds} the bank API.
+   */
+  static SharedCluster createWithRoles(
+      LocalCluster.Provisioning provisioning, int publicCount, List<Integer> bankIds) {
+    return new SharedCluster(
+        new TestCluster(
+            new LocalClusterOptions(3, 3),
+            (directory, layout) ->
+                provisioning.writeCluster(
+                    directory,
+                    new ClusterLayout(
+                        layout.nodeSpecs(),
+                        layout.gatewaySpecs().subList(0, publicCount),
+                        bankIds.stream().map(layout.gatewaySpecs()::get).toList(),
+                        layout.shardCount(),
+                        layout.replicaCount()))));
   }
 
   @Override
@@ -186,10 +207,10 @@ final class SharedCluster implements BeforeAllCallback, AfterAllCallback {
     waitForPolicy();
   }
 
-  /** Waits until every gateway has adopted the latest policy. */
+  /** Waits until every bank gateway has adopted the latest policy. */
   void waitForPolicy() throws IOException {
     VersionedPolicy latest = callBank(BankCalls.getPolicy());
-    for (Topology.Gateway gateway : gateways.gateways()) {
+    for (Topology.Gateway gateway : gateways.listBankGateways()) {
       try (ApiClient client = gateways.selectGateway(gateway.id()).createBankClient()) {
         TestCluster.waitUntilAsserted(
             () -> assertThat(client.execute(BankCalls.getCachedPolicy())).isEqualTo(latest));

@@ -119,7 +119,8 @@ class CompatibilityTest {
     try (PortAllocator ports = new PortAllocator();
         ApiClient client = firstGateway.createBankClient()) {
       ServerId added =
-          topology.addGateway(ports.allocatePorts(ClusterLayout.GATEWAY_PORT_COUNT).toString());
+          topology.addGateway(
+              ports.allocatePorts(ClusterLayout.GATEWAY_PORT_COUNT).toString(), null);
       assertThatThrownBy(() -> client.execute(activation))
           .hasMessageContaining("gateways [" + added.index() + "]");
       topology.removeServer(added, new ShardMover(cluster.getAdmin(), line -> {}));

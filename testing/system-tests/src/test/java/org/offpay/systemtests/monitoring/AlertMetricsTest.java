@@ -47,7 +47,7 @@ class AlertMetricsTest {
         .isPositive();
     assertThat(
             new CertificateAuthority(test.getCluster().getDirectory().getPath()).listCertificates())
-        .filteredOn(certificate -> certificate.identity().equals(NODE.toIdentity()))
+        .filteredOn(certificate -> certificate.identity().name().equals(NODE.toString()))
         .extracting(certificate -> certificate.expiresAtMillis() / 1000.0)
         .containsExactly(
             MonitoringClient.sumSeries(

@@ -69,8 +69,7 @@ public record BackupRestorer(
       try {
         ClusterProvisioner.createCluster(
             directory,
-            new ClusterLayout(
-                layout.nodeSpecs(), layout.gatewaySpecs(), shardCount, layout.replicaCount()),
+            layout.withShardCount(shardCount),
             (newOfflineDirectory, gateways) ->
                 offlineRing.restoreBank(
                     rings, content.restoredToMillis(), nowMillis, newOfflineDirectory, gateways),

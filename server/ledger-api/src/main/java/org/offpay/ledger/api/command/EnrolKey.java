@@ -11,7 +11,7 @@ import org.offpay.protocol.WalletId;
  * Redeems an enrolment code that the gateway has authenticated. The shard checks the expiry, so a
  * delayed attempt cannot succeed after a refusal.
  *
- * @param keyVersion the version of the primary key to replace; ignored for a device
+ * @param keyVersion the version of the primary key, which must be absent; ignored for a device
  * @param deviceName null for the primary key
  */
 public record EnrolKey(
