@@ -25,6 +25,7 @@ import org.offpay.crypto.keyring.KeyRingDocument;
 import org.offpay.crypto.keyring.KeyRingOpener;
 import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.gateway.banking.TicketSupport;
+import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.http.HttpListener;
 import org.offpay.gateway.http.Listeners;
 import org.offpay.gateway.http.Route;
@@ -107,6 +108,8 @@ public final class GatewayServer implements AutoCloseable {
     CertificateMetrics.registerGauge(registry, credentials);
     KeyMetrics.registerGauges(registry, () -> cluster.getKeys().getRing());
 
+    ByteBudget budget = ByteBudget.createForHeap();
+    budget.registerMetrics(registry);
     CryptoWorkers workers = addResource(new CryptoWorkers(PROCESSOR_COUNT));
     Spool spool =
         addResource(Spool.open(dataDirectory.resolve("spool"), MAX_PARTITION_BYTES, registry));
@@ -116,7 +119,14 @@ public final class GatewayServer implements AutoCloseable {
     PacketPipeline pipeline =
         addResource(
             new PacketPipeline(
-                config.gatewayId(), cluster, workers, crypto, spool, CACHE_CAPACITY, registry));
+                config.gatewayId(),
+                cluster,
+                workers,
+                crypto,
+                spool,
+                budget,
+                CACHE_CAPACITY,
+                registry));
 
     JsonApi api =
         addResource(
@@ -130,7 +140,7 @@ public final class GatewayServer implements AutoCloseable {
     DiskMetrics.registerGauges(registry, dataDirectory);
     ledger.getDocuments().registerMetrics(registry);
     ledger.getShardClient().getStageTimers().registerMetrics(registry);
-    Listeners listeners = addResource(new Listeners(credentials, EVENT_LOOP_COUNT));
+    Listeners listeners = addResource(new Listeners(credentials, EVENT_LOOP_COUNT, budget));
 
     // Opens the links to the nodes that are up, so that no upload waits for a handshake.
     ledger.getTopology().nodes().forEach(node -> ledger.getShardClient().getNodeStatus(node.id()));

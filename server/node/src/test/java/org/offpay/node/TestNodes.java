@@ -34,6 +34,7 @@ import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.ShardRequest;
 import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.ledgerclient.shard.NodeStatus;
+import org.offpay.ledgerclient.shard.PaymentSource;
 import org.offpay.localcluster.network.PortAllocator;
 import org.offpay.node.warmup.SyntheticPayer;
 import org.offpay.protocol.WalletId;
@@ -163,7 +164,7 @@ final class TestNodes implements AutoCloseable {
         .forEach(serial -> payer.appendPayment(batch, serial, payee));
     return gateway
         .getShardClient()
-        .submitPayments(payer.wallet().shard(), payments, System.nanoTime(), TIMEOUT_MILLIS);
+        .submitPayments(payer.wallet().shard(), payments, PaymentSource.UPLOAD, TIMEOUT_MILLIS);
   }
 
   static void waitUntil(BooleanSupplier condition) {

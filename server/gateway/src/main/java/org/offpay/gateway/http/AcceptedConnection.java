@@ -29,7 +29,10 @@ import java.util.concurrent.Executor;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
+import org.offpay.api.ErrorCode;
 import org.offpay.api.Problem;
+import org.offpay.gateway.budget.ByteBudget;
+import org.offpay.gateway.budget.WorkClass;
 import org.offpay.gateway.http.ConnectionMetrics.DropReason;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,12 +41,20 @@ import org.slf4j.LoggerFactory;
 final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   private static final Logger logger = LoggerFactory.getLogger(AcceptedConnection.class);
 
+  /** The handler of a longer body takes so long that other connections go first. */
+  static final int MAX_SMALL_BODY_BYTES = 32 << 10;
+
   private final Channel channel;
   private final Router router;
   private final ConnectionTable table;
   private final Executor largeRequests;
   private final SerialRequestDecoder decoder;
-  private final BufferBudget.Lease lease;
+  private final ByteBudget budget;
+
+  /** That of the current exchange. While its handler runs, it outlasts the connection. */
+  private ByteBudget.Lease lease;
+
+  private boolean isHandlerRunning;
 
   /** From its accepted head until its response has been written. */
   private @Nullable ServerRequest request;
@@ -69,13 +80,15 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
       SerialRequestDecoder decoder,
       Router router,
       ConnectionTable table,
+      ByteBudget budget,
       Executor largeRequests) {
     this.channel = channel;
     this.decoder = decoder;
     this.router = router;
     this.table = table;
     this.largeRequests = largeRequests;
-    lease = table.getBudget().createLease(() -> drop(DropReason.BUFFER_LIMIT));
+    this.budget = budget;
+    lease = budget.createLease(WorkClass.READ);
   }
 
   EventLoop getEventLoop() {
@@ -93,6 +106,16 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   void sendResponse(ServerRequest answeredRequest, ServerResponse response) {
     if (answeredRequest.equals(request)) {
       writeResponse(response);
+    }
+  }
+
+  /**
+   * Makes {@code byteCount} the charge of the current request, or throws an {@link ApiException}.
+   */
+  void reserveBytes(long byteCount) {
+    if (!lease.tryResize(byteCount)) {
+      throw new ApiException(
+          ErrorCode.OVERLOADED, "too many requests of this kind are in progress");
     }
   }
 
@@ -141,8 +164,9 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     table.removeConnection(this);
-    lease.release();
-    request = null;
+    if (!isHandlerRunning) {
+      lease.release();
+    }
   }
 
   /** Phones lose their connections all the time. */
@@ -174,15 +198,19 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
       body.appendChunk(chunk.content());
       if (chunk instanceof LastHttpContent) {
         startHandler(requireNonNull(request), body.getBytes());
+      } else {
+        lease.allowEviction(this::evictConnection);
       }
     }
   }
 
   private void startHandler(ServerRequest completeRequest, byte[] bytes) {
     body = null;
-    lease.pin();
+    lease.preventEviction();
+    reserveBytes(bytes.length);
+    isHandlerRunning = true;
     table.markBusy(this);
-    if (bytes.length > BufferBudget.UNCHARGED_BYTES) {
+    if (bytes.length > MAX_SMALL_BODY_BYTES) {
       largeRequests.execute(() -> runHandler(completeRequest, bytes));
     } else {
       runHandler(completeRequest, bytes);
@@ -199,17 +227,17 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
 
   private void handleFailure(RuntimeException error) {
     body = null;
+    isHandlerRunning = false;
+    lease.release();
     if (!(error instanceof ApiException refusal)) {
       logger.error("A request handler failed", error);
       closeSocket();
       return;
     }
-    if (request != null) {
-      request.getRoute().handler().recordRefusal(refusal.getProblem());
-    }
-    if (channel.isOpen()) {
-      writeResponse(ServerResponse.ofProblem(refusal.getProblem()));
-    }
+    writeResponse(
+        request == null
+            ? ServerResponse.ofProblem(refusal.getProblem())
+            : request.getRoute().handler().createRefusal(refusal.getProblem()));
   }
 
   private void startExchange(HttpRequest head) {
@@ -228,7 +256,8 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
       request = new ServerRequest(this, head, router);
       Route route = request.getRoute();
       route.handler().checkAccess(request);
-      body = new BodyBuffer(route, HttpUtil.getContentLength(head, -1L), lease);
+      lease = budget.createLease(route.handler().getWorkClass());
+      body = new BodyBuffer(route, HttpUtil.getContentLength(head, -1L), this::reserveBytes);
     } catch (RuntimeException refusal) {
       // Such a client may or may not send its body, so the start of its next request is unknown.
       isKeepAlive = isKeepAlive && !isContinueExpected;
@@ -242,6 +271,11 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
 
   private void writeResponse(ServerResponse response) {
     hasResponse = true;
+    isHandlerRunning = false;
+    lease.release();
+    if (!channel.isOpen()) {
+      return;
+    }
     FullHttpResponse message =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
@@ -256,10 +290,19 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
 
     table.markIdle(this);
     ChannelFuture write = channel.writeAndFlush(message);
-    if (!write.isDone() && !lease.resize(response.body().length)) {
-      drop(DropReason.BUFFER_LIMIT);
+    if (!write.isDone()) {
+      if (lease.tryResize(response.body().length)) {
+        lease.allowEviction(this::evictConnection);
+      } else {
+        drop(DropReason.BUFFER_LIMIT);
+      }
     }
     write.addListener(result -> handleWriteResult(result.isSuccess()));
+  }
+
+  /** Runs on any thread. */
+  private void evictConnection() {
+    getEventLoop().execute(() -> drop(DropReason.BUFFER_LIMIT));
   }
 
   private void handleWriteResult(boolean isWritten) {

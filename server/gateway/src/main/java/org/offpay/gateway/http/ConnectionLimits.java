@@ -6,7 +6,7 @@ import java.lang.management.ManagementFactory;
 /** The most connections of each listener, counted from {@code accept}. */
 record ConnectionLimits(int publicCount, int bankCount) {
   /** Stalled requests outside the buffer budget can fill at most a third of the heap. */
-  private static final long HEAP_BYTES_PER_CONNECTION = 3L * BufferBudget.UNCHARGED_BYTES;
+  private static final long HEAP_BYTES_PER_CONNECTION = 96 << 10;
 
   private static final int MAX_BANK_COUNT = 4096;
 

@@ -22,12 +22,10 @@ final class ConnectionTable {
   static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
 
   private static final Logger logger = LoggerFactory.getLogger(ConnectionTable.class);
-  private static final long MAX_BUFFERED_BYTES = 48 << 20;
 
   private final int maxOpenCount;
   private final ConnectionMetrics metrics;
   private final LongSupplier clockNanos;
-  private final BufferBudget budget = new BufferBudget(MAX_BUFFERED_BYTES);
   private final Set<AcceptedConnection> busyConnections = new HashSet<>();
 
   /** In access order, so the first entry has been idle longest. */
@@ -40,10 +38,6 @@ final class ConnectionTable {
     this.maxOpenCount = maxOpenCount;
     this.metrics = metrics;
     this.clockNanos = clockNanos;
-  }
-
-  BufferBudget getBudget() {
-    return budget;
   }
 
   ConnectionMetrics getMetrics() {

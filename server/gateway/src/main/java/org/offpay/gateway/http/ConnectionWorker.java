@@ -16,6 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import org.offpay.gateway.budget.ByteBudget;
 
 /** Serves one event loop's share of a listener's connections. */
 final class ConnectionWorker {
@@ -34,6 +35,7 @@ final class ConnectionWorker {
   private final EventLoop eventLoop;
   private final Optional<Supplier<SslContext>> tls;
   private final Router router;
+  private final ByteBudget budget;
   private final ConnectionTable table;
   private final Executor largeRequests;
   private final int maxQueuedCount;
@@ -48,11 +50,13 @@ final class ConnectionWorker {
       EventLoop eventLoop,
       Optional<Supplier<SslContext>> tls,
       Router router,
+      ByteBudget budget,
       int maxConnectionCount,
       ConnectionMetrics metrics) {
     this.eventLoop = eventLoop;
     this.tls = tls;
     this.router = router;
+    this.budget = budget;
     largeRequests = new DeferredTasks(eventLoop);
     maxQueuedCount = Math.min(MAX_QUEUED_COUNT, 1 + maxConnectionCount / 8);
     int maxOpenCount = Math.max(1, maxConnectionCount - maxQueuedCount);
@@ -114,7 +118,7 @@ final class ConnectionWorker {
     try {
       SerialRequestDecoder decoder = new SerialRequestDecoder();
       AcceptedConnection connection =
-          new AcceptedConnection(channel, decoder, router, table, largeRequests);
+          new AcceptedConnection(channel, decoder, router, table, budget, largeRequests);
       tls.ifPresent(context -> addTlsHandlers(context.get(), channel, decoder));
       channel
           .pipeline()

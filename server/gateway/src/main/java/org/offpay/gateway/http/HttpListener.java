@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.offpay.cluster.config.Address;
+import org.offpay.gateway.budget.ByteBudget;
 
 /** An HTTP/1.1 server on one address. */
 public final class HttpListener implements AutoCloseable {
@@ -24,6 +25,7 @@ public final class HttpListener implements AutoCloseable {
 
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(3);
   private static final int MAX_PLAIN_CONNECTION_COUNT = 256;
+  private static final long PLAIN_BUDGET_BYTES = 128 << 20;
   private static final int SLOW_START_CONNECTION_COUNT = 8;
   private static final int SLOW_START_REQUESTS_PER_CONNECTION = 16;
 
@@ -43,7 +45,9 @@ public final class HttpListener implements AutoCloseable {
     workers =
         loops.stream()
             .map(
-                loop -> new ConnectionWorker(loop, options.tls(), router, maxCountPerLoop, metrics))
+                loop ->
+                    new ConnectionWorker(
+                        loop, options.tls(), router, options.budget(), maxCountPerLoop, metrics))
             .toList();
     metrics.registerGauges(this::getConnectionCount, options.maxConnectionCount());
 
@@ -61,7 +65,12 @@ public final class HttpListener implements AutoCloseable {
   public static HttpListener startPlain(Address address, List<Route> routes, EventLoops eventLoops)
       throws IOException {
     return new HttpListener(
-        new ListenerOptions("plain", address, Optional.empty(), MAX_PLAIN_CONNECTION_COUNT),
+        new ListenerOptions(
+            "plain",
+            address,
+            Optional.empty(),
+            MAX_PLAIN_CONNECTION_COUNT,
+            new ByteBudget(PLAIN_BUDGET_BYTES, System::nanoTime)),
         routes,
         eventLoops,
         new CompositeMeterRegistry());

@@ -4,6 +4,7 @@ import io.netty.handler.ssl.SslContext;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.offpay.cluster.config.Address;
+import org.offpay.gateway.budget.ByteBudget;
 
 /**
  * The settings of an {@link HttpListener}.
@@ -12,4 +13,8 @@ import org.offpay.cluster.config.Address;
  * @param tls supplies the current context for each connection; empty for plain HTTP
  */
 record ListenerOptions(
-    String name, Address address, Optional<Supplier<SslContext>> tls, int maxConnectionCount) {}
+    String name,
+    Address address,
+    Optional<Supplier<SslContext>> tls,
+    int maxConnectionCount,
+    ByteBudget budget) {}

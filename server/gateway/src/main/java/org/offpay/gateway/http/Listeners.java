@@ -14,6 +14,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.offpay.cluster.config.Address;
 import org.offpay.cluster.tls.TlsCredentials;
+import org.offpay.gateway.budget.ByteBudget;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,15 +38,18 @@ public final class Listeners implements AutoCloseable {
   private final EventLoops publicLoops;
   private final EventLoops bankLoops;
   private final ConnectionLimits limits;
+  private final ByteBudget budget;
   private final List<HttpListener> listeners = new CopyOnWriteArrayList<>();
   private final ScheduledExecutorService reloadThread =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("tls-reload", true));
 
-  public Listeners(TlsCredentials credentials, int eventLoopCount) {
-    this(credentials, eventLoopCount, ConnectionLimits.detect());
+  public Listeners(TlsCredentials credentials, int eventLoopCount, ByteBudget budget) {
+    this(credentials, eventLoopCount, budget, ConnectionLimits.detect());
   }
 
-  Listeners(TlsCredentials credentials, int eventLoopCount, ConnectionLimits limits) {
+  Listeners(
+      TlsCredentials credentials, int eventLoopCount, ByteBudget budget, ConnectionLimits limits) {
+    this.budget = budget;
     this.limits = limits;
     Path publicIdentity = credentials.getIdentityFile().resolveSibling(PUBLIC_IDENTITY);
     publicTls =
@@ -69,7 +73,7 @@ public final class Listeners implements AutoCloseable {
       Address address, List<Route> routes, MeterRegistry registry) throws IOException {
     ListenerOptions options =
         new ListenerOptions(
-            "public", address, Optional.of(publicTls::getContext), limits.publicCount());
+            "public", address, Optional.of(publicTls::getContext), limits.publicCount(), budget);
     return addListener(new HttpListener(options, routes, publicLoops, registry));
   }
 
@@ -77,7 +81,8 @@ public final class Listeners implements AutoCloseable {
   public HttpListener startBankListener(Address address, List<Route> routes, MeterRegistry registry)
       throws IOException {
     ListenerOptions options =
-        new ListenerOptions("bank", address, Optional.of(bankTls::getContext), limits.bankCount());
+        new ListenerOptions(
+            "bank", address, Optional.of(bankTls::getContext), limits.bankCount(), budget);
     return addListener(new HttpListener(options, routes, bankLoops, registry));
   }
 

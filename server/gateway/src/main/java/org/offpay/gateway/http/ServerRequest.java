@@ -63,6 +63,14 @@ public final class ServerRequest {
     return taken;
   }
 
+  /**
+   * Charges {@code byteCount} in place of the body's length, for a request with a large response.
+   * Throws an {@link ApiException} if the budget has no room. Call it on the event loop.
+   */
+  public void reserveBytes(long byteCount) {
+    connection.reserveBytes(byteCount);
+  }
+
   /** Requires a listener with TLS. */
   public SSLSession getTlsSession() {
     return connection.getTlsSession();

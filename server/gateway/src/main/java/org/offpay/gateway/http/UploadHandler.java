@@ -12,17 +12,22 @@ import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.Problem;
 import org.offpay.api.PublicEndpoints;
+import org.offpay.gateway.budget.WorkClass;
 import org.offpay.gateway.packets.PacketPipeline;
 import org.offpay.protocol.encoding.MalformedMessageException;
 import org.offpay.protocol.upload.UploadCodec;
 import org.offpay.protocol.upload.UploadResult;
 import org.offpay.protocol.upload.UploadResult.Undecided;
 
-/** Serves {@code POST /v1/packets}: the only caller of the packet pipeline. */
+/** Serves {@code POST /v1/packets}. */
 public final class UploadHandler implements RequestHandler {
 
   private static final Map<String, String> RESULT_HEADERS =
       Map.of(ServerResponse.CONTENT_TYPE, UploadCodec.CONTENT_TYPE);
+
+  private static final Problem OVERLOAD =
+      Problem.of(ErrorCode.OVERLOADED, "none of the packets was taken");
+  private static final ServerResponse OVERLOAD_RESPONSE = ServerResponse.ofProblem(OVERLOAD);
 
   private final PacketPipeline pipeline;
   private final MeterRegistry registry;
@@ -49,6 +54,11 @@ public final class UploadHandler implements RequestHandler {
         new UploadHandler(pipeline, registry));
   }
 
+  @Override
+  public WorkClass getWorkClass() {
+    return WorkClass.UPLOAD;
+  }
+
   /** From here on the packets are delivered, whatever happens to the connection. */
   @Override
   public void handleRequest(ServerRequest request) {
@@ -70,29 +80,37 @@ public final class UploadHandler implements RequestHandler {
           @Override
           public void handleResults(List<UploadResult> results, long retryAfterSeconds) {
             latency.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
-            ServerResponse response = createResponse(results);
-            request.sendResponse(
-                retryAfterSeconds == 0
-                    ? response
-                    : response.withHeader(
-                        ServerResponse.RETRY_AFTER, Long.toString(retryAfterSeconds)));
+            request.sendResponse(createResponse(results, retryAfterSeconds));
           }
         });
   }
 
   @Override
-  public void recordRefusal(Problem problem) {
+  public ServerResponse createRefusal(Problem problem) {
+    countRefusal(problem);
+    return problem.hasCode(ErrorCode.OVERLOADED)
+        ? addRetryAfter(OVERLOAD_RESPONSE, pipeline.refuseUpload(UploadCodec.MAX_PACKET_COUNT))
+        : ServerResponse.ofProblem(problem);
+  }
+
+  private ServerResponse createResponse(List<UploadResult> results, long retryAfterSeconds) {
+    if (retryAfterSeconds > 0 && results.stream().allMatch(Undecided.RETRY::equals)) {
+      countRefusal(OVERLOAD);
+      return addRetryAfter(OVERLOAD_RESPONSE, retryAfterSeconds);
+    }
+    ServerResponse response =
+        new ServerResponse(
+            HttpURLConnection.HTTP_OK, RESULT_HEADERS, UploadCodec.encodeResponse(results));
+    return results.contains(Undecided.RETRY)
+        ? addRetryAfter(response, retryAfterSeconds)
+        : response;
+  }
+
+  private void countRefusal(Problem problem) {
     registry.counter("offpay.gateway.upload.errors", "code", problem.code()).increment();
   }
 
-  private ServerResponse createResponse(List<UploadResult> results) {
-    if (results.isEmpty() || !results.stream().allMatch(Undecided.RETRY::equals)) {
-      return new ServerResponse(
-          HttpURLConnection.HTTP_OK, RESULT_HEADERS, UploadCodec.encodeResponse(results));
-    }
-    Problem problem =
-        Problem.of(ErrorCode.OVERLOADED, "none of the " + results.size() + " packets was taken");
-    recordRefusal(problem);
-    return ServerResponse.ofProblem(problem);
+  private static ServerResponse addRetryAfter(ServerResponse response, long seconds) {
+    return response.withHeader(ServerResponse.RETRY_AFTER, Long.toString(seconds));
   }
 }

@@ -7,7 +7,6 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
-import org.offpay.gateway.spool.Partition;
 import org.offpay.ledger.api.ReportBacklog;
 import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.ledgerclient.shard.ShardUnavailableException;
@@ -25,21 +24,15 @@ final class BacklogReporter {
   private final int gatewayId;
   private final ShardClient client;
   private final Scheduler scheduler;
-  private final ShardCircuitBreaker breaker;
   private final IntToLongFunction oldestReceivedAtNanos;
   private final Set<Integer> reportingShards = new HashSet<>();
   private final Map<Integer, ShardTimeConverter> convertersByShard = new HashMap<>();
   private final Map<Integer, Long> nextIdleReportMillisByShard = new HashMap<>();
   private volatile boolean isStopped;
 
-  BacklogReporter(
-      int gatewayId,
-      ShardClient client,
-      ShardCircuitBreaker breaker,
-      IntToLongFunction oldestReceivedAtNanos) {
+  BacklogReporter(int gatewayId, ShardClient client, IntToLongFunction oldestReceivedAtNanos) {
     this.gatewayId = gatewayId;
     this.client = client;
-    this.breaker = breaker;
     this.oldestReceivedAtNanos = oldestReceivedAtNanos;
     scheduler = client.getScheduler();
     scheduler.execute(this::sendReports);
@@ -64,12 +57,9 @@ final class BacklogReporter {
     scheduler.scheduleTask(this::sendReports, TimeUnit.MILLISECONDS.toNanos(delayMillis));
   }
 
-  /** Reports are sent every second while they hold expiry back or probe a shard. */
+  /** Reports are sent every second while they hold expiry back. */
   private boolean isReportDue(int shard) {
-    Partition partition = new Partition(shard);
     return hasBacklog(shard)
-        || !breaker.isAvailable(partition)
-        || breaker.isSaturated(partition)
         || scheduler.getNowMillis()
             >= nextIdleReportMillisByShard.getOrDefault(shard, Long.MIN_VALUE);
   }
@@ -97,13 +87,10 @@ final class BacklogReporter {
         .whenComplete(
             (result, error) -> {
               if (error instanceof ShardUnavailableException failure && !failure.isOverloaded()) {
-                breaker.recordFailure(shard, error);
                 sendReport(shard);
                 return;
               }
               reportingShards.remove(shard);
-              // Any other error is a response too: a leader of release 0.4.0 knows no reports.
-              breaker.recordResponse(shard);
               if (error == null) {
                 converter.recordResponse(result.timeMillis(), scheduler.getNowMillis());
                 if (!hasBacklog && oldestMillis > 0) {

@@ -34,10 +34,10 @@ final class PacketMetrics {
         registerCounters(registry, "offpay.gateway.verdicts", "outcome", Outcome.class);
   }
 
-  @SuppressWarnings("EnumOrdinal")
-  void countUploads(Submission upload) {
-    uploadCounters.forEach(
-        (handling, counter) -> counter.increment(upload.handlingCounts[handling.ordinal()]));
+  void countUploads(Submission submission, Handling handling, int packetCount) {
+    if (submission.hasSender()) {
+      requireNonNull(uploadCounters.get(handling)).increment(packetCount);
+    }
   }
 
   void countVerdict(Outcome outcome) {

@@ -4,18 +4,22 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.spool.Partition;
 import org.offpay.gateway.spool.Spool;
+import org.offpay.ledgerclient.shard.PaymentSource;
+import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.protocol.upload.UploadResult;
 import org.offpay.protocol.upload.UploadResult.Decided;
 import org.offpay.protocol.upload.UploadResult.Undecided;
@@ -27,33 +31,51 @@ import org.offpay.transport.Scheduler;
  * and spools what remains undecided and must not be lost. Thread-safe.
  */
 public final class PacketPipeline implements AutoCloseable {
-  /** A refusal waits this long, which shows whether its client has disconnected. */
-  private static final long REFUSAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  /** Below the 5 s after which clients try another gateway. */
+  private static final long DEFAULT_TIMEOUT_MILLIS = 4_500;
 
-  /** Added for each refused packet, which limits the rate of a client that ignores the refusal. */
-  private static final long REFUSED_PACKET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  /**
+   * The time within which a phone that gets {@code pending} must be able to collect its receipt.
+   */
+  private static final long SETTLEMENT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  private static final long SHUTDOWN_TIMEOUT_MILLIS = 5_000;
-  private static final long SHUTDOWN_POLL_MILLIS = 10;
+  private static final long CHECK_INTERVAL_MILLIS = 100;
 
-  /** The client of one upload request. Its methods are called on any thread. */
+  /** The client of one upload. Its methods are called on any thread, and must not block. */
+  @FunctionalInterface
   public interface Sender {
-    boolean isConnected();
-
-    /** {@code retryAfterSeconds} is 0 unless a result is {@code RETRY}. */
+    /**
+     * Takes one result for each packet, in order.
+     *
+     * @param retryAfterSeconds 0 unless a packet was refused. A {@code RETRY} without it means that
+     *     the packet is still in progress.
+     */
     void handleResults(List<UploadResult> results, long retryAfterSeconds);
+
+    /** Returns false if the client can no longer learn of a refusal. */
+    default boolean isConnected() {
+      return true;
+    }
+
+    /** Returns the time after which the client gets the results that are ready, within 0.1 s. */
+    default long getTimeoutMillis() {
+      return DEFAULT_TIMEOUT_MILLIS;
+    }
   }
 
+  private final ShardClient client;
   private final Scheduler scheduler;
   private final Spool spool;
-  private final ShardCircuitBreaker breaker = new ShardCircuitBreaker();
-  private final PacketMetrics metrics;
+  private final DocumentConfirmer confirmer;
   private final PacketScheduler packets;
   private final RetryAfterScheduler retrySchedule;
   private final BacklogReporter reporter;
 
   /** The uploads that are neither answered nor spooled, oldest first. Guarded by this. */
   private final Set<Submission> uploads = new LinkedHashSet<>();
+
+  private volatile long lastOverloadNanos;
+  private volatile boolean isClosed;
 
   /** Creates the pipeline and starts to replay {@code spool} through it. */
   public PacketPipeline(
@@ -62,132 +84,176 @@ public final class PacketPipeline implements AutoCloseable {
       Workers workers,
       PacketCrypto crypto,
       Spool spool,
+      ByteBudget budget,
       int cacheCapacity,
       MeterRegistry registry) {
     this.spool = spool;
-    scheduler = cluster.getShardClient().getScheduler();
-    metrics = new PacketMetrics(registry);
+    client = cluster.getShardClient();
+    scheduler = client.getScheduler();
+    lastOverloadNanos = scheduler.getNowNanos() - SETTLEMENT_NANOS;
+    confirmer = new DocumentConfirmer(cluster);
     packets =
         new PacketScheduler(
             cluster,
             workers,
             crypto,
-            new VerdictTable(cacheCapacity, scheduler::getNowMillis),
-            breaker,
-            metrics);
+            new VerdictTable(cacheCapacity),
+            confirmer,
+            new PacketMetrics(registry),
+            () -> lastOverloadNanos = scheduler.getNowNanos());
     retrySchedule = new RetryAfterScheduler(scheduler.getNowNanos());
-    reporter =
-        new BacklogReporter(
-            gatewayId, cluster.getShardClient(), breaker, this::findOldestReceivedAtNanos);
+    reporter = new BacklogReporter(gatewayId, client, this::findOldestReceivedAtNanos);
     Gauge.builder("offpay.gateway.crypto.backlog", packets::getBacklogSeconds)
         .baseUnit("seconds")
         .register(registry);
     Gauge.builder("offpay.gateway.packets.active", packets::getActiveCount).register(registry);
-    spool.startReplay(breaker::isAvailable, this::replayPackets);
+    spool.startReplay(budget, this::isAvailable, this::replayPackets);
+    scheduler.execute(this::checkTimeouts);
   }
 
-  /** Gives {@code sender} one result for each packet, in order. Nothing cancels the work. */
+  /**
+   * Gives {@code sender} its results, once. Nothing cancels the work. The caller holds a lease of
+   * the {@link ByteBudget} until then.
+   */
   public void submitUpload(List<byte[]> uploadedPackets, Sender sender) {
+    if (uploadedPackets.isEmpty()) {
+      sender.handleResults(List.of(), 0);
+      return;
+    }
     Submission upload;
     synchronized (this) {
       upload =
           new Submission(
               uploadedPackets,
+              PaymentSource.UPLOAD,
               scheduler.getNowNanos(),
+              TimeUnit.MILLISECONDS.toNanos(sender.getTimeoutMillis()),
               completed -> finishUpload(completed, sender));
       uploads.add(upload);
     }
     packets.submitPackets(upload);
   }
 
-  private void finishUpload(Submission upload, Sender sender) {
-    metrics.countUploads(upload);
-    UploadResult[] results = new UploadResult[upload.verdicts.length];
-    Arrays.setAll(
-        results,
-        index ->
-            upload.verdicts[index] == null ? Undecided.RETRY : new Decided(upload.verdicts[index]));
-    if (upload.undecidedIndexes.isEmpty()) {
-      sendResults(upload, sender, results);
-    } else {
-      List<Integer> refused = upload.undecidedIndexes.get(Partition.UNOPENED);
+  /** Returns the {@code Retry-After}, in seconds, of an upload that got no lease. */
+  public long refuseUpload(int packetCount) {
+    return retrySchedule.scheduleRetry(packetCount, scheduler.getNowNanos());
+  }
+
+  private void checkTimeouts() {
+    packets.refuseOverdueTasks();
+    long nowNanos = scheduler.getNowNanos();
+    boolean isFailingOver = client.isFailingOver();
+    listUploads().forEach(upload -> upload.completeIfOverdue(nowNanos, isFailingOver));
+    if (!isClosed) {
       scheduler.scheduleTask(
-          () -> spoolUpload(upload, sender, results),
-          refused == null ? 0 : REFUSAL_DELAY_NANOS + refused.size() * REFUSED_PACKET_DELAY_NANOS);
+          this::checkTimeouts, TimeUnit.MILLISECONDS.toNanos(CHECK_INTERVAL_MILLIS));
     }
   }
 
-  /** A connected client keeps the packets that only lack capacity. */
-  private void spoolUpload(Submission upload, Sender sender, UploadResult[] results) {
-    boolean isConnected = sender.isConnected();
+  private void finishUpload(Submission upload, Sender sender) {
+    if (upload.isDecided()) {
+      sendResults(upload, sender, Set.of());
+      return;
+    }
+    // An overloaded gateway could not serve the phone's return, so it does not answer pending.
+    boolean isOverloaded = scheduler.getNowNanos() - lastOverloadNanos < SETTLEMENT_NANOS;
+    // The gateway repeats the upload for a client that cannot learn of its refusal.
+    Partition refused = sender.isConnected() ? null : Partition.UNOPENED;
     spoolUndecided(
             upload,
-            isConnected ? Set.of(Partition.UNOPENED) : Set.of(),
-            partition ->
-                isConnected && breaker.isSaturated(partition)
-                    ? Spool.Limit.SATURATED_SHARD
-                    : Spool.Limit.CAPACITY)
-        .thenAccept(
-            spooledIndexes -> {
-              spooledIndexes.forEach(index -> results[index] = Undecided.PENDING);
-              if (!spooledIndexes.isEmpty() && sender.isConnected()) {
-                retrySchedule.recordPending(scheduler.getNowNanos());
-              }
-              sendResults(upload, sender, results);
-            });
+            index -> {
+              Partition awaited = upload.getAwaitedPartition(index);
+              return isOverloaded || awaited == null || awaited.equals(Partition.UNOPENED)
+                  ? refused
+                  : awaited;
+            },
+            Spool.Limit.CAPACITY)
+        .thenAccept(spooledIndexes -> sendResults(upload, sender, spooledIndexes));
   }
 
-  private void sendResults(Submission upload, Sender sender, UploadResult[] resultArray) {
-    List<UploadResult> results = Arrays.asList(resultArray);
-    int refusedCount = Collections.frequency(results, Undecided.RETRY);
-    long nowNanos = scheduler.getNowNanos();
-    retrySchedule.recordAnswers(results.size() - refusedCount, nowNanos);
+  private void sendResults(Submission upload, Sender sender, Set<Integer> spooledIndexes) {
+    UploadResult[] results = new UploadResult[upload.packets.size()];
+    int refusedCount = 0;
+    for (int index = 0; index < results.length; index++) {
+      byte[] verdict = upload.getVerdict(index);
+      if (verdict != null) {
+        results[index] = new Decided(verdict);
+      } else if (spooledIndexes.contains(index)) {
+        results[index] = Undecided.PENDING;
+      } else {
+        results[index] = Undecided.RETRY;
+        refusedCount += upload.getAwaitedPartition(index) == null ? 0 : 1;
+      }
+    }
+    retrySchedule.recordAnswers(results.length - refusedCount, scheduler.getNowNanos());
     synchronized (this) {
       uploads.remove(upload);
     }
     sender.handleResults(
-        results, refusedCount == 0 ? 0 : retrySchedule.scheduleRetry(refusedCount, nowNanos));
+        Arrays.asList(results), refusedCount == 0 ? 0 : refuseUpload(refusedCount));
+  }
+
+  private boolean isAvailable(Partition partition) {
+    return partition.equals(Partition.UNCONFIRMED)
+        ? confirmer.isAvailable()
+        : partition.equals(Partition.UNOPENED) || client.isShardAvailable(partition.id());
   }
 
   /** A packet that waits for another partition moves there, so that it does not block this one. */
   private CompletableFuture<List<byte[]>> replayPackets(
-      Partition source, List<byte[]> spooledPackets, long receivedAtNanos) {
+      Partition partition, List<byte[]> spooledPackets, long receivedAtNanos) {
+    if (spooledPackets.isEmpty()) {
+      return CompletableFuture.completedFuture(spooledPackets);
+    }
     CompletableFuture<Submission> completion = new CompletableFuture<>();
-    Submission replay = new Submission(spooledPackets, receivedAtNanos, completion::complete);
+    Submission replay =
+        new Submission(
+            spooledPackets,
+            // Nothing was promised for these packets, so disconnecting earns no priority.
+            partition.equals(Partition.UNOPENED) ? PaymentSource.UPLOAD : PaymentSource.REPLAY,
+            receivedAtNanos,
+            Submission.NO_TIMEOUT,
+            completion::complete);
     packets.submitPackets(replay);
+    IntFunction<@Nullable Partition> destinations =
+        index -> {
+          Partition awaited = replay.getAwaitedPartition(index);
+          return partition.equals(awaited) || Partition.UNOPENED.equals(awaited) ? null : awaited;
+        };
     return completion
-        .thenCompose(
-            unused ->
-                spoolUndecided(
-                    replay, List.of(source, Partition.UNOPENED), partition -> Spool.Limit.NONE))
+        .thenCompose(unused -> spoolUndecided(replay, destinations, Spool.Limit.NONE))
         .thenApply(
             movedIndexes ->
                 IntStream.range(0, spooledPackets.size())
                     .filter(
-                        index -> replay.verdicts[index] == null && !movedIndexes.contains(index))
+                        index -> replay.getVerdict(index) == null && !movedIndexes.contains(index))
                     .mapToObj(spooledPackets::get)
                     .toList());
   }
 
-  /** Returns the indexes of the packets that have become durable. */
+  /**
+   * Spools the undecided packets that have a destination, and returns the durable ones' indexes.
+   */
   private CompletableFuture<Set<Integer>> spoolUndecided(
-      Submission submission,
-      Collection<Partition> excluded,
-      Function<Partition, Spool.Limit> limits) {
+      Submission submission, IntFunction<@Nullable Partition> destinations, Spool.Limit limit) {
+    Map<Partition, List<Integer>> indexesByPartition = new HashMap<>();
+    for (int index = 0; index < submission.packets.size(); index++) {
+      Partition partition = submission.getVerdict(index) == null ? destinations.apply(index) : null;
+      if (partition != null) {
+        indexesByPartition.computeIfAbsent(partition, unused -> new ArrayList<>()).add(index);
+      }
+    }
     List<CompletableFuture<List<Integer>>> appends = new ArrayList<>();
-    submission.undecidedIndexes.forEach(
-        (partition, indexes) -> {
-          if (!excluded.contains(partition)) {
+    indexesByPartition.forEach(
+        (partition, indexes) ->
             appends.add(
                 spool
                     .appendPackets(
                         partition,
-                        submission.selectPackets(indexes),
+                        indexes.stream().map(submission.packets::get).toList(),
                         submission.receivedAtNanos,
-                        limits.apply(partition))
-                    .thenApply(isDurable -> isDurable ? indexes : List.of()));
-          }
-        });
+                        limit)
+                    .thenApply(isDurable -> isDurable ? indexes : List.of())));
     return Futures.collectResults(appends)
         .thenApply(parts -> parts.stream().flatMap(List::stream).collect(Collectors.toSet()));
   }
@@ -208,21 +274,22 @@ public final class PacketPipeline implements AutoCloseable {
     return oldestNanos;
   }
 
-  private synchronized boolean hasUploads() {
-    return !uploads.isEmpty();
+  private synchronized List<Submission> listUploads() {
+    return new ArrayList<>(uploads);
   }
 
-  /** Waits a few seconds for the uploads in progress. */
+  /** Waits until the uploads in progress are answered or spooled. */
   @Override
   public void close() {
     reporter.stop();
-    long deadlineMillis = scheduler.getNowMillis() + SHUTDOWN_TIMEOUT_MILLIS;
+    long deadlineMillis = scheduler.getNowMillis() + 2 * DEFAULT_TIMEOUT_MILLIS;
     try {
-      while (hasUploads() && scheduler.getNowMillis() < deadlineMillis) {
-        Thread.sleep(SHUTDOWN_POLL_MILLIS);
+      while (!listUploads().isEmpty() && scheduler.getNowMillis() < deadlineMillis) {
+        Thread.sleep(CHECK_INTERVAL_MILLIS);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+    isClosed = true;
   }
 }

@@ -2,13 +2,18 @@ package org.offpay.gateway.packets;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
+import org.offpay.cluster.monitoring.StageTimers.Stage;
 import org.offpay.crypto.keyring.OnlineKeys;
+import org.offpay.gateway.packets.DocumentConfirmer.KnownDocuments;
 import org.offpay.gateway.spool.Partition;
 import org.offpay.ledger.api.Decision;
+import org.offpay.ledgerclient.shard.PaymentSource;
+import org.offpay.ledgerclient.shard.ShardClient;
+import org.offpay.ledgerclient.shard.ShardUnavailableException;
 import org.offpay.protocol.BankSigner;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PaymentLayout;
@@ -30,28 +35,43 @@ record PacketProcessor(
     Cluster cluster,
     Workers workers,
     PacketCrypto crypto,
-    ShardCircuitBreaker breaker,
+    DocumentConfirmer confirmer,
     BiConsumer<List<PacketTask>, OnlineKeys> resultHandler,
+    Runnable overloadListener,
     PacketMetrics metrics) {
   private static final Logger logger = LoggerFactory.getLogger(PacketProcessor.class);
 
-  /** A shard that answers nothing for this long is unavailable. */
-  private static final long SHARD_TIMEOUT_MILLIS = 2_000;
+  /** A shard that commits nothing for this long, or half of it without a leader, is unavailable. */
+  private static final long SHARD_TIMEOUT_MILLIS = 4_000;
 
   /** The granularity of a shard's credit. */
   private static final int MAX_CALL_PAYMENTS = 128;
 
   private static final int SIGNATURE_MICROS = 10;
 
-  private record VerifiedTask(PacketTask task, Verified check) {}
+  /** Verified payments for one call. */
+  private record ShardBatch(
+      int shard, PaymentSource source, List<PacketTask> tasks, List<Verified> payments) {
+    ShardBatch(int shard, PaymentSource source) {
+      this(shard, source, new ArrayList<>(), new ArrayList<>());
+    }
+  }
 
   /** Runs on a worker thread. */
   void processBatch(List<PacketTask> tasks) {
-    OnlineKeys keys = cluster.getKeys();
-    int shardCount = cluster.getShardCount();
+    KnownDocuments known = confirmer.getKnownDocuments();
+    List<byte[]> packets = new ArrayList<>(tasks.size());
+    long startNanos = getNowNanos();
+    long waitNanos = 0;
+    for (PacketTask task : tasks) {
+      packets.add(task.packet);
+      if (task.submission.hasSender()) {
+        waitNanos = Math.max(waitNanos, startNanos - task.submission.receivedAtNanos);
+      }
+    }
     PacketCheck[] checks;
     try {
-      checks = crypto.checkPackets(keys, tasks.stream().map(task -> task.packet).toList());
+      checks = crypto.checkPackets(known.keys(), packets);
     } catch (RuntimeException e) {
       // Any phone chooses these bytes, so a defect in their handling must cost only that packet.
       if (tasks.size() > 1) {
@@ -62,69 +82,92 @@ record PacketProcessor(
       }
       return;
     }
-    Map<Integer, List<VerifiedTask>> paymentsByShard = new HashMap<>();
+    recordStage(Stage.VERIFY_QUEUE, waitNanos);
+    recordStage(Stage.VERIFY, getNowNanos() - startNanos);
+    submitPayments(tasks, checks, known.shardCount());
+    rejectPackets(tasks, checks, known);
+  }
+
+  /** Submits the verified payments, and turns those of an unknown shard into rejections. */
+  private void submitPayments(List<PacketTask> tasks, PacketCheck[] checks, int shardCount) {
+    ShardBatch[] batches = new ShardBatch[2 * shardCount];
+    for (int index = 0; index < checks.length; index++) {
+      if (!(checks[index] instanceof Verified payment)) {
+        continue;
+      }
+      int shard =
+          WalletId.getShard(
+              ByteBuffer.wrap(payment.signedPayment()).getLong(PaymentLayout.PAYER_OFFSET));
+      if (shard >= shardCount) {
+        checks[index] = new Rejected(payment.paymentId(), Outcome.FORGED, /* provisional= */ true);
+        continue;
+      }
+      PaymentSource source = tasks.get(index).submission.source;
+      int slot = source == PaymentSource.UPLOAD ? shard : shardCount + shard;
+      if (batches[slot] == null) {
+        batches[slot] = new ShardBatch(shard, source);
+      }
+      batches[slot].tasks().add(tasks.get(index));
+      batches[slot].payments().add(payment);
+      if (batches[slot].tasks().size() == MAX_CALL_PAYMENTS) {
+        decidePayments(batches[slot]);
+        batches[slot] = null;
+      }
+    }
+    Arrays.stream(batches).filter(Objects::nonNull).forEach(this::decidePayments);
+  }
+
+  private void rejectPackets(List<PacketTask> tasks, PacketCheck[] checks, KnownDocuments known) {
     List<PacketTask> rejected = new ArrayList<>();
     List<PacketTask> unconfirmed = new ArrayList<>();
     for (int index = 0; index < checks.length; index++) {
-      PacketTask task = tasks.get(index);
-      PacketCheck check = requireKnownShard(checks[index], shardCount);
-      task.isRejected = check instanceof Rejected;
-      if (check instanceof Verified verified) {
-        paymentsByShard
-            .computeIfAbsent(getPayerShard(verified), unused -> new ArrayList<>())
-            .add(new VerifiedTask(task, verified));
-      } else if (check instanceof Rejected rejection) {
-        signVerdict(task, keys.getSigner(), rejection.subject(), rejection.outcome(), 0);
+      if (checks[index] instanceof Rejected rejection) {
+        PacketTask task = tasks.get(index);
+        signVerdict(task, known.keys().getSigner(), rejection.subject(), rejection.outcome(), 0);
         (rejection.provisional() ? unconfirmed : rejected).add(task);
       }
     }
-    paymentsByShard.forEach(
-        (shard, payments) -> {
-          for (int start = 0; start < payments.size(); start += MAX_CALL_PAYMENTS) {
-            decidePayments(
-                shard,
-                payments.subList(start, Math.min(payments.size(), start + MAX_CALL_PAYMENTS)));
-          }
-        });
-    resultHandler.accept(rejected, keys);
-    confirmDocuments(unconfirmed, keys, shardCount);
+    resultHandler.accept(rejected, known.keys());
+    confirmDocuments(unconfirmed, known);
   }
 
-  private void decidePayments(int shard, List<VerifiedTask> payments) {
-    Partition partition = new Partition(shard);
-    List<PacketTask> tasks = payments.stream().map(VerifiedTask::task).toList();
-    if (!breaker.isAvailable(partition)) {
-      deferTasks(tasks, partition);
+  private void decidePayments(ShardBatch batch) {
+    ShardClient client = cluster.getShardClient();
+    if (!client.isShardAvailable(batch.shard())) {
+      deferTasks(batch.tasks(), new Partition(batch.shard()));
       return;
     }
     short signingKeyId = (short) cluster.getKeys().getSigner().keyId();
-    ByteBuffer body = ByteBuffer.allocate(payments.size() * Decision.PAYMENT_LENGTH);
-    long receivedAtNanos = tasks.get(0).receivedAtNanos;
-    for (VerifiedTask payment : payments) {
-      body.put(payment.check().signedPayment()).putShort(signingKeyId);
-      receivedAtNanos += Math.min(0, payment.task().receivedAtNanos - receivedAtNanos);
+    ByteBuffer body = ByteBuffer.allocate(batch.payments().size() * Decision.PAYMENT_LENGTH);
+    for (Verified payment : batch.payments()) {
+      body.put(payment.signedPayment()).putShort(signingKeyId);
     }
-    cluster
-        .getShardClient()
-        .submitPayments(shard, body.array(), receivedAtNanos, SHARD_TIMEOUT_MILLIS)
+    client
+        .submitPayments(batch.shard(), body.array(), batch.source(), SHARD_TIMEOUT_MILLIS)
         .whenComplete(
             (decisions, error) -> {
               if (error == null) {
+                long responseNanos = getNowNanos();
                 workers.queueWork(
                     (long) decisions.length * SIGNATURE_MICROS,
-                    () -> signDecisions(payments, decisions));
+                    () -> signDecisions(batch, decisions, responseNanos));
+              } else if (Futures.unwrapError(error) instanceof ShardUnavailableException failure
+                  && failure.isOverloaded()) {
+                overloadListener.run();
+                deferTasks(batch.tasks(), Partition.UNOPENED);
               } else {
-                deferTasks(tasks, breaker.recordFailure(shard, Futures.unwrapError(error)));
+                deferTasks(batch.tasks(), new Partition(batch.shard()));
               }
             });
   }
 
-  private void signDecisions(List<VerifiedTask> payments, long[] decisions) {
-    OnlineKeys keys = cluster.getKeys();
+  private void signDecisions(ShardBatch batch, long[] decisions, long responseNanos) {
+    KnownDocuments known = confirmer.getKnownDocuments();
+    OnlineKeys keys = known.keys();
     List<PacketTask> signed = new ArrayList<>(decisions.length);
     List<PacketTask> unconfirmed = new ArrayList<>();
     for (int index = 0; index < decisions.length; index++) {
-      PacketTask task = payments.get(index).task();
+      PacketTask task = batch.tasks().get(index);
       Decision decision = Decision.unpack(decisions[index]);
       BankSigner signer =
           decision.isRecorded() ? keys.findSigner(decision.signingKeyId()) : keys.getSigner();
@@ -133,40 +176,37 @@ record PacketProcessor(
         signVerdict(
             task,
             signer,
-            payments.get(index).check().paymentId(),
+            batch.payments().get(index).paymentId(),
             decision.outcome(),
             decision.decidedAtMillis());
       }
       (signer == null ? unconfirmed : signed).add(task);
     }
+    recordStage(Stage.SIGN, getNowNanos() - responseNanos);
     resultHandler.accept(signed, keys);
-    confirmDocuments(unconfirmed, keys, cluster.getShardCount());
+    confirmDocuments(unconfirmed, known);
   }
 
   /**
-   * Holds results that depend on the absence of a key or a shard, until shard 0 has confirmed
-   * {@code keys} and {@code shardCount}. If either has changed, the tasks start again.
+   * Holds results that depend on the absence of a key or a shard, until shard 0 has confirmed the
+   * {@code known} documents. If they have changed, the tasks start again.
    */
-  private void confirmDocuments(List<PacketTask> tasks, OnlineKeys keys, int shardCount) {
+  private void confirmDocuments(List<PacketTask> tasks, KnownDocuments known) {
     if (tasks.isEmpty()) {
       return;
     }
-    if (!breaker.isAvailable(Partition.UNCONFIRMED) || !keys.getRing().isProtocolSupported()) {
-      deferTasks(tasks, Partition.UNCONFIRMED);
-      return;
-    }
-    cluster
-        .confirmDocuments(SHARD_TIMEOUT_MILLIS)
-        .whenComplete(
-            (unused, error) -> {
-              if (error != null) {
-                deferTasks(tasks, Partition.UNCONFIRMED);
-              } else if (keys == cluster.getKeys() && shardCount == cluster.getShardCount()) {
-                tasks.forEach(task -> task.awaitedPartition = Partition.UNCONFIRMED);
-                resultHandler.accept(tasks, keys);
-              } else {
+    confirmer
+        .confirmDocuments(known)
+        .thenAccept(
+            isConfirmed -> {
+              if (!known.equals(confirmer.getKnownDocuments())) {
                 tasks.forEach(task -> task.verdict = null);
                 workers.execute(() -> processBatch(tasks));
+              } else if (isConfirmed) {
+                tasks.forEach(task -> task.awaitedPartition = Partition.UNCONFIRMED);
+                resultHandler.accept(tasks, known.keys());
+              } else {
+                deferTasks(tasks, Partition.UNCONFIRMED);
               }
             });
   }
@@ -189,14 +229,11 @@ record PacketProcessor(
     resultHandler.accept(tasks, cluster.getKeys());
   }
 
-  private static PacketCheck requireKnownShard(PacketCheck check, int shardCount) {
-    return check instanceof Verified payment && getPayerShard(payment) >= shardCount
-        ? new Rejected(payment.paymentId(), Outcome.FORGED, /* provisional= */ true)
-        : check;
+  private long getNowNanos() {
+    return cluster.getShardClient().getScheduler().getNowNanos();
   }
 
-  private static int getPayerShard(Verified payment) {
-    return WalletId.getShard(
-        ByteBuffer.wrap(payment.signedPayment()).getLong(PaymentLayout.PAYER_OFFSET));
+  private void recordStage(Stage stage, long durationNanos) {
+    cluster.getShardClient().getStageTimers().recordStage(stage, durationNanos);
   }
 }

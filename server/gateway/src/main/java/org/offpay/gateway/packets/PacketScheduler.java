@@ -1,80 +1,110 @@
 package org.offpay.gateway.packets;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.gateway.packets.PacketMetrics.Handling;
-import org.offpay.gateway.packets.PacketTask.Copy;
-import org.offpay.protocol.PacketDigest;
+import org.offpay.gateway.spool.Partition;
 import org.offpay.transport.Scheduler;
 
 /**
  * Answers copies from the cache, joins concurrent ones, and forms the batches of the {@link
- * PacketProcessor}. It treats uploads and replays alike. Thread-safe, and has no thread of its own.
+ * PacketProcessor}. Thread-safe, and has no thread of its own.
  */
 final class PacketScheduler {
-  /** The estimated work of a full batch. A partial one starts in time for the next dispatch. */
-  private static final int BATCH_MICROS = 10_240;
-
+  /** A partial batch starts this long before the next dispatch. */
   private static final long BATCH_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
-  private static final int LIBRARY_PACKET_MICROS = 80;
 
   private final Cluster cluster;
   private final Scheduler scheduler;
   private final Workers workers;
   private final PacketCrypto crypto;
   private final VerdictTable cache;
+  private final PacketMetrics metrics;
   private final PacketProcessor processor;
 
   // Guarded by this.
-  private final Map<PacketDigest, PacketTask> activeTasks = new HashMap<>();
-  private final FairQueue queue;
-  private List<Runnable> deferredActions = new ArrayList<>();
-  private long queuedMicros;
+  private final Map<PacketKey, PacketTask> startedTasks = new HashMap<>();
+  private final VerificationQueue queue;
   private int runningBatchCount;
   private boolean isFlushScheduled;
   private boolean isFlushing;
-  private boolean isExpiryScheduled;
 
+  /** {@code overloadListener} runs when the workers or a shard lack the capacity for an upload. */
   PacketScheduler(
       Cluster cluster,
       Workers workers,
       PacketCrypto crypto,
       VerdictTable cache,
-      ShardCircuitBreaker breaker,
-      PacketMetrics metrics) {
+      DocumentConfirmer confirmer,
+      PacketMetrics metrics,
+      Runnable overloadListener) {
     this.cluster = cluster;
     this.workers = workers;
     this.crypto = crypto;
     this.cache = cache;
+    this.metrics = metrics;
     scheduler = cluster.getShardClient().getScheduler();
-    queue = new FairQueue(workers.getThreadCount());
-    processor = new PacketProcessor(cluster, workers, crypto, breaker, this::finishTasks, metrics);
+    queue = new VerificationQueue(scheduler.getNowNanos(), overloadListener);
+    processor =
+        new PacketProcessor(
+            cluster, workers, crypto, confirmer, this::finishTasks, overloadListener, metrics);
   }
 
-  /** Calls the submission's handler once every packet has a result. Nothing cancels the work. */
+  /** Gives each packet a result. Nothing cancels the work. */
   void submitPackets(Submission submission) {
     int generation = getGeneration(cluster.getKeys());
-    PacketDigest[] digests = new PacketDigest[submission.packets.size()];
-    for (int index = 0; index < digests.length; index++) {
-      digests[index] = PacketDigest.compute(submission.packets.get(index));
+    long nowNanos = scheduler.getNowNanos();
+    PacketKey[] keys = new PacketKey[submission.packets.size()];
+    for (int index = 0; index < keys.length; index++) {
+      keys[index] = PacketKey.compute(submission.packets.get(index));
     }
     // A separate loop, so that the processor overlaps the table's cache misses.
-    for (int index = 0; index < digests.length; index++) {
-      submission.verdicts[index] = cache.findVerdict(digests[index], generation);
-      submission.remainingCount += submission.verdicts[index] == null ? 1 : 0;
+    Queue<PacketTask> misses = new ArrayDeque<>(keys.length);
+    for (int index = 0; index < keys.length; index++) {
+      byte[] verdict = cache.findVerdict(keys[index], generation, nowNanos);
+      if (verdict == null) {
+        misses.add(new PacketTask(submission, index, keys[index]));
+      } else {
+        submission.recordResult(index, verdict, Partition.UNOPENED, nowNanos);
+      }
     }
-    int missCount = submission.remainingCount;
-    submission.countPackets(Handling.LOCAL_CACHE, digests.length - missCount);
-    if (missCount == 0) {
-      submission.completionHandler.accept(submission);
-      return;
+    metrics.countUploads(submission, Handling.LOCAL_CACHE, keys.length - misses.size());
+    if (!misses.isEmpty()) {
+      queueTasks(misses, nowNanos);
     }
-    queueTasks(joinTasks(submission, digests));
+  }
+
+  /** Refuses the uploads that have waited too long for a worker. */
+  void refuseOverdueTasks() {
+    long nowNanos = scheduler.getNowNanos();
+    List<PacketTask> overdue;
+    synchronized (this) {
+      // With an idle thread, packets wait only for the next batch.
+      overdue =
+          runningBatchCount < workers.getThreadCount()
+              ? List.of()
+              : queue.removeOverdueTasks(nowNanos);
+    }
+    for (PacketTask task : overdue) {
+      metrics.countUploads(task.submission, Handling.REFUSED, 1);
+      task.submission.recordResult(task.index, null, Partition.UNOPENED, nowNanos);
+    }
+  }
+
+  synchronized int getActiveCount() {
+    return startedTasks.size();
+  }
+
+  /** Returns the estimated time in which all threads would verify the queued packets. */
+  synchronized double getBacklogSeconds() {
+    return queue.getQueuedMicros() / 1e6 / workers.getThreadCount();
   }
 
   /** Returns a number that changes when cached verdicts must be signed again. */
@@ -82,182 +112,85 @@ final class PacketScheduler {
     return keys.getPublicKeys().getRevocations().size();
   }
 
-  synchronized int getActiveCount() {
-    return activeTasks.size();
+  private synchronized void queueTasks(Queue<PacketTask> tasks, long nowNanos) {
+    tasks.removeIf(task -> joinTask(startedTasks.get(task.key), task));
+    queue.addTasks(tasks, crypto.getPreferredBatchSize(), nowNanos);
+    startDueBatches();
   }
 
-  /** Returns the estimated time in which all threads would verify the queued packets. */
-  synchronized double getBacklogSeconds() {
-    return queuedMicros / 1e6 / workers.getThreadCount();
+  /** Makes {@code copy} wait for {@code started}, unless that is null. */
+  private boolean joinTask(@Nullable PacketTask started, PacketTask copy) {
+    if (started != null) {
+      started.addCopy(copy);
+      metrics.countUploads(copy.submission, Handling.JOINED, 1);
+    }
+    return started != null;
   }
 
-  private synchronized List<PacketTask> joinTasks(Submission submission, PacketDigest[] digests) {
-    List<PacketTask> newTasks = new ArrayList<>(submission.remainingCount);
-    long nowNanos = scheduler.getNowNanos();
-    for (int index = 0; index < digests.length; index++) {
-      if (submission.verdicts[index] == null) {
-        PacketTask created =
-            new PacketTask(
-                submission.packets.get(index), digests[index], submission.receivedAtNanos);
-        PacketTask task =
-            Objects.requireNonNullElse(activeTasks.putIfAbsent(created.digest, created), created);
-        Copy copy = task.addCopy(submission, index);
-        if (task == created) {
-          newTasks.add(task);
-        } else if (task.isQueued) {
-          // The task starts at the first turn of any of its copies.
-          offerCopy(copy, nowNanos);
-        }
+  private void startDueBatches() {
+    if (queue.getQueuedMicros() > 0 && !isFlushing && !isFlushScheduled) {
+      long delayNanos = cluster.getShardClient().getBatchingDelayNanos(BATCH_LEAD_NANOS);
+      isFlushing = delayNanos == 0;
+      isFlushScheduled = !isFlushing;
+      if (isFlushScheduled) {
+        scheduler.scheduleTask(this::startFlush, delayNanos);
       }
     }
-    return newTasks;
+    while (runningBatchCount < workers.getThreadCount()
+        && queue.getQueuedMicros() >= (isFlushing ? 1 : VerificationQueue.BATCH_MICROS)) {
+      startBatch();
+    }
+    isFlushing &= queue.getQueuedMicros() > 0;
   }
 
-  private void queueTasks(List<PacketTask> tasks) {
-    int ticketMicros =
-        Math.min(LIBRARY_PACKET_MICROS, BATCH_MICROS / crypto.getPreferredBatchSize());
-    long nowNanos = scheduler.getNowNanos();
-    updateState(
-        () -> {
-          for (PacketTask task : tasks) {
-            task.isQueued = true;
-            task.costMicros = task.hasTicket() ? ticketMicros : LIBRARY_PACKET_MICROS;
-            queuedMicros += task.costMicros;
-            for (int index = task.copies.size() - 1; index >= 0; index--) {
-              offerCopy(task.copies.get(index), nowNanos);
-            }
-          }
-        });
+  private synchronized void startFlush() {
+    isFlushScheduled = false;
+    isFlushing = true;
+    startDueBatches();
   }
 
-  private void offerCopy(Copy copy, long nowNanos) {
-    if (!queue.offerCopy(copy, nowNanos)) {
-      refuseCopy(copy);
+  private void startBatch() {
+    List<PacketTask> batch = new ArrayList<>();
+    long costMicros =
+        queue.takeBatch(
+            task -> {
+              if (!joinTask(startedTasks.putIfAbsent(task.key, task), task)) {
+                metrics.countUploads(task.submission, Handling.PROCESSED, 1);
+                batch.add(task);
+              }
+            });
+    if (!batch.isEmpty()) {
+      runningBatchCount++;
+      workers.queueWork(
+          costMicros,
+          () -> {
+            processor.processBatch(batch);
+            finishBatch();
+          });
     }
   }
 
-  private void refuseCopy(Copy copy) {
-    PacketTask task = copy.task;
-    if (task.isQueued) {
-      answerCopy(copy);
-      task.removeCopy(copy);
-      if (task.copies.isEmpty()) {
-        queuedMicros -= task.costMicros;
-        activeTasks.remove(task.digest);
-      }
-    }
+  private synchronized void finishBatch() {
+    runningBatchCount--;
+    startDueBatches();
   }
 
   /** Publishes the results of {@code tasks}, whose verdicts were signed with {@code keys}. */
   private void finishTasks(List<PacketTask> tasks, OnlineKeys keys) {
     int generation = getGeneration(keys);
+    long nowNanos = scheduler.getNowNanos();
     for (PacketTask task : tasks) {
       if (task.verdict != null) {
-        cache.storeVerdict(task.digest, generation, task.verdict);
+        cache.storeVerdict(task.key, generation, task.verdict, nowNanos);
       }
     }
-    updateState(
-        () -> {
-          for (PacketTask task : tasks) {
-            activeTasks.remove(task.digest);
-            task.copies.forEach(this::answerCopy);
-          }
-        });
-  }
-
-  private void answerCopy(Copy copy) {
-    PacketTask task = copy.task;
-    Submission submission = copy.submission;
-    submission.verdicts[copy.index] = task.verdict;
-    submission.countPackets(
-        copy.equals(task.copies.get(0)) || task.isQueued ? task.handling : Handling.JOINED, 1);
-    if (task.verdict == null) {
-      submission
-          .undecidedIndexes
-          .computeIfAbsent(task.awaitedPartition, unused -> new ArrayList<>())
-          .add(copy.index);
-    }
-    if (task.isRejected
-        && FairQueue.recordRejection(copy)
-        && activeTasks.size() > submission.remainingCount) {
-      // Junk would otherwise keep every thread busy, and lengthen each step of the other requests.
-      queue.removeCopies(submission, this::refuseCopy);
-    }
-    if (--submission.remainingCount == 0) {
-      deferredActions.add(() -> submission.completionHandler.accept(submission));
-    }
-  }
-
-  /** Runs {@code update} under the lock, starts the work that is due, and calls handlers after. */
-  private void updateState(Runnable update) {
-    List<Runnable> actions;
     synchronized (this) {
-      update.run();
-      scheduleFlush();
-      while (runningBatchCount < workers.getThreadCount()
-          && queuedMicros >= (isFlushing ? 1 : BATCH_MICROS)) {
-        startBatch();
-      }
-      isFlushing &= queuedMicros > 0;
-      scheduleExpiry();
-      actions = deferredActions;
-      deferredActions = new ArrayList<>();
+      tasks.forEach(task -> startedTasks.remove(task.key));
     }
-    actions.forEach(Runnable::run);
-  }
-
-  private void scheduleFlush() {
-    if (queuedMicros > 0 && !isFlushing && !isFlushScheduled) {
-      long delayNanos = cluster.getShardClient().getBatchingDelayNanos(BATCH_LEAD_NANOS);
-      isFlushing = delayNanos == 0;
-      isFlushScheduled = !isFlushing;
-      if (isFlushScheduled) {
-        scheduler.scheduleTask(() -> updateState(this::startFlush), delayNanos);
+    for (PacketTask task : tasks) {
+      for (PacketTask copy = task; copy != null; copy = copy.nextCopy) {
+        copy.submission.recordResult(copy.index, task.verdict, task.awaitedPartition, nowNanos);
       }
     }
-  }
-
-  /** A packet can wait for its timeout only while all threads are busy. */
-  private void scheduleExpiry() {
-    if (!queue.isEmpty() && runningBatchCount == workers.getThreadCount() && !isExpiryScheduled) {
-      isExpiryScheduled = true;
-      scheduler.scheduleTask(() -> updateState(this::expireCopies), FairQueue.TIMEOUT_NANOS / 10);
-    }
-  }
-
-  private void startFlush() {
-    isFlushScheduled = false;
-    isFlushing = true;
-  }
-
-  private void expireCopies() {
-    isExpiryScheduled = false;
-    queue.removeExpiredCopies(scheduler.getNowNanos(), this::refuseCopy);
-  }
-
-  private void startBatch() {
-    List<PacketTask> batch = new ArrayList<>();
-    long initialMicros = queuedMicros;
-    for (Copy copy;
-        initialMicros - queuedMicros < BATCH_MICROS && (copy = queue.pollCopy()) != null; ) {
-      PacketTask task = copy.task;
-      if (task.isQueued) {
-        task.isQueued = false;
-        task.handling = Handling.PROCESSED;
-        queuedMicros -= task.costMicros;
-        batch.add(task);
-      }
-    }
-    long costMicros = initialMicros - queuedMicros;
-    runningBatchCount++;
-
-    deferredActions.add(
-        () ->
-            workers.queueWork(
-                costMicros,
-                () -> {
-                  processor.processBatch(batch);
-                  updateState(() -> runningBatchCount--);
-                }));
   }
 }

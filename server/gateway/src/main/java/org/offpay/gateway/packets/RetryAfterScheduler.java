@@ -19,13 +19,7 @@ final class RetryAfterScheduler {
   /** A few clients that resend full requests without pause must not delay everybody's retry. */
   private static final int MAX_COUNTED_PACKETS = 64;
 
-  /** A phone that got {@code pending} must be able to collect its receipt within this time. */
-  private static final long SETTLEMENT_NANOS = TimeUnit.SECONDS.toNanos(30);
-
-  private static final long MAX_PENDING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
-
   private long nextRetryNanos;
-  private long lastPendingNanos;
   private long lastAnswerNanos;
   private double packetsPerWindow;
 
@@ -34,7 +28,6 @@ final class RetryAfterScheduler {
 
   RetryAfterScheduler(long nowNanos) {
     nextRetryNanos = nowNanos;
-    lastPendingNanos = nowNanos - SETTLEMENT_NANOS;
     lastAnswerNanos = nowNanos;
   }
 
@@ -47,10 +40,6 @@ final class RetryAfterScheduler {
     lastAnswerNanos = nowNanos;
   }
 
-  synchronized void recordPending(long nowNanos) {
-    lastPendingNanos = nowNanos;
-  }
-
   /** Returns the seconds after which {@code packetCount} refused packets should return. */
   synchronized long scheduleRetry(int packetCount, long nowNanos) {
     long delayNanos =
@@ -60,9 +49,6 @@ final class RetryAfterScheduler {
             / Math.max(MIN_PACKETS_PER_WINDOW, OVERBOOKING_FACTOR * peakPacketsPerWindow);
     nextRetryNanos =
         nowNanos + delayNanos + (long) (Math.min(packetCount, MAX_COUNTED_PACKETS) * packetNanos);
-    return TimeUnit.NANOSECONDS.toSeconds(
-        nowNanos - lastPendingNanos < SETTLEMENT_NANOS
-            ? Math.min(delayNanos, MAX_PENDING_DELAY_NANOS)
-            : delayNanos);
+    return TimeUnit.NANOSECONDS.toSeconds(delayNanos);
   }
 }

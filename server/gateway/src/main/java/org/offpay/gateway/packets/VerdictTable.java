@@ -2,9 +2,8 @@ package org.offpay.gateway.packets;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.function.LongSupplier;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.Verdict;
 
 /**
@@ -16,13 +15,13 @@ import org.offpay.protocol.Verdict;
  */
 final class VerdictTable {
   /** Bounds how long a verdict outlives the retirement of its payment. */
-  static final int VERDICT_LIFETIME_MILLIS = 60_000;
+  static final long VERDICT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   private static final int STRIPE_BITS = 3;
   private static final int WAY_COUNT = 8;
 
   // An entry is its digest, generation, store time and verdict.
-  private static final int GENERATION_OFFSET = PacketDigest.LENGTH;
+  private static final int GENERATION_OFFSET = PacketKey.LENGTH;
   private static final int TIME_OFFSET = GENERATION_OFFSET + Short.BYTES;
   private static final int VERDICT_OFFSET = TIME_OFFSET + Long.BYTES;
   private static final int ENTRY_BYTES = VERDICT_OFFSET + Verdict.LENGTH;
@@ -31,28 +30,24 @@ final class VerdictTable {
   private final Stripe[] stripes = new Stripe[1 << STRIPE_BITS];
   private final int ringSize;
   private final int setCount;
-  private final LongSupplier clockMillis;
 
-  VerdictTable(int capacity, LongSupplier clockMillis) {
-    this.clockMillis = clockMillis;
+  VerdictTable(int capacity) {
     ringSize = Math.max(WAY_COUNT, capacity / stripes.length);
     // Half full, so that a set rarely overflows.
     setCount = 2 * ringSize / WAY_COUNT;
     Arrays.setAll(stripes, index -> new Stripe());
   }
 
-  byte @Nullable [] findVerdict(PacketDigest digest, int generation) {
-    ByteBuffer key = ByteBuffer.wrap(digest.toBytes());
-    return selectStripe(key).findVerdict(key, generation);
+  byte @Nullable [] findVerdict(PacketKey key, int generation, long nowNanos) {
+    return selectStripe(key).findVerdict(key, generation, nowNanos);
   }
 
-  void storeVerdict(PacketDigest digest, int generation, byte[] verdict) {
-    ByteBuffer key = ByteBuffer.wrap(digest.toBytes());
-    selectStripe(key).storeEntry(key, generation, verdict);
+  void storeVerdict(PacketKey key, int generation, byte[] verdict, long nowNanos) {
+    selectStripe(key).storeEntry(key, generation, verdict, nowNanos);
   }
 
-  private Stripe selectStripe(ByteBuffer key) {
-    return stripes[key.getInt(0) >>> (Integer.SIZE - STRIPE_BITS)];
+  private Stripe selectStripe(PacketKey key) {
+    return stripes[(int) (key.first() >>> (Long.SIZE - STRIPE_BITS))];
   }
 
   private final class Stripe {
@@ -65,9 +60,9 @@ final class VerdictTable {
     private final int[] slotsByEntry = new int[ringSize];
     private int nextEntry;
 
-    synchronized byte @Nullable [] findVerdict(ByteBuffer key, int generation) {
+    synchronized byte @Nullable [] findVerdict(PacketKey key, int generation, long nowNanos) {
       int offset = findEntry(key);
-      if (!isLive(offset, generation)) {
+      if (!isLive(offset, generation, nowNanos)) {
         return null;
       }
       byte[] verdict = new byte[Verdict.LENGTH];
@@ -75,18 +70,21 @@ final class VerdictTable {
       return verdict;
     }
 
-    synchronized void storeEntry(ByteBuffer key, int generation, byte[] verdict) {
+    synchronized void storeEntry(PacketKey key, int generation, byte[] verdict, long nowNanos) {
       int existingOffset = findEntry(key);
       int offset = existingOffset == ABSENT ? allocateEntry(key) : existingOffset;
       entries
-          .put(offset, key, 0, PacketDigest.LENGTH)
+          .putLong(offset, key.first())
+          .putLong(offset + Long.BYTES, key.second())
+          .putLong(offset + 2 * Long.BYTES, key.third())
+          .putLong(offset + 3 * Long.BYTES, key.fourth())
           .putShort(offset + GENERATION_OFFSET, (short) generation)
-          .putLong(offset + TIME_OFFSET, clockMillis.getAsLong())
+          .putLong(offset + TIME_OFFSET, nowNanos)
           .put(offset + VERDICT_OFFSET, verdict);
     }
 
     /** Compares the whole digest, because a slot may refer to an entry that has been reused. */
-    private int findEntry(ByteBuffer key) {
+    private int findEntry(PacketKey key) {
       int firstSlot = getFirstSlot(key);
       for (int slot = firstSlot; slot < firstSlot + WAY_COUNT; slot++) {
         int offset = (int) slots[slot] * ENTRY_BYTES;
@@ -97,16 +95,15 @@ final class VerdictTable {
       return ABSENT;
     }
 
-    private boolean hasDigest(int offset, ByteBuffer key) {
-      long difference = 0;
-      for (int index = 0; index < PacketDigest.LENGTH; index += Long.BYTES) {
-        difference |= entries.getLong(offset + index) ^ key.getLong(index);
-      }
-      return difference == 0;
+    private boolean hasDigest(int offset, PacketKey key) {
+      return entries.getLong(offset) == key.first()
+          && entries.getLong(offset + Long.BYTES) == key.second()
+          && entries.getLong(offset + 2 * Long.BYTES) == key.third()
+          && entries.getLong(offset + 3 * Long.BYTES) == key.fourth();
     }
 
     /** Reuses the oldest entry and frees its slot. A full set drops an arbitrary entry. */
-    private int allocateEntry(ByteBuffer key) {
+    private int allocateEntry(PacketKey key) {
       int entry = nextEntry;
       nextEntry = (entry + 1) % ringSize;
       int previousSlot = slotsByEntry[entry];
@@ -123,20 +120,19 @@ final class VerdictTable {
       return entry * ENTRY_BYTES;
     }
 
-    private boolean isLive(int offset, int generation) {
+    private boolean isLive(int offset, int generation, long nowNanos) {
       return offset != ABSENT
           && entries.getShort(offset + GENERATION_OFFSET) == (short) generation
-          && clockMillis.getAsLong() - entries.getLong(offset + TIME_OFFSET)
-              < VERDICT_LIFETIME_MILLIS;
+          && nowNanos - entries.getLong(offset + TIME_OFFSET) < VERDICT_LIFETIME_NANOS;
     }
 
-    private int getFirstSlot(ByteBuffer key) {
-      return Math.floorMod(key.getInt(Integer.BYTES), setCount) * WAY_COUNT;
+    private int getFirstSlot(PacketKey key) {
+      return Math.floorMod((int) key.second(), setCount) * WAY_COUNT;
     }
 
     /** A tag is never 0, which marks an empty slot. */
-    private static int getTag(ByteBuffer key) {
-      return key.getInt(Long.BYTES) | 1;
+    private static int getTag(PacketKey key) {
+      return (int) key.third() | 1;
     }
   }
 }

@@ -21,7 +21,7 @@ import org.offpay.protocol.crypto.CryptoProvider;
 public final class JsonApi implements AutoCloseable {
   private static final int MAX_WORKER_COUNT = 16;
 
-  // Each route's admission limit bounds this pool's queue.
+  // The byte budget bounds this pool's queue.
   private final ExecutorService workers =
       Executors.newFixedThreadPool(
           Math.min(Runtime.getRuntime().availableProcessors(), MAX_WORKER_COUNT),
@@ -43,10 +43,9 @@ public final class JsonApi implements AutoCloseable {
     BankOperations operations =
         BankOperations.create(new BankContext(ledger, keys, crypto, workers));
     audits = operations.audits();
-    long maxHeapBytes = Runtime.getRuntime().maxMemory();
     // A wallet's request costs less than its handshake, so it is not worth waking a worker.
-    publicRoutes = new RouteTable(eventLoop -> eventLoop, tls, maxHeapBytes);
-    bankRoutes = new RouteTable(eventLoop -> workers, tls, maxHeapBytes);
+    publicRoutes = new RouteTable(eventLoop -> eventLoop, tls);
+    bankRoutes = new RouteTable(eventLoop -> workers, tls);
     // Anyone can send bad signatures here, so they must not use up the budget of packets.
     RequestVerifier verifier =
         new RequestVerifier(

@@ -19,13 +19,11 @@ final class RouteTable {
   private final List<Route> routes = new ArrayList<>();
   private final UnaryOperator<Executor> executorSelector;
   private final TlsCredentials tls;
-  private final long maxHeapBytes;
 
   /** {@code executorSelector} maps a request's event loop to the executor of its work. */
-  RouteTable(UnaryOperator<Executor> executorSelector, TlsCredentials tls, long maxHeapBytes) {
+  RouteTable(UnaryOperator<Executor> executorSelector, TlsCredentials tls) {
     this.executorSelector = executorSelector;
     this.tls = tls;
-    this.maxHeapBytes = maxHeapBytes;
   }
 
   /** Adds a JSON endpoint. {@code operation} starts on the selected executor. */
@@ -50,8 +48,7 @@ final class RouteTable {
                   .thenComposeAsync(operation, executor)
                   .thenApplyAsync(encoder, executor);
             },
-            tls,
-            maxHeapBytes);
+            tls);
     routes.add(new Route(endpoint.method(), endpoint.path(), endpoint.getMaxBodyBytes(), handler));
   }
 

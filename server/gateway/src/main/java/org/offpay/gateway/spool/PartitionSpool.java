@@ -1,15 +1,17 @@
 package org.offpay.gateway.spool;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.offpay.gateway.budget.ByteBudget;
+import org.offpay.gateway.budget.WorkClass;
 import org.offpay.protocol.PacketDigest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +46,7 @@ final class PartitionSpool {
   private long unwrittenBytes;
 
   // Confined to the spool's thread.
-  private final Set<SpoolFile> replayingFiles = new HashSet<>();
+  private final Map<SpoolFile, ByteBudget.Lease> replayingFiles = new HashMap<>();
 
   /** When recently written packets were received, so that later copies take no space. */
   private final Map<PacketDigest, Long> writtenDigests = new HashMap<>();
@@ -61,7 +63,8 @@ final class PartitionSpool {
   synchronized CompletableFuture<Boolean> appendPackets(
       List<byte[]> packets, long receivedAtNanos, long maxBytes) {
     long byteCount = SpoolCodec.countBytes(packets);
-    if (getByteCount() + byteCount > maxBytes || unwrittenBytes + byteCount > MAX_UNWRITTEN_BYTES) {
+    if (!ByteBudget.hasRoom(byteCount, getByteCount(), maxBytes)
+        || unwrittenBytes + byteCount > MAX_UNWRITTEN_BYTES) {
       return CompletableFuture.completedFuture(false);
     }
     if (group.isEmpty()) {
@@ -164,13 +167,19 @@ final class PartitionSpool {
 
   void startReplays() {
     for (SpoolFile file : listFiles()) {
-      if (!spool.availability.test(partition)) {
+      if (replayingFiles.size() == MAX_REPLAYING_FILES || replayingFiles.containsKey(file)) {
+        continue;
+      }
+      ByteBudget.Lease lease =
+          spool.availability.test(partition)
+              ? spool.budget.tryReserve(WorkClass.REPLAY, file.byteCount)
+              : null;
+      if (lease == null) {
         schedulePoll();
         return;
       }
-      if (replayingFiles.size() < MAX_REPLAYING_FILES && replayingFiles.add(file)) {
-        replayFile(file);
-      }
+      replayingFiles.put(file, lease);
+      replayFile(file);
     }
   }
 
@@ -205,6 +214,7 @@ final class PartitionSpool {
     try {
       if (!remaining.isEmpty()) {
         SpoolFile rest = spool.createFile(partition, file.spooledAtMillis, file.receivedAtNanos);
+        rest.ageOriginNanos = file.ageOriginNanos;
         rest.appendPackets(remaining);
         synchronized (this) {
           files.add(files.indexOf(file), rest);
@@ -223,6 +233,7 @@ final class PartitionSpool {
   }
 
   private void releaseFile(SpoolFile file, long delayNanos) {
+    requireNonNull(replayingFiles.get(file)).release();
     spool.scheduler.scheduleTask(
         () -> {
           replayingFiles.remove(file);

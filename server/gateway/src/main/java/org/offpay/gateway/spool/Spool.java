@@ -14,6 +14,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.io.CriticalThreads;
 import org.offpay.io.DirectoryLock;
 import org.offpay.transport.Scheduler;
@@ -23,22 +24,16 @@ import org.offpay.transport.Scheduler;
  * restarts. Thread-safe; one thread does all of its I/O.
  */
 public final class Spool implements AutoCloseable {
-  /** About 1,600 packets. A saturated shard could not decide a full partition within 30 s. */
-  private static final long SATURATED_PARTITION_BYTES = 512 << 10;
-
-  /** An append leaves this many times its size free, so large requests cannot fill a partition. */
-  private static final int RESERVE_FACTOR = 64;
-
   /** The size at which a partition refuses an append. */
   public enum Limit {
     CAPACITY,
-    SATURATED_SHARD,
     /** For packets that another partition has already accepted. */
     NONE
   }
 
   final Scheduler scheduler;
   final Counter errorCounter;
+  volatile ByteBudget budget = new ByteBudget(0, () -> 0);
   volatile Predicate<Partition> availability = partition -> false;
   volatile Replayer replayer =
       (partition, packets, receivedAtNanos) -> CompletableFuture.completedFuture(packets);
@@ -85,6 +80,9 @@ public final class Spool implements AutoCloseable {
             .description("Failed spool I/O and damaged spool files")
             .register(registry);
     for (SpoolFile file : SpoolFile.recoverFiles(directory, scheduler.getNowNanos())) {
+      long ageMillis = scheduler.getWallClockTime().toEpochMilli() - file.spooledAtMillis;
+      file.ageOriginNanos =
+          scheduler.getNowNanos() - TimeUnit.MILLISECONDS.toNanos(Math.max(0, ageMillis));
       getPartition(file.partition).addFile(file);
       nextSequence = Math.max(nextSequence, file.sequence + 1);
     }
@@ -95,7 +93,8 @@ public final class Spool implements AutoCloseable {
   }
 
   /** Replays each partition while {@code availability} accepts it. */
-  public void startReplay(Predicate<Partition> availability, Replayer replayer) {
+  public void startReplay(ByteBudget budget, Predicate<Partition> availability, Replayer replayer) {
+    this.budget = budget;
     this.replayer = replayer;
     this.availability = availability;
     scheduler.execute(() -> partitions.values().forEach(PartitionSpool::startReplays));
@@ -104,15 +103,9 @@ public final class Spool implements AutoCloseable {
   /** Completes with true after fsync, or with false if the partition is full or the disk fails. */
   public CompletableFuture<Boolean> appendPackets(
       Partition partition, List<byte[]> packets, long receivedAtNanos, Limit limit) {
-    long reserveBytes =
-        Math.min(maxPartitionBytes / 2, (long) RESERVE_FACTOR * SpoolCodec.countBytes(packets));
-    long maxBytes =
-        switch (limit) {
-          case CAPACITY -> maxPartitionBytes - reserveBytes;
-          case SATURATED_SHARD -> Math.min(maxPartitionBytes, SATURATED_PARTITION_BYTES);
-          case NONE -> Long.MAX_VALUE;
-        };
-    return getPartition(partition).appendPackets(packets, receivedAtNanos, maxBytes);
+    return getPartition(partition)
+        .appendPackets(
+            packets, receivedAtNanos, limit == Limit.NONE ? Long.MAX_VALUE : maxPartitionBytes);
   }
 
   /** Returns when the partition's oldest packet was received, or {@code latestNanos} if earlier. */
@@ -138,13 +131,13 @@ public final class Spool implements AutoCloseable {
   }
 
   private double getAgeSeconds() {
-    long nowMillis = scheduler.getWallClockTime().toEpochMilli();
+    long nowNanos = scheduler.getNowNanos();
     return partitions.values().stream()
             .flatMap(spool -> spool.listFiles().stream())
-            .mapToLong(file -> nowMillis - file.spooledAtMillis)
+            .mapToLong(file -> nowNanos - file.ageOriginNanos)
             .max()
             .orElse(0)
-        / 1e3;
+        / 1e9;
   }
 
   private PartitionSpool getPartition(Partition partition) {

@@ -32,6 +32,9 @@ final class SpoolFile {
   /** When the gateway received the oldest of the packets. */
   volatile long receivedAtNanos;
 
+  /** For the age metric. Unlike {@link #receivedAtNanos}, it trusts a recovered file's name. */
+  volatile long ageOriginNanos;
+
   volatile long byteCount;
   private Path path;
 
@@ -45,6 +48,7 @@ final class SpoolFile {
     this.sequence = sequence;
     this.spooledAtMillis = spooledAtMillis;
     this.receivedAtNanos = receivedAtNanos;
+    ageOriginNanos = receivedAtNanos;
     path = directory.resolve(getName());
   }
 
@@ -70,9 +74,7 @@ final class SpoolFile {
         }
       }
     }
-    files.sort(
-        Comparator.<SpoolFile>comparingLong(file -> file.spooledAtMillis)
-            .thenComparingLong(file -> file.sequence));
+    files.sort(Comparator.comparingLong(file -> file.sequence));
     return files;
   }
 

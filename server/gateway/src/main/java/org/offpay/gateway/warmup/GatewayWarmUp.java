@@ -17,6 +17,7 @@ import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.crypto.batch.BatchVerifier;
 import org.offpay.crypto.keyring.KeyRingDocument;
 import org.offpay.crypto.keyring.OnlineKeys;
+import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.http.HttpListener;
 import org.offpay.gateway.http.Listeners;
 import org.offpay.gateway.http.Route;
@@ -80,6 +81,7 @@ public record GatewayWarmUp(
                 workers,
                 crypto,
                 spool,
+                ByteBudget.createForHeap(),
                 CACHE_CAPACITY,
                 registry);
         HttpListener listener = startListener(pipeline, api, registry);

@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.offpay.gateway.budget.ByteBudget;
 
 class ConnectionTableTest {
   private long nowNanos;
@@ -42,7 +43,8 @@ class ConnectionTableTest {
     EmbeddedChannel channel = new EmbeddedChannel(decoder);
     Router router = new Router(List.of(new Route("POST", "/", 2, request -> {})));
     AcceptedConnection connection =
-        new AcceptedConnection(channel, decoder, router, table, Runnable::run);
+        new AcceptedConnection(
+            channel, decoder, router, table, ByteBudget.createForHeap(), Runnable::run);
     channel.pipeline().addLast(connection);
     table.addConnection(connection);
     return channel;

@@ -3,6 +3,7 @@ package org.offpay.gateway.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.SocketFactory;
 import org.junit.jupiter.api.AfterEach;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.cluster.config.Address;
+import org.offpay.gateway.budget.ByteBudget;
 
 @Timeout(120)
 class HttpListenerTest {
@@ -39,6 +42,12 @@ class HttpListenerTest {
   private final EventLoops eventLoops = new EventLoops("test", 1);
   private final MeterRegistry registry = new SimpleMeterRegistry();
   private final BlockingQueue<ServerRequest> heldRequests = new LinkedBlockingQueue<>();
+
+  private final AtomicLong budgetClockNanos = new AtomicLong();
+
+  /** Its share for reads is half full with three large requests. */
+  private final ByteBudget budget =
+      new ByteBudget(24L * LARGE_BYTES + (1 << 20), budgetClockNanos::get);
 
   private final List<RawClient> clients = new ArrayList<>();
   private HttpListener listener;
@@ -71,7 +80,11 @@ class HttpListenerTest {
     listener =
         new HttpListener(
             new ListenerOptions(
-                "test", new Address("127.0.0.1", 0), Optional.empty(), MAX_CONNECTION_COUNT),
+                "test",
+                new Address("127.0.0.1", 0),
+                Optional.empty(),
+                MAX_CONNECTION_COUNT,
+                budget),
             routes,
             eventLoops,
             registry);
@@ -218,24 +231,46 @@ class HttpListenerTest {
   }
 
   @Test
-  void post_largeRequestsHoldAllBuffers_refusesOnlyLargeRequests() throws Exception {
+  void post_largeRequestsHoldBudget_refusesOnlyLargeOnesUntilAnswered() throws Exception {
     ServerRequest first = startHeldRequest(connect(), LARGE_BYTES);
     startHeldRequest(connect(), LARGE_BYTES);
     startHeldRequest(connect(), LARGE_BYTES);
-    startHeldRequest(connect(), 4 * BufferBudget.UNCHARGED_BYTES);
+    clients.get(0).close();
+    await().until(() -> !first.isConnected());
     RawClient client = connect();
 
-    assertThat(sendEcho(client, MAX_ECHO_BYTES)).isEqualTo(429);
-    assertThat(sendEcho(client, BufferBudget.UNCHARGED_BYTES)).isEqualTo(200);
+    client.writePost("/held", LARGE_BYTES, new byte[LARGE_BYTES]);
+    assertThat(client.readResponse().status()).as("after a disconnect").isEqualTo(429);
+    assertThat(sendEcho(client, MAX_ECHO_BYTES)).isEqualTo(200);
 
     first.sendResponse(EMPTY);
-    clients.get(0).readResponse();
-    assertThat(sendEcho(client, MAX_ECHO_BYTES)).isEqualTo(200);
+    assertThat(startHeldRequest(client, LARGE_BYTES).takeBody()).hasSize(LARGE_BYTES);
+  }
+
+  @Test
+  void post_stalledBodiesHoldBudget_evictsOldestAndLeaksNothing() throws Exception {
+    budget.registerMetrics(registry);
+    Gauge usedRatio = registry.get("offpay.gateway.budget.used.ratio").tag("class", "read").gauge();
+    for (int count = 1; count <= 3; count++) {
+      connect().writePost("/held", LARGE_BYTES, new byte[LARGE_BYTES - 1]);
+      double expectedRatio = count / 6.1;
+      await().until(() -> usedRatio.value() > expectedRatio);
+    }
+    budgetClockNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
+
+    startHeldRequest(connect(), LARGE_BYTES).sendResponse(EMPTY);
+
+    assertThat(clients.get(0).isClosedByServer()).isTrue();
+    assertThat(getDropCount("buffer_limit")).isEqualTo(1);
+    for (RawClient client : clients) {
+      client.close();
+    }
+    await().until(() -> usedRatio.value() == 0);
   }
 
   @Test
   void post_smallRequestBehindLargeOnes_isHandledFirst() throws Exception {
-    int largeLength = BufferBudget.UNCHARGED_BYTES + 1;
+    int largeLength = AcceptedConnection.MAX_SMALL_BODY_BYTES + 1;
     List<Integer> lengths = List.of(largeLength, largeLength, 1);
     while (clients.size() < lengths.size()) {
       assertServed(connect());
@@ -266,7 +301,9 @@ class HttpListenerTest {
   void sendResponse_clientsDoNotRead_evictsOldestAtBufferLimit() throws Exception {
     ServerResponse large = ServerResponse.ofContent("text/plain", new byte[LARGE_BYTES]);
     for (int index = 0; index < 4; index++) {
-      startHeldRequest(connect(), 0).sendResponse(large);
+      ServerRequest request = startHeldRequest(connect(), 0);
+      budgetClockNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
+      request.sendResponse(large);
     }
 
     await().until(() -> getDropCount("buffer_limit") == 1);

@@ -33,6 +33,7 @@ import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.FileNames;
 import org.offpay.cluster.tls.Identity;
 import org.offpay.cluster.tls.TlsCredentials;
+import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.io.DurableFiles;
 import org.offpay.testsupport.TestAuthority;
 
@@ -54,7 +55,9 @@ class ListenersTest {
   void startListeners() {
     authority.writeCredentials(directory, Identity.ofGateway(0).toSubject());
     new TestAuthority().writeCredentials(otherDirectory, Identity.ofGateway(0).toSubject());
-    listeners = new Listeners(TlsCredentials.load(directory), EVENT_LOOP_COUNT, LIMITS);
+    listeners =
+        new Listeners(
+            TlsCredentials.load(directory), EVENT_LOOP_COUNT, ByteBudget.createForHeap(), LIMITS);
   }
 
   @AfterEach

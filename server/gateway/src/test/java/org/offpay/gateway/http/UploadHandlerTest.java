@@ -16,7 +16,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,6 +31,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.api.ApiJson;
 import org.offpay.api.Problem;
 import org.offpay.cluster.config.Address;
+import org.offpay.gateway.budget.ByteBudget;
+import org.offpay.gateway.budget.WorkClass;
 import org.offpay.gateway.packets.FakeCluster;
 import org.offpay.gateway.packets.PipelineFixture;
 import org.offpay.protocol.upload.UploadCodec;
@@ -40,6 +46,7 @@ class UploadHandlerTest {
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final List<Socket> sockets = new ArrayList<>();
+  private final ByteBudget budget = new ByteBudget(64 << 20, System::nanoTime);
   private FakeCluster cluster;
   private PipelineFixture gateway;
   private int port;
@@ -49,7 +56,9 @@ class UploadHandlerTest {
     cluster = new FakeCluster(directory);
     gateway = new PipelineFixture(cluster, directory, 1 << 20);
     Route route = UploadHandler.createRoute(gateway.pipeline, gateway.registry);
-    port = HttpListener.startPlain(new Address(HOST, 0), List.of(route), eventLoops).getPort();
+    ListenerOptions options =
+        new ListenerOptions("test", new Address(HOST, 0), Optional.empty(), 100, budget);
+    port = new HttpListener(options, List.of(route), eventLoops, gateway.registry).getPort();
   }
 
   @AfterEach
@@ -120,14 +129,19 @@ class UploadHandlerTest {
   }
 
   @Test
-  void post_stalledClientsExceedBufferLimit_evictsOldestAndServesOthers() throws Exception {
-    for (int count = 0; count < 64; count++) {
-      sendRequest(UploadCodec.MAX_REQUEST_LENGTH, new byte[UploadCodec.MAX_REQUEST_LENGTH - 1]);
-    }
-    assertThat(sockets.get(0).getInputStream().read()).isEqualTo(-1);
-    assertThat(postChunked(UploadCodec.encodeRequest(cluster.createPackets(0, 100))).statusCode())
-        .isEqualTo(200);
-    assertThat(cluster.decisions).hasSize(100);
+  void post_uploadShareIsFull_returns429WithGrowingRetryAfter() throws Exception {
+    assertThat(
+            Stream.generate(() -> budget.tryReserve(WorkClass.UPLOAD, 0))
+                .takeWhile(Objects::nonNull))
+        .isNotEmpty();
+    byte[] body = UploadCodec.encodeRequest(cluster.createPackets(0, 1));
+    IntStream.range(0, 2_000).forEach(unused -> gateway.pipeline.refuseUpload(64));
+
+    HttpResponse<byte[]> response = postChunked(body);
+
+    assertThat(response.statusCode()).isEqualTo(429);
+    assertThat(response.headers().firstValueAsLong("Retry-After").orElseThrow()).isGreaterThan(1);
+    assertThat(cluster.decisions).isEmpty();
   }
 
   private HttpResponse<byte[]> postChunked(byte[] body) throws Exception {

@@ -62,7 +62,7 @@ public final class FakeCluster implements Cluster, NodeCaller {
   private final AtomicLong timeMillis = new AtomicLong();
   private volatile OnlineKeys currentKeys;
   private volatile OnlineKeys knownKeys;
-  private final ShardClient client = new ShardClient(this, SCHEDULER, createTopology());
+  private volatile ShardClient client = new ShardClient(this, SCHEDULER, createTopology());
 
   public FakeCluster(Path directory) throws IOException {
     gatewayDirectory = directory.resolve("gateway");
@@ -88,6 +88,17 @@ public final class FakeCluster implements Cluster, NodeCaller {
                         .apply(KeyRingEditor.editRing(offlineKeys, currentKeys.getRing()))
                         .signRing())
                 .decodeRing());
+  }
+
+  /** Forgets what the gateway's process had in flight. */
+  void restartClient() {
+    client.close();
+    client = new ShardClient(this, SCHEDULER, client.getTopology());
+  }
+
+  /** Gives the gateway the current ring, as any node can. */
+  void deliverKeys() {
+    knownKeys = currentKeys;
   }
 
   void rotateKey(KeyKind kind) {

@@ -273,15 +273,14 @@ class PacketPipelineTest {
   }
 
   @Test
-  void uploadPackets_saturatedShardFails_spoolsOnlyUpToLowerLimit() throws IOException {
-    gateway.close();
-    gateway = new PipelineFixture(cluster, directory, 64 << 20);
+  void uploadPackets_saturatedShardFails_promisesNothing() {
     cluster.saturatedShards.add(1);
     assertThat(gateway.uploadPackets(cluster.createPackets(1, 1))).containsOnly(RETRY);
     cluster.downShards.add(1);
     cluster.saturatedShards.clear();
 
-    assertThat(uploadRequests(7, 1_000)).containsOnly(PENDING, RETRY);
+    assertThat(uploadRequests(3, 10)).containsOnly(RETRY);
+    assertThat(gateway.spool.isEmpty()).isTrue();
   }
 
   @Test
@@ -290,6 +289,7 @@ class PacketPipelineTest {
     List<byte[]> packets = cluster.createPackets(1, 1);
     assertThat(gateway.uploadPackets(packets)).containsOnly(PENDING);
     gateway.close();
+    cluster.restartClient();
     cluster.commitGate = new CompletableFuture<>();
     cluster.downShards.clear();
     gateway = new PipelineFixture(cluster, directory, MAX_PARTITION_BYTES);
@@ -335,20 +335,30 @@ class PacketPipelineTest {
   }
 
   @Test
-  void uploadPackets_moreCopiesOfOnePacketThanQueueHolds_answersEachAndDecidesOnce() {
+  void uploadPackets_manyQueuedCopiesOfOnePacket_answersEachAndDecidesOnce() {
     List<byte[]> copies = Collections.nCopies(1_024, cluster.createPackets(1, 1).get(0));
+    cluster.commitGate = new CompletableFuture<>();
     CompletableFuture<Void> overload = gateway.overloadWorkers();
     var uploads = Stream.generate(() -> gateway.startUpload(copies)).limit(64).toList();
     overload.complete(null);
+    waitUntil(() -> gateway.registry.get("offpay.gateway.crypto.backlog").gauge().value() == 0);
+    cluster.commitGate.complete(null);
 
-    assertThat(
-            uploads.stream()
-                .flatMap(upload -> upload.join().stream())
-                .map(RETRY::equals)
-                .distinct())
-        .containsOnly(true, false);
+    assertThat(uploads).allMatch(upload -> upload.join().size() == copies.size());
     assertThat(getVerdicts(copies.subList(0, 1))).allMatch(Verdict::isReceipt);
     assertThat(cluster.submittedPaymentCount).hasValue(1);
+  }
+
+  @Test
+  void replay_newKeyArrivesWhileShard0StaysDown_settles() {
+    cluster.rotateKey(KeyKind.SEALING);
+    cluster.downShards.add(0);
+    assertThat(gateway.uploadPackets(cluster.createPackets(1, 1))).containsOnly(PENDING);
+
+    cluster.deliverKeys();
+
+    waitUntil(gateway.spool::isEmpty);
+    assertThat(cluster.decisions).hasSize(1);
   }
 
   private List<UploadResult> uploadRequests(int requestCount, int packetCount) {
@@ -366,6 +376,7 @@ class PacketPipelineTest {
 
   private void restartGateway() throws IOException {
     gateway.close();
+    cluster.restartClient();
     gateway = new PipelineFixture(cluster, directory, MAX_PARTITION_BYTES);
   }
 

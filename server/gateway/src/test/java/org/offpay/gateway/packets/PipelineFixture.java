@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.crypto.batch.BatchVerifier;
+import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.spool.Spool;
 import org.offpay.protocol.upload.UploadResult;
 
@@ -39,7 +40,9 @@ public final class PipelineFixture implements Workers, AutoCloseable {
   PipelineFixture(Cluster cluster, Path directory, long maxPartitionBytes, PacketCrypto crypto)
       throws IOException {
     spool = Spool.open(directory.resolve("spool"), maxPartitionBytes, registry);
-    pipeline = new PacketPipeline(0, cluster, this, crypto, spool, 1 << 14, registry);
+    pipeline =
+        new PacketPipeline(
+            0, cluster, this, crypto, spool, ByteBudget.createForHeap(), 1 << 14, registry);
   }
 
   /**
@@ -81,8 +84,7 @@ public final class PipelineFixture implements Workers, AutoCloseable {
 
   CompletableFuture<List<UploadResult>> startUpload(List<byte[]> packets) {
     CompletableFuture<List<UploadResult>> response = new CompletableFuture<>();
-    pipeline.submitUpload(
-        packets, new TestSender(true, (results, retryAfterSeconds) -> response.complete(results)));
+    pipeline.submitUpload(packets, (results, retryAfterSeconds) -> response.complete(results));
     return response;
   }
 

@@ -18,8 +18,6 @@ class RetryAfterSchedulerTest {
         LongStream.generate(() -> schedule.scheduleRetry(1_024, 0)).limit(4_001).toArray();
     assertThat(IntStream.range(0, 5).mapToLong(index -> delays[1_000 * index]))
         .containsExactly(1L, 11L, 21L, 25L, 25L);
-    schedule.recordPending(0);
-    assertThat(schedule.scheduleRetry(1, 0)).isEqualTo(4);
     assertThat(schedule.scheduleRetry(1, TimeUnit.MINUTES.toNanos(1))).isEqualTo(1);
   }
 }

@@ -4,31 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.Protocol;
 import org.offpay.protocol.Verdict;
 
 class VerdictTableTest {
   private static final int CAPACITY = 4096;
 
-  /** The 32-bit store time wraps during each test. */
-  private final AtomicLong clockMillis = new AtomicLong(0xFFFF_FF00L);
-
-  private final VerdictTable table = new VerdictTable(CAPACITY, clockMillis::get);
+  private final VerdictTable table = new VerdictTable(CAPACITY);
 
   @Test
   void findVerdict_afterTenTimesTheCapacity_returnsRecentEntriesAndNeverAnotherVerdict() {
     int storedCount = 10 * CAPACITY;
     for (int number = 0; number < storedCount; number++) {
-      clockMillis.incrementAndGet();
-      table.storeVerdict(createDigest(number), 0, createVerdict(number));
+      table.storeVerdict(createDigest(number), 0, createVerdict(number), 0);
     }
     List<Integer> found =
         IntStream.range(0, 2 * storedCount)
-            .filter(number -> table.findVerdict(createDigest(number), 0) != null)
+            .filter(number -> table.findVerdict(createDigest(number), 0, 0) != null)
             .boxed()
             .toList();
     assertThat(found)
@@ -36,24 +30,24 @@ class VerdictTableTest {
         .allMatch(number -> number > storedCount - 2 * CAPACITY)
         .allMatch(
             number ->
-                Arrays.equals(table.findVerdict(createDigest(number), 0), createVerdict(number)));
+                Arrays.equals(
+                    table.findVerdict(createDigest(number), 0, 0), createVerdict(number)));
   }
 
   @Test
   void findVerdict_otherLastByteOtherGenerationOrExpired_misses() {
-    table.storeVerdict(createDigest(1), 0, createVerdict(1));
-    byte[] similar = createDigest(1).toBytes();
-    similar[similar.length - 1] ^= 1;
-    assertThat(table.findVerdict(new PacketDigest(similar), 0)).isNull();
-    assertThat(table.findVerdict(createDigest(1), 1)).isNull();
-    clockMillis.addAndGet(VerdictTable.VERDICT_LIFETIME_MILLIS - 1);
-    assertThat(table.findVerdict(createDigest(1), 0)).isEqualTo(createVerdict(1));
-    clockMillis.incrementAndGet();
-    assertThat(table.findVerdict(createDigest(1), 0)).isNull();
+    PacketKey key = createDigest(1);
+    table.storeVerdict(key, 0, createVerdict(1), 0);
+    PacketKey similar = new PacketKey(key.first(), key.second(), key.third(), key.fourth() ^ 1);
+    assertThat(table.findVerdict(similar, 0, 0)).isNull();
+    assertThat(table.findVerdict(key, 1, 0)).isNull();
+    assertThat(table.findVerdict(key, 0, VerdictTable.VERDICT_LIFETIME_NANOS - 1))
+        .isEqualTo(createVerdict(1));
+    assertThat(table.findVerdict(key, 0, VerdictTable.VERDICT_LIFETIME_NANOS)).isNull();
   }
 
-  private static PacketDigest createDigest(int number) {
-    return PacketDigest.compute(createVerdict(number));
+  private static PacketKey createDigest(int number) {
+    return PacketKey.compute(createVerdict(number));
   }
 
   private static byte[] createVerdict(int number) {

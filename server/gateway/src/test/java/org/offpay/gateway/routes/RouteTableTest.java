@@ -38,8 +38,7 @@ class RouteTableTest {
   private static final String FULL_PAGE_TARGET = STATEMENT_PATH + "?limit=1000";
 
   private final EventLoops eventLoops = new EventLoops("test", 1);
-  private final RouteTable routes =
-      new RouteTable(eventLoop -> eventLoop, null, /* maxHeapBytes= */ 512 << 20);
+  private final RouteTable routes = new RouteTable(eventLoop -> eventLoop, null);
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private int port;
@@ -74,7 +73,7 @@ class RouteTableTest {
   }
 
   @Test
-  void handleRequest_budgetExhausted_refusesOnlyThatEndpointAndRecovers() throws IOException {
+  void handleRequest_budgetExhausted_refusesOnlyLargePagesAndRecovers() throws IOException {
     CompletableFuture<StatementPage> stalled = new CompletableFuture<>();
     AtomicInteger admittedCount = new AtomicInteger();
     routes.addRoute(
@@ -94,7 +93,7 @@ class RouteTableTest {
         .until(
             () ->
                 admittedCount.get() + responses.stream().filter(CompletableFuture::isDone).count()
-                    == 40);
+                    == responses.size());
     HttpResponse<String> refusal = sendGet(FULL_PAGE_TARGET).join();
     assertThat(refusal.statusCode()).isEqualTo(429);
     assertThat(refusal.headers().firstValue("Retry-After")).contains("1");

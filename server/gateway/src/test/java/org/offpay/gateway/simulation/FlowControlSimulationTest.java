@@ -105,9 +105,8 @@ class FlowControlSimulationTest {
             gateway -> gateway.getExpiryLimitMillis() > region.scheduler.getNowMillis() - 1_500);
   }
 
-  /** Four spools of a saturated shard hold 46,600 of the simulation's short packets. */
   @ParameterizedTest
-  @CsvSource({"0,1,46600", "1,150000,250000"})
+  @CsvSource({"0,0,0", "1,150000,250000"})
   void stalledDisk_saturatedLeaderAnswersReports_spoolsBacklogOnlyOfDisconnectedPhones(
       double disconnectFraction, long minSpooledCount, long maxSpooledCount) throws IOException {
     region.shard.paymentsPerSecond = 5_000;

@@ -20,6 +20,7 @@ import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.Topology;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.crypto.keyring.OnlineKeys;
+import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.packets.Cluster;
 import org.offpay.gateway.packets.PacketPipeline;
 import org.offpay.gateway.packets.TestSender;
@@ -177,7 +178,9 @@ final class SimulatedRegion {
               registry,
               scheduler,
               () -> {});
-      pipeline = new PacketPipeline(id, this, cpu, cpu, spool, 1 << 14, registry);
+      pipeline =
+          new PacketPipeline(
+              id, this, cpu, cpu, spool, ByteBudget.createForHeap(), 1 << 14, registry);
     }
 
     @Override

@@ -20,6 +20,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.protocol.encoding.ByteWriter;
 
 class SpoolTest {
@@ -35,7 +36,10 @@ class SpoolTest {
     int packetCount = 0;
     for (int restart = 0; restart < 12; restart++) {
       try (Spool spool = openSpool()) {
-        spool.startReplay(partition -> true, createReplayer(number -> random.nextInt(3) == 0));
+        spool.startReplay(
+            ByteBudget.createForHeap(),
+            partition -> true,
+            createReplayer(number -> random.nextInt(3) == 0));
         for (Partition partition :
             List.of(SHARD, Partition.UNCONFIRMED, Partition.UNOPENED, SHARD)) {
           int count = restart % 4 == 0 ? PartitionSpool.MAX_FILE_PACKETS + 1 : restart;
@@ -108,6 +112,7 @@ class SpoolTest {
     }
     try (Spool spool = openSpool()) {
       spool.startReplay(
+          ByteBudget.createForHeap(),
           partition -> true,
           (partition, packets, receivedAtNanos) ->
               createReplayer(number -> true)
@@ -146,6 +151,7 @@ class SpoolTest {
     try (Spool spool = openSpool()) {
       long oldestNanos = spool.findOldestReceivedAtNanos(SHARD, System.nanoTime());
       spool.startReplay(
+          ByteBudget.createForHeap(),
           partition -> true,
           (partition, packets, receivedAtNanos) ->
               attemptCount.incrementAndGet() == 1
@@ -169,7 +175,8 @@ class SpoolTest {
 
   private void drainSpool() throws IOException {
     try (Spool spool = openSpool()) {
-      spool.startReplay(partition -> true, createReplayer(number -> true));
+      spool.startReplay(
+          ByteBudget.createForHeap(), partition -> true, createReplayer(number -> true));
       waitUntil(spool::isEmpty);
     }
   }

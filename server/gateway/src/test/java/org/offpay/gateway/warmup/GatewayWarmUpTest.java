@@ -11,6 +11,7 @@ import org.offpay.cluster.tls.Identity;
 import org.offpay.cluster.tls.TlsCredentials;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.crypto.batch.BatchVerifier;
+import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.http.Listeners;
 import org.offpay.gateway.packets.CryptoWorkers;
 import org.offpay.gateway.packets.PipelineFixture;
@@ -24,7 +25,8 @@ class GatewayWarmUpTest {
     new TestAuthority().writeCredentials(directory, identity.toSubject());
     try (CryptoWorkers workers = new CryptoWorkers(2);
         BatchVerifier batchVerifier = BatchVerifier.start(NativeCryptoProvider.INSTANCE);
-        Listeners listeners = new Listeners(TlsCredentials.load(directory), 2)) {
+        Listeners listeners =
+            new Listeners(TlsCredentials.load(directory), 2, ByteBudget.createForHeap())) {
       GatewayWarmUp warmUp =
           new GatewayWarmUp(
               listeners,

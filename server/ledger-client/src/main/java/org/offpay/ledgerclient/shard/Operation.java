@@ -7,12 +7,11 @@ import java.util.function.Function;
 /**
  * One caller's request or payments, from submission until its answer or its timeout.
  *
- * @param receivedAtNanos when this process received the work; the oldest is sent first
  * @param decoder consumes this operation's part of an answer
  */
 record Operation<R>(
     byte[] body,
-    long receivedAtNanos,
+    boolean isReplay,
     long submittedAtNanos,
     long timeoutNanos,
     Function<ByteBuffer, R> decoder,

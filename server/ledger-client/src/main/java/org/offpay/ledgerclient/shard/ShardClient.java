@@ -118,12 +118,12 @@ public final class ShardClient implements AutoCloseable {
    *
    * @param payments 1 to {@link #MAX_BATCH_PAYMENTS} records of {@link Decision#PAYMENT_LENGTH}
    *     bytes. The array must not be modified unless the future has completed normally.
-   * @param receivedAtNanos when this process received the oldest of them; older payments go first
-   * @param timeoutMillis how long the leader may answer no payment. If it answers others, unsent
-   *     payments fail as overloaded after half of this time.
+   * @param timeoutMillis how long the shard may commit nothing, or half of this time without a
+   *     leader. While it commits others, an unsent upload fails as overloaded after half of it, or
+   *     sooner under a lasting overload.
    */
   public CompletableFuture<long[]> submitPayments(
-      int shard, byte[] payments, long receivedAtNanos, long timeoutMillis) {
+      int shard, byte[] payments, PaymentSource source, long timeoutMillis) {
     lastPaymentNanos = scheduler.getNowNanos();
     int paymentCount = ShardMessages.validatePayments(shard, ByteBuffer.wrap(payments));
     return submitOperation(
@@ -131,9 +131,21 @@ public final class ShardClient implements AutoCloseable {
         TrafficClass.PAYMENTS,
         createOperation(
             payments,
-            receivedAtNanos,
+            source == PaymentSource.REPLAY,
             timeoutMillis,
             answer -> readDecisions(answer, paymentCount)));
+  }
+
+  /** Returns false from a timeout of payments until {@code shard} has decided those payments. */
+  public boolean isShardAvailable(int shard) {
+    ShardRoute route = routes.get(shard);
+    return route == null || route.getQueue(TrafficClass.PAYMENTS).isAvailable();
+  }
+
+  /** Returns whether payments wait for a shard's new leader. Call it on the scheduler. */
+  public boolean isFailingOver() {
+    return routes.values().stream()
+        .anyMatch(route -> route.getQueue(TrafficClass.PAYMENTS).isFailingOver());
   }
 
   /** Returns whether payments are being submitted, so that bulk work should yield to them. */
@@ -153,7 +165,7 @@ public final class ShardClient implements AutoCloseable {
           TrafficClass.BALANCES,
           createOperation(
               balanceQuery,
-              scheduler.getNowNanos(),
+              /* isReplay= */ false,
               timeoutMillis,
               answer -> BalanceMessages.decodeReply(shard, request, answer)));
     }
@@ -162,7 +174,7 @@ public final class ShardClient implements AutoCloseable {
         request instanceof ReportBacklog ? TrafficClass.REPORTS : TrafficClass.REQUESTS,
         createOperation(
             ShardCodec.encodeRequest(request),
-            scheduler.getNowNanos(),
+            /* isReplay= */ false,
             timeoutMillis,
             answer -> ShardMessages.decodeReply(request, answer)));
   }
@@ -240,10 +252,10 @@ public final class ShardClient implements AutoCloseable {
   }
 
   private <R> Operation<R> createOperation(
-      byte[] body, long receivedAtNanos, long timeoutMillis, Function<ByteBuffer, R> decoder) {
+      byte[] body, boolean isReplay, long timeoutMillis, Function<ByteBuffer, R> decoder) {
     return new Operation<>(
         body,
-        receivedAtNanos,
+        isReplay,
         scheduler.getNowNanos(),
         TimeUnit.MILLISECONDS.toNanos(timeoutMillis),
         decoder,

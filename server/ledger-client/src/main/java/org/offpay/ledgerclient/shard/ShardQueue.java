@@ -5,11 +5,10 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.offpay.cluster.monitoring.StageTimers;
 import org.offpay.cluster.monitoring.StageTimers.Stage;
@@ -19,13 +18,16 @@ import org.offpay.transport.NodeCaller;
 import org.offpay.transport.RpcException;
 import org.offpay.transport.RpcException.Reason;
 import org.offpay.transport.Service;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The unanswered operations of one traffic class for one shard. It sends the oldest within its
- * credit, and resends them until their timeouts. Only {@link #offer} is thread-safe; the rest runs
- * on the client's scheduler.
+ * The unanswered operations of one traffic class for one shard. It sends them within its credit,
+ * and resends them until their timeouts. Only {@link #offer} and {@link #isAvailable} are
+ * thread-safe; the rest runs on the client's scheduler.
  */
 final class ShardQueue {
+  private static final Logger logger = LoggerFactory.getLogger(ShardQueue.class);
   private static final long MAX_QUEUED_BYTES = 32 << 20;
   private static final long OVERLOAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -48,12 +50,20 @@ final class ShardQueue {
   private final Dispatcher dispatcher;
   private final CreditWindow credit;
   private final AtomicLong queuedBytes = new AtomicLong();
-  private final Queue<Operation<?>> unsent =
-      new PriorityBlockingQueue<>(
-          16, (first, second) -> Long.signum(first.receivedAtNanos() - second.receivedAtNanos()));
+  private final UnsentOperations unsent = new UnsentOperations();
+  private final QueueTimeout queueTimeout;
   private final Set<Call> calls = new LinkedHashSet<>();
   private int inFlightBytes;
   private long lastResponseNanos;
+
+  /**
+   * When the oldest call was last answered, or the queue stopped being empty. Other responses show
+   * no commit: a leader answers copies from memory even if its disk has stalled.
+   */
+  private volatile long progressNanos;
+
+  /** Payments that have timed out, and are resent until the shard decides them. */
+  private volatile @Nullable Operation<?> probe;
 
   /** The time of the first response after the last failure. */
   private long recoveredAtNanos;
@@ -74,6 +84,8 @@ final class ShardQueue {
     credit = new CreditWindow(trafficClass);
     lastResponseNanos = dispatcher.getNowNanos();
     recoveredAtNanos = lastResponseNanos;
+    progressNanos = lastResponseNanos;
+    queueTimeout = new QueueTimeout(lastResponseNanos);
   }
 
   CreditWindow getCredit() {
@@ -82,6 +94,9 @@ final class ShardQueue {
 
   /** Queues {@code operation}, or fails it at once if the queue is full. */
   void offer(Operation<?> operation) {
+    if (isEmpty()) {
+      progressNanos = operation.submittedAtNanos();
+    }
     if (queuedBytes.addAndGet(operation.getChargedBytes()) > MAX_QUEUED_BYTES) {
       failOperation(
           operation,
@@ -96,6 +111,23 @@ final class ShardQueue {
     return queuedBytes.get() == 0;
   }
 
+  boolean isAvailable() {
+    return probe == null;
+  }
+
+  /** Returns whether calls are failing, but have not timed out yet. */
+  boolean isFailingOver() {
+    return isAvailable() && !isEmpty() && hasLostLeader();
+  }
+
+  private boolean hasLostLeader() {
+    return lastError != null && !isLeaderOverloaded();
+  }
+
+  private boolean isLeaderOverloaded() {
+    return lastError instanceof RpcException error && error.getReason() == Reason.OVERLOADED;
+  }
+
   /** Sends as much as the credit allows, and returns the number of payments or requests. */
   int sendOperations() {
     int sentCount = 0;
@@ -108,18 +140,33 @@ final class ShardQueue {
               ? call.bodyBytes / Decision.PAYMENT_LENGTH
               : call.operations.size();
     }
+    shedOperations();
     return sentCount;
+  }
+
+  /** Fails what is still unsent although the leader has answered others for too long. */
+  private void shedOperations() {
+    long nowNanos = dispatcher.getNowNanos();
+    Predicate<Operation<?>> isOverdue =
+        operation ->
+            operation.getWaitNanos(recoveredAtNanos, lastResponseNanos)
+                >= queueTimeout.getTimeoutNanos(operation.timeoutNanos() / 2, nowNanos);
+    for (Operation<?> operation; (operation = unsent.pollOldestLive(isOverdue)) != null; ) {
+      failOperation(operation, new ShardUnavailableException(shard, true, "no credit to send"));
+      if (trafficClass == TrafficClass.PAYMENTS) {
+        queueTimeout.recordDrop(nowNanos);
+      }
+    }
   }
 
   private Call sendCall() {
     Call call = new Call();
     int maxBytes = Math.min(trafficClass.maxBatchBytes, credit.getLimitBytes() - inFlightBytes);
     long timeoutNanos = 0;
-    for (Operation<?> next = unsent.poll(); next != null; next = unsent.poll()) {
-      if (!call.operations.isEmpty() && call.bodyBytes + next.body().length > maxBytes) {
-        unsent.add(next);
-        break;
-      }
+    boolean isOverloaded = queueTimeout.isOverloaded(call.startNanos);
+    for (Operation<?> next = unsent.pollNext(Integer.MAX_VALUE, isOverloaded);
+        next != null;
+        next = unsent.pollNext(maxBytes - call.bodyBytes, isOverloaded)) {
       call.operations.add(next);
       call.bodyBytes += next.body().length;
       call.chargedBytes += next.getChargedBytes();
@@ -154,10 +201,13 @@ final class ShardQueue {
   }
 
   private void finishCall(Call call, ByteBuffer answer, @Nullable Throwable error) {
+    boolean isOldest = !calls.isEmpty() && calls.iterator().next() == call;
     if (!removeCall(call)) {
       return;
     }
     if (error == null) {
+      progressNanos = isOldest ? dispatcher.getNowNanos() : progressNanos;
+      call.operations.forEach(this::endProbe);
       recordResponse(call);
       call.operations.forEach(operation -> operation.complete(answer));
     } else if (Futures.unwrapError(error) instanceof NotLeaderException notLeader) {
@@ -172,10 +222,10 @@ final class ShardQueue {
 
   private void recordResponse(Call call) {
     lastResponseNanos = dispatcher.getNowNanos();
-    if (lastError != null) {
+    if (hasLostLeader()) {
       recoveredAtNanos = lastResponseNanos;
-      lastError = null;
     }
+    lastError = null;
     leader.recordSuccess();
     credit.recordResponse(call.inFlightBytesAtStart, lastResponseNanos - call.startNanos);
     queuedBytes.addAndGet(-call.chargedBytes);
@@ -194,7 +244,7 @@ final class ShardQueue {
       case OVERLOADED -> retryCall(call, error, OVERLOAD_DELAY_NANOS);
       case TIMEOUT -> {
         credit.recordFailure();
-        failCall(call, createTimeoutError());
+        call.operations.forEach(this::expireOperation);
       }
       case FORBIDDEN, FAILED -> failCall(call, error);
     }
@@ -217,7 +267,7 @@ final class ShardQueue {
     lastError = error;
     credit.recordFailure();
     leader.startBackoff(dispatcher.getNowNanos() + delayNanos);
-    unsent.addAll(call.operations);
+    unsent.addFirst(call.operations);
   }
 
   private void failCall(Call call, RuntimeException error) {
@@ -226,42 +276,57 @@ final class ShardQueue {
 
   private void failOperation(Operation<?> operation, RuntimeException error) {
     queuedBytes.addAndGet(-operation.getChargedBytes());
+    endProbe(operation);
     operation.result().completeExceptionally(error);
   }
 
-  /** Fails the operations that have timed out or are shed. */
+  /** Fails the operations that have timed out. */
   void expireOperations(long nowNanos) {
-    List<Operation<?>> expired = new ArrayList<>();
-    unsent.removeIf(
-        operation ->
-            (isShed(operation) || isTimedOut(operation, nowNanos)) && expired.add(operation));
-    for (Operation<?> operation : expired) {
-      failOperation(
-          operation,
-          isShed(operation)
-              ? new ShardUnavailableException(shard, true, "no credit to send")
-              : createTimeoutError());
-    }
     for (Call call : calls) {
       for (Operation<?> operation : call.operations) {
         if (isTimedOut(operation, nowNanos) && !operation.result().isDone()) {
-          operation.result().completeExceptionally(createTimeoutError());
+          reportTimeout(operation);
         }
       }
     }
+    unsent
+        .removeMatching(operation -> isTimedOut(operation, nowNanos))
+        .forEach(this::expireOperation);
   }
 
-  /** Returns whether the leader has answered others for half of an unsent operation's timeout. */
-  private boolean isShed(Operation<?> operation) {
-    return operation.getWaitNanos(recoveredAtNanos, lastResponseNanos)
-        >= operation.timeoutNanos() / 2;
+  /** Drops an operation that is neither in a call nor unsent, unless it is the probe. */
+  @SuppressWarnings("ReferenceEquality")
+  private void expireOperation(Operation<?> operation) {
+    reportTimeout(operation);
+    if (operation == probe) {
+      unsent.addFirst(List.of(operation));
+    } else {
+      queuedBytes.addAndGet(-operation.getChargedBytes());
+    }
   }
 
-  /** A leader answers payments in order, so each response restarts the timeout of the others. */
+  private void reportTimeout(Operation<?> operation) {
+    ShardUnavailableException error = createTimeoutError();
+    if (trafficClass == TrafficClass.PAYMENTS && isAvailable() && !error.isOverloaded()) {
+      probe = operation;
+      logger.warn("Payments wait because {}", error.getMessage());
+    }
+    operation.result().completeExceptionally(error);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void endProbe(Operation<?> operation) {
+    if (operation == probe) {
+      probe = null;
+      logger.info("Shard {} gets payments again", shard);
+    }
+  }
+
+  /** Payments wait while the shard commits, and a slow commit may take longer than an election. */
   private boolean isTimedOut(Operation<?> operation, long nowNanos) {
-    long startNanos =
-        trafficClass == TrafficClass.PAYMENTS ? lastResponseNanos : operation.submittedAtNanos();
-    return operation.getWaitNanos(startNanos, nowNanos) >= operation.timeoutNanos();
+    return trafficClass == TrafficClass.PAYMENTS
+        ? nowNanos - progressNanos >= operation.timeoutNanos() / (hasLostLeader() ? 2 : 1)
+        : nowNanos - operation.submittedAtNanos() >= operation.timeoutNanos();
   }
 
   /** Resends what has stalled on a former leader, and returns whether any call has stalled. */
@@ -283,18 +348,14 @@ final class ShardQueue {
       removeCall(call);
       failCall(call, error);
     }
-    while (!unsent.isEmpty()) {
-      failOperation(unsent.remove(), error);
-    }
+    unsent.removeMatching(operation -> true).forEach(operation -> failOperation(operation, error));
   }
 
   private ShardUnavailableException createTimeoutError() {
-    boolean overloaded =
-        lastError instanceof RpcException error && error.getReason() == Reason.OVERLOADED;
     String cause =
         lastError == null
             ? "node-" + leader.getTargetId() + " has not answered"
             : lastError.getMessage();
-    return new ShardUnavailableException(shard, overloaded, "timed out; " + cause);
+    return new ShardUnavailableException(shard, isLeaderOverloaded(), "timed out; " + cause);
   }
 }

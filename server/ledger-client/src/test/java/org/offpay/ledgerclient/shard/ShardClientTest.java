@@ -3,6 +3,7 @@ package org.offpay.ledgerclient.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.offpay.ledgerclient.ScriptedCluster.createPayments;
+import static org.offpay.ledgerclient.shard.PaymentSource.UPLOAD;
 import static org.offpay.transport.TestNetwork.FREE_PORT;
 import static org.offpay.transport.TestNetwork.TIMEOUT_MILLIS;
 import static org.offpay.transport.TestNetwork.awaitFailure;
@@ -72,16 +73,16 @@ class ShardClientTest {
     CompletableFuture<Void> resume = network.pauseTransport(transport);
     List<CompletableFuture<long[]>> results =
         IntStream.range(0, 5_000).mapToObj(serial -> submit(0, serial)).toList();
-    CompletableFuture<Boolean> wasOldestFirst =
+    CompletableFuture<Boolean> wasReplayEarly =
         client
-            .submitPayments(0, createPayments(0, 7, 8), oldestNanos, TIMEOUT_MILLIS)
-            .thenApply(decisions -> results.stream().noneMatch(CompletableFuture::isDone));
+            .submitPayments(0, createPayments(0, 7, 8), PaymentSource.REPLAY, TIMEOUT_MILLIS)
+            .thenApply(decisions -> !results.get(1).isDone());
     resume.complete(null);
 
     for (int serial = 0; serial < results.size(); serial++) {
       assertThat(awaitResult(results.get(serial))).containsExactly(serial);
     }
-    assertThat(awaitResult(wasOldestFirst)).isTrue();
+    assertThat(awaitResult(wasReplayEarly)).isTrue();
     // The base credit alone covers 728 operations of one payment.
     assertThat(cluster.batches).hasSizeLessThan(20);
   }
@@ -171,10 +172,14 @@ class ShardClientTest {
     cluster.leaders.set(1, -1);
     ShardUnavailableException error =
         awaitFailure(
-            client.submitPayments(1, createPayments(1, 1), System.nanoTime(), 300),
+            client.submitPayments(1, createPayments(1, 1), UPLOAD, 300),
             ShardUnavailableException.class);
     assertThat(error).hasMessageContaining("shard 1 is unavailable");
     assertThat(error.isOverloaded()).isFalse();
+    assertThat(client.isShardAvailable(1)).isFalse();
+
+    cluster.leaders.set(1, 2);
+    waitUntil(() -> client.isShardAvailable(1));
   }
 
   @Test
@@ -182,7 +187,7 @@ class ShardClientTest {
     cluster.nodes.get(0).isStalled = true;
     CompletableFuture<Void> resume = network.pauseTransport(transport);
     CompletableFuture<long[]> shortTimeout =
-        client.submitPayments(0, createPayments(0, 1), System.nanoTime(), 200);
+        client.submitPayments(0, createPayments(0, 1), UPLOAD, 200);
     CompletableFuture<long[]> longTimeout = submit(0, 2);
     resume.complete(null);
     awaitFailure(shortTimeout, ShardUnavailableException.class);
@@ -196,10 +201,9 @@ class ShardClientTest {
     byte[] payments = createPayments(0, new long[1_536]);
     // Each submission uses all of the credit that this slow leader leaves.
     assertAnswered(0);
-    IntStream.range(0, 50)
-        .forEach(index -> client.submitPayments(0, payments, System.nanoTime(), 4_000));
+    IntStream.range(0, 50).forEach(index -> client.submitPayments(0, payments, UPLOAD, 4_000));
     CompletableFuture<long[]> last =
-        client.submitPayments(0, createPayments(0, 1, 2, 3), System.nanoTime(), 4_000);
+        client.submitPayments(0, createPayments(0, 1, 2, 3), UPLOAD, 4_000);
 
     assertThat(awaitFailure(last, ShardUnavailableException.class).isOverloaded()).isTrue();
     assertThat(cluster.batches).doesNotContain(new Batch(0, 3));
@@ -212,7 +216,7 @@ class ShardClientTest {
     // The second is sent after 2 s and answered after 4 s.
     List<CompletableFuture<long[]>> results =
         IntStream.range(0, 2)
-            .mapToObj(index -> client.submitPayments(0, payments, System.nanoTime(), 3_800))
+            .mapToObj(index -> client.submitPayments(0, payments, UPLOAD, 3_800))
             .toList();
 
     assertThat(awaitResult(Futures.collectResults(results))).hasSize(2);
@@ -240,7 +244,7 @@ class ShardClientTest {
     waitUntil(() -> cluster.batches.size() >= 2);
     assertThat(
             awaitFailure(
-                    client.submitPayments(0, createPayments(0, 1), System.nanoTime(), 100),
+                    client.submitPayments(0, createPayments(0, 1), UPLOAD, 100),
                     ShardUnavailableException.class)
                 .isOverloaded())
         .isTrue();
@@ -257,9 +261,9 @@ class ShardClientTest {
 
   @Test
   void submitPayments_invalidBatch_isRefusedByClientAndServer() {
-    assertThatThrownBy(() -> client.submitPayments(0, new byte[5], System.nanoTime(), 100))
+    assertThatThrownBy(() -> client.submitPayments(0, new byte[5], UPLOAD, 100))
         .hasMessageContaining("got 5 bytes");
-    assertThatThrownBy(() -> client.submitPayments(0, createPayments(1, 1), System.nanoTime(), 100))
+    assertThatThrownBy(() -> client.submitPayments(0, createPayments(1, 1), UPLOAD, 100))
         .hasMessageContaining("belongs to shard 1");
     byte[] misrouted =
         ByteBufUtil.getBytes(
@@ -351,8 +355,7 @@ class ShardClientTest {
   }
 
   private CompletableFuture<long[]> submit(int shard, long... serials) {
-    return client.submitPayments(
-        shard, createPayments(shard, serials), System.nanoTime(), TIMEOUT_MILLIS);
+    return client.submitPayments(shard, createPayments(shard, serials), UPLOAD, TIMEOUT_MILLIS);
   }
 
   private void assertAnswered(int shard) {

@@ -8,6 +8,7 @@ import org.offpay.bench.check.ViolationCollector;
 import org.offpay.bench.history.HistoryClock;
 import org.offpay.bench.report.TrafficStatistics;
 import org.offpay.ledger.api.Decision;
+import org.offpay.ledgerclient.shard.PaymentSource;
 import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.protocol.Outcome;
 import org.offpay.transport.Futures;
@@ -53,7 +54,7 @@ final class BatchSubmitter {
     statistics.countUploads(sendMicros, paymentCount);
     long timeoutMillis = SETTLEMENT_TIMEOUT_MICROS / HistoryClock.MICROS_PER_MILLI;
     client
-        .submitPayments(shard, payments, System.nanoTime(), timeoutMillis)
+        .submitPayments(shard, payments, PaymentSource.UPLOAD, timeoutMillis)
         .thenAccept(decisions -> checkDecisions(decisions, firstDecisions))
         .whenComplete(
             (unused, error) -> {

@@ -1,0 +1,170 @@
+package org.offpay.gateway.budget;
+
+import static java.util.Objects.requireNonNull;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the bytes of the requests in progress, each from its first byte to its response.
+ * Thread-safe.
+ */
+public final class ByteBudget {
+  /** Approximates the objects of a request, so that the budget also bounds their number. */
+  static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
+
+  /** A client that takes longer to send or to read can lose its lease to another. */
+  static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final int HEADROOM_FACTOR = 256;
+
+  /** The objects of a request in progress take up to three times its bytes. */
+  private static final int HEAP_DIVISOR = 4;
+
+  private static final long MAX_TOTAL_BYTES = 1 << 30;
+
+  private final Map<WorkClass, Share> shares = new EnumMap<>(WorkClass.class);
+  private final LongSupplier clockNanos;
+
+  public ByteBudget(long totalBytes, LongSupplier clockNanos) {
+    this.clockNanos = clockNanos;
+    for (WorkClass workClass : WorkClass.values()) {
+      shares.put(workClass, new Share(totalBytes * workClass.weight / WorkClass.TOTAL_WEIGHT));
+    }
+  }
+
+  /** Returns a budget that fits this process's heap. */
+  public static ByteBudget createForHeap() {
+    return new ByteBudget(
+        Math.min(MAX_TOTAL_BYTES, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR),
+        System::nanoTime);
+  }
+
+  /**
+   * Returns whether {@code byteCount} fits into a space of {@code capacityBytes}. It must leave a
+   * multiple of itself free, or half of the space, so large requests cannot lock out small ones.
+   */
+  public static boolean hasRoom(long byteCount, long usedBytes, long capacityBytes) {
+    return usedBytes + byteCount + Math.min(capacityBytes / 2, HEADROOM_FACTOR * byteCount)
+        <= capacityBytes;
+  }
+
+  public void registerMetrics(MeterRegistry registry) {
+    shares.forEach(
+        (workClass, share) ->
+            Gauge.builder("offpay.gateway.budget.used.ratio", share::getUsedRatio)
+                .description("Used part of a work class's share of the byte budget")
+                .tag("class", workClass.name().toLowerCase(Locale.ROOT))
+                .register(registry));
+  }
+
+  /** Returns a lease of no bytes. */
+  public Lease createLease(WorkClass workClass) {
+    return new Lease(requireNonNull(shares.get(workClass)));
+  }
+
+  /** Returns a lease of {@code byteCount} bytes, or null if the share has no room for it. */
+  public @Nullable Lease tryReserve(WorkClass workClass, long byteCount) {
+    Lease lease = createLease(workClass);
+    return lease.tryResize(byteCount) ? lease : null;
+  }
+
+  /** Its monitor also guards its leases. */
+  private static final class Share {
+    final long capacityBytes;
+
+    /** The leases that wait for their clients, oldest first. */
+    final Set<Lease> evictableLeases = new LinkedHashSet<>();
+
+    long usedBytes;
+
+    Share(long capacityBytes) {
+      this.capacityBytes = capacityBytes;
+    }
+
+    synchronized double getUsedRatio() {
+      return (double) usedBytes / capacityBytes;
+    }
+  }
+
+  /** The bytes that one request holds. */
+  public final class Lease {
+    private final Share share;
+    private long chargedBytes;
+    private @Nullable Runnable evictor;
+    private long evictableSinceNanos;
+
+    private Lease(Share share) {
+      this.share = share;
+    }
+
+    /** Returns false, and changes nothing, if evicting stalled clients does not make room. */
+    public boolean tryResize(long byteCount) {
+      long requiredBytes = byteCount + REQUEST_OVERHEAD_BYTES;
+      synchronized (share) {
+        while (requiredBytes > chargedBytes
+            && !hasRoom(requiredBytes, share.usedBytes - chargedBytes, share.capacityBytes)) {
+          if (!evictStalledLease()) {
+            return false;
+          }
+        }
+        share.usedBytes += requiredBytes - chargedBytes;
+        chargedBytes = requiredBytes;
+        return true;
+      }
+    }
+
+    /**
+     * Marks the request as waiting for its client. {@code evictor} runs on any thread, must not
+     * block, and must close the connection.
+     */
+    public void allowEviction(Runnable evictor) {
+      synchronized (share) {
+        if (this.evictor == null) {
+          this.evictor = evictor;
+          evictableSinceNanos = clockNanos.getAsLong();
+          share.evictableLeases.add(this);
+        }
+      }
+    }
+
+    /** Marks the request as waiting for the gateway. */
+    public void preventEviction() {
+      synchronized (share) {
+        if (evictor != null) {
+          evictor = null;
+          share.evictableLeases.remove(this);
+        }
+      }
+    }
+
+    /** Idempotent. */
+    public void release() {
+      synchronized (share) {
+        preventEviction();
+        share.usedBytes -= chargedBytes;
+        chargedBytes = 0;
+      }
+    }
+
+    private boolean evictStalledLease() {
+      Lease oldest =
+          share.evictableLeases.isEmpty() ? this : share.evictableLeases.iterator().next();
+      if (oldest == this || clockNanos.getAsLong() - oldest.evictableSinceNanos < STALL_NANOS) {
+        return false;
+      }
+      Runnable oldestEvictor = requireNonNull(oldest.evictor);
+      oldest.release();
+      oldestEvictor.run();
+      return true;
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package org.offpay.gateway.budget;
+
+/** The kinds of work in a gateway. Each has a reserved share of the {@link ByteBudget}. */
+public enum WorkClass {
+  /** Requests with packets. */
+  UPLOAD(3),
+  /** Files of the spool. */
+  REPLAY(1),
+  /** The other requests of phones. */
+  READ(2),
+  /** Requests on the bank's listener. */
+  BANK(2);
+
+  static final int TOTAL_WEIGHT = 8;
+
+  final int weight;
+
+  WorkClass(int weight) {
+    this.weight = weight;
+  }
+}
