@@ -46,14 +46,22 @@ final class BatchPoints {
 
   /** Returns the indexes of the signatures whose points are both on the curve. */
   int[] decodeSignatures(List<HintedSignature> signatures) {
+    int vectorCount = (signatures.size() + LANES - 1) / LANES;
+    for (int vector = 0; vector < vectorCount; vector++) {
+      decodeCoordinates(vector, getLanes(signatures, vector));
+    }
+    curve.computeSquareRoots(Arrays.asList(decodedNoncePoints).subList(0, vectorCount));
     int[] usableIndexes = new int[signatures.size()];
     int usableCount = 0;
-    for (int start = 0; start < signatures.size(); start += LANES) {
-      int end = Math.min(start + LANES, signatures.size());
-      int usableLanes = decodePoints(start / LANES, signatures.subList(start, end));
-      for (int index = start; index < end; index++) {
-        if (Limbs.containsLane(usableLanes, index - start)) {
-          usableIndexes[usableCount++] = index;
+    for (int vector = 0; vector < vectorCount; vector++) {
+      PointVector key = decodedKeys[vector];
+      PointVector noncePoint = decodedNoncePoints[vector];
+      List<HintedSignature> lanes = getLanes(signatures, vector);
+      applyHints(noncePoint, lanes);
+      int usableLanes = curve.findLanesOnCurve(key) & curve.findLanesOnCurve(noncePoint);
+      for (int lane = 0; lane < lanes.size(); lane++) {
+        if (Limbs.containsLane(usableLanes, lane)) {
+          usableIndexes[usableCount++] = vector * LANES + lane;
         }
       }
     }
@@ -90,21 +98,31 @@ final class BatchPoints {
     return generatorTable;
   }
 
-  /** Returns a mask of the lanes whose points are both on the curve. */
-  private int decodePoints(int vector, List<HintedSignature> signatures) {
+  private static List<HintedSignature> getLanes(List<HintedSignature> signatures, int vector) {
+    return signatures.subList(vector * LANES, Math.min((vector + 1) * LANES, signatures.size()));
+  }
+
+  private void decodeCoordinates(int vector, List<HintedSignature> lanes) {
     PointVector key = decodedKeys[vector];
-    PointVector noncePoint = decodedNoncePoints[vector];
-    int oddLanes = 0;
-    for (int lane = 0; lane < signatures.size(); lane++) {
-      HintedSignature signature = signatures.get(lane);
+    double[] nonceX = decodedNoncePoints[vector].x();
+    for (int lane = 0; lane < lanes.size(); lane++) {
+      HintedSignature signature = lanes.get(lane);
       Limbs.decodeLane(key.x(), lane, signature.publicKey(), HintedSignature.X_OFFSET);
       Limbs.decodeLane(key.y(), lane, signature.publicKey(), HintedSignature.Y_OFFSET);
-      Limbs.decodeLane(noncePoint.x(), lane, signature.signature(), HintedSignature.R_OFFSET);
-      oddLanes |= signature.hint() == ParityHint.ODD ? 1 << lane : 0;
+      Limbs.decodeLane(nonceX, lane, signature.signature(), HintedSignature.R_OFFSET);
     }
     field.toMontgomery(key.x(), key.x());
     field.toMontgomery(key.y(), key.y());
-    field.toMontgomery(noncePoint.x(), noncePoint.x());
-    return curve.findLanesOnCurve(key) & curve.decompressPoints(noncePoint, oddLanes);
+    field.toMontgomery(nonceX, nonceX);
+  }
+
+  /** Negates each point whose parity differs from its hint. */
+  private void applyHints(PointVector noncePoint, List<HintedSignature> lanes) {
+    int oddLanes = curve.findOddLanes(noncePoint);
+    for (int lane = 0; lane < lanes.size(); lane++) {
+      boolean isOdd = Limbs.containsLane(oddLanes, lane);
+      boolean hasOddHint = lanes.get(lane).hint() == ParityHint.ODD;
+      noncePoint.copyLane(lane, noncePoint, lane, isOdd == hasOddHint ? 1 : -1);
+    }
   }
 }

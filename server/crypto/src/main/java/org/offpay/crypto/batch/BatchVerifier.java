@@ -73,7 +73,7 @@ public final class BatchVerifier implements AutoCloseable {
 
   /** Returns the batch size beyond which a signature gets no cheaper. It changes over time. */
   public int getPreferredBatchSize() {
-    return state == State.ACTIVE ? BatchEquation.CAPACITY : 1;
+    return state == State.ACTIVE ? Blocks.PREFERRED_COUNT * Blocks.SIZE : 1;
   }
 
   public State getState() {

@@ -10,7 +10,10 @@ final class Blocks {
   static final int SIZE = 6;
 
   /** Splitting by 4 or by 8 lanes ends at single blocks. A larger batch is no cheaper. */
-  static final int MAX_COUNT = 64;
+  static final int PREFERRED_COUNT = 64;
+
+  /** A multiple of the lane count. A batch just above the preferred size is not split in two. */
+  static final int MAX_COUNT = 80;
 
   static final int MAX_VECTOR_COUNT = MAX_COUNT / LANES * SIZE;
 

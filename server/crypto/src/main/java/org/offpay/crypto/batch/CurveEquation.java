@@ -1,8 +1,7 @@
 package org.offpay.crypto.batch;
 
-import static org.offpay.crypto.batch.Limbs.LANES;
-
 import java.math.BigInteger;
+import java.util.List;
 
 /** Checks and solves y^2 = x^3 - 3x + b for a point in each lane. */
 final class CurveEquation {
@@ -11,6 +10,8 @@ final class CurveEquation {
   private final double[] negatedB;
   private final double[] rightSide = Limbs.allocate();
   private final double[] scratch = Limbs.allocate();
+  private final double[][] bases = Limbs.allocate(Blocks.MAX_VECTOR_COUNT);
+  private final double[][] powers = Limbs.allocate(Blocks.MAX_VECTOR_COUNT);
 
   CurveEquation(FieldArithmetic field) {
     this.field = field;
@@ -20,57 +21,64 @@ final class CurveEquation {
 
   /** Returns a mask of the lanes whose point is on the curve. */
   int findLanesOnCurve(PointVector points) {
-    computeRightSide(points.x());
-    return findSquareRootLanes(points.y());
-  }
-
-  /**
-   * Computes y from x, odd in the lanes of the mask {@code oddLanes} and even in the others.
-   * Returns a mask of the lanes that have a solution.
-   */
-  int decompressPoints(PointVector points, int oddLanes) {
-    computeRightSide(points.x());
-    computeSquareRoot(points.y());
-    field.fromMontgomery(scratch, points.y());
-    for (int lane = 0; lane < LANES; lane++) {
-      boolean isOdd = (field.getResidue(scratch, lane)[0] & 1) != 0;
-      points.copyLane(lane, points, lane, isOdd == Limbs.containsLane(oddLanes, lane) ? 1 : -1);
-    }
-    return findSquareRootLanes(points.y());
-  }
-
-  private void computeRightSide(double[] x) {
-    field.square(rightSide, x);
-    field.subtract(rightSide, rightSide, three);
-    field.multiply(rightSide, rightSide, x);
-    field.subtractAndReduce(rightSide, rightSide, negatedB);
-  }
-
-  private int findSquareRootLanes(double[] y) {
-    field.square(scratch, y);
+    computeRightSide(rightSide, points.x());
+    field.square(scratch, points.y());
     field.subtract(scratch, scratch, rightSide);
     return field.findZeroLanes(scratch);
   }
 
-  /** Raises the right side to the power (p + 1) / 4 = (2^32 - 1) 2^222 + 2^190 + 2^94. */
-  private void computeSquareRoot(double[] root) {
-    double[] power = rightSide;
-    for (int oneBitCount = 1; oneBitCount < 32; oneBitCount *= 2) {
-      squareRepeatedly(scratch, power, oneBitCount);
-      field.multiply(root, scratch, power);
-      power = root;
+  /**
+   * Sets each y to the right side to the power (p + 1) / 4 = (2^32 - 1) 2^222 + 2^190 + 2^94, which
+   * is its square root if it has one.
+   */
+  void computeSquareRoots(List<PointVector> points) {
+    double[][] roots = points.stream().map(PointVector::y).toArray(double[][]::new);
+    for (int vector = 0; vector < roots.length; vector++) {
+      computeRightSide(bases[vector], points.get(vector).x());
     }
-    squareRepeatedly(root, root, 222 - 190);
-    field.multiply(root, root, rightSide);
-    squareRepeatedly(root, root, 190 - 94);
-    field.multiply(root, root, rightSide);
-    squareRepeatedly(root, root, 94);
+    double[][] ones = bases;
+    for (int oneBitCount = 1; oneBitCount < 32; oneBitCount *= 2) {
+      squareRepeatedly(powers, ones, oneBitCount, roots.length);
+      multiplyPowers(roots, ones);
+      ones = roots;
+    }
+    squareRepeatedly(powers, roots, 222 - 190, roots.length);
+    multiplyPowers(roots, bases);
+    squareRepeatedly(powers, roots, 190 - 94, roots.length);
+    multiplyPowers(roots, bases);
+    squareRepeatedly(roots, roots, 94, roots.length);
   }
 
-  private void squareRepeatedly(double[] out, double[] a, int count) {
-    field.square(out, a);
-    for (int step = 1; step < count; step++) {
-      field.square(out, out);
+  /** Returns a mask of the lanes whose y is odd. */
+  int findOddLanes(PointVector points) {
+    field.fromMontgomery(scratch, points.y());
+    int mask = 0;
+    for (int lane = 0; lane < Limbs.LANES; lane++) {
+      mask |= (int) (field.getResidue(scratch, lane)[0] & 1) << lane;
+    }
+    return mask;
+  }
+
+  private void computeRightSide(double[] out, double[] x) {
+    field.square(out, x);
+    field.subtract(out, out, three);
+    field.multiply(out, out, x);
+    field.subtractAndReduce(out, out, negatedB);
+  }
+
+  /** The inner loop is over the vectors, so that consecutive squares are independent. */
+  private void squareRepeatedly(double[][] out, double[][] values, int stepCount, int vectorCount) {
+    for (int step = 0; step < stepCount; step++) {
+      double[][] operands = step == 0 ? values : out;
+      for (int vector = 0; vector < vectorCount; vector++) {
+        field.square(out[vector], operands[vector]);
+      }
+    }
+  }
+
+  private void multiplyPowers(double[][] out, double[][] factors) {
+    for (int vector = 0; vector < out.length; vector++) {
+      field.multiply(out[vector], powers[vector], factors[vector]);
     }
   }
 }
