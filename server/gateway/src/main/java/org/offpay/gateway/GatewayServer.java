@@ -36,6 +36,7 @@ import org.offpay.gateway.packets.CryptoWorkers;
 import org.offpay.gateway.packets.LedgerCluster;
 import org.offpay.gateway.packets.PacketCrypto;
 import org.offpay.gateway.packets.PacketPipeline;
+import org.offpay.gateway.packets.RequestVerifier;
 import org.offpay.gateway.routes.JsonApi;
 import org.offpay.gateway.spool.Spool;
 import org.offpay.gateway.warmup.BackgroundWarmUp;
@@ -115,7 +116,9 @@ public final class GatewayServer implements AutoCloseable {
         addResource(Spool.open(dataDirectory.resolve("spool"), MAX_PARTITION_BYTES, registry));
     BatchVerifier batchVerifier = addResource(BatchVerifier.start(NativeCryptoProvider.INSTANCE));
     SignatureMetrics.registerMeters(registry, batchVerifier);
-    PacketCrypto crypto = new BatchPacketCrypto(batchVerifier);
+    RequestVerifier requestVerifier =
+        addResource(RequestVerifier.start(batchVerifier, ledger.getShardClient()));
+    PacketCrypto crypto = new BatchPacketCrypto(batchVerifier, requestVerifier);
     PacketPipeline pipeline =
         addResource(
             new PacketPipeline(
@@ -134,7 +137,7 @@ public final class GatewayServer implements AutoCloseable {
                 ledger,
                 cluster::getKeys,
                 NativeCryptoProvider.INSTANCE,
-                batchVerifier,
+                requestVerifier,
                 credentials));
     api.registerMetrics(registry);
     DiskMetrics.registerGauges(registry, dataDirectory);

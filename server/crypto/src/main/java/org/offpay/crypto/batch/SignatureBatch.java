@@ -23,6 +23,7 @@ public final class SignatureBatch {
   private final int recheckInterval;
   private final boolean isIsolated;
   private final List<HintedSignature> signatures = new ArrayList<>();
+  private final BitSet libraryIndexes = new BitSet();
   private final BitSet validIndexes = new BitSet();
   private @Nullable BatchEquation equation;
   private @Nullable BatchBudget isolatedBudget;
@@ -70,7 +71,8 @@ public final class SignatureBatch {
     }
     verifier.recordVerdicts(validIndexes.cardinality(), size());
     for (int index = 0; index < size(); index++) {
-      if (!validIndexes.get(index)) {
+      libraryIndexes.set(index, !validIndexes.get(index));
+      if (libraryIndexes.get(index)) {
         validIndexes.set(index, signatures.get(index).verifyWith(library));
       }
     }
@@ -80,6 +82,11 @@ public final class SignatureBatch {
   /** Returns the verdict of a signature that was added before the last {@link #verify}. */
   public boolean isValid(int index) {
     return validIndexes.get(Objects.checkIndex(index, verifiedCount));
+  }
+
+  /** Returns whether a verified signature was accepted without the library. */
+  public boolean isAcceptedByEquation(int index) {
+    return !libraryIndexes.get(Objects.checkIndex(index, verifiedCount));
   }
 
   public void clear() {

@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bouncycastle.math.ec.ECPoint;
 import org.bouncycastle.util.BigIntegers;
@@ -48,7 +49,7 @@ class SignatureBatchTest {
   @Test
   void verify_validSignaturesInReusedBatch_acceptsAllWithoutLibrary() {
     List<HintedSignature> signatures = samples.createValid(1_100);
-    for (int size : new int[] {6, 9, 7, 12, 65, 25, 384, 383, 385, 1_100, 49}) {
+    for (int size : new int[] {6, 9, 7, 12, 65, 25, 480, 479, 481, 1_100, 49}) {
       assertVerdicts(signatures.subList(1_100 - size, 1_100), size, size);
     }
     assertVerdicts(signatures.subList(0, 5), 5, 0);
@@ -266,6 +267,8 @@ class SignatureBatchTest {
     assertThat(verifier.getBatchedCount() - initialCount)
         .as("batched")
         .isEqualTo(expectedBatchedCount);
+    assertThat(IntStream.range(0, batch.size()).filter(batch::isAcceptedByEquation))
+        .hasSize(expectedBatchedCount);
     assertThat(verifier.getState()).isEqualTo(BatchVerifier.State.ACTIVE);
   }
 

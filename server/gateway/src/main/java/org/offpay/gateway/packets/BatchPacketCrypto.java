@@ -10,12 +10,14 @@ import org.offpay.protocol.upload.PacketOpening;
 import org.offpay.protocol.upload.PacketOpening.Opened;
 import org.offpay.protocol.upload.PacketVerifier;
 
-/** Opens packets one by one, and verifies their signatures together. */
+/** Opens packets one by one, and verifies their signatures together with waiting requests'. */
 public final class BatchPacketCrypto implements PacketCrypto {
   private final BatchVerifier batchVerifier;
+  private final RequestVerifier requestVerifier;
   private final Supplier<SignatureBatch> threadBatch;
 
-  public BatchPacketCrypto(BatchVerifier batchVerifier) {
+  public BatchPacketCrypto(BatchVerifier batchVerifier, RequestVerifier requestVerifier) {
+    this.requestVerifier = requestVerifier;
     this.batchVerifier = batchVerifier;
     threadBatch = ThreadLocal.withInitial(batchVerifier::createBatch)::get;
   }
@@ -42,7 +44,7 @@ public final class BatchPacketCrypto implements PacketCrypto {
             opened.hint());
       }
     }
-    signatures.verify();
+    requestVerifier.verifyPacketBatch(signatures);
     PacketCheck[] checks = new PacketCheck[openings.length];
     int signatureIndex = 0;
     for (int index = 0; index < checks.length; index++) {

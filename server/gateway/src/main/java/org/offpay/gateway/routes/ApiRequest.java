@@ -20,6 +20,7 @@ import org.offpay.gateway.banking.BankContext;
 import org.offpay.gateway.banking.PageRange;
 import org.offpay.gateway.banking.SignedRequest;
 import org.offpay.gateway.http.ServerRequest;
+import org.offpay.gateway.packets.RequestVerifier;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.crypto.ParityHint;
 import org.offpay.protocol.crypto.SignatureWithHint;

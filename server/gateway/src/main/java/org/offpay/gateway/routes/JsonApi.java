@@ -5,15 +5,14 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Supplier;
 import org.offpay.cluster.tls.TlsCredentials;
-import org.offpay.crypto.batch.BatchVerifier;
 import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.gateway.banking.Audits;
 import org.offpay.gateway.banking.BankContext;
 import org.offpay.gateway.banking.BankOperations;
 import org.offpay.gateway.http.Route;
+import org.offpay.gateway.packets.RequestVerifier;
 import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.protocol.crypto.CryptoProvider;
 
@@ -26,9 +25,6 @@ public final class JsonApi implements AutoCloseable {
       Executors.newFixedThreadPool(
           Math.min(Runtime.getRuntime().availableProcessors(), MAX_WORKER_COUNT),
           new DefaultThreadFactory("json-api", true));
-  private final ScheduledExecutorService verifierExecutor =
-      Executors.newSingleThreadScheduledExecutor(
-          new DefaultThreadFactory("request-verifier", true));
   private final RouteTable publicRoutes;
   private final RouteTable bankRoutes;
   private final Audits audits;
@@ -37,7 +33,7 @@ public final class JsonApi implements AutoCloseable {
       LedgerClient ledger,
       Supplier<OnlineKeys> keys,
       CryptoProvider crypto,
-      BatchVerifier batchVerifier,
+      RequestVerifier verifier,
       TlsCredentials tls) {
 
     BankOperations operations =
@@ -46,16 +42,6 @@ public final class JsonApi implements AutoCloseable {
     // A wallet's request costs less than its handshake, so it is not worth waking a worker.
     publicRoutes = new RouteTable(eventLoop -> eventLoop, tls);
     bankRoutes = new RouteTable(eventLoop -> workers, tls);
-    // Anyone can send bad signatures here, so they must not use up the budget of packets.
-    RequestVerifier verifier =
-        new RequestVerifier(
-            crypto,
-            batchVerifier.createIsolatedBatch(),
-            () ->
-                batchVerifier.getPreferredBatchSize() > 1
-                    ? ledger.getShardClient().getBatchingDelayNanos(0)
-                    : 0,
-            verifierExecutor);
     PublicRoutes.addRoutes(publicRoutes, operations, verifier);
     BankRoutes.addRoutes(bankRoutes, operations);
     publicRoutes.addDocumentRoute(workers);
@@ -78,7 +64,6 @@ public final class JsonApi implements AutoCloseable {
 
   @Override
   public void close() {
-    verifierExecutor.shutdown();
     workers.shutdown();
   }
 }

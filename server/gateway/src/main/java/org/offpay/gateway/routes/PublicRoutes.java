@@ -12,6 +12,7 @@ import org.offpay.api.history.StatementPage;
 import org.offpay.api.wallet.AllowancePage;
 import org.offpay.gateway.banking.AuthenticatedWallet;
 import org.offpay.gateway.banking.BankOperations;
+import org.offpay.gateway.packets.RequestVerifier;
 
 /** Binds {@link PublicEndpoints} to their operations. */
 final class PublicRoutes {

@@ -26,6 +26,7 @@ import org.offpay.gateway.packets.CryptoWorkers;
 import org.offpay.gateway.packets.LedgerCluster;
 import org.offpay.gateway.packets.PacketCrypto;
 import org.offpay.gateway.packets.PacketPipeline;
+import org.offpay.gateway.packets.RequestVerifier;
 import org.offpay.gateway.routes.JsonApi;
 import org.offpay.gateway.spool.Spool;
 import org.offpay.ledgerclient.LedgerClient;
@@ -72,7 +73,8 @@ public record GatewayWarmUp(
         LedgerClient ledger =
             new LedgerClient(
                 transport, LoopbackNode.createTopology(node.getAddress()), Map.of(), directory);
-        JsonApi api = new JsonApi(ledger, () -> keys, CRYPTO, batchVerifier, credentials);
+        RequestVerifier verifier = RequestVerifier.start(batchVerifier, ledger.getShardClient());
+        JsonApi api = new JsonApi(ledger, () -> keys, CRYPTO, verifier, credentials);
         Spool spool = Spool.open(directory, 0, registry);
         PacketPipeline pipeline =
             new PacketPipeline(

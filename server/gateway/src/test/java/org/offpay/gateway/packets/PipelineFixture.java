@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -23,8 +24,7 @@ import org.offpay.protocol.upload.UploadResult;
 
 /** A pipeline with one crypto thread and a real spool, against a {@link FakeCluster}. */
 public final class PipelineFixture implements Workers, AutoCloseable {
-  public static final PacketCrypto CRYPTO =
-      new BatchPacketCrypto(BatchVerifier.start(NativeCryptoProvider.INSTANCE));
+  public static final PacketCrypto CRYPTO = createCrypto();
 
   public final MeterRegistry registry = new SimpleMeterRegistry();
   public final Spool spool;
@@ -97,5 +97,13 @@ public final class PipelineFixture implements Workers, AutoCloseable {
     pipeline.close();
     spool.close();
     workers.close();
+  }
+
+  private static PacketCrypto createCrypto() {
+    BatchVerifier verifier = BatchVerifier.start(NativeCryptoProvider.INSTANCE);
+    return new BatchPacketCrypto(
+        verifier,
+        new RequestVerifier(
+            verifier, () -> 0, () -> 0, Executors.newSingleThreadScheduledExecutor()));
   }
 }

@@ -1,4 +1,4 @@
-package org.offpay.gateway.routes;
+package org.offpay.gateway.packets;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +13,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.crypto.batch.BatchVerifier;
+import org.offpay.crypto.batch.SignatureBatch;
 import org.offpay.protocol.crypto.CryptoProvider;
 import org.offpay.protocol.crypto.ParityHint;
 import org.offpay.protocol.crypto.SecretBytes;
@@ -27,9 +28,9 @@ class RequestVerifierTest {
   private final BatchVerifier batchVerifier = BatchVerifier.start(LIBRARY);
   private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
   private Duration batchingDelay = Duration.ofDays(1);
+  private long nowNanos;
   private final RequestVerifier verifier =
-      new RequestVerifier(
-          LIBRARY, batchVerifier.createIsolatedBatch(), () -> batchingDelay.toNanos(), executor);
+      new RequestVerifier(batchVerifier, () -> batchingDelay.toNanos(), () -> nowNanos, executor);
 
   @AfterEach
   void stopThreads() {
@@ -77,6 +78,55 @@ class RequestVerifierTest {
     assertThat(verifyRequest(1, ParityHint.ODD)).isCompletedWithValue(true);
     resume.complete(null);
     assertVerdicts(queued);
+  }
+
+  @Test
+  void verifyPacketBatch_queuedChecks_joinItAndKeepAllVerdicts() {
+    List<CompletableFuture<Boolean>> queued = verifyRequests(7);
+
+    assertThat(countJoinedChecks(RequestVerifier.MIN_JOINED_BATCH_SIZE - 1)).isZero();
+    assertThat(countJoinedChecks(RequestVerifier.MIN_JOINED_BATCH_SIZE)).isEqualTo(7);
+
+    assertVerdicts(queued);
+  }
+
+  @Test
+  void verifyPacketBatch_afterBadRequest_takesNoneUntilSuspensionEnds() {
+    verifyRequests(1);
+    assertThat(countJoinedChecks(20)).isEqualTo(1);
+    List<CompletableFuture<Boolean>> queued = verifyRequests(3);
+
+    nowNanos += RequestVerifier.SUSPENSION_NANOS - 1;
+    assertThat(countJoinedChecks(20)).isZero();
+    nowNanos++;
+    assertThat(countJoinedChecks(20)).isEqualTo(3);
+
+    assertVerdicts(queued);
+  }
+
+  @Test
+  void verifyPacketBatch_floodOfRequests_takesNone() {
+    CompletableFuture<Void> resume = new CompletableFuture<>();
+    executor.execute(resume::join);
+    List<CompletableFuture<Boolean>> queued = verifyRequests(RequestVerifier.FULL_BATCH_SIZE + 1);
+
+    assertThat(countJoinedChecks(20)).isZero();
+    resume.complete(null);
+    assertVerdicts(queued);
+  }
+
+  /** Verifies a batch of packets, of which the second is forged. */
+  private int countJoinedChecks(int packetCount) {
+    SignatureBatch batch = batchVerifier.createBatch();
+    SignatureWithHint signed = KEY.signWithHint(new byte[0]);
+    for (int index = 0; index < packetCount; index++) {
+      byte[] message = new byte[index == 1 ? 1 : 0];
+      batch.add(KEY.getPublicKey(), message, signed.signature(), signed.hint());
+    }
+    verifier.verifyPacketBatch(batch);
+    assertThat(IntStream.range(0, packetCount).filter(index -> !batch.isValid(index)))
+        .containsExactly(1);
+    return batch.size() - packetCount;
   }
 
   /** About half of the hints are wrong. */

@@ -1,0 +1,163 @@
+package org.offpay.gateway.packets;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.offpay.crypto.NativeCryptoProvider;
+import org.offpay.crypto.batch.BatchVerifier;
+import org.offpay.crypto.batch.SignatureBatch;
+import org.offpay.ledgerclient.shard.ShardClient;
+import org.offpay.protocol.crypto.CryptoProvider;
+import org.offpay.protocol.crypto.ParityHint;
+import org.offpay.protocol.crypto.SignatureWithHint;
+
+/**
+ * Verifies the signatures of wallets' requests. On a busy gateway their ledger reads wait for the
+ * next dispatch anyway, so they join the next batch of packets, or else form a batch of their own
+ * just before that dispatch. Thread-safe.
+ */
+public final class RequestVerifier implements AutoCloseable {
+  /** Beyond this, callers verify on their own threads, which slows their reading of requests. */
+  static final int MAX_QUEUED_COUNT = 512;
+
+  /** This many are verified at once, so that the last batch takes less than the lead. */
+  static final int FULL_BATCH_SIZE = 96;
+
+  /** A smaller batch of packets may be left to the library. */
+  static final int MIN_JOINED_BATCH_SIZE = 16;
+
+  /** Anyone can send bad signatures, so after one no request joins packets for this long. */
+  static final long SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long DISPATCH_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+  private record Check(
+      byte[] publicKey,
+      byte[] message,
+      SignatureWithHint signed,
+      CompletableFuture<Boolean> result) {}
+
+  private final CryptoProvider library = NativeCryptoProvider.INSTANCE;
+  private final SignatureBatch ownBatch;
+  private final LongSupplier batchingDelayNanos;
+  private final LongSupplier nanoClock;
+  private final ScheduledExecutorService executor;
+  private volatile long suspensionEndNanos;
+
+  // Guarded by this.
+  private List<Check> queuedChecks = new ArrayList<>();
+
+  /**
+   * Creates a verifier that runs its own batches, and completes queued checks, on the one thread of
+   * {@code executor}.
+   *
+   * @param batchingDelayNanos the time until the next dispatch, or 0 if nothing should wait
+   */
+  RequestVerifier(
+      BatchVerifier batchVerifier,
+      LongSupplier batchingDelayNanos,
+      LongSupplier nanoClock,
+      ScheduledExecutorService executor) {
+    this.batchingDelayNanos = batchingDelayNanos;
+    this.nanoClock = nanoClock;
+    this.executor = executor;
+    ownBatch = batchVerifier.createIsolatedBatch();
+    suspensionEndNanos = nanoClock.getAsLong();
+  }
+
+  /**
+   * Returns a verifier with a thread of its own, which follows the dispatches of {@code shards}.
+   */
+  public static RequestVerifier start(BatchVerifier batchVerifier, ShardClient shards) {
+    return new RequestVerifier(
+        batchVerifier,
+        () -> batchVerifier.getPreferredBatchSize() > 1 ? shards.getBatchingDelayNanos(0) : 0,
+        System::nanoTime,
+        new ScheduledThreadPoolExecutor(
+            1,
+            new DefaultThreadFactory("request-verifier", true),
+            new ThreadPoolExecutor.DiscardPolicy()));
+  }
+
+  /** Returns the result of {@link CryptoProvider#verifyP256}, whatever the hint is. */
+  public CompletableFuture<Boolean> verifySignature(
+      byte[] publicKey, byte[] message, SignatureWithHint signed) {
+    Check check = new Check(publicKey, message, signed, new CompletableFuture<>());
+    long delayNanos = batchingDelayNanos.getAsLong() - DISPATCH_LEAD_NANOS;
+    if (signed.hint() == ParityHint.UNKNOWN || delayNanos <= 0 || !queueCheck(check, delayNanos)) {
+      check.result().complete(library.verifyP256(publicKey, message, signed.signature()));
+    }
+    return check.result();
+  }
+
+  @Override
+  public void close() {
+    executor.shutdown();
+  }
+
+  /** Verifies a batch of packets on the calling thread, with the queued checks appended. */
+  void verifyPacketBatch(SignatureBatch batch) {
+    int packetCount = batch.size();
+    boolean canJoin =
+        packetCount >= MIN_JOINED_BATCH_SIZE && nanoClock.getAsLong() - suspensionEndNanos >= 0;
+    verifyChecks(batch, canJoin ? takeQueuedChecks(FULL_BATCH_SIZE) : List.of());
+    for (int index = packetCount; index < batch.size(); index++) {
+      if (!batch.isAcceptedByEquation(index)) {
+        suspensionEndNanos = nanoClock.getAsLong() + SUSPENSION_NANOS;
+      }
+    }
+  }
+
+  private synchronized boolean queueCheck(Check check, long delayNanos) {
+    if (queuedChecks.size() == MAX_QUEUED_COUNT) {
+      return false;
+    }
+    queuedChecks.add(check);
+    if (queuedChecks.size() == 1) {
+      executor.schedule(this::verifyOwnBatch, delayNanos, TimeUnit.NANOSECONDS);
+    } else if (queuedChecks.size() == FULL_BATCH_SIZE) {
+      executor.execute(this::verifyOwnBatch);
+    }
+    return true;
+  }
+
+  /** Returns all queued checks, or none if there are more than {@code maxCount}. */
+  private synchronized List<Check> takeQueuedChecks(int maxCount) {
+    List<Check> checks = queuedChecks;
+    if (checks.isEmpty() || checks.size() > maxCount) {
+      return List.of();
+    }
+    queuedChecks = new ArrayList<>();
+    return checks;
+  }
+
+  private void verifyOwnBatch() {
+    ownBatch.clear();
+    verifyChecks(ownBatch, takeQueuedChecks(MAX_QUEUED_COUNT));
+  }
+
+  private void verifyChecks(SignatureBatch batch, List<Check> checks) {
+    int index = batch.size();
+    for (Check check : checks) {
+      batch.add(
+          check.publicKey(), check.message(), check.signed().signature(), check.signed().hint());
+    }
+    try {
+      batch.verify();
+    } catch (RuntimeException e) {
+      checks.forEach(check -> check.result().completeExceptionally(e));
+      throw e;
+    }
+    for (Check check : checks) {
+      boolean isValid = batch.isValid(index++);
+      // The requests' handlers must not delay packets.
+      check.result().completeAsync(() -> isValid, executor);
+    }
+  }
+}
