@@ -13,30 +13,41 @@ import org.offpay.ledger.api.query.WalletState;
 import org.offpay.protocol.WalletId;
 import org.offpay.transport.Futures;
 
-/** One balance read: the other shards' outboxes first, then the home shard. */
+/** One balance read: the home shard and the other shards' outboxes, usually in one round. */
 record BalanceReader(LedgerClient ledger, WalletId wallet, ReadConsistency consistency) {
   private static final long AVAILABLE_TIMEOUT_MILLIS = 1_000;
 
   /**
    * Reads with the assumption of {@code shardCount} shards, and again if the home shard knows more.
-   * The order matters: a credit that has left an outbox by the first step is on the home shard by
-   * the second.
    */
   CompletableFuture<WalletBalance> execute(int shardCount) {
     List<Integer> otherShards =
         IntStream.range(0, shardCount).filter(shard -> shard != wallet.shard()).boxed().toList();
+    CompletableFuture<WalletState> concurrentState = readHomeShard();
     return Futures.collectResults(otherShards.stream().map(this::readPendingCredits).toList())
         .thenApply(answers -> answers.stream().flatMap(Optional::stream).toList())
         .thenCompose(
             credits ->
-                ledger
-                    .callShard(wallet.shard(), new ReadWallet(wallet))
+                concurrentState
+                    .thenCompose(state -> readAgainIfBehind(state, credits))
                     .thenCompose(
                         state ->
                             state.getShardCount() > shardCount
                                 ? execute(state.getShardCount())
                                 : CompletableFuture.completedFuture(
                                     mergeAnswers(state, otherShards, credits))));
+  }
+
+  /** A batch that has left an outbox is on the home shard by any later read. */
+  private CompletableFuture<WalletState> readAgainIfBehind(
+      WalletState state, List<PendingCredits> credits) {
+    return state.includesAcknowledged(credits)
+        ? CompletableFuture.completedFuture(state)
+        : readHomeShard();
+  }
+
+  private CompletableFuture<WalletState> readHomeShard() {
+    return ledger.callShard(wallet.shard(), new ReadWallet(wallet));
   }
 
   private CompletableFuture<Optional<PendingCredits>> readPendingCredits(int shard) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.offpay.transport.TestNetwork.awaitFailure;
 import static org.offpay.transport.TestNetwork.awaitResult;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -57,6 +58,8 @@ class LedgerClientTest {
   /** Shard 0 has applied batch 1 of each other shard. Their outboxes hold batches 1 and 2. */
   private static final long[] APPLIED_SEQUENCES = {0, 1, 1};
 
+  private volatile long oldestSequence = 1;
+
   private record Call(int shard, ShardRequest<?> request) {}
 
   @TempDir Path directory;
@@ -88,7 +91,20 @@ class LedgerClientTest {
     WalletBalance balance = awaitResult(ledger.readBalance(WALLET, ReadConsistency.CONSISTENT));
     assertThat(balance.balance()).isEqualTo(1_000 + 10 + 20);
     assertThat(balance.isLowerBound()).isFalse();
-    assertThat(calls).last().isEqualTo(new Call(0, new ReadWallet(WALLET)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,1", "3,2", "0,2"})
+  void readBalance_outboxMayHaveDroppedUnappliedBatch_readsHomeShardAgainAfterwards(
+      long sequence, int expectedReadCount) {
+    awaitResult(ledger.readBalance(WALLET, ReadConsistency.CONSISTENT));
+    awaitResult(ledger.getTopologyWatcher().refresh());
+    calls.clear();
+    oldestSequence = sequence;
+
+    awaitResult(ledger.readBalance(WALLET, ReadConsistency.CONSISTENT));
+
+    assertThat(findCalls(ReadWallet.class)).hasSize(expectedReadCount);
   }
 
   @Test
@@ -198,7 +214,8 @@ class LedgerClientTest {
     if (query instanceof ReadPendingCredits) {
       return new PendingCredits(
           shard,
-          List.of(new PendingCredits.Credit(1, 500), new PendingCredits.Credit(2, 10L * shard)));
+          List.of(new PendingCredits.Credit(1, 500), new PendingCredits.Credit(2, 10L * shard)),
+ oldestSequence);
     } else if (query instanceof ReadWallet) {
       require(
           shard == 0 || findCalls(CreateWallet.class).anyMatch(call -> call.shard() == shard),

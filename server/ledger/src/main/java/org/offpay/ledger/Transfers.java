@@ -79,9 +79,12 @@ final class Transfers {
   }
 
   PendingCredits readPendingCredits(WalletId wallet) {
+    if (!canReach(wallet.value())) {
+      return new PendingCredits(shard, List.of(), 1);
+    }
+    Outbox outbox = outboxes.get(wallet.shard());
     return new PendingCredits(
-        shard,
-        canReach(wallet.value()) ? outboxes.get(wallet.shard()).listCredits(wallet) : List.of());
+        shard, outbox.listCredits(wallet), outbox.getStatus().acknowledgedSequence() + 1);
   }
 
   Done raiseShardCount(int shardCount) {

@@ -22,6 +22,9 @@ import org.offpay.protocol.WalletId;
 
 /** Balance reads and snapshots that run concurrently with everything else, and their checks. */
 final class SimulatedReaders {
+  /** The home shard's reply, and the model at that moment. */
+  private record HomeRead(WalletState state, int movementCount, long escrow) {}
+
   private final SimulatedCluster cluster;
   private final int shardCount;
   private long epoch;
@@ -34,7 +37,8 @@ final class SimulatedReaders {
   }
 
   void startBalanceRead(WalletId wallet) {
-    continueBalanceRead(wallet, cluster.model.getMovementCount(), 0, List.of());
+    int startMovementCount = cluster.model.getMovementCount();
+    continueBalanceRead(wallet, startMovementCount, 0, List.of(), null);
   }
 
   void startSnapshot() {
@@ -87,33 +91,43 @@ final class SimulatedReaders {
   }
 
   private void continueBalanceRead(
-      WalletId wallet, int startMovementCount, int shard, List<PendingCredits> replies) {
+      WalletId wallet, int startMovementCount, int shard, List<PendingCredits> replies, HomeRead home) {
     if (shard == shardCount) {
-      cluster.send(() -> checkBalanceRead(wallet, startMovementCount, replies));
+      cluster.send(() -> checkBalanceRead(wallet, startMovementCount, replies, home));
     } else if (shard == wallet.shard()) {
-      continueBalanceRead(wallet, startMovementCount, shard + 1, replies);
+      cluster.send(() -> continueBalanceRead(wallet, startMovementCount, shard + 1, replies, readHomeShard(wallet)));
     } else {
       cluster.send(
           () -> {
             List<PendingCredits> extended = new ArrayList<>(replies);
             extended.add(cluster.query(shard, new ReadPendingCredits(wallet)));
-            continueBalanceRead(wallet, startMovementCount, shard + 1, extended);
+            continueBalanceRead(wallet, startMovementCount, shard + 1, extended, home);
           });
     }
   }
 
+  private HomeRead readHomeShard(WalletId wallet) {
+    return new HomeRead(
+        cluster.query(wallet.shard(), new ReadWallet(wallet)),
+        cluster.model.getMovementCount(),
+        cluster.model.getMoney(wallet).escrow());
+  }
+
   /** P4: a read holds every credit that settled before it started, and none that is unsettled. */
   private void checkBalanceRead(
-      WalletId wallet, int startMovementCount, List<PendingCredits> replies) {
-    WalletState state = cluster.query(wallet.shard(), new ReadWallet(wallet));
-    ReferenceModel.Money upperBound = cluster.model.getMoney(wallet);
+      WalletId wallet, int startMovementCount, List<PendingCredits> replies, HomeRead concurrent) {
+    HomeRead home =
+        concurrent.state().includesAcknowledged(replies) ? concurrent : readHomeShard(wallet);
+    ReferenceModel.Money upperBound =
+        cluster.model.getMoney(
+            wallet, shard -> shard == wallet.shard() ? home.movementCount() : Integer.MAX_VALUE);
     ReferenceModel.Money lowerBound =
         cluster.model.getMoney(
-            wallet, shard -> shard == wallet.shard() ? Integer.MAX_VALUE : startMovementCount);
-    assertThat(state.computeBalance(replies))
+            wallet, shard -> shard == wallet.shard() ? home.movementCount() : startMovementCount);
+    assertThat(home.state().computeBalance(replies))
         .as("balance read of %s", wallet)
         .isBetween(lowerBound.balance(), upperBound.balance());
-    assertThat(state.escrow()).isEqualTo(upperBound.escrow());
+    assertThat(home.state().escrow()).isEqualTo(home.escrow());
     checkedReadCount++;
   }
 }

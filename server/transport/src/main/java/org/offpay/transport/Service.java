@@ -15,8 +15,10 @@ public enum Service {
   ADMINISTRATION(7),
   /** A node's copy of the topology, for a process that cannot reach shard 0. */
   TOPOLOGY(8),
+  /** {@link #BALANCES} for release 0.5.0, whose empty replies have no sequence. */
+  LEGACY_BALANCES(9),
   /** The queries of balance reads, in batches. */
-  BALANCES(9);
+  BALANCES(10);
 
   private final int number;
 
@@ -33,7 +35,7 @@ public enum Service {
       case SHARD, STATUS, TOPOLOGY -> true;
       case PAYMENTS, VERDICT_CACHE -> role.isGateway();
       case RAFT, RECOVERY -> role == Role.NODE;
-      case BALANCES -> role != Role.NODE;
+      case BALANCES, LEGACY_BALANCES -> role != Role.NODE;
       case ADMINISTRATION -> role == Role.OPERATOR;
     };
   }

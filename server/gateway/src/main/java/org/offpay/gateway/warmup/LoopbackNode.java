@@ -68,7 +68,7 @@ record LoopbackNode(WalletKey walletKey) implements ShardHandler {
   private Object answerQuery(int shard, ShardRequest<?> request) {
     if (request instanceof ReadPendingCredits) {
       return new PendingCredits(
-          shard, Collections.nCopies(shard % 2, new PendingCredits.Credit(1, 1)));
+          shard, Collections.nCopies(shard % 2, new PendingCredits.Credit(1, 1)), 1);
     }
     if (request instanceof ReadWallet) {
       return new WalletState(

@@ -16,13 +16,12 @@ import org.offpay.protocol.WalletId;
 /**
  * The bodies of the balance service, which carries the queries of many balance reads in one call. A
  * request is a sequence of wallet ids: each means {@link ReadWallet} on its home shard and {@link
- * ReadPendingCredits} on any other. The answer has {@code length:i32 reply} for each, with a length
- * of 0 for no pending credits.
+ * ReadPendingCredits} on any other. The answer has {@code length:i32 reply} for each, or {@code
+ * 0:i32 oldest_sequence:i64} for no pending credits. The legacy service omits that sequence.
  */
 final class BalanceMessages {
   static final int MAX_BATCH_QUERIES = 256;
 
-  private static final byte[] NO_CREDITS = {};
 
   private BalanceMessages() {}
 
@@ -54,12 +53,12 @@ final class BalanceMessages {
   }
 
   @SuppressWarnings("ByteBufferBackingArray") // allocateAnswer returns an exactly sized buffer.
-  static byte[] encodeReplies(List<Reply> replies) {
-    List<byte[]> bodies = replies.stream().map(BalanceMessages::encodeReply).toList();
+  static byte[] encodeReplies(List<Reply> replies, boolean isLegacy) {
+    List<byte[]> bodies = replies.stream().map(reply -> encodeReply(reply, isLegacy)).toList();
     ByteBuffer answer =
         ShardMessages.allocateAnswer(
-            bodies.stream().mapToInt(body -> Integer.BYTES + body.length).sum());
-    bodies.forEach(body -> answer.putInt(body.length).put(body));
+            bodies.stream().mapToInt(body -> body.length).sum());
+    bodies.forEach(answer::put);
     return answer.array();
   }
 
@@ -68,19 +67,25 @@ final class BalanceMessages {
   static <R> R decodeReply(int shard, ShardRequest<R> request, ByteBuffer answer) {
     int length = answer.getInt();
     if (length == 0 && request instanceof ReadPendingCredits) {
-      return (R) new PendingCredits(shard, List.of());
+      return (R) new PendingCredits(shard, List.of(), answer.getLong());
     }
     ByteBuffer reply = answer.slice(answer.position(), length);
     answer.position(answer.position() + length);
     return ShardMessages.decodeReply(request, reply);
   }
 
-  private static byte[] encodeReply(Reply reply) {
-    return reply instanceof Reply.Success success
-            && success.result() instanceof PendingCredits pending
-            && pending.credits().isEmpty()
-        ? NO_CREDITS
-        : ShardCodec.encodeReply(reply);
+  private static byte[] encodeReply(Reply reply, boolean isLegacy) {
+    if (reply instanceof Reply.Success success
+        && success.result() instanceof PendingCredits pending
+        && pending.credits().isEmpty()) {
+      return isLegacy
+          ? new byte[Integer.BYTES]
+          : ByteBuffer.allocate(Integer.BYTES + Long.BYTES)
+              .putLong(Integer.BYTES, pending.oldestSequence())
+              .array();
+    }
+    byte[] body = ShardCodec.encodeReply(reply);
+    return ByteBuffer.allocate(Integer.BYTES + body.length).putInt(body.length).put(body).array();
   }
 
   private static byte[] encodeWallet(WalletId wallet) {

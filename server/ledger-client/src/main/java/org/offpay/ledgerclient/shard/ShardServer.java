@@ -34,7 +34,10 @@ public final class ShardServer {
         encodeLeaderHints((caller, payload) -> shardServer.handlePayments(payload)));
     server.register(
         Service.BALANCES,
-        encodeLeaderHints((caller, payload) -> shardServer.handleBalanceQueries(payload)));
+        encodeLeaderHints((caller, payload) -> shardServer.handleBalanceQueries(payload, false)));
+    server.register(
+        Service.LEGACY_BALANCES,
+        encodeLeaderHints((caller, payload) -> shardServer.handleBalanceQueries(payload, true)));
     server.register(
         Service.STATUS, (caller, payload) -> handler.getStatus().thenApply(Cbor::encode));
   }
@@ -56,12 +59,12 @@ public final class ShardServer {
     return handler.decidePayments(shard, payments).thenApply(ShardServer::encodeDecisions);
   }
 
-  private CompletableFuture<byte[]> handleBalanceQueries(ByteBuf payload) {
+  private CompletableFuture<byte[]> handleBalanceQueries(ByteBuf payload, boolean isLegacy) {
     int shard = payload.getUnsignedShort(payload.readerIndex());
     ByteBuffer body = payload.skipBytes(ShardMessages.REQUEST_HEADER_BYTES).nioBuffer();
     return handler
         .executeQueries(shard, BalanceMessages.decodeQueries(shard, body))
-        .thenApply(BalanceMessages::encodeReplies);
+        .thenApply(replies -> BalanceMessages.encodeReplies(replies, isLegacy));
   }
 
   private static ServiceHandler encodeLeaderHints(ServiceHandler service) {

@@ -140,7 +140,8 @@ class ShardClientTest {
         1,
         wallet.value() % 2 == 0
             ? List.of()
-            : List.of(new PendingCredits.Credit(7, wallet.value())));
+            : List.of(new PendingCredits.Credit(7, wallet.value())),
+ wallet.value() % 7);
   }
 
   @Test

@@ -61,6 +61,7 @@ class EveryPortTest {
           Service.RECOVERY, Set.of(Role.NODE),
           Service.VERDICT_CACHE, Set.of(Role.GATEWAY),
           Service.ADMINISTRATION, Set.of(Role.OPERATOR),
+          Service.LEGACY_BALANCES, Set.of(Role.GATEWAY, Role.OPERATOR, Role.AUDITOR),
           Service.BALANCES, Set.of(Role.GATEWAY, Role.OPERATOR, Role.AUDITOR),
           Service.TOPOLOGY, Set.of(Role.values()));
 

@@ -23,17 +23,25 @@ public record WalletState(
     return appliedSequences.length;
   }
 
+  /** Returns whether this state includes every batch that has left the outboxes. */
+  public boolean includesAcknowledged(Collection<PendingCredits> otherShards) {
+    return otherShards.stream()
+        .allMatch(
+            pending ->
+                pending.oldestSequence() > 0
+                    && pending.oldestSequence() - 1 <= getAppliedSequence(pending.sourceShard()));
+  }
+
   /**
    * Returns the balance including credits in transit.
    *
-   * @param otherShards the other shards' replies, each received before this state was requested. If
-   *     a shard is missing, the result is a lower bound.
+   * @param otherShards the other shards' replies, either received before this state was requested
+   *     or such that {@link #includesAcknowledged} holds. If a shard is missing, the result is a lower bound.
    */
   public long computeBalance(Collection<PendingCredits> otherShards) {
     long balance = homeBalance;
     for (PendingCredits pending : otherShards) {
-      int source = pending.sourceShard();
-      long appliedSequence = source < appliedSequences.length ? appliedSequences[source] : 0;
+      long appliedSequence = getAppliedSequence(pending.sourceShard());
       for (PendingCredits.Credit credit : pending.credits()) {
         if (credit.sequence() > appliedSequence) {
           balance = Math.addExact(balance, credit.amount());
@@ -41,5 +49,9 @@ public record WalletState(
       }
     }
     return balance;
+  }
+
+  private long getAppliedSequence(int sourceShard) {
+    return sourceShard < appliedSequences.length ? appliedSequences[sourceShard] : 0;
   }
 }
