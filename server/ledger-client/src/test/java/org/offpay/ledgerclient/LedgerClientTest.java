@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.offpay.transport.TestNetwork.awaitFailure;
 import static org.offpay.transport.TestNetwork.awaitResult;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.cluster.config.ConfigCodec;
 import org.offpay.cluster.tls.Identity;
@@ -215,7 +215,7 @@ class LedgerClientTest {
       return new PendingCredits(
           shard,
           List.of(new PendingCredits.Credit(1, 500), new PendingCredits.Credit(2, 10L * shard)),
- oldestSequence);
+          oldestSequence);
     } else if (query instanceof ReadWallet) {
       require(
           shard == 0 || findCalls(CreateWallet.class).anyMatch(call -> call.shard() == shard),

@@ -91,11 +91,18 @@ final class SimulatedReaders {
   }
 
   private void continueBalanceRead(
-      WalletId wallet, int startMovementCount, int shard, List<PendingCredits> replies, HomeRead home) {
+      WalletId wallet,
+      int startMovementCount,
+      int shard,
+      List<PendingCredits> replies,
+      HomeRead home) {
     if (shard == shardCount) {
       cluster.send(() -> checkBalanceRead(wallet, startMovementCount, replies, home));
     } else if (shard == wallet.shard()) {
-      cluster.send(() -> continueBalanceRead(wallet, startMovementCount, shard + 1, replies, readHomeShard(wallet)));
+      cluster.send(
+          () ->
+              continueBalanceRead(
+                  wallet, startMovementCount, shard + 1, replies, readHomeShard(wallet)));
     } else {
       cluster.send(
           () -> {

@@ -86,6 +86,6 @@ public final class NodeAdminClient {
 
   private CompletableFuture<byte[]> call(AdminRequest request, long timeoutMillis) {
     return client.callNode(
-        nodeId, Service.ADMINISTRATION, () -> AdminRequest.encode(request), timeoutMillis);
+        nodeId, Service.ADMINISTRATION, AdminRequest.encode(request), timeoutMillis);
   }
 }

@@ -66,7 +66,7 @@ public final class TopologyDiscovery {
     byte[] request = Cbor.encode(new Request(known.version()));
     for (Topology.Node node : known.value().nodes()) {
       client
-          .callNode(node.id(), Service.TOPOLOGY, () -> request, POLL_INTERVAL_MILLIS)
+          .callNode(node.id(), Service.TOPOLOGY, request, POLL_INTERVAL_MILLIS)
           .thenAccept(this::offerResponse);
     }
     peerAddresses.forEach(

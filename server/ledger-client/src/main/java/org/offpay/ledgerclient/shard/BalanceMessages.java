@@ -22,7 +22,6 @@ import org.offpay.protocol.WalletId;
 final class BalanceMessages {
   static final int MAX_BATCH_QUERIES = 256;
 
-
   private BalanceMessages() {}
 
   /** Returns null unless the balance service of {@code shard} answers {@code request}. */
@@ -56,8 +55,7 @@ final class BalanceMessages {
   static byte[] encodeReplies(List<Reply> replies, boolean isLegacy) {
     List<byte[]> bodies = replies.stream().map(reply -> encodeReply(reply, isLegacy)).toList();
     ByteBuffer answer =
-        ShardMessages.allocateAnswer(
-            bodies.stream().mapToInt(body -> body.length).sum());
+        ShardMessages.allocateAnswer(bodies.stream().mapToInt(body -> body.length).sum());
     bodies.forEach(answer::put);
     return answer.array();
   }

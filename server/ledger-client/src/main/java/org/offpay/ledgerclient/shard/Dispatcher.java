@@ -4,14 +4,11 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
-import java.util.function.IntSupplier;
 import org.offpay.cluster.monitoring.StageTimers;
 import org.offpay.transport.Scheduler;
 
@@ -27,7 +24,6 @@ final class Dispatcher {
   private final IntFunction<CompletableFuture<NodeStatus>> statusReader;
   private final WritePacer pacer;
   private final StageTimers stageTimers = new StageTimers();
-  private final Queue<IntSupplier> nodeCalls = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isDispatchRequested = new AtomicBoolean();
   private boolean isCheckScheduled;
   private boolean isRetryScheduled;
@@ -54,12 +50,6 @@ final class Dispatcher {
     return pacer.getBatchingDelayNanos(leadNanos, getNowNanos());
   }
 
-  /** Queues a call to a node, which returns its item count. Thread-safe. */
-  void addNodeCall(IntSupplier call) {
-    nodeCalls.add(call);
-    requestDispatch();
-  }
-
   /** Thread-safe. Wakes the scheduler at most once for each pass. */
   void requestDispatch() {
     if (!isDispatchRequested.get() && isDispatchRequested.compareAndSet(false, true)) {
@@ -68,15 +58,9 @@ final class Dispatcher {
   }
 
   private void dispatch() {
-    long nowNanos = getNowNanos();
-    long delayNanos = pacer.getLookupDelayNanos(nowNanos);
+    long delayNanos = pacer.getDelayNanos(getNowNanos());
     if (delayNanos > 0) {
       scheduler.scheduleTask(this::dispatch, delayNanos);
-      return;
-    }
-    if (pacer.getDelayNanos(nowNanos) > 0) {
-      pacer.recordLookups(sendNodeCalls());
-      scheduler.execute(this::dispatch);
       return;
     }
     isDispatchRequested.set(false);
@@ -87,8 +71,6 @@ final class Dispatcher {
   }
 
   private WritePacer.Dispatch sendQueuedWork() {
-    int nodeCallCount = nodeCalls.size();
-    int lookupCount = sendNodeCalls();
     Set<Integer> leaderIds = new HashSet<>();
     int paymentCount = 0;
     int requestCount = 0;
@@ -103,16 +85,7 @@ final class Dispatcher {
       }
       scheduleRetry(route.getLeader().getBackoffNanos(getNowNanos()));
     }
-    return new WritePacer.Dispatch(
-        Math.max(leaderIds.size(), nodeCallCount), paymentCount, requestCount, lookupCount);
-  }
-
-  private int sendNodeCalls() {
-    int itemCount = 0;
-    for (IntSupplier call = nodeCalls.poll(); call != null; call = nodeCalls.poll()) {
-      itemCount += call.getAsInt();
-    }
-    return itemCount;
+    return new WritePacer.Dispatch(leaderIds.size(), paymentCount, requestCount);
   }
 
   private void scheduleRetry(long delayNanos) {

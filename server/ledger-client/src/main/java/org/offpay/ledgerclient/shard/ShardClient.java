@@ -9,7 +9,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.monitoring.StageTimers;
@@ -18,7 +17,6 @@ import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.ReportBacklog;
 import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.ShardRequest;
-import org.offpay.protocol.PacketDigest;
 import org.offpay.transport.NodeCaller;
 import org.offpay.transport.NodeLinks;
 import org.offpay.transport.RpcException;
@@ -195,28 +193,12 @@ public final class ShardClient implements AutoCloseable {
             response -> ShardMessages.decodeReply(request, ShardMessages.readAnswer(response)));
   }
 
-  /**
-   * Calls another service of a node once, in the same socket write as the shard traffic. {@code
-   * request} runs on the I/O thread just before that write, so a caller can add to it until then.
-   * The caller bounds its queued calls.
-   */
+  /** Calls another service of a node once, without waiting for a dispatch. */
   public CompletableFuture<byte[]> callNode(
-      int nodeId, Service service, Supplier<byte[]> request, long timeoutMillis) {
-    if (isClosed) {
-      return CompletableFuture.failedFuture(createClosedError());
-    }
-    CompletableFuture<byte[]> dispatched = new CompletableFuture<>();
-    CompletableFuture<byte[]> response =
-        dispatched.thenCompose(
-            payload -> links.call(nodeId, service, Unpooled.wrappedBuffer(payload), timeoutMillis));
-    dispatcher.addNodeCall(
-        () -> {
-          byte[] payload = request.get();
-          dispatched.complete(payload);
-          // Node calls are mostly cache lookups, of one digest each.
-          return payload.length / PacketDigest.LENGTH;
-        });
-    return response;
+      int nodeId, Service service, byte[] request, long timeoutMillis) {
+    return isClosed
+        ? CompletableFuture.failedFuture(createClosedError())
+        : links.call(nodeId, service, Unpooled.wrappedBuffer(request), timeoutMillis);
   }
 
   /**

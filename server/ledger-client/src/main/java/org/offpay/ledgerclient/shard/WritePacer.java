@@ -14,13 +14,15 @@ import java.util.concurrent.TimeUnit;
 final class WritePacer {
   private static final long MIN_WRITE_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
-  /** Full load adds this to the interval, and so does a full load of uploads alone. */
-  private static final long FULL_LOAD_WRITE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  /** A full load of any items adds this to the interval. */
+  private static final long FULL_LOAD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private static final double FULL_LOAD_ITEMS_PER_SECOND = 8_000;
 
-  /** Lower, because uploads have no closed loop that a longer wait would slow down. */
-  private static final double FULL_LOAD_UPLOADS_PER_SECOND = 2_000;
+  /** Payments add more and sooner, because they have no closed loop that a wait slows down. */
+  private static final long FULL_PAYMENT_LOAD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(24);
+
+  private static final double FULL_LOAD_PAYMENTS_PER_SECOND = 2_500;
 
   /** A write of this many items costs no more per item than a larger one. */
   private static final double FULL_WRITE_ITEMS = 1024;
@@ -29,31 +31,36 @@ final class WritePacer {
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** Longer periods are this one times a power of two, so their multiples coincide. */
-  private static final long MIN_ALIGNED_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+  private static final long MIN_ALIGNED_PERIOD_NANOS = TimeUnit.MICROSECONDS.toNanos(12_500);
 
-  private static final long MIN_PERIOD_CAP_NANOS = 4 * MIN_ALIGNED_PERIOD_NANOS;
-  private static final long MAX_PERIOD_CAP_NANOS = 8 * MIN_ALIGNED_PERIOD_NANOS;
+  private static final long MAX_PERIOD_NANOS = 8 * MIN_ALIGNED_PERIOD_NANOS;
 
-  /** Gateways grow in number with the nodes, so a fixed cap would flood each node with frames. */
-  private static final long PERIOD_CAP_NANOS_PER_NODE = TimeUnit.MILLISECONDS.toNanos(3);
+  /**
+   * Between these rates a period may be the longest, and otherwise half of it. Below them, the load
+   * is mostly requests. Above them, the fixed cost of a dispatch is a small part of the CPU, and
+   * the bursts themselves take a large part of the latency.
+   */
+  private static final double MIN_LONG_PERIOD_PAYMENTS_PER_SECOND = 500;
+
+  private static final double MAX_LONG_PERIOD_PAYMENTS_PER_SECOND = 14_000;
+
+  /** Gateways grow in number with the nodes, so beyond this a shorter period would flood those. */
+  private static final int MAX_SHORT_PERIOD_NODE_COUNT = 36;
 
   /** The items of one dispatch, and the number of nodes that they went to. */
-  record Dispatch(int nodeCount, int paymentCount, int requestCount, int lookupCount) {}
+  record Dispatch(int nodeCount, int paymentCount, int requestCount) {}
 
   private volatile long nextDispatchNanos;
 
   /** 0 while dispatches are not aligned. */
   private volatile long alignedPeriodNanos;
 
-  private long nextLookupNanos;
   private long lastDispatchNanos;
   private double paymentsPerSecond;
   private double requestsPerSecond;
-  private double lookupsPerSecond;
 
   WritePacer(long nowNanos) {
     nextDispatchNanos = nowNanos - BURST_NANOS;
-    nextLookupNanos = nextDispatchNanos;
     lastDispatchNanos = nowNanos;
   }
 
@@ -61,25 +68,11 @@ final class WritePacer {
     return Math.max(0, nextDispatchNanos - nowNanos);
   }
 
-  /**
-   * Returns the delay of calls to the shared cache. A copy needs up to three of them in a row, so
-   * while they are a large part of the load, they also go in the middle of a period.
-   */
-  long getLookupDelayNanos(long nowNanos) {
-    return Math.max(0, nextLookupNanos - nowNanos);
-  }
-
   /** See {@link ShardClient#getBatchingDelayNanos}. Thread-safe. */
   long getBatchingDelayNanos(long leadNanos, long nowNanos) {
     long periodNanos = alignedPeriodNanos;
     boolean isBusy = periodNanos > 0 && nowNanos - nextDispatchNanos < BURST_NANOS;
     return isBusy ? Math.floorMod(nextDispatchNanos - leadNanos - nowNanos, periodNanos) : 0;
-  }
-
-  /** Records a dispatch that held only lookups. */
-  void recordLookups(int lookupCount) {
-    lookupsPerSecond += lookupCount * 1e9 / LOAD_WINDOW_NANOS;
-    nextLookupNanos = nextDispatchNanos;
   }
 
   void recordDispatch(long nowNanos, long wallClockNanos, Dispatch dispatch) {
@@ -92,8 +85,6 @@ final class WritePacer {
     }
     nextDispatchNanos = nowNanos + delayNanos;
     alignedPeriodNanos = isAligned ? periodNanos : 0;
-    boolean isSharing = isAligned && 2 * lookupsPerSecond > paymentsPerSecond;
-    nextLookupNanos = nextDispatchNanos - (isSharing ? periodNanos / 2 : 0);
   }
 
   private void updateLoad(long nowNanos, Dispatch dispatch) {
@@ -101,15 +92,15 @@ final class WritePacer {
     double weight = 1e9 / LOAD_WINDOW_NANOS;
     paymentsPerSecond = paymentsPerSecond * decay + dispatch.paymentCount() * weight;
     requestsPerSecond = requestsPerSecond * decay + dispatch.requestCount() * weight;
-    lookupsPerSecond = lookupsPerSecond * decay + dispatch.lookupCount() * weight;
     lastDispatchNanos = nowNanos;
   }
 
   private long computePeriodNanos(int nodeCount) {
-    long capNanos =
-        Math.min(
-            MAX_PERIOD_CAP_NANOS,
-            Math.max(MIN_PERIOD_CAP_NANOS, nodeCount * PERIOD_CAP_NANOS_PER_NODE));
+    boolean allowsLongestPeriod =
+        nodeCount > MAX_SHORT_PERIOD_NODE_COUNT
+            || (paymentsPerSecond >= MIN_LONG_PERIOD_PAYMENTS_PER_SECOND
+                && paymentsPerSecond <= MAX_LONG_PERIOD_PAYMENTS_PER_SECOND);
+    long capNanos = allowsLongestPeriod ? MAX_PERIOD_NANOS : MAX_PERIOD_NANOS / 2;
     long periodNanos = Math.min(capNanos, nodeCount * computeWriteIntervalNanos());
     // The factor makes this round to the nearest power of two.
     long multiple =
@@ -118,13 +109,12 @@ final class WritePacer {
   }
 
   private long computeWriteIntervalNanos() {
-    double uploadsPerSecond = paymentsPerSecond + lookupsPerSecond;
-    double load =
-        Math.min(1, (uploadsPerSecond + requestsPerSecond) / FULL_LOAD_ITEMS_PER_SECOND)
-            + Math.min(1, uploadsPerSecond / FULL_LOAD_UPLOADS_PER_SECOND);
-    double fullWriteNanos = 1e9 * FULL_WRITE_ITEMS / (paymentsPerSecond + requestsPerSecond);
-    return Math.max(
-        MIN_WRITE_INTERVAL_NANOS,
-        (long) Math.min(fullWriteNanos, load * FULL_LOAD_WRITE_INTERVAL_NANOS));
+    double itemsPerSecond = paymentsPerSecond + requestsPerSecond;
+    double loadNanos =
+        Math.min(1, itemsPerSecond / FULL_LOAD_ITEMS_PER_SECOND) * FULL_LOAD_INTERVAL_NANOS
+            + Math.min(1, paymentsPerSecond / FULL_LOAD_PAYMENTS_PER_SECOND)
+                * FULL_PAYMENT_LOAD_INTERVAL_NANOS;
+    double fullWriteNanos = 1e9 * FULL_WRITE_ITEMS / itemsPerSecond;
+    return Math.max(MIN_WRITE_INTERVAL_NANOS, (long) Math.min(fullWriteNanos, loadNanos));
   }
 }

@@ -138,10 +138,8 @@ class ShardClientTest {
   private static PendingCredits createCredits(WalletId wallet) {
     return new PendingCredits(
         1,
-        wallet.value() % 2 == 0
-            ? List.of()
-            : List.of(new PendingCredits.Credit(7, wallet.value())),
- wallet.value() % 7);
+        wallet.value() % 2 == 0 ? List.of() : List.of(new PendingCredits.Credit(7, wallet.value())),
+        wallet.value() % 7);
   }
 
   @Test
@@ -272,7 +270,7 @@ class ShardClientTest {
                 new byte[ShardMessages.REQUEST_HEADER_BYTES], createPayments(1, 1)));
     assertThat(
             awaitFailure(
-                client.callNode(0, Service.PAYMENTS, () -> misrouted, TIMEOUT_MILLIS),
+                client.callNode(0, Service.PAYMENTS, misrouted, TIMEOUT_MILLIS),
                 RpcException.class))
         .hasMessageContaining("belongs to shard 1");
     assertThat(cluster.batches).isEmpty();

@@ -6,7 +6,6 @@ import java.util.concurrent.TimeUnit;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -17,9 +16,9 @@ class WritePacerTest {
       @ForAll @IntRange(min = 1, max = 48) int nodeCount,
       @ForAll boolean isUpload) {
     WritePacer pacer = new WritePacer(startNanos);
-    long writeIntervalNanos = TimeUnit.MILLISECONDS.toNanos(isUpload ? 4 : 2);
+    long writeIntervalNanos = TimeUnit.MILLISECONDS.toNanos(isUpload ? 5 : 2);
     WritePacer.Dispatch dispatch =
-        new WritePacer.Dispatch(nodeCount, isUpload ? nodeCount : 0, isUpload ? 0 : nodeCount, 0);
+        new WritePacer.Dispatch(nodeCount, isUpload ? nodeCount : 0, isUpload ? 0 : nodeCount);
     for (long index = 0; index < 1_000; index++) {
       long nowNanos = startNanos + index * nodeCount * writeIntervalNanos;
       assertThat(pacer.getDelayNanos(nowNanos)).isZero();
@@ -29,25 +28,25 @@ class WritePacerTest {
 
   @ParameterizedTest
   @CsvSource({
-    "3,320,0,6",
-    "3,1500,0,30",
-    "1,30000,0,15",
-    "3,30000,0,60",
-    "3,0,30000,30",
+    "3,200,0,7",
+    "3,1500,0,50",
+    "3,3000,300,100",
+    "1,30000,0,25",
+    "3,30000,0,50",
+    "3,0,30000,25",
     "3,1024000,0,3",
-    "12,2000,0,60",
-    "24,4000,0,60",
-    "48,60000,0,120",
-    "96,60000,0,120"
+    "12,0,8000,50",
+    "12,2000,0,100",
+    "12,20000,0,50",
+    "48,60000,0,100"
   })
   void getDelayNanos_saturated_growsWithLoadAndNodeCountUpToCap(
       int nodeCount, long paymentsPerSecond, long requestsPerSecond, long expectedMillis) {
     WritePacer pacer = new WritePacer(0);
 
-    long nowNanos = runDispatches(pacer, 0, nodeCount, paymentsPerSecond, requestsPerSecond, 0);
+    long nowNanos = runDispatches(pacer, 0, nodeCount, paymentsPerSecond, requestsPerSecond);
 
     assertThat(Math.round(pacer.getDelayNanos(nowNanos) / 1e6)).isEqualTo(expectedMillis);
-    assertThat(pacer.getLookupDelayNanos(nowNanos)).isEqualTo(pacer.getDelayNanos(nowNanos));
   }
 
   @Property(seed = "1", tries = 20)
@@ -55,21 +54,10 @@ class WritePacerTest {
       @ForAll @IntRange(min = 0) int wallClockOffsetNanos) {
     WritePacer pacer = new WritePacer(0);
 
-    long nowNanos = runDispatches(pacer, wallClockOffsetNanos, 3, 30_000, 0, 0);
+    long nowNanos = runDispatches(pacer, wallClockOffsetNanos, 3, 30_000, 0);
 
-    assertThat((wallClockOffsetNanos + nowNanos + pacer.getDelayNanos(nowNanos)) % 60_000_000)
+    assertThat((wallClockOffsetNanos + nowNanos + pacer.getDelayNanos(nowNanos)) % 50_000_000)
         .isZero();
-  }
-
-  @Test
-  void getLookupDelayNanos_mostlyLookups_allowsOneDispatchInMiddleOfPeriod() {
-    WritePacer pacer = new WritePacer(0);
-    long nowNanos = runDispatches(pacer, 0, 3, 3_000, 0, 20_000);
-    assertThat(pacer.getLookupDelayNanos(nowNanos)).isEqualTo(30_000_000);
-
-    pacer.recordLookups(600);
-
-    assertThat(pacer.getLookupDelayNanos(nowNanos)).isEqualTo(60_000_000);
   }
 
   /** Dispatches whenever {@code pacer} allows it, and returns the time of the last dispatch. */
@@ -78,8 +66,7 @@ class WritePacerTest {
       long wallClockOffsetNanos,
       int nodeCount,
       long paymentsPerSecond,
-      long requestsPerSecond,
-      long lookupsPerSecond) {
+      long requestsPerSecond) {
     long nowNanos = 0;
     for (int index = 0; index < 5_000; index++) {
       long previousNanos = nowNanos;
@@ -90,8 +77,7 @@ class WritePacerTest {
           new WritePacer.Dispatch(
               nodeCount,
               countArrivals(paymentsPerSecond, previousNanos, nowNanos),
-              countArrivals(requestsPerSecond, previousNanos, nowNanos),
-              countArrivals(lookupsPerSecond, previousNanos, nowNanos)));
+              countArrivals(requestsPerSecond, previousNanos, nowNanos)));
     }
     return nowNanos;
   }

@@ -36,7 +36,8 @@ public record WalletState(
    * Returns the balance including credits in transit.
    *
    * @param otherShards the other shards' replies, either received before this state was requested
-   *     or such that {@link #includesAcknowledged} holds. If a shard is missing, the result is a lower bound.
+   *     or such that {@link #includesAcknowledged} holds. If a shard is missing, the result is a
+   *     lower bound.
    */
   public long computeBalance(Collection<PendingCredits> otherShards) {
     long balance = homeBalance;
