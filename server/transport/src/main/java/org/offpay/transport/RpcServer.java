@@ -19,7 +19,6 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.offpay.cluster.config.Address;
 import org.offpay.cluster.tls.Identity;
-import org.offpay.cluster.tls.Role;
 
 /** A node's mutual TLS port. Services may be registered at any time. */
 public final class RpcServer implements AutoCloseable {
@@ -76,7 +75,7 @@ public final class RpcServer implements AutoCloseable {
     Map<Identity, Boolean> isRelayedByGateway = new HashMap<>();
     callers.forEach(
         (connection, caller) -> {
-          if (caller.role() == Role.GATEWAY) {
+          if (caller.role().isGateway()) {
             isRelayedByGateway.merge(caller, connection.isRelayed(), Boolean::logicalOr);
           }
         });

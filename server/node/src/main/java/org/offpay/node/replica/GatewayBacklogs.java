@@ -56,6 +56,15 @@ final class GatewayBacklogs {
         >= SPOOL_DELAY_MILLIS) {
       availableSinceUptimeMillis = uptimeMillis;
     }
+    if (uptimeMillis - lastEntryUptimeMillis >= SPOOL_DELAY_MILLIS) {
+      // Another leader may have recorded a gateway as silent since its report to this replica.
+      reportsByGatewayId
+          .entrySet()
+          .removeIf(
+              entry ->
+                  recordedSilentIds.contains(entry.getKey())
+                      && entry.getValue().receivedUptimeMillis() <= lastEntryUptimeMillis);
+    }
     lastEntryUptimeMillis = uptimeMillis;
 
     long timeoutMillis =

@@ -73,6 +73,16 @@ class GatewayBacklogsTest {
     assertThat(runSeconds(600)).isZero();
   }
 
+  @Test
+  void computeHold_leadsAgainAfterAnotherLeaderRecordedSilence_ignoresItsOldReport() {
+    reportBacklog(0);
+    runSeconds(1);
+    nowMillis += 60_000;
+    silentIds = List.of(1);
+
+    assertThat(runSeconds(60)).isEqualTo(nowMillis - SILENT_HOLD_MILLIS);
+  }
+
   private void reportBacklog(long oldestMillis) {
     backlogs.recordReport(new ReportBacklog(1, oldestMillis), nowMillis, nowMillis);
   }
