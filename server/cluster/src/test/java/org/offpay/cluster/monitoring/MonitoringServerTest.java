@@ -150,7 +150,7 @@ class MonitoringServerTest {
           """)
   void request_methodAndHost_followRfc9110(String lines, String expectedPattern) throws Exception {
     ACCESS.write(directory);
-    try (Socket socket = new Socket("127.0.0.1", server.getPort())) {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
       String request = lines + "~Authorization: Bearer probe-1~Connection: close~~";
       socket.getOutputStream().write(request.replace("~", "\r\n").getBytes(US_ASCII));
 
