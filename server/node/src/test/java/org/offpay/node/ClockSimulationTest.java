@@ -157,7 +157,7 @@ class ClockSimulationTest {
   private void rebootMachines(long outageMillis) {
     trueMillis += outageMillis;
     for (int index = 0; index < NODE_COUNT; index++) {
-      bootTimesMillis[index] = trueMillis - 1_000 * index;
+      bootTimesMillis[index] = trueMillis - 1_000L * index;
       startProcess(index);
     }
   }

@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 import org.offpay.transport.Scheduler;
 
 /** Runs every task of a simulation on the test's thread, in the order of virtual time. */
-final class VirtualScheduler implements Scheduler {
+public final class VirtualScheduler implements Scheduler {
   private record Event(long timeNanos, long sequence, Runnable task) {}
 
   private final Queue<Event> events =
@@ -32,7 +32,7 @@ final class VirtualScheduler implements Scheduler {
     events.add(new Event(nowNanos + delayNanos, eventCount++, task));
   }
 
-  void runForSeconds(int seconds) {
+  public void runForSeconds(int seconds) {
     long endNanos = nowNanos + TimeUnit.SECONDS.toNanos(seconds);
     while (!events.isEmpty() && events.element().timeNanos() <= endNanos) {
       Event event = events.remove();
