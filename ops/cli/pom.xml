@@ -59,6 +59,7 @@
 
   <properties>
     <distribution.directory>${project.build.directory}/offpay</distribution.directory>
+    <native.groupIds>io.netty,org.conscrypt,org.rocksdb,org.xerial,software.amazon.cryptools</native.groupIds>
   </properties>
 
   <build>
@@ -112,6 +113,39 @@
             </goals>
             <configuration>
               <includeScope>runtime</includeScope>
+            </configuration>
+          </execution>
+          <!-- bin/offpay loads these, so that no library extracts itself to the temporary directory. -->
+          <execution>
+            <id>unpack-native-x86_64</id>
+            <phase>package</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <outputDirectory>${distribution.directory}/lib/native/x86_64</outputDirectory>
+              <markersDirectory>${project.build.directory}/native-markers/x86_64</markersDirectory>
+              <includeGroupIds>${native.groupIds}</includeGroupIds>
+              <includes>META-INF/native/*x86_64.so,org/sqlite/native/Linux/x86_64/*,librocksdbjni-linux64.so,com/amazon/**/*.so</includes>
+              <fileMappers>
+                <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/>
+              </fileMappers>
+            </configuration>
+          </execution>
+          <execution>
+            <id>unpack-native-aarch64</id>
+            <phase>package</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <outputDirectory>${distribution.directory}/lib/native/aarch64</outputDirectory>
+              <markersDirectory>${project.build.directory}/native-markers/aarch64</markersDirectory>
+              <includeGroupIds>${native.groupIds}</includeGroupIds>
+              <includes>META-INF/native/*aarch_64.so,org/sqlite/native/Linux/aarch64/*,librocksdbjni-linux-aarch64.so</includes>
+              <fileMappers>
+                <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/>
+              </fileMappers>
             </configuration>
           </execution>
           <execution>

@@ -9,6 +9,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.offpay.cli.OffpayCommand;
 import org.offpay.localcluster.process.Distribution;
@@ -17,12 +18,17 @@ import org.offpay.localcluster.process.Distribution;
 public record CommandResult(int exitCode, String output, String errors) {
   /** Runs the packaged script in its own process. */
   public static CommandResult runOffpay(String... arguments) throws IOException {
+    return runOffpay(Map.of(), arguments);
+  }
+
+  /** Runs the packaged script with the additional variables of {@code environment}. */
+  public static CommandResult runOffpay(Map<String, String> environment, String... arguments)
+      throws IOException {
     Path errorFile = Files.createTempFile("offpay-errors", ".txt");
     try {
-      Process process =
-          Distribution.createProcessBuilder(List.of(arguments))
-              .redirectError(errorFile.toFile())
-              .start();
+      ProcessBuilder builder = Distribution.createProcessBuilder(List.of(arguments));
+      builder.environment().putAll(environment);
+      Process process = builder.redirectError(errorFile.toFile()).start();
       process.getOutputStream().close();
       String output = new String(process.getInputStream().readAllBytes(), UTF_8);
       return new CommandResult(
