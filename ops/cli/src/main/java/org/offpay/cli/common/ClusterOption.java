@@ -8,18 +8,21 @@ import picocli.CommandLine.Option;
 
 /** The {@code --cluster} option of the commands that act on an existing cluster. */
 public final class ClusterOption {
-  /** Where {@code init} and {@code cluster up} write, and other commands look, by default. */
-  public static final String DEFAULT_DIRECTORY = "offpay-cluster";
+  /** The default of every option that names the cluster, for its description. */
+  public static final String DEFAULT_DESCRIPTION =
+      " (default: the OFFPAY_CLUSTER variable, or ./offpay-cluster).";
 
   @Option(
       names = "--cluster",
       paramLabel = "CONFIG",
-      defaultValue = "${env:OFFPAY_CLUSTER:-" + DEFAULT_DIRECTORY + "}",
-      description =
-          "The cluster.json file, or its directory (default: the OFFPAY_CLUSTER variable, or ./"
-              + DEFAULT_DIRECTORY
-              + ").")
-  private Path path = Path.of(DEFAULT_DIRECTORY);
+      description = "The cluster.json file, or its directory" + DEFAULT_DESCRIPTION)
+  private Path path = getDefaultPath();
+
+  /** Returns where commands create and find the cluster if no option names it. */
+  public static Path getDefaultPath() {
+    String variable = System.getenv("OFFPAY_CLUSTER");
+    return Path.of(variable == null || variable.isEmpty() ? "offpay-cluster" : variable);
+  }
 
   /** Returns the absolute path of an existing {@code cluster.json}. */
   public Path getConfigFile() {
