@@ -70,8 +70,14 @@ async function loadMoreEntries() {
     wallet: view.wallet.wallet,
     cursor: view.statement.next_cursor,
   });
-  started.result =
-    page instanceof Error ? page : { ...view, statement: appendPage(view.statement, page) };
+  const statement =
+    page instanceof Error
+      ? { ...view.statement, load_error: page.message }
+      : appendPage(view.statement, page);
+  // The response to a repeated click must not undo a page that has arrived meanwhile.
+  if (started.result === view) {
+    started.result = { ...view, statement };
+  }
   renderPage();
 }
 

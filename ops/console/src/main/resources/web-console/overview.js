@@ -18,7 +18,8 @@ export function listProblems({ audits, audits_confirmed: isConfirmed, problems }
   const failedAudits = audits.filter((audit) => audit.violation_count > 0);
   return [
     ...failedAudits.map(
-      (audit) => `the last ${audit.scope} audit failed; violations: ${audit.violation_count}`,
+      ({ scope, summary, violation_count: count }) =>
+        `the last ${scope} audit failed; violations: ${count}${summary ? `: ${summary}` : ""}`,
     ),
     ...problems,
     ...(isConfirmed ? [] : ["the last audit cannot be read from shard 0"]),

@@ -48,6 +48,7 @@ export function renderPaymentList(title, payments, { currency, wallet_names: nam
   const rows = payments.map((payment) => [
     formatDateTime(payment.decided_at_millis),
     renderOutcome(payment),
+    renderWalletLink(payment.payer, names[payment.payer]),
     renderWalletLink(payment.payee, names[payment.payee]),
     renderPaymentLink(payment.payer, payment.payment_id),
     payment.serial,
@@ -57,6 +58,7 @@ export function renderPaymentList(title, payments, { currency, wallet_names: nam
     {
       Decided: "text",
       Result: "text",
+      Payer: "text",
       Payee: "text",
       Payment: "text",
       Serial: "number",

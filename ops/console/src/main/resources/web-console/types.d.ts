@@ -42,6 +42,7 @@ export interface Sample {
 export interface Audit {
   scope: "totals" | "full";
   violation_count: number;
+  summary?: string;
   epoch: number;
   time_millis: number;
   wallet_count: number;
@@ -81,6 +82,8 @@ export interface Statement {
   next_cursor: string;
   has_more: boolean;
   truncated: boolean;
+  /** Set by the page: why the next entries could not be loaded. */
+  load_error?: string;
   unavailable_shards?: number[];
 }
 

@@ -1,5 +1,6 @@
 /** @import { Amount, StatementEntry, WalletView } from "./types.js" */
 import {
+  renderAlert,
   renderBadge,
   renderCard,
   renderFields,
@@ -139,6 +140,7 @@ function renderStatement({ wallet, statement, currency }, loadMoreEntries) {
         },
         rows,
       ),
+      statement.load_error ? renderAlert(`Cannot load more: ${statement.load_error}`) : nothing,
       statement.has_more ? html`<button @click=${loadMoreEntries}>Load more</button>` : nothing,
     ],
   );

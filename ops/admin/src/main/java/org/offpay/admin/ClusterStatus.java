@@ -2,6 +2,8 @@ package org.offpay.admin;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.offpay.cluster.config.Address;
 
@@ -26,7 +28,22 @@ public record ClusterStatus(
         problems.add(server.name() + ": " + server.problem());
       }
     }
-    shards.forEach(shard -> problems.addAll(shard.listProblems()));
+    Set<Integer> silentNodeIds = findSilentNodes();
+    for (int nodeId : silentNodeIds) {
+      String name = ServerId.ofNode(nodeId).toString();
+      if (servers.stream().noneMatch(server -> server.name().equals(name) && server.problem() != null)) {
+        problems.add("no report from " + name);
+      }
+    }
+    shards.forEach(shard -> problems.addAll(shard.listProblems(silentNodeIds)));
     return problems;
+  }
+
+  /** Returns the nodes that report none of their replicas. Each counts as one problem. */
+  private Set<Integer> findSilentNodes() {
+    Set<Integer> nodeIds = new TreeSet<>();
+    shards.forEach(shard -> nodeIds.addAll(shard.placement().replicas()));
+    shards.forEach(shard -> nodeIds.removeAll(shard.replicas().keySet()));
+    return nodeIds;
   }
 }

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
+import java.util.ArrayList;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.offpay.admin.bank.BankSession;
@@ -75,10 +77,11 @@ public final class FullAudit {
 
   static void compareReplicas(List<ReplicaDigest> replicas, Violations violations) {
     Map<Integer, ReplicaDigest> firstByShard = new HashMap<>();
+    Map<Integer, List<ReplicaDigest>> failuresByNode = new TreeMap<>();
     for (ReplicaDigest replica : replicas) {
       String name = "the replica of shard " + replica.shard() + " on node " + replica.node();
       if (replica.digest() == null) {
-        violations.addViolation(name + " could not be compared: " + replica.error());
+        failuresByNode.computeIfAbsent(replica.node(), node -> new ArrayList<>()).add(replica);
         continue;
       }
       ReplicaDigest first = firstByShard.computeIfAbsent(replica.shard(), shard -> replica);
@@ -86,6 +89,11 @@ public final class FullAudit {
         violations.addViolation(name + " differs from the one on node " + first.node());
       }
     }
+    failuresByNode.forEach(
+        (node, failures) ->
+            violations.addViolation(
+                "the replicas of shards %s on node %d could not be compared: %s"
+                    .formatted(failures.stream().map(ReplicaDigest::shard).toList(), node, failures.get(0).error())));
   }
 
   private Opening loadBaseline(ExportDirectory export) throws IOException {

@@ -181,12 +181,13 @@ class FeedReplayTest {
             new ReplicaDigest(0, 0, "a", null),
             new ReplicaDigest(0, 1, "b", null),
             new ReplicaDigest(1, 0, null, "down"),
+            new ReplicaDigest(2, 0, null, "down"),
             new ReplicaDigest(1, 1, "c", null)),
         violations);
     assertThat(violations.getDescriptions())
         .containsExactly(
             "the replica of shard 0 on node 1 differs from the one on node 0",
-            "the replica of shard 1 on node 0 could not be compared: down");
+            "the replicas of shards [1, 2] on node 0 could not be compared: down");
   }
 
   private String auditRows(long payerBalance, long escrow, long payeeBalance) throws IOException {

@@ -33,6 +33,7 @@ import org.offpay.gateway.web.StaticFile;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.transport.Futures;
+import org.offpay.transport.SocketErrors;
 
 /**
  * Serves the console on the loopback interface. Each data request needs this process's access
@@ -170,6 +171,11 @@ public final class ConsoleServer implements AutoCloseable {
   private static Problem describeError(Throwable error) {
     if (error instanceof ApiException refusal) {
       return refusal.getProblem();
+    }
+    if (error instanceof IOException) {
+      return Problem.of(
+          ErrorCode.UNAVAILABLE,
+          "no gateway answers; the last one tried: " + SocketErrors.describeError(error));
     }
     return error instanceof IllegalArgumentException
         ? Problem.of(ErrorCode.INVALID_REQUEST, String.valueOf(error.getMessage()))

@@ -3,6 +3,8 @@ package org.offpay.console;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,12 +95,12 @@ final class Lookups {
           WalletDetails details = resolveWallet(bank, walletText);
           WalletId wallet = details.wallet();
           PaymentSearch search = new PaymentSearch(bank, SEARCH_TIMEOUT);
-          List<PaymentDetails> rejected = search.listRejected(wallet, PaymentRole.PAYER);
+          List<PaymentDetails> rejected = listRejected(search, wallet);
           return new WalletView(
               bank.getCurrency(),
               details,
               rejected,
-              readNames(bank, rejected.stream().map(PaymentDetails::payee)),
+              readNames(bank, rejected.stream().flatMap(payment -> Stream.of(payment.payer(), payment.payee()))),
               bank.execute(BankCalls.listDevices(wallet, null)),
               bank.execute(BankCalls.listAllowances(wallet, 0)),
               bank.execute(BankCalls.getStatement(wallet, STATEMENT_QUERY)),
@@ -114,6 +116,17 @@ final class Lookups {
   PaymentView readPayment(String walletText, String paymentText) throws IOException {
     return runSession(
         bank -> readPayment(bank, resolveWallet(bank, walletText).wallet(), paymentText));
+  }
+
+  /** Returns those made and those received, newest first. A rejected unload is both. */
+  private static List<PaymentDetails> listRejected(PaymentSearch search, WalletId wallet)
+      throws IOException {
+    List<PaymentDetails> payments = new ArrayList<>(search.listRejected(wallet, PaymentRole.PAYER));
+    search.listRejected(wallet, PaymentRole.PAYEE).stream()
+        .filter(payment -> !payment.payer().equals(wallet))
+        .forEach(payments::add);
+    payments.sort(Comparator.comparingLong(PaymentDetails::decidedAtMillis).reversed());
+    return payments;
   }
 
   private PaymentView readPayment(BankSession bank, WalletId wallet, String paymentText)

@@ -57,14 +57,13 @@ public final class AuditCommand extends BankApiCommand {
             snapshot,
             fullAudit == null ? null : fullAudit.coverage());
     output.printResult(report, formatReport(report, bank.getCurrency()));
-    bank.execute(
-        BankCalls.recordAudit(
-            AuditResult.of(
-                fullAudit == null ? AuditResult.Scope.TOTALS : AuditResult.Scope.FULL,
-                snapshot,
-                report.violationCount())));
+    AuditResult.Scope scope = fullAudit == null ? AuditResult.Scope.TOTALS : AuditResult.Scope.FULL;
+    AuditResult result =
+        AuditResult.of(scope, snapshot, report.violationCount()).withViolations(report.violations());
+    bank.execute(BankCalls.recordAudit(result));
     if (!report.passed()) {
-      throw new IllegalStateException("the audit failed; violations: " + report.violationCount());
+      throw new IllegalStateException(
+          "the audit failed; violations: " + report.violationCount() + ": " + result.summary());
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.microsoft.playwright.Browser.NewContextOptions;
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
+import com.microsoft.playwright.Route;
 import com.microsoft.playwright.options.AriaRole;
 import com.microsoft.playwright.options.ColorScheme;
 import com.microsoft.playwright.options.MouseButton;
@@ -160,7 +161,8 @@ class ConsoleTest {
                     inexactAsDouble,
                     0,
                     0,
-                    0)));
+                    0,
+                    null)));
     assertThat(page.getByRole(AriaRole.ALERT)).containsText("the last full audit failed");
     assertThat(console.getCard("Last audit")).containsText("90,071,992,547,409.93 EUR");
   }
@@ -170,7 +172,12 @@ class ConsoleTest {
     assertThat(page.locator("h1")).containsText(PAYEE_NAME);
     assertThat(page.locator("img")).hasCount(0);
     assertThat(console.getFigure("Balance")).hasText("750.00 EUR");
+    page.route("**/api/statement*", Route::abort, new Page.RouteOptions().setTimes(1));
     page.getByText("Load more").click();
+    assertThat(page.getByRole(AriaRole.ALERT)).containsText("Cannot load more");
+    assertThat(console.getCard("Statement").locator("tbody tr")).hasCount(50);
+    page.getByRole(AriaRole.BUTTON).getByText("Load more").click();
+    assertThat(page.getByRole(AriaRole.ALERT)).hasCount(0);
     assertThat(console.getCard("Statement").locator("tbody tr")).hasCount(PAYMENT_COUNT);
 
     String paymentId = payment.computeId().toString();
@@ -209,7 +216,7 @@ class ConsoleTest {
                 () ->
                     page.getByText(PAYEE_NAME)
                         .click(new Locator.ClickOptions().setButton(MouseButton.MIDDLE)))) {
-      assertThat(newTab.locator("tbody tr").first())
+      assertThat(newTab.locator("[aria-label=Statement] tbody tr").first())
           .containsText(Pattern.compile("Refund sent\\s*wallet-"));
     }
   }
@@ -233,6 +240,10 @@ class ConsoleTest {
           .containsText(formatShortId(settled));
     }
     TestBrowser.saveScreenshot(page, "console-double-spend");
+
+    console.submitLookup(PAYEE_NAME, "");
+    assertThat(console.getCard("Rejected payments")).containsText(formatShortId(rejected));
+    assertThat(console.getCard("Rejected payments")).containsText(payer.wallet().name());
 
     console.submitLookup(payer.wallet().name(), "");
     assertThat(console.getCard("Reason for the status"))
@@ -326,7 +337,7 @@ class ConsoleTest {
     TestBrowser.saveScreenshot(page, "console-outage");
 
     console.submitLookup(PAYEE_NAME, "");
-    assertThat(page.getByRole(AriaRole.ALERT)).containsText("cannot read from the cluster");
+    assertThat(page.getByRole(AriaRole.ALERT)).containsText("no gateway answers");
     console.process().destroy();
     assertThat(page.getByRole(AriaRole.STATUS)).hasText("Disconnected");
   }
