@@ -219,7 +219,7 @@ abstract class Connection extends ByteToMessageDecoder {
 
   @Override
   public final void exceptionCaught(ChannelHandlerContext ctx, Throwable cause) {
-    close(cause.toString());
+    close(SocketErrors.describeError(cause));
   }
 
   @Override

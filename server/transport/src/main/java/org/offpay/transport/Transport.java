@@ -175,7 +175,7 @@ public final class Transport implements AutoCloseable {
         .addListener(
             result -> {
               if (!result.isSuccess()) {
-                connection.close("cannot connect: " + result.cause().getMessage());
+                connection.close(SocketErrors.describeError(result.cause()));
               }
             });
   }
