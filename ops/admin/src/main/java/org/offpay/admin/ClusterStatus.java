@@ -31,7 +31,8 @@ public record ClusterStatus(
     Set<Integer> silentNodeIds = findSilentNodes();
     for (int nodeId : silentNodeIds) {
       String name = ServerId.ofNode(nodeId).toString();
-      if (servers.stream().noneMatch(server -> server.name().equals(name) && server.problem() != null)) {
+      if (servers.stream()
+          .noneMatch(server -> server.name().equals(name) && server.problem() != null)) {
         problems.add("no report from " + name);
       }
     }

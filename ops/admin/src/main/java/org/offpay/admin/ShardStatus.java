@@ -42,11 +42,16 @@ public record ShardStatus(
     return Optional.ofNullable(leaderId).map(replicas::get);
   }
 
-  /** Returns every problem of the shard's membership and of its replicas on other nodes than {@code ignoredNodeIds}. */
+  /**
+   * Returns every problem of the shard's membership and of its replicas on other nodes than {@code
+   * ignoredNodeIds}.
+   */
   List<String> listProblems(Set<Integer> ignoredNodeIds) {
     List<String> problems = new ArrayList<>();
     findMembershipProblem().ifPresent(problems::add);
-    placement.replicas().stream().filter(nodeId -> !ignoredNodeIds.contains(nodeId)).forEach(nodeId -> findReplicaProblem(nodeId, 0).ifPresent(problems::add));
+    placement.replicas().stream()
+        .filter(nodeId -> !ignoredNodeIds.contains(nodeId))
+        .forEach(nodeId -> findReplicaProblem(nodeId, 0).ifPresent(problems::add));
     // A replica with a damaged file stays caught up until its repair.
     replicas.forEach(
         (nodeId, replica) -> {

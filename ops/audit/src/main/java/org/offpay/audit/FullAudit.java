@@ -2,12 +2,12 @@ package org.offpay.audit;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.ArrayList;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.offpay.admin.bank.BankSession;
 import org.offpay.admin.bank.ExportDirectory;
@@ -93,7 +93,10 @@ public final class FullAudit {
         (node, failures) ->
             violations.addViolation(
                 "the replicas of shards %s on node %d could not be compared: %s"
-                    .formatted(failures.stream().map(ReplicaDigest::shard).toList(), node, failures.get(0).error())));
+                    .formatted(
+                        failures.stream().map(ReplicaDigest::shard).toList(),
+                        node,
+                        failures.get(0).error())));
   }
 
   private Opening loadBaseline(ExportDirectory export) throws IOException {

@@ -100,7 +100,10 @@ final class Lookups {
               bank.getCurrency(),
               details,
               rejected,
-              readNames(bank, rejected.stream().flatMap(payment -> Stream.of(payment.payer(), payment.payee()))),
+              readNames(
+                  bank,
+                  rejected.stream()
+                      .flatMap(payment -> Stream.of(payment.payer(), payment.payee()))),
               bank.execute(BankCalls.listDevices(wallet, null)),
               bank.execute(BankCalls.listAllowances(wallet, 0)),
               bank.execute(BankCalls.getStatement(wallet, STATEMENT_QUERY)),

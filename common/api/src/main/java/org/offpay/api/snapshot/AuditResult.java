@@ -1,9 +1,9 @@
 package org.offpay.api.snapshot;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import org.offpay.api.Validation;
 import org.offpay.protocol.Protocol;
 
@@ -60,6 +60,16 @@ public record AuditResult(
     if (text.length() > MAX_SUMMARY_LENGTH) {
       text = text.substring(0, MAX_SUMMARY_LENGTH - 1) + "…";
     }
-    return new AuditResult(scope, violationCount, epoch, timeMillis, walletCount, balanceTotal, escrowTotal, depositTotal, withdrawalTotal, text.isEmpty() ? null : text);
+    return new AuditResult(
+        scope,
+        violationCount,
+        epoch,
+        timeMillis,
+        walletCount,
+        balanceTotal,
+        escrowTotal,
+        depositTotal,
+        withdrawalTotal,
+        text.isEmpty() ? null : text);
   }
 }

@@ -59,7 +59,8 @@ public final class AuditCommand extends BankApiCommand {
     output.printResult(report, formatReport(report, bank.getCurrency()));
     AuditResult.Scope scope = fullAudit == null ? AuditResult.Scope.TOTALS : AuditResult.Scope.FULL;
     AuditResult result =
-        AuditResult.of(scope, snapshot, report.violationCount()).withViolations(report.violations());
+        AuditResult.of(scope, snapshot, report.violationCount())
+            .withViolations(report.violations());
     bank.execute(BankCalls.recordAudit(result));
     if (!report.passed()) {
       throw new IllegalStateException(

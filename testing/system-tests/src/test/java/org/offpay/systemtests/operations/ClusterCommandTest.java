@@ -34,12 +34,16 @@ class ClusterCommandTest {
         replaceOnlyNode(directory);
         assertThat(bank.readBalance(wallet).balance()).isEqualTo(300);
         CommandResult.runOffpay("cluster", "restart", option).requireSuccess();
-        CommandResult.runOffpay(Map.of("OFFPAY_CLUSTER", directory.getPath().toString()), "cluster", "down").requireSuccess();
+        CommandResult.runOffpay(
+                Map.of("OFFPAY_CLUSTER", directory.getPath().toString()), "cluster", "down")
+            .requireSuccess();
         assertThat(CommandResult.runOffpay("status", "--cluster=" + directory.getPath()).output())
             .contains("node-1: no response", "gateway-0: no response");
         assertThat(CommandResult.runOffpay("cluster", "up", option, "--nodes=3").requireFailure())
             .contains("the existing cluster has 1");
-        CommandResult.runOffpay(Map.of("OFFPAY_CLUSTER", directory.configFile().toString()), "cluster", "up").requireSuccess();
+        CommandResult.runOffpay(
+                Map.of("OFFPAY_CLUSTER", directory.configFile().toString()), "cluster", "up")
+            .requireSuccess();
 
         assertThat(bank.readBalance(wallet).balance()).isEqualTo(300);
       }
@@ -52,7 +56,9 @@ class ClusterCommandTest {
   @Test
   void clusterDown_directoryOfAClusterOnOtherHosts_deletesNothing() throws IOException {
     String option = "--directory=" + root;
-    CommandResult.runOffpay(Map.of("OFFPAY_CLUSTER", root.toString()), "init", "--nodes=a,b,c", "--gateways=d").requireSuccess();
+    CommandResult.runOffpay(
+            Map.of("OFFPAY_CLUSTER", root.toString()), "init", "--nodes=a,b,c", "--gateways=d")
+        .requireSuccess();
 
     assertThat(CommandResult.runOffpay("cluster", "down", option, "--delete").requireFailure())
         .contains("never started");
