@@ -126,3 +126,77 @@ A kernel with fused multiply-adds alone would avoid the emulated multiplication.
 
 `ScalarArithmetic` converts its operands again for each row. Converting them once needed two more arrays and gained nothing measurable on a noisy machine:
 8.3 to 10.4 us against 7.5 to 11.7 with AVX-512, and 23 to 41 against 27 to 41 with AVX2. It was dropped.
+
+## A kernel for AVX2
+
+Release 0.5.0 took 26 us a signature on the dedicated 32-core machine (AMD Zen 3, AVX2 alone), because C2 emulates each 64-bit multiplication with eight
+instructions. Unless stated, the figures from here on are from that machine, with JDK 17, as the best round of a run.
+
+Six signed limbs of 48 bits in doubles need only fused multiply-adds and additions. A chain of FMAs from a bias sums the high parts of a column, and a second FMA
+for each product recovers what was rounded off: four operations a product. Radix 2^48 makes the prime (-1, 0, 1, 0, 1 - 2^32, 2^16). The Montgomery quotient is then the
+unreduced column itself, so there is no carry chain, and the 32 spare bits of 2^288 absorb the larger quotient. A multiplication is 228 vector operations and a square 175.
+At four a cycle that would be 18 and 14 ns. Nanoseconds for four elements:
+
+| Kernel | Multiplication | Square |
+|---|--:|--:|
+| 11 x 24 bits with exact products, as a loop over rows / unrolled | 62 / 60 | |
+| 6 x 48 bits, product and reduction as two methods that share the reduction | 54 | 39 |
+| 6 x 48 bits, by rows, as a loop / unrolled | 44 / 52 | |
+| 6 x 48 bits, by columns | 41 to 44 | 28 |
+| The same on JDK 25 | 41, against 44 in that run | 29, against 32 |
+| The same without the Vector API's bounds checks (chosen) | 35 | 26 |
+| Also the two reduction products under one rounding, 10 instructions fewer | 38 | 29 |
+| The same as chosen, but adding the quotients first | 45 | 29 |
+
+The guess that the operation count decides was wrong. C2 emits 490 instructions for the 228 operations: its FMA overwrites the addend, which costs a move for each
+product, and 16 registers cause 130 spills and reloads. The order of the statements matters more than their number. A bounds check before the first load, so that
+the others are redundant, gained 1 ns of the 9. `OptoScheduling` helped one variant and cost the whole verifier 5%.
+
+The kernel also replaced the one for AVX-512, where it takes 24 ns against about 26 on a shared machine. A vector is now as wide as a register,
+so the code for half vectors and for converting limbs is gone.
+
+## Tables over six points
+
+With the kernel at 9 ns an element, Straus's 113 additions would still cost 8 us. Additions for each signature, computed, in a batch of 256 with 0.1% forged:
+
+| Method | Sums and tables | Doublings, as additions | Finding forgeries | Total |
+|---|--:|--:|--:|--:|
+| Straus, odd multiples up to 15 of each point | 113 | 5 | 9 | 127 |
+| Pippenger over the whole batch, with bisection | 64 | 10 | 36 | 110 |
+| Pippenger over four groups | 85 | 5 | 17 | 107 |
+| Pippenger, with a weighted second sum that locates one forgery | 64 | 5 | 24 | 93 |
+| Straus, signed sums of six points (built) | 77 | 6 | 14 | 97 |
+
+A table of the 32 sums P0 ± P1 ± ... ± P5 costs 44 additions for six points, and one lookup covers a bit of six scalars. A sum and its difference share their
+denominator. Like Straus's method before, it costs the same for any group size, and needs no sorting and no scattered writes. Seven points would save 3 additions.
+
+- The smallest group is now a block of six, so a forgery sends five valid signatures to the library.
+- Every bit position has a point, so the chain of doublings has 256 additions instead of 64. Two co-Z additions compute 2P + Q in 18 multiplications,
+  and the doubling formula went. Merging positions in affine coordinates first would cost 13 multiplications to save 11.
+- The first version failed its self-test now and then. In a single block the two top positions have the same point once in 32 times, and (Q + P) + P
+  cannot add equal points. The chain now starts at G.
+- Nonce points are blinded too, because two copies of a packet can share a block.
+
+Microseconds a signature, each row adding to the one above. The library takes 59.
+
+| | 8 | 16 | 64 | 128 | 256 | 384 | 384, 0.1% forged | 384, 2% forged (median) |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0.5.0 | 94 | 59 | 33 | 29 | 26.6 | 25.8 | 27.9 | 61 |
+| The new kernel and tables | 47 | 26 | 15.0 | 13.5 | 12.4 | 12.0 | 13.6 | 36 |
+| No bounds checks | 41 | 23 | 13.6 | 12.3 | 11.3 | 11.0 | 12.4 | 33 |
+| Each step over 8 additions, and over all square roots | 41 | 23 | 13.3 | 12.0 | 11.0 | 10.7 | 12.1 | 32 |
+
+JDK 25 gained 1.4 us on the second row. `ObjectAlignmentInBytes=16` gained 0.5 us in two runs, and 32 lost 0.3.
+
+## Requests in the packets' batches
+
+A gateway gets 300 to 1,000 signed requests a second, or 10 to 50 for each dispatch. Alone they cost 15 to 40 us each, and in a batch of packets 11.
+So a batch of packets takes the requests that are waiting. But anyone can send a bad request, and each costs its batch about 1 ms. A lane for requests alone would leave
+three for packets. Instead, a request that the equation does not accept suspends the joining for 250 ms, in which requests form their own batches as before.
+The first choice was a second. But a forged packet in the same block also causes a suspension, which at 0.1% forged and 25,000 packets a second would cover a sixth of the time.
+
+## Giving up
+
+Without FMA, `Math.fma` computes in `BigDecimal`. The warm-up ran into its limit of 60 s of CPU, and the gateway's readiness waited for it. That flag is now checked, but a list
+of causes is never complete. So the warm-up also ends when the compiler has been idle for 4 s of the warm-up's CPU time and rounds are still slow. Seconds until the verifier
+gave up, on a shared machine: 1.2 without FMA, 6.7 with `CompilationMode=quick-only`, and 18 with `-XX:-EnableVectorSupport`. On one core it still became active, in 6.6 s.

@@ -39,3 +39,20 @@ Times are measured and sizes are computed. Groups of 8 would save 7 to 11 us a p
 - A group forms only from one gateway's payments to one shard in one log entry, so the gain shrinks as gateways and shards are added. A copy
   that reaches another gateway still costs a whole signature.
 - Receipts spread through the whole crowd by radio, and would be 45 to 89% larger.
+
+## What is left around the signature
+
+On the dedicated 32-core machine with AVX2 alone, after batch verification had fallen to 11 us:
+
+| Step | us |
+|---|--:|
+| Sign and encode a receipt | 9.8 |
+| Corretto's signature alone | 9.9 |
+| Open a ticket packet, with the payment id | 1.06 |
+| The signed digest | 0.23 |
+| The payee's MAC | 0.34 |
+| An HPKE packet: open 38 and verify 59, times 2% of the packets | 1.9 |
+
+In a profile of signing, 76% is AWS-LC's base-point multiplication, 15% its three SHA-512 calls, and under 3% Java. Nothing was changed: the library offers no batch,
+and signing stays in libraries. A signature without a hint could join a group with the fixed coefficient 1, and be checked by its x alone. That admits one for each lane,
+would save 0.6 us, and weakens a rule that is easy to state, so it was not built.

@@ -33,7 +33,7 @@ public final class RequestVerifier implements AutoCloseable {
   static final int MIN_JOINED_BATCH_SIZE = 16;
 
   /** Anyone can send bad signatures, so after one no request joins packets for this long. */
-  static final long SUSPENSION_NANOS = TimeUnit.SECONDS.toNanos(1);
+  static final long SUSPENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final long DISPATCH_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
