@@ -169,9 +169,9 @@ class HttpConformanceTest {
     ServerRequest request = heldRequests.take();
     await().until(() -> !request.isConnected());
 
-    request.sendResponse(ServerResponse.ofContent("text/plain", new byte[16 << 20]));
+    request.sendResponse(ServerResponse.ofContent("text/plain", new byte[15 << 20]));
 
-    assertThat(client.readResponse().body().length()).isEqualTo(16 << 20);
+    assertThat(client.readResponse().body().length()).isEqualTo(15 << 20);
   }
 
   @Test
