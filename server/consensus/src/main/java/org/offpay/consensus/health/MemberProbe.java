@@ -77,7 +77,9 @@ final class MemberProbe {
 
   private synchronized boolean startProbe() {
     long nowMillis = PauseDetector.getMonotonicMillis();
-    if (isRunning || nowMillis - startMillis < INTERVAL_MILLIS) {
+    // At multiples of the interval, so that the probes of all groups share socket writes.
+    if (isRunning
+        || Math.floorDiv(nowMillis, INTERVAL_MILLIS) == Math.floorDiv(startMillis, INTERVAL_MILLIS)) {
       return false;
     }
     isRunning = true;

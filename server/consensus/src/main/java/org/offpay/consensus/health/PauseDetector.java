@@ -1,5 +1,6 @@
 package org.offpay.consensus.health;
 
+import org.offpay.consensus.jraft.JraftThreads;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
@@ -54,12 +55,11 @@ final class PauseDetector {
 
   private static PauseDetector startForProcess() {
     PauseDetector detector = new PauseDetector(getMonotonicMillis());
-    CriticalThreads.createScheduler("pause-detector")
-        .scheduleWithFixedDelay(
-            () -> detector.recordTick(getMonotonicMillis()),
-            TICK_MILLIS,
-            TICK_MILLIS,
-            TimeUnit.MILLISECONDS);
+    JraftThreads.SCHEDULER.scheduleAtFixedRate(
+        () -> detector.recordTick(getMonotonicMillis()),
+        JraftThreads.getTickDelayNanos(TICK_MILLIS),
+        TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS),
+        TimeUnit.NANOSECONDS);
     return detector;
   }
 }

@@ -1,5 +1,6 @@
 package org.offpay.consensus.jraft;
 
+import java.lang.reflect.Field;
 import com.alipay.sofa.jraft.FSMCaller;
 import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.core.NodeImpl;
@@ -15,6 +16,18 @@ import org.apache.commons.lang3.reflect.MethodUtils;
  * {@code JraftInternalsTest} fails if an upgrade of the library changes any of this.
  */
 record JraftInternals(NodeImpl node, LogManager log, BallotBox ballotBox, FSMCaller applier) {
+  private static final Field LAST_LEADER_MILLIS =
+      FieldUtils.getDeclaredField(NodeImpl.class, "lastLeaderTimestamp", true);
+
+  /** Returns the monotonic time of the leader's last message. */
+  static long readLastLeaderMillis(NodeImpl node) {
+    try {
+      return LAST_LEADER_MILLIS.getLong(node);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("cannot read NodeImpl.lastLeaderTimestamp", e);
+    }
+  }
+
   /** {@code node} must be initialized. */
   static JraftInternals readFrom(NodeImpl node) {
     try {
@@ -37,7 +50,7 @@ record JraftInternals(NodeImpl node, LogManager log, BallotBox ballotBox, FSMCal
   void expireLeaderLease() {
     long expiredMillis = Utils.monotonicMs() - node.getOptions().getElectionTimeoutMs();
     try {
-      FieldUtils.writeField(node, "lastLeaderTimestamp", expiredMillis, true);
+      LAST_LEADER_MILLIS.setLong(node, expiredMillis);
     } catch (IllegalAccessException e) {
       throw new LinkageError("cannot write NodeImpl.lastLeaderTimestamp", e);
     }

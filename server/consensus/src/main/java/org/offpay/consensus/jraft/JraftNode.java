@@ -2,6 +2,7 @@ package org.offpay.consensus.jraft;
 
 import static java.util.Objects.requireNonNull;
 
+import com.alipay.sofa.jraft.util.Utils;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.NodeImpl;
@@ -35,7 +36,7 @@ public final class JraftNode extends NodeImpl {
   public void start(JraftOptions options) throws IOException {
     ThreadPoolsFactory.registerThreadPool(getGroupId(), JraftThreads.CALLBACKS);
     NodeManager.getInstance().addAddress(getServerId().getEndpoint());
-    if (!JraftTimerFactory.runWithDelays(options.getDelays(), () -> init(options))) {
+    if (!JraftTimerFactory.initializeNode(this, options)) {
       throw new IOException("cannot start " + getNodeId() + "; the log names the cause");
     }
     internals = JraftInternals.readFrom(this);
@@ -98,6 +99,10 @@ public final class JraftNode extends NodeImpl {
     } finally {
       writeLock.unlock();
     }
+  }
+
+  boolean hasHeardLeaderWithin(long durationMillis) {
+    return Utils.monotonicMs() - JraftInternals.readLastLeaderMillis(this) < durationMillis;
   }
 
   /** Lets a follower grant pre-votes and start its own, until its leader sends another message. */

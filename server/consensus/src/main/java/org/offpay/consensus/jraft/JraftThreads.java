@@ -8,8 +8,9 @@ import java.util.concurrent.TimeUnit;
 import org.offpay.io.CriticalThreads;
 
 /** The threads that all groups of the process share. */
-final class JraftThreads {
-  static final ScheduledExecutorService SCHEDULER = CriticalThreads.createScheduler("raft-timer");
+public final class JraftThreads {
+  /** Its tasks never block. */
+  public static final ScheduledExecutorService SCHEDULER = CriticalThreads.createScheduler("raft-timer");
 
   /** Runs callbacks that may block. Each group has a bounded number of them at a time. */
   static final ThreadPoolExecutor CALLBACKS =
@@ -39,4 +40,13 @@ final class JraftThreads {
   }
 
   private JraftThreads() {}
+
+  /**
+   * Returns the time until the next multiple of {@code periodMillis}. Periodic work that starts at
+   * those instants shares wake-ups and socket writes, which cost more than the work itself.
+   */
+  public static long getTickDelayNanos(long periodMillis) {
+    long periodNanos = TimeUnit.MILLISECONDS.toNanos(periodMillis);
+    return periodNanos - Math.floorMod(System.nanoTime(), periodNanos);
+  }
 }

@@ -1,5 +1,8 @@
 package org.offpay.consensus.jraft;
 
+import java.util.concurrent.ScheduledFuture;
+import com.alipay.sofa.jraft.core.TimerManager;
+import com.alipay.sofa.jraft.core.Scheduler;
 import com.alipay.sofa.jraft.util.SPI;
 import com.alipay.sofa.jraft.util.timer.DefaultRaftTimerFactory;
 import com.alipay.sofa.jraft.util.timer.Timeout;
@@ -13,7 +16,7 @@ import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 
 /**
- * Shared timers that check for a lost leader or quorum once per heartbeat interval. The library
+ * Shared timers that check for a lost leader or quorum every one or two heartbeat intervals. The library
  * checks once per election timeout, so it notices a failure up to three timeouts late.
  */
 @SPI(priority = 1)
@@ -21,56 +24,90 @@ public final class JraftTimerFactory extends DefaultRaftTimerFactory {
   private static final int CHECKS_PER_TIMEOUT =
       JraftOptions.ELECTION_TIMEOUT_MILLIS / JraftOptions.HEARTBEAT_INTERVAL_MILLIS;
 
+  private static final int MAX_ROUTINE_SILENCE_MILLIS = 3 * JraftOptions.HEARTBEAT_INTERVAL_MILLIS;
+
   /**
    * The library passes a factory nothing but a timer's name, on the thread that starts the node.
    */
-  private static final ThreadLocal<MeasuredDelays> STARTING_NODE_DELAYS =
-      ThreadLocal.withInitial(() -> MeasuredDelays.NONE);
+  private static final ThreadLocal<JraftNode> STARTING_NODE = new ThreadLocal<>();
 
-  static boolean runWithDelays(MeasuredDelays delays, BooleanSupplier startNode) {
-    STARTING_NODE_DELAYS.set(delays);
+  static boolean initializeNode(JraftNode node, JraftOptions options) {
+    STARTING_NODE.set(node);
     try {
-      return startNode.getAsBoolean();
+      return node.init(options);
     } finally {
-      STARTING_NODE_DELAYS.remove();
+      STARTING_NODE.remove();
     }
   }
 
+  /** While the leader is heard, each check is a read on the timer thread, and wakes no other. */
   @Override
   public Timer getElectionTimer(boolean shared, String name) {
-    return new AdjustedTimer(delayMillis -> delayMillis / CHECKS_PER_TIMEOUT, () -> 0);
+    JraftNode node = STARTING_NODE.get();
+    return new AdjustedTimer(
+        () -> node.hasHeardLeaderWithin(MAX_ROUTINE_SILENCE_MILLIS),
+        delayMillis -> delayMillis / CHECKS_PER_TIMEOUT,
+        () -> 0);
   }
 
+  /** The library asks for half an election timeout. */
   @Override
   public Timer getStepDownTimer(boolean shared, String name) {
-    return getElectionTimer(shared, name);
+    return new AdjustedTimer(() -> false, delayMillis -> delayMillis / 2, () -> 0);
+  }
+
+  /** Sends the heartbeats for all followers at the same instants. */
+  @Override
+  public Scheduler createScheduler(int threadCount, String name) {
+    return new TimerManager(threadCount, name) {
+      @Override
+      public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
+        long intervalMillis = JraftOptions.HEARTBEAT_INTERVAL_MILLIS;
+        return unit.toMillis(delay) > intervalMillis
+            ? super.schedule(task, delay, unit)
+            : super.schedule(
+                task, JraftThreads.getTickDelayNanos(intervalMillis), TimeUnit.NANOSECONDS);
+      }
+    };
   }
 
   @Override
   public Timer getVoteTimer(boolean shared, String name) {
     VoteBackoff backoff = new VoteBackoff(System.nanoTime());
-    MeasuredDelays delays = STARTING_NODE_DELAYS.get();
+    MeasuredDelays delays = ((JraftOptions) STARTING_NODE.get().getOptions()).getDelays();
     return new AdjustedTimer(
+() -> false,
         delayMillis -> backoff.startElection(delayMillis, System.nanoTime()),
         () -> delays.getElectionMillis() * 3 / 2);
   }
 
   @Override
   public Timer createTimer(String name) {
-    return new AdjustedTimer(delayMillis -> delayMillis, () -> 0);
+    return new AdjustedTimer(() -> false, delayMillis -> delayMillis, () -> 0);
   }
 
   /**
-   * {@code extensionMillis} is read again while a timeout runs, because an election's own syncs may
+   * A timeout starts to run once {@code isSuspended} is false. {@code extensionMillis} is read again while a timeout runs, because an election's own syncs may
    * be the first to show that a disk is slow.
    */
-  private record AdjustedTimer(LongUnaryOperator adjustMillis, LongSupplier extensionMillis)
+  private record AdjustedTimer(BooleanSupplier isSuspended, LongUnaryOperator adjustMillis, LongSupplier extensionMillis)
       implements Timer {
     @Override
     public Timeout newTimeout(TimerTask task, long delay, TimeUnit unit) {
       ScheduledTimeout timeout = new ScheduledTimeout(this, task, new CompletableFuture<>());
-      scheduleCheck(timeout, adjustMillis.applyAsLong(unit.toMillis(delay)), 0);
+      startTimeout(timeout, adjustMillis.applyAsLong(unit.toMillis(delay)));
       return timeout;
+    }
+
+    private void startTimeout(ScheduledTimeout timeout, long delayMillis) {
+      if (!isSuspended.getAsBoolean()) {
+        scheduleCheck(timeout, delayMillis, 0);
+      } else if (!timeout.isCancelled()) {
+        JraftThreads.SCHEDULER.schedule(
+            () -> startTimeout(timeout, delayMillis),
+            JraftThreads.getTickDelayNanos(JraftOptions.HEARTBEAT_INTERVAL_MILLIS),
+            TimeUnit.NANOSECONDS);
+      }
     }
 
     private void scheduleCheck(ScheduledTimeout timeout, long delayMillis, long extendedMillis) {

@@ -2,6 +2,7 @@ package org.offpay.consensus.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import org.offpay.consensus.jraft.JraftThreads;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -89,13 +90,8 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
   }
 
   public void start() {
-    long intervalMillis = JraftOptions.HEARTBEAT_INTERVAL_MILLIS;
     controlThread.execute(() -> context.failureHandler().runOrFail(this::startRaft));
-    controlThread.scheduleWithFixedDelay(
-        () -> context.failureHandler().runOrFail(this::runPeriodicChecks),
-        intervalMillis,
-        intervalMillis,
-        TimeUnit.MILLISECONDS);
+    schedulePeriodicChecks();
     stopRequest.thenAcceptAsync(this::stopReplica, controlThread);
   }
 
@@ -248,6 +244,18 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
           .workers()
           .execute(() -> context.failureHandler().runOrFail(scrubber::scrubUntilStopped));
     }
+  }
+
+  private void schedulePeriodicChecks() {
+    controlThread.schedule(
+        () -> {
+          if (!stopRequest.isDone()) {
+            context.failureHandler().runOrFail(this::runPeriodicChecks);
+            schedulePeriodicChecks();
+          }
+        },
+        JraftThreads.getTickDelayNanos(JraftOptions.HEARTBEAT_INTERVAL_MILLIS),
+        TimeUnit.NANOSECONDS);
   }
 
   private void runPeriodicChecks() {

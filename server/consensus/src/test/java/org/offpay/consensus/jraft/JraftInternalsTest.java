@@ -79,7 +79,9 @@ class JraftInternalsTest {
     internals.runElectionTimer();
     assertThat(sentMessages).isEmpty();
 
+    assertThat(node.hasHeardLeaderWithin(TimeUnit.HOURS.toMillis(1))).isTrue();
     internals.expireLeaderLease();
+    assertThat(node.hasHeardLeaderWithin(TimeUnit.HOURS.toMillis(1))).isFalse();
     internals.runElectionTimer();
 
     assertThat(sentMessages)

@@ -165,7 +165,7 @@ public final class ShardReplica implements AutoCloseable {
       return serveCall(scanLimit, encoded.length, () -> queryCut(query, MAX_CUT_POLLS));
     }
     if (request instanceof ScanQuery<?> query) {
-      return serveCall(scanLimit, encoded.length, () -> scanAfterReadIndex(query));
+      return serveCall(scanLimit, encoded.length, () -> scanWhenCurrent(query));
     }
     if (request instanceof Query<?> query) {
       return serveCall(
@@ -349,10 +349,10 @@ public final class ShardReplica implements AutoCloseable {
         .thenComposeAsync(polls -> queryCut(query, polls), delayed);
   }
 
-  private CompletableFuture<Reply> scanAfterReadIndex(ScanQuery<?> query) {
-    return group
-        .awaitReadIndex()
-        .thenCompose(index -> readLedger(ledger -> ledger.query(query), resources.scanExecutor));
+  private CompletableFuture<Reply> scanWhenCurrent(ScanQuery<?> query) {
+    return proposer
+        .submitRead(() -> query)
+        .thenCompose(unused -> readLedger(ledger -> ledger.query(query), resources.scanExecutor));
   }
 
   private <T> CompletableFuture<T> readLedger(Function<Ledger, T> reader, Executor executor) {

@@ -186,7 +186,7 @@ public final class DiskArchive implements Archive {
           return page.size() < limit;
         });
     for (int index = generations.size() - 1; index >= 0 && page.size() < limit; index--) {
-      generations.get(index).visitPositions(wallet, collector);
+      generations.get(index).visitPositions(wallet, fromPosition, collector);
     }
     return page.toLongArray();
   }

@@ -1,5 +1,6 @@
 package org.offpay.storage.archive;
 
+import java.util.Arrays;
 import java.util.function.LongConsumer;
 import org.offpay.storage.engine.SortedFileWriter;
 
@@ -29,13 +30,16 @@ final class PostingGeneration {
     return entries.getCount();
   }
 
-  /** Scans linearly: statements are rare, and an index would cost the apply thread cache misses. */
-  void visitPositions(long wallet, LongConsumer consumer) {
+  /** Scans linearly from {@code fromPosition}: an index would cost the apply thread cache misses. */
+  void visitPositions(long wallet, long fromPosition, LongConsumer consumer) {
     EntryColumns.Prefix prefix = entries.getPrefix();
     long[] wallets = prefix.columns()[WALLET];
-    for (int index = 0; index < prefix.count(); index++) {
+    long[] positions = prefix.columns()[POSITION];
+    // A transfer has two entries, so the search is for the position before the first.
+    int found = Arrays.binarySearch(positions, 0, prefix.count(), fromPosition - 1);
+    for (int index = found < 0 ? ~found : found; index < prefix.count(); index++) {
       if (wallets[index] == wallet) {
-        consumer.accept(prefix.columns()[POSITION][index]);
+        consumer.accept(positions[index]);
       }
     }
   }
