@@ -79,7 +79,8 @@ final class MemberProbe {
     long nowMillis = PauseDetector.getMonotonicMillis();
     // At multiples of the interval, so that the probes of all groups share socket writes.
     if (isRunning
-        || Math.floorDiv(nowMillis, INTERVAL_MILLIS) == Math.floorDiv(startMillis, INTERVAL_MILLIS)) {
+        || Math.floorDiv(nowMillis, INTERVAL_MILLIS)
+            == Math.floorDiv(startMillis, INTERVAL_MILLIS)) {
       return false;
     }
     isRunning = true;

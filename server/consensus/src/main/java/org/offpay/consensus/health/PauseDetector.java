@@ -1,10 +1,9 @@
 package org.offpay.consensus.health;
 
-import org.offpay.consensus.jraft.JraftThreads;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
-import org.offpay.io.CriticalThreads;
+import org.offpay.consensus.jraft.JraftThreads;
 
 /**
  * Measures how long this process could not run, whether it was stopped, throttled or collecting

@@ -10,7 +10,8 @@ import org.offpay.io.CriticalThreads;
 /** The threads that all groups of the process share. */
 public final class JraftThreads {
   /** Its tasks never block. */
-  public static final ScheduledExecutorService SCHEDULER = CriticalThreads.createScheduler("raft-timer");
+  public static final ScheduledExecutorService SCHEDULER =
+      CriticalThreads.createScheduler("raft-timer");
 
   /** Runs callbacks that may block. Each group has a bounded number of them at a time. */
   static final ThreadPoolExecutor CALLBACKS =

@@ -1,8 +1,7 @@
 package org.offpay.consensus.jraft;
 
-import java.util.concurrent.ScheduledFuture;
-import com.alipay.sofa.jraft.core.TimerManager;
 import com.alipay.sofa.jraft.core.Scheduler;
+import com.alipay.sofa.jraft.core.TimerManager;
 import com.alipay.sofa.jraft.util.SPI;
 import com.alipay.sofa.jraft.util.timer.DefaultRaftTimerFactory;
 import com.alipay.sofa.jraft.util.timer.Timeout;
@@ -10,14 +9,15 @@ import com.alipay.sofa.jraft.util.timer.Timer;
 import com.alipay.sofa.jraft.util.timer.TimerTask;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 
 /**
- * Shared timers that check for a lost leader or quorum every one or two heartbeat intervals. The library
- * checks once per election timeout, so it notices a failure up to three timeouts late.
+ * Shared timers that check for a lost leader or quorum every one or two heartbeat intervals. The
+ * library checks once per election timeout, so it notices a failure up to three timeouts late.
  */
 @SPI(priority = 1)
 public final class JraftTimerFactory extends DefaultRaftTimerFactory {
@@ -76,7 +76,7 @@ public final class JraftTimerFactory extends DefaultRaftTimerFactory {
     VoteBackoff backoff = new VoteBackoff(System.nanoTime());
     MeasuredDelays delays = ((JraftOptions) STARTING_NODE.get().getOptions()).getDelays();
     return new AdjustedTimer(
-() -> false,
+        () -> false,
         delayMillis -> backoff.startElection(delayMillis, System.nanoTime()),
         () -> delays.getElectionMillis() * 3 / 2);
   }
@@ -87,10 +87,12 @@ public final class JraftTimerFactory extends DefaultRaftTimerFactory {
   }
 
   /**
-   * A timeout starts to run once {@code isSuspended} is false. {@code extensionMillis} is read again while a timeout runs, because an election's own syncs may
-   * be the first to show that a disk is slow.
+   * A timeout starts to run once {@code isSuspended} is false. {@code extensionMillis} is read
+   * again while a timeout runs, because an election's own syncs may be the first to show that a
+   * disk is slow.
    */
-  private record AdjustedTimer(BooleanSupplier isSuspended, LongUnaryOperator adjustMillis, LongSupplier extensionMillis)
+  private record AdjustedTimer(
+      BooleanSupplier isSuspended, LongUnaryOperator adjustMillis, LongSupplier extensionMillis)
       implements Timer {
     @Override
     public Timeout newTimeout(TimerTask task, long delay, TimeUnit unit) {

@@ -2,7 +2,6 @@ package org.offpay.consensus.replica;
 
 import static java.util.Objects.requireNonNull;
 
-import org.offpay.consensus.jraft.JraftThreads;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -28,6 +27,7 @@ import org.offpay.consensus.ReplicaUnavailableException;
 import org.offpay.consensus.ReplicatedStateMachine;
 import org.offpay.consensus.format.Members;
 import org.offpay.consensus.jraft.JraftOptions;
+import org.offpay.consensus.jraft.JraftThreads;
 import org.offpay.consensus.log.CommittedEntries;
 import org.offpay.consensus.network.RequestHeader;
 import org.offpay.consensus.recovery.MemberReport;

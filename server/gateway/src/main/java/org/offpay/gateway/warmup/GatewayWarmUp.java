@@ -91,6 +91,7 @@ public record GatewayWarmUp(
             new WarmUpClient(
                 new Address(FREE_PORT.host(), listener.getPort()),
                 new SyntheticRequests(keys, walletKey))) {
+      ledger.getShardClient().getStageTimers().registerMetrics(registry);
       int connectionCount =
           client.sendRequests(count -> count < CONNECTION_COUNT && !isCancelled.getAsBoolean());
       return 100 * connectionCount / CONNECTION_COUNT;

@@ -50,6 +50,10 @@ record LoopbackNode(WalletKey walletKey) implements ShardHandler {
     long[] decisions = new long[payments.remaining() / Decision.PAYMENT_LENGTH];
     int signingKeyId = payments.getShort(payments.position() + PaymentLayout.SIGNED_LENGTH);
     Arrays.fill(decisions, Decision.pack(Outcome.SETTLED, signingKeyId, 1));
+    // A branch that was never taken is compiled as a trap, which the first rejection would hit.
+    if (decisions.length % 8 == 0) {
+      decisions[0] = Decision.pack(decisions.length % 16 == 0 ? Outcome.EXPIRED : Outcome.FORGED);
+    }
     return CompletableFuture.completedFuture(decisions);
   }
 

@@ -27,7 +27,7 @@ final class WritePacer {
   /** A write of this many items costs no more per item than a larger one. */
   private static final double FULL_WRITE_ITEMS = 1024;
 
-  private static final long LOAD_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long LOAD_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** Longer periods are this one times a power of two, so their multiples coincide. */
@@ -88,10 +88,12 @@ final class WritePacer {
   }
 
   private void updateLoad(long nowNanos, Dispatch dispatch) {
-    double decay = Math.exp((double) (lastDispatchNanos - nowNanos) / LOAD_WINDOW_NANOS);
-    double weight = 1e9 / LOAD_WINDOW_NANOS;
-    paymentsPerSecond = paymentsPerSecond * decay + dispatch.paymentCount() * weight;
-    requestsPerSecond = requestsPerSecond * decay + dispatch.requestCount() * weight;
+    double elapsedNanos = Math.max(1, nowNanos - lastDispatchNanos);
+    double weight = -Math.expm1(-elapsedNanos / LOAD_WINDOW_NANOS);
+    paymentsPerSecond +=
+        weight * (dispatch.paymentCount() * 1e9 / elapsedNanos - paymentsPerSecond);
+    requestsPerSecond +=
+        weight * (dispatch.requestCount() * 1e9 / elapsedNanos - requestsPerSecond);
     lastDispatchNanos = nowNanos;
   }
 

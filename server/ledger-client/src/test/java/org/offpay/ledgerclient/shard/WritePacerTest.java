@@ -6,6 +6,7 @@ import java.util.concurrent.TimeUnit;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -28,7 +29,7 @@ class WritePacerTest {
 
   @ParameterizedTest
   @CsvSource({
-    "3,200,0,7",
+    "3,250,0,8",
     "3,1500,0,50",
     "3,3000,300,100",
     "1,30000,0,25",
@@ -58,6 +59,20 @@ class WritePacerTest {
 
     assertThat((wallClockOffsetNanos + nowNanos + pacer.getDelayNanos(nowNanos)) % 50_000_000)
         .isZero();
+  }
+
+  @Test
+  void getDelayNanos_heavyLoadStarts_reachesItsPeriodWithinHalfASecond() {
+    WritePacer pacer = new WritePacer(0);
+    long nowNanos = 0;
+    while (nowNanos < TimeUnit.MILLISECONDS.toNanos(400)) {
+      long delayNanos = Math.max(100_000, pacer.getDelayNanos(nowNanos));
+      nowNanos += delayNanos;
+      pacer.recordDispatch(
+          nowNanos, nowNanos, new WritePacer.Dispatch(12, countArrivals(16_000, 0, delayNanos), 0));
+    }
+
+    assertThat(pacer.getDelayNanos(nowNanos)).isEqualTo(TimeUnit.MILLISECONDS.toNanos(50));
   }
 
   /** Dispatches whenever {@code pacer} allows it, and returns the time of the last dispatch. */

@@ -30,7 +30,9 @@ final class PostingGeneration {
     return entries.getCount();
   }
 
-  /** Scans linearly from {@code fromPosition}: an index would cost the apply thread cache misses. */
+  /**
+   * Scans linearly from {@code fromPosition}: an index would cost the apply thread cache misses.
+   */
   void visitPositions(long wallet, long fromPosition, LongConsumer consumer) {
     EntryColumns.Prefix prefix = entries.getPrefix();
     long[] wallets = prefix.columns()[WALLET];
