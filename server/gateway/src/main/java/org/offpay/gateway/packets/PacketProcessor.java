@@ -41,8 +41,8 @@ record PacketProcessor(
     PacketMetrics metrics) {
   private static final Logger logger = LoggerFactory.getLogger(PacketProcessor.class);
 
-  /** A shard that commits nothing for this long, or half of it without a leader, is unavailable. */
-  private static final long SHARD_TIMEOUT_MILLIS = 4_000;
+  /** A shard that commits nothing for this long, or for 2 s without a leader, is unavailable. */
+  private static final long SHARD_TIMEOUT_MILLIS = 8_000;
 
   /** The granularity of a shard's credit. */
   private static final int MAX_CALL_PAYMENTS = 128;

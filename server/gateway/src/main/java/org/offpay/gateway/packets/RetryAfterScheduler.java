@@ -3,52 +3,86 @@ package org.offpay.gateway.packets;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Spreads the retries of refused requests over the future, somewhat faster than the gateway answers
- * packets. With a fixed delay, refusing a large backlog again and again takes most of the CPU.
+ * Books the retries of refused packets into the coming seconds, somewhat faster than the gateway
+ * answers packets. With a fixed delay, refusing a large backlog again and again takes most of the
+ * CPU. Thread-safe.
  */
 final class RetryAfterScheduler {
-  private static final long MIN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(25);
-  private static final double RATE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final double PEAK_WINDOW_COUNT = 60;
-  private static final double MIN_PACKETS_PER_WINDOW = 5_000;
+  /** The shipped clients give up after 30 s. */
+  private static final int MAX_DELAY_SECONDS = 25;
+
+  private static final double MIN_PACKETS_PER_SECOND = 5_000;
+  private static final double PEAK_MEMORY_SECONDS = 60;
 
   /** Retries arrive this much faster than packets are answered, so the gateway never idles. */
-  private static final double OVERBOOKING_FACTOR = 1.6;
+  private static final double OVERBOOKING_FACTOR = 1.2;
 
   /** A few clients that resend full requests without pause must not delay everybody's retry. */
   private static final int MAX_COUNTED_PACKETS = 64;
 
-  private long nextRetryNanos;
-  private long lastAnswerNanos;
-  private double packetsPerWindow;
+  /** A delay is whole seconds, so with longer slots the retries would arrive in bursts. */
+  private static final int SLOTS_PER_SECOND = 10;
+
+  private static final long SLOT_NANOS = TimeUnit.SECONDS.toNanos(1) / SLOTS_PER_SECOND;
+
+  /** A ring of the packets that are due in each slot, from {@link #currentSlot}. */
+  private final int[] bookedCounts = new int[MAX_DELAY_SECONDS * SLOTS_PER_SECOND + 1];
+
+  private long currentSlot;
+
+  /** A moving sum over about one second. */
+  private double packetsPerSecond;
 
   /** The current rate would fall further whenever too few retries arrive. */
-  private double peakPacketsPerWindow;
+  private double peakPacketsPerSecond;
 
   RetryAfterScheduler(long nowNanos) {
-    nextRetryNanos = nowNanos;
-    lastAnswerNanos = nowNanos;
+    currentSlot = Math.floorDiv(nowNanos, SLOT_NANOS);
   }
 
   synchronized void recordAnswers(int packetCount, long nowNanos) {
-    double elapsedWindows = (nowNanos - lastAnswerNanos) / RATE_WINDOW_NANOS;
-    packetsPerWindow = packetsPerWindow * Math.exp(-elapsedWindows) + packetCount;
-    peakPacketsPerWindow =
-        Math.max(
-            packetsPerWindow, peakPacketsPerWindow * Math.exp(-elapsedWindows / PEAK_WINDOW_COUNT));
-    lastAnswerNanos = nowNanos;
+    advanceTime(nowNanos);
+    packetsPerSecond += packetCount;
+    peakPacketsPerSecond = Math.max(peakPacketsPerSecond, packetsPerSecond);
   }
 
   /** Returns the seconds after which {@code packetCount} refused packets should return. */
   synchronized long scheduleRetry(int packetCount, long nowNanos) {
-    long delayNanos =
-        Math.min(MAX_DELAY_NANOS, Math.max(MIN_DELAY_NANOS, nextRetryNanos - nowNanos));
-    double packetNanos =
-        RATE_WINDOW_NANOS
-            / Math.max(MIN_PACKETS_PER_WINDOW, OVERBOOKING_FACTOR * peakPacketsPerWindow);
-    nextRetryNanos =
-        nowNanos + delayNanos + (long) (Math.min(packetCount, MAX_COUNTED_PACKETS) * packetNanos);
-    return TimeUnit.NANOSECONDS.toSeconds(delayNanos);
+    advanceTime(nowNanos);
+    int delaySeconds = 1;
+    while (delaySeconds < MAX_DELAY_SECONDS && isFull(delaySeconds * SLOTS_PER_SECOND)) {
+      delaySeconds++;
+    }
+    bookedCounts[getIndex(delaySeconds * SLOTS_PER_SECOND)] +=
+        Math.min(packetCount, MAX_COUNTED_PACKETS);
+    return delaySeconds;
+  }
+
+  /** Refusals can come in bursts, as after slow commits, so a slot also takes its second's rest. */
+  private boolean isFull(int slotOffset) {
+    double maxCount = Math.max(MIN_PACKETS_PER_SECOND, OVERBOOKING_FACTOR * peakPacketsPerSecond);
+    long secondCount = 0;
+    for (int offset = slotOffset; offset > slotOffset - SLOTS_PER_SECOND; offset--) {
+      secondCount += bookedCounts[getIndex(offset)];
+    }
+    return secondCount >= maxCount
+        && bookedCounts[getIndex(slotOffset)] >= maxCount / SLOTS_PER_SECOND;
+  }
+
+  private void advanceTime(long nowNanos) {
+    long slotCount = Math.floorDiv(nowNanos, SLOT_NANOS) - currentSlot;
+    if (slotCount > 0) {
+      for (int offset = 0; offset < Math.min(slotCount, bookedCounts.length); offset++) {
+        bookedCounts[getIndex(offset)] = 0;
+      }
+      currentSlot += slotCount;
+      double elapsedSeconds = (double) slotCount / SLOTS_PER_SECOND;
+      packetsPerSecond *= Math.exp(-elapsedSeconds);
+      peakPacketsPerSecond *= Math.exp(-elapsedSeconds / PEAK_MEMORY_SECONDS);
+    }
+  }
+
+  private int getIndex(int slotOffset) {
+    return Math.floorMod(currentSlot + slotOffset, bookedCounts.length);
   }
 }

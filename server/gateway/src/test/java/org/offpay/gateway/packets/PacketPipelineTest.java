@@ -284,7 +284,7 @@ class PacketPipelineTest {
   }
 
   @Test
-  void uploadPackets_copyOfPacketInSlowReplay_isPendingThenSettles() throws IOException {
+  void uploadPackets_copyOfPacketInSlowReplay_timesOutThenSettles() throws IOException {
     cluster.downShards.add(1);
     List<byte[]> packets = cluster.createPackets(1, 1);
     assertThat(gateway.uploadPackets(packets)).containsOnly(PENDING);
@@ -295,7 +295,7 @@ class PacketPipelineTest {
     gateway = new PipelineFixture(cluster, directory, MAX_PARTITION_BYTES);
     waitUntil(() -> gateway.registry.get("offpay.gateway.packets.active").gauge().value() == 1);
 
-    assertThat(gateway.uploadPackets(packets)).containsOnly(PENDING);
+    assertThat(gateway.uploadPackets(packets)).containsOnly(RETRY);
 
     cluster.commitGate.complete(null);
     waitUntil(gateway.spool::isEmpty);

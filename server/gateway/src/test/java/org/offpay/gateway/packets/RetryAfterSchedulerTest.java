@@ -8,10 +8,11 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RetryAfterSchedulerTest {
+  private final RetryAfterScheduler schedule = new RetryAfterScheduler(0);
+
   @Test
   void scheduleRetry_growingBacklog_growsToLimitAndResetsAfterwards() {
-    RetryAfterScheduler schedule = new RetryAfterScheduler(0);
-    schedule.recordAnswers(4_000, 0);
+    schedule.recordAnswers(5_300, 0);
 
     // Full requests count as 64 packets, so 100 of them are due in each second.
     long[] delays =
@@ -19,5 +20,15 @@ class RetryAfterSchedulerTest {
     assertThat(IntStream.range(0, 5).mapToLong(index -> delays[1_000 * index]))
         .containsExactly(1L, 11L, 21L, 25L, 25L);
     assertThat(schedule.scheduleRetry(1, TimeUnit.MINUTES.toNanos(1))).isEqualTo(1);
+  }
+
+  @Test
+  void scheduleRetry_rateWasUnderestimated_fillsEarlySecondsAgain() {
+    IntStream.range(0, 4_000).forEach(unused -> schedule.scheduleRetry(64, 0));
+    assertThat(schedule.scheduleRetry(64, 0)).isEqualTo(25);
+
+    schedule.recordAnswers(20_000, 0);
+
+    assertThat(schedule.scheduleRetry(64, 0)).isEqualTo(1);
   }
 }

@@ -2,28 +2,37 @@ package org.offpay.gateway.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.offpay.gateway.simulation.SimulatedPhones.Payment;
+import org.offpay.gateway.simulation.SimulatedPhones.Promise;
 import org.offpay.ledger.api.Decision;
+import org.offpay.protocol.upload.UploadResult;
+import org.offpay.protocol.upload.UploadResult.Undecided;
 
 /** The contract of flow control, in virtual time. {@code -Dsimulation.seed} selects the traffic. */
 class FlowControlSimulationTest {
   private static final long SEED = Long.getLong("simulation.seed", 1);
   private static final int FAST_GATEWAY_RATE = 100_000;
 
-  @TempDir Path directory;
+  @TempDir(factory = MemoryDirectoryFactory.class)
+  Path directory;
+
   private SimulatedRegion region;
+  private SimulatedShard shard;
 
   @BeforeEach
   void createRegion() {
-    region = new SimulatedRegion(directory, SEED);
+    region = new SimulatedRegion(directory, 1, new Random(SEED));
+    shard = region.shards.get(0);
   }
 
   @ParameterizedTest
@@ -36,92 +45,93 @@ class FlowControlSimulationTest {
     "100000,5000,10"
   })
   void overload_limitedByGatewayOrShard_keepsGoodputAndSpoolsNothing(
-      int gatewayRate, int shardRate, int factor) throws IOException {
+      int gatewayRate, int shardRate, int factor) {
     int capacity = Math.min(gatewayRate, shardRate);
-    region.shard.paymentsPerSecond = shardRate;
+    shard.paymentsPerSecond = shardRate;
     region.addGateways(1, gatewayRate);
     region.runLoad(factor * capacity, 2);
 
     assertThat(region.runLoad(factor * capacity, 6)).isGreaterThan(0.9 * capacity);
-    assertThat(region.refusedCount).isPositive();
-    assertThat(region.countUndecidedSpooled()).isZero();
+    assertThat(region.phones.refusedCount).isPositive();
+    assertThat(region.phones.openPromises).isEmpty();
     assertThat(region.runLoad(0, 6)).as("the rate of retries alone").isGreaterThan(0.9 * capacity);
   }
 
   @Test
-  void junkConnections_honestLoadAtHalfCapacity_isNeitherRefusedNorSlow() throws IOException {
+  void junkConnections_honestLoadAtHalfCapacity_isNeitherRefusedNorSlow() {
     region.addGateways(1, 50_000);
     for (int connection = 0; connection < 64; connection++) {
-      region.startJunkConnection(region.gateways.get(0));
+      region.phones.startJunkConnection(region.gateways.get(0), Long.MAX_VALUE);
     }
 
     assertThat(region.runLoad(25_000, 8)).isGreaterThan(23_000);
-    assertThat(region.refusedCount).isZero();
+    assertThat(region.phones.refusedCount).isZero();
     assertThat(region.getP99Millis()).isLessThan(250);
   }
 
   @Test
-  void slowDisk_commitsFarAboveTargetDelay_keepsGroupCommitEffective() throws IOException {
-    region.shard.commitMillis = 500;
+  void slowDisk_commitsFarAboveTargetDelay_keepsGroupCommitEffective() {
+    shard.commitMillis = 500;
     region.addGateways(4, FAST_GATEWAY_RATE);
     region.runLoad(3_000, 5);
 
     assertThat(region.runLoad(3_000, 20)).isGreaterThan(1_536);
-    assertThat(region.countUndecidedSpooled()).isZero();
+    assertThat(region.phones.openPromises).isEmpty();
   }
 
   @Test
-  void saturatedLink_twiceItsCapacity_keepsItBusyAndItsQueueShort() throws IOException {
-    region.shard.linkBytesPerSecond = 3_000_000;
-    int capacity = region.shard.linkBytesPerSecond / Decision.PAYMENT_LENGTH;
+  void saturatedLink_twiceItsCapacity_keepsItBusyAndItsQueueShort() {
+    shard.linkBytesPerSecond = 3_000_000;
+    int capacity = shard.linkBytesPerSecond / Decision.PAYMENT_LENGTH;
     region.addGateways(4, FAST_GATEWAY_RATE);
     region.runLoad(2 * capacity, 3);
 
     assertThat(region.runLoad(2 * capacity, 10)).isGreaterThan(0.9 * capacity);
     // Raft's responses share the link, and an election starts after 500 ms.
-    assertThat(region.shard.maxLinkDelayMillis).isLessThan(500);
+    assertThat(shard.maxLinkDelayMillis).isLessThan(500);
   }
 
   @Test
-  void outage_loadStaysAboveCapacity_decidesSpooledPacketsFirstAndReleasesExpiry()
-      throws IOException {
-    region.shard.paymentsPerSecond = 5_000;
-    region.disconnectFraction = 0.05;
+  void outage_loadStaysAboveCapacity_decidesSpooledPacketsFirstAndReleasesExpiry() {
+    shard.paymentsPerSecond = 5_000;
+    region.phones.disconnectFraction = 0.05;
     region.addGateways(4, FAST_GATEWAY_RATE);
     region.runLoad(4_000, 3);
-    region.shard.isDown = true;
+    shard.isDown = true;
     region.runLoad(4_000, 12);
-    assertThat(region.countUndecidedSpooled()).isGreaterThan(40_000);
-    int deliveredCount = region.createdCount;
+    assertThat(countUndecidedSpooled()).isGreaterThan(40_000);
+    List<Payment> delivered = List.copyOf(region.phones.payments);
 
-    region.shard.isDown = false;
+    shard.isDown = false;
     region.runLoad(10_000, 25);
 
-    assertThat(region.shard.decidedIds.nextClearBit(0)).isGreaterThanOrEqualTo(deliveredCount);
+    assertThat(delivered.stream().filter(payment -> !region.isDecided(payment)).count()).isZero();
     region.runLoad(0, 70);
-    assertThat(region.shard.decidedIds.cardinality()).isEqualTo(region.createdCount);
+    assertThat(shard.decidedAtMillisById.size()).isEqualTo(region.phones.payments.size());
     assertThat(region.gateways)
         .allMatch(
-            gateway -> gateway.getExpiryLimitMillis() > region.scheduler.getNowMillis() - 1_500);
+            gateway ->
+                region.getExpiryLimitMillis(0, gateway.id)
+                    > region.scheduler.getNowMillis() - 1_500);
   }
 
   @ParameterizedTest
   @CsvSource({"0,0,0", "1,150000,250000"})
   void stalledDisk_saturatedLeaderAnswersReports_spoolsBacklogOnlyOfDisconnectedPhones(
-      double disconnectFraction, long minSpooledCount, long maxSpooledCount) throws IOException {
-    region.shard.paymentsPerSecond = 5_000;
+      double disconnectFraction, long minSpooledCount, long maxSpooledCount) {
+    shard.paymentsPerSecond = 5_000;
     region.addGateways(4, FAST_GATEWAY_RATE);
     region.runLoad(10_000, 5);
-    region.shard.commitMillis = 30_000;
-    region.disconnectFraction = disconnectFraction;
+    shard.commitMillis = 30_000;
+    region.phones.disconnectFraction = disconnectFraction;
     region.runLoad(10_000, 20);
 
-    assertThat(region.countUndecidedSpooled()).isBetween(minSpooledCount, maxSpooledCount);
+    assertThat(countUndecidedSpooled()).isBetween(minSpooledCount, maxSpooledCount);
   }
 
   @Test
-  void addedGateways_saturatedShard_convergeToEqualShares() throws IOException {
-    region.shard.paymentsPerSecond = 10_000;
+  void addedGateways_saturatedShard_convergeToEqualShares() {
+    shard.paymentsPerSecond = 10_000;
     region.addGateways(2, FAST_GATEWAY_RATE);
     region.runLoad(30_000, 5);
     region.addGateways(6, FAST_GATEWAY_RATE);
@@ -129,31 +139,107 @@ class FlowControlSimulationTest {
 
     assertThat(region.runLoad(30_000, 8)).isGreaterThan(9_000);
     assertThat(region.gateways)
-        .map(gateway -> gateway.receiptCount)
+        .map(gateway -> region.phones.receiptCountsByGatewayId[gateway.id])
         .allMatch(count -> count > 7_500 && count < 12_500);
   }
 
   @Test
-  void electionOfOneSecond_belowCapacity_refusesAndSpoolsNothing() throws IOException {
+  void electionOfOneSecond_belowCapacity_refusesAndSpoolsNothing() {
     region.addGateways(2, FAST_GATEWAY_RATE);
     region.runLoad(20_000, 2);
-    region.shard.isDown = true;
+    shard.isDown = true;
     region.runLoad(20_000, 1);
-    region.shard.isDown = false;
+    shard.isDown = false;
     region.runLoad(20_000, 3);
 
-    assertThat(region.refusedCount).isZero();
-    assertThat(Collections.max(region.latenciesMillis)).isBetween(1_000L, 1_250L);
+    assertThat(region.phones.refusedCount).isZero();
+    assertThat(Collections.max(region.phones.latenciesMillis)).isBetween(1_000L, 1_250L);
   }
 
   @Test
-  void sameSeed_givesSameLatencies() throws IOException {
-    SimulatedRegion other = new SimulatedRegion(directory, SEED);
-    for (SimulatedRegion each : List.of(region, other)) {
-      each.addGateways(3, 5_000);
-      each.runLoad(20_000, 3);
-    }
+  void overloadEnds_backlogOnPhones_drainsAtCapacityAndLatencyRecovers() {
+    region.addGateways(2, 10_000);
+    region.runLoad(40_000, 12);
 
-    assertThat(region.latenciesMillis).isNotEmpty().isEqualTo(other.latenciesMillis);
+    // A backlog of 12 s at capacity, of which a load of 10% leaves 90% for it.
+    region.runLoad(2_000, 19);
+    region.runLoad(2_000, 2);
+
+    assertThat(region.phones.refusedCount).isZero();
+    assertThat(region.getP99Millis()).isLessThan(250);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"600,4", "2000,4", "2000,30"})
+  void slowDisks_twiceCapacityAndElection_noReceiptFollowsPendingBy30Seconds(
+      int commitMillis, int gatewayCount) {
+    shard.commitMillis = commitMillis;
+    region.addGateways(gatewayCount, FAST_GATEWAY_RATE);
+    int rate = 2 * 1_536 * 1_000 / commitMillis;
+    // Long enough for each gateway to have refused an upload.
+    region.runLoad(rate, 30);
+    shard.isDown = true;
+    region.runLoad(rate, 4);
+    shard.isDown = false;
+    region.runLoad(rate, 10);
+    region.runLoad(0, 300);
+
+    assertThat(region.phones.activeRequestCount).isZero();
+    assertThat(region.getMaxReceiptDelayMillis()).isLessThan(30_000);
+  }
+
+  @Test
+  void twoSecondCommits_belowCapacity_everyUploadGetsReceiptsWithinTenSeconds() {
+    shard.commitMillis = 2_000;
+    region.addGateways(30, FAST_GATEWAY_RATE);
+    region.runLoad(100, 60);
+
+    assertThat(Collections.max(region.phones.latenciesMillis)).isLessThan(10_000);
+    assertThat(region.getMaxReceiptDelayMillis()).isLessThan(10_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,5,250", "false,3000,1300"})
+  void oneShardDownOrSlow_mixedUpload_getsOtherVerdictsEarly(
+      boolean isDown, int commitMillis, long maxDelayMillis) {
+    region = new SimulatedRegion(directory, 2, new Random(SEED));
+    region.shards.get(1).isDown = isDown;
+    region.shards.get(1).commitMillis = commitMillis;
+    region.addGateways(1, FAST_GATEWAY_RATE);
+    region.runLoad(100, 5);
+    List<UploadResult> results = new ArrayList<>();
+    long endMillis = region.scheduler.getNowMillis() + maxDelayMillis;
+
+    region
+        .gateways
+        .get(0)
+        .uploadPackets(
+            List.of(SimulatedCpu.createPacket(1 << 20, 0), SimulatedCpu.createPacket(1 << 21, 1)),
+            new SimulatedGateway.Sender(
+                true,
+                0,
+                (answers, retryAfterSeconds) -> {
+                  if (region.scheduler.getNowMillis() <= endMillis && retryAfterSeconds == 0) {
+                    results.addAll(answers);
+                  }
+                }));
+    region.runLoad(0, 2);
+
+    assertThat(results).first().isInstanceOf(UploadResult.Decided.class);
+    assertThat(results).last().isEqualTo(isDown ? Undecided.PENDING : Undecided.RETRY);
+  }
+
+  @Test
+  void overload_halfOfPhonesDisconnect_connectedOnesKeepTheirShare() {
+    region.phones.disconnectFraction = 0.5;
+    region.addGateways(1, 10_000);
+    region.runLoad(40_000, 3);
+
+    // Only live uploads count: the rest of the capacity goes to the spool.
+    assertThat(region.runLoad(40_000, 8)).isGreaterThan(9_000);
+  }
+
+  private long countUndecidedSpooled() {
+    return region.phones.openPromises.stream().map(Promise::payment).distinct().count();
   }
 }

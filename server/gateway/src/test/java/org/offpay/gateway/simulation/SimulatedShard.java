@@ -1,42 +1,50 @@
 package org.offpay.gateway.simulation;
 
-import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.offpay.cluster.config.Topology;
+import java.util.stream.IntStream;
 import org.offpay.gateway.packets.ShardFrames;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.ReportBacklog;
 import org.offpay.ledger.api.ShardCodec;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PaymentLayout;
-import org.offpay.transport.NodeCaller;
 import org.offpay.transport.RpcException;
 import org.offpay.transport.Service;
 
-/** One shard: an inbound link that all gateways share, and group commit. */
-final class SimulatedShard implements NodeCaller {
+/**
+ * One shard: an inbound link that all gateways share, and group commit. Like a real leader, it
+ * answers reports and calls of only copies without a commit.
+ */
+final class SimulatedShard {
   /** The shard's time at the start of virtual time. It differs from the gateways' wall clocks. */
   static final long EPOCH_MILLIS = 1_000_000;
+
+  /** In new payments. Only the leader handles a copy, and it writes nothing. */
+  private static final double COPY_COST = 0.25;
 
   int linkBytesPerSecond = 1_000_000_000;
   int commitMillis = 5;
   int paymentsPerSecond = 400_000;
+
+  /** Calls fail, but the commits in progress still take effect. */
   boolean isDown;
 
-  final BitSet decidedIds = new BitSet();
+  final Map<Long, Long> decidedAtMillisById = new HashMap<>();
   final Map<Integer, Long> reportedMillisByGatewayId = new HashMap<>();
   long maxLinkDelayMillis;
 
   private final VirtualScheduler scheduler;
+  private final Set<Long> proposedIds = new HashSet<>();
   private List<Runnable> uncommittedCalls = new ArrayList<>();
-  private int uncommittedPaymentCount;
+  private double uncommittedPaymentCount;
   private boolean isCommitting;
   private long linkIdleAtNanos;
 
@@ -44,51 +52,68 @@ final class SimulatedShard implements NodeCaller {
     this.scheduler = scheduler;
   }
 
-  @Override
-  public CompletableFuture<byte[]> call(
-      int nodeId, Service service, ByteBuf request, long timeoutMillis) {
-    byte[] bytes = ShardFrames.consumeRequest(request);
-    long nowNanos = scheduler.getNowNanos();
+  static RpcException createUnreachableError() {
+    return new RpcException(RpcException.Reason.UNREACHABLE, "no leader");
+  }
+
+  CompletableFuture<byte[]> receiveCall(Service service, byte[] request) {
     CompletableFuture<byte[]> response = new CompletableFuture<>();
-    scheduler.scheduleTask(
-        () ->
-            response.completeExceptionally(
-                new RpcException(
-                    isDown ? RpcException.Reason.UNREACHABLE : RpcException.Reason.TIMEOUT,
-                    "no response")),
-        isDown ? 0 : TimeUnit.MILLISECONDS.toNanos(timeoutMillis));
-    if (!isDown) {
-      linkIdleAtNanos =
-          Math.max(linkIdleAtNanos, nowNanos) + bytes.length * 1_000_000_000L / linkBytesPerSecond;
-      maxLinkDelayMillis =
-          Math.max(maxLinkDelayMillis, TimeUnit.NANOSECONDS.toMillis(linkIdleAtNanos - nowNanos));
-      scheduler.scheduleTask(
-          () -> handleCall(service, bytes, response),
-          linkIdleAtNanos - nowNanos + TimeUnit.MILLISECONDS.toNanos(1));
+    if (isDown) {
+      scheduler.execute(() -> response.completeExceptionally(createUnreachableError()));
+      return response;
     }
+    long nowNanos = scheduler.getNowNanos();
+    linkIdleAtNanos =
+        Math.max(linkIdleAtNanos, nowNanos) + request.length * 1_000_000_000L / linkBytesPerSecond;
+    maxLinkDelayMillis =
+        Math.max(maxLinkDelayMillis, TimeUnit.NANOSECONDS.toMillis(linkIdleAtNanos - nowNanos));
+    scheduler.scheduleTask(
+        () -> handleCall(service, ShardFrames.getBody(request), response),
+        linkIdleAtNanos - nowNanos + TimeUnit.MILLISECONDS.toNanos(1));
     return response;
   }
 
-  private void handleCall(Service service, byte[] request, CompletableFuture<byte[]> response) {
+  private void handleCall(Service service, byte[] body, CompletableFuture<byte[]> response) {
     if (service == Service.SHARD) {
-      ReportBacklog report = (ReportBacklog) ShardCodec.decodeRequest(ShardFrames.getBody(request));
+      ReportBacklog report = (ReportBacklog) ShardCodec.decodeRequest(body);
       reportedMillisByGatewayId.put(report.gatewayId(), report.oldestReceivedAtMillis());
       response.complete(ShardFrames.encodeReportResult(EPOCH_MILLIS + scheduler.getNowMillis()));
+      return;
+    }
+    Runnable decision =
+        () -> {
+          byte[] decisions = ShardFrames.encodeDecisions(body, offset -> decide(body, offset));
+          if (isDown) {
+            response.completeExceptionally(createUnreachableError());
+          } else {
+            response.complete(decisions);
+          }
+        };
+    int paymentCount = body.length / Decision.PAYMENT_LENGTH;
+    if (IntStream.range(0, paymentCount)
+        .allMatch(
+            index ->
+                decidedAtMillisById.containsKey(getId(body, index * Decision.PAYMENT_LENGTH)))) {
+      decision.run();
     } else {
-      byte[] payments = ShardFrames.getBody(request);
-      uncommittedPaymentCount += payments.length / Decision.PAYMENT_LENGTH;
-      uncommittedCalls.add(
-          () ->
-              response.complete(
-                  ShardFrames.encodeDecisions(
-                      payments, offset -> decidePayment(payments, offset))));
+      for (int offset = 0; offset < body.length; offset += Decision.PAYMENT_LENGTH) {
+        uncommittedPaymentCount += proposedIds.add(getId(body, offset)) ? 1 : COPY_COST;
+      }
+      uncommittedCalls.add(decision);
       startCommit();
     }
   }
 
-  private long decidePayment(byte[] payments, int offset) {
-    decidedIds.set((int) ByteBuffer.wrap(payments).getLong(offset + PaymentLayout.SERIAL_OFFSET));
-    return Decision.pack(Outcome.SETTLED, 1, 1);
+  private long decide(byte[] payments, int offset) {
+    return Decision.pack(
+        Outcome.SETTLED,
+        1,
+        decidedAtMillisById.computeIfAbsent(
+            getId(payments, offset), unused -> scheduler.getNowMillis()));
+  }
+
+  private static long getId(byte[] payments, int offset) {
+    return ByteBuffer.wrap(payments).getLong(offset + PaymentLayout.SERIAL_OFFSET);
   }
 
   private void startCommit() {
@@ -104,15 +129,9 @@ final class SimulatedShard implements NodeCaller {
         },
         Math.max(
             TimeUnit.MILLISECONDS.toNanos(commitMillis),
-            uncommittedPaymentCount * 1_000_000_000L / paymentsPerSecond));
+            (long) (uncommittedPaymentCount * 1e9 / paymentsPerSecond)));
     isCommitting = true;
     uncommittedCalls = new ArrayList<>();
     uncommittedPaymentCount = 0;
   }
-
-  @Override
-  public void updateTopology(Topology topology) {}
-
-  @Override
-  public void close() {}
 }

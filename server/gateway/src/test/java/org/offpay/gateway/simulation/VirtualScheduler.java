@@ -32,6 +32,10 @@ public final class VirtualScheduler implements Scheduler {
     events.add(new Event(nowNanos + delayNanos, eventCount++, task));
   }
 
+  void scheduleAfterMillis(long delayMillis, Runnable task) {
+    scheduleTask(task, TimeUnit.MILLISECONDS.toNanos(delayMillis));
+  }
+
   public void runForSeconds(int seconds) {
     long endNanos = nowNanos + TimeUnit.SECONDS.toNanos(seconds);
     while (!events.isEmpty() && events.element().timeNanos() <= endNanos) {

@@ -116,9 +116,9 @@ public final class ShardClient implements AutoCloseable {
    *
    * @param payments 1 to {@link #MAX_BATCH_PAYMENTS} records of {@link Decision#PAYMENT_LENGTH}
    *     bytes. The array must not be modified unless the future has completed normally.
-   * @param timeoutMillis how long the shard may commit nothing, or half of this time without a
-   *     leader. While it commits others, an unsent upload fails as overloaded after half of it, or
-   *     sooner under a lasting overload.
+   * @param timeoutMillis how long the shard may commit nothing. A quarter of it applies without a
+   *     leader. While the shard commits others, an unsent upload fails as overloaded after that
+   *     quarter, or sooner under a lasting overload.
    */
   public CompletableFuture<long[]> submitPayments(
       int shard, byte[] payments, PaymentSource source, long timeoutMillis) {

@@ -32,6 +32,9 @@ final class ShardQueue {
   private static final long OVERLOAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** Payments wait for a slow commit this many times as long as for a leader or for credit. */
+  private static final int PAYMENT_TIMEOUT_DIVISOR = 4;
+
   /** One call to one node. Compared by identity. */
   private final class Call {
     final List<Operation<?>> operations = new ArrayList<>(1);
@@ -56,10 +59,7 @@ final class ShardQueue {
   private int inFlightBytes;
   private long lastResponseNanos;
 
-  /**
-   * When the oldest call was last answered, or the queue stopped being empty. Other responses show
-   * no commit: a leader answers copies from memory even if its disk has stalled.
-   */
+  /** When the shard last showed a commit, or the queue stopped being empty. */
   private volatile long progressNanos;
 
   /** Payments that have timed out, and are resent until the shard decides them. */
@@ -147,10 +147,11 @@ final class ShardQueue {
   /** Fails what is still unsent although the leader has answered others for too long. */
   private void shedOperations() {
     long nowNanos = dispatcher.getNowNanos();
+    int divisor = trafficClass == TrafficClass.PAYMENTS ? PAYMENT_TIMEOUT_DIVISOR : 2;
     Predicate<Operation<?>> isOverdue =
         operation ->
             operation.getWaitNanos(recoveredAtNanos, lastResponseNanos)
-                >= queueTimeout.getTimeoutNanos(operation.timeoutNanos() / 2, nowNanos);
+                >= queueTimeout.getTimeoutNanos(operation.timeoutNanos() / divisor, nowNanos);
     for (Operation<?> operation; (operation = unsent.pollOldestLive(isOverdue)) != null; ) {
       failOperation(operation, new ShardUnavailableException(shard, true, "no credit to send"));
       if (trafficClass == TrafficClass.PAYMENTS) {
@@ -206,9 +207,8 @@ final class ShardQueue {
       return;
     }
     if (error == null) {
-      progressNanos = isOldest ? dispatcher.getNowNanos() : progressNanos;
       call.operations.forEach(this::endProbe);
-      recordResponse(call);
+      recordResponse(call, isOldest);
       call.operations.forEach(operation -> operation.complete(answer));
     } else if (Futures.unwrapError(error) instanceof NotLeaderException notLeader) {
       retryOnOtherNode(call, notLeader, notLeader.getLeaderId());
@@ -220,14 +220,18 @@ final class ShardQueue {
     }
   }
 
-  private void recordResponse(Call call) {
+  private void recordResponse(Call call, boolean isOldest) {
     lastResponseNanos = dispatcher.getNowNanos();
     if (hasLostLeader()) {
       recoveredAtNanos = lastResponseNanos;
     }
     lastError = null;
     leader.recordSuccess();
-    credit.recordResponse(call.inFlightBytesAtStart, lastResponseNanos - call.startNanos);
+    // Payments that overtake others are copies, which need no commit and so show no capacity.
+    if (isOldest || trafficClass != TrafficClass.PAYMENTS) {
+      progressNanos = lastResponseNanos;
+      credit.recordResponse(call.inFlightBytesAtStart, lastResponseNanos - call.startNanos);
+    }
     queuedBytes.addAndGet(-call.chargedBytes);
     if (trafficClass.service == Service.PAYMENTS) {
       StageTimers timers = dispatcher.getStageTimers();
@@ -322,10 +326,11 @@ final class ShardQueue {
     }
   }
 
-  /** Payments wait while the shard commits, and a slow commit may take longer than an election. */
+  /** Payments wait for as long as the shard commits. */
   private boolean isTimedOut(Operation<?> operation, long nowNanos) {
     return trafficClass == TrafficClass.PAYMENTS
-        ? nowNanos - progressNanos >= operation.timeoutNanos() / (hasLostLeader() ? 2 : 1)
+        ? nowNanos - progressNanos
+            >= operation.timeoutNanos() / (lastError == null ? 1 : PAYMENT_TIMEOUT_DIVISOR)
         : nowNanos - operation.submittedAtNanos() >= operation.timeoutNanos();
   }
 
