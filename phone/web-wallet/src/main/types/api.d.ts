@@ -48,6 +48,7 @@ export interface StatementEntry {
   amount: number;
   reference: string;
   refund_id?: string;
+  serial?: number;
   balance_change?: number;
   counterparty?: string;
   device_name?: string;

@@ -103,6 +103,8 @@ export interface PaymentFacts {
   /** A receipt from before a restore of the bank's ledger. */
   formerReceipt?: messages.Verdict;
   claimAnswer?: "filed" | "refused";
+  /** Whether `verdict` is a double spend or an overspend that a restored bank has yet to hear of. */
+  hasUnfiledRejection?: boolean;
   /** Of a sale that another device of the account made. */
   deviceName?: string;
 }
@@ -119,8 +121,10 @@ export interface RefundRecord {
   amount: number;
   state: "queued" | "paid" | "refused";
   paidAtMillis?: number;
-  /** Whether this phone made it, and so repeats it after a restore. */
+  /** Whether the wallet paid it and this phone may repeat it after a restore. */
   isOwn?: boolean;
+  /** From the statement, because this phone may have no record of the payment. */
+  source?: { payer: string; serial: number };
   /** Of a refusal. */
   reason?: string;
 }

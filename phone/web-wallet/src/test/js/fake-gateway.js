@@ -297,9 +297,12 @@ export class FakeGateway {
    */
   #refundPayment({ walletId, device }, request) {
     if (device && !device.may_refund) throw new Refusal(403, "forbidden");
-    return this.#applyOnce(request.refund_id, async () =>
-      this.ledger.refundPayment(walletId, request),
-    );
+    const id = request.refund_id;
+    const answer = this.#applyOnce(id, async () => this.ledger.refundPayment(walletId, request));
+    return Promise.resolve(answer).catch((error) => {
+      if (error.status === 503) this.#answers.delete(id);
+      throw error;
+    });
   }
 
   /**

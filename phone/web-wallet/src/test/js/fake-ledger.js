@@ -131,12 +131,12 @@ export class FakeLedger {
 
   /**
    * @param {string} walletId
-   * @param {{ payment_id: string, refund_id: string, amount: number }} request
+   * @param {{ payment_id: string, refund_id: string, amount: number, repeated?: boolean }} request
    */
-  refundPayment(walletId, { payment_id, refund_id, amount }) {
+  refundPayment(walletId, { payment_id, refund_id, amount, repeated }) {
     const decision = this.decisions.get(payment_id);
     if (!decision?.isPaid || !decision.payment.payee.startsWith(walletId)) {
-      throw new Refusal(422, "payment_not_eligible");
+      throw repeated ? new Refusal(503, "write_open") : new Refusal(422, "payment_not_eligible");
     }
     const { payment } = decision;
     if (decision.refundedAmount + amount > payment.amount) throw new Refusal(422, "limit_exceeded");

@@ -19,7 +19,7 @@ export async function keepDoubtfulReceipts(store, verdicts) {
   for (const formerReceipt of verdicts.filter(({ outcome }) => outcome === "settled")) {
     const record = await store.database.get("payments", formerReceipt.subject);
     if (!record || record.state === "settled" || record.formerReceipt) continue;
-    // A receipt can succeed where the allowance alone was refused.
+    // A receipt gives precedence, and can succeed where the allowance alone was refused.
     await putPayment(store, { ...record, formerReceipt, claimAnswer: undefined });
   }
 }
@@ -34,11 +34,19 @@ export async function fileClaims(store) {
     ...(await store.database.getAllFromIndex("payments", "state", "rejected")),
     ...(await store.database.getAllFromIndex("payments", "state", "unresolved")),
   ];
-  for (const record of refused.filter((facts) => getClaimState(facts) === "unfiled")) {
-    const claimAnswer = await sendClaim(store, record);
+  for (const record of refused) {
+    const isDue = getClaimState(record) === "unfiled";
+    const claimAnswer =
+      isDue || record.hasUnfiledRejection ? await sendClaim(store, record) : undefined;
+    if (!claimAnswer) continue;
     await store.runExclusive(async () => {
       const current = await store.database.get("payments", record.paymentId);
-      if (current) await putPayment(store, { ...current, claimAnswer });
+      if (current)
+        await putPayment(store, {
+          ...current,
+          ...(isDue && { claimAnswer }),
+          hasUnfiledRejection: undefined,
+        });
     });
   }
 }
@@ -48,22 +56,32 @@ export async function fileClaims(store) {
  * @param {PaymentRecord} record
  * @returns {Promise<PaymentRecord["claimAnswer"]>}
  */
-async function sendClaim(store, { payment, formerReceipt, allowanceCertificate }) {
+async function sendClaim(store, record) {
+  const { payment, formerReceipt, allowanceCertificate } = record;
+  const rejection = !formerReceipt && record.hasUnfiledRejection ? record.verdict : undefined;
   const { keys } = await store.requireSetting("bank");
-  const key = findSigningKey(keys, (formerReceipt ?? allowanceCertificate)?.signingKeyId ?? 0);
+  const key = findSigningKey(
+    keys,
+    (formerReceipt ?? rejection ?? allowanceCertificate)?.signingKeyId ?? 0,
+  );
   const request = {
     signed_payment: encodeHex(PAYMENT.encode(payment)),
     key_certificate: key && encodeHex(KEY_CERTIFICATE.encode(key)),
+    rejection: rejection && encodeHex(VERDICT.encode(rejection)),
     ...(formerReceipt
       ? { receipt: encodeHex(VERDICT.encode(formerReceipt)) }
       : { allowance: allowanceCertificate && encodeHex(allowanceCertificate.encoded) }),
   };
   try {
-    await callJson("/v1/claims", JSON.stringify(request));
-    return "filed";
+    const claim = /** @type {{ standing?: string }} */ (
+      await callJson("/v1/claims", JSON.stringify(request))
+    );
+    return claim.standing === "rejected" ? "refused" : "filed";
   } catch (error) {
-    if (error instanceof GatewayError && error.problem.code === "payment_not_eligible")
-      return "refused";
+    const code = error instanceof GatewayError ? error.problem.code : undefined;
+    if (code === "payment_not_eligible") return "refused";
+    // A gateway of release 0.5.0 takes no rejections.
+    if (code === "invalid_request" && rejection) return undefined;
     throw error;
   }
 }

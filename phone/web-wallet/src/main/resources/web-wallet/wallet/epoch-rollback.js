@@ -100,6 +100,17 @@ function reopenPayment(record, epoch) {
   const isInDoubt = receipt
     ? mayHaveLost(epoch, receipt)
     : settledAtMillis >= epoch.restoredToMillis;
+  const isFraud = verdict?.outcome === "serial_conflict" || verdict?.outcome === "overspend";
+  // Uploading a rejected payment again could settle it in the place of one that has a receipt.
+  if (
+    !isInDoubt &&
+    isFraud &&
+    !record.formerReceipt &&
+    record.direction !== "unloaded" &&
+    mayHaveLost(epoch, verdict)
+  ) {
+    return { ...record, hasUnfiledRejection: true };
+  }
   if (!isInDoubt) {
     // The restore may have lost the claim too.
     return getClaimState(record) === "filed" ? { ...record, claimAnswer: undefined } : record;

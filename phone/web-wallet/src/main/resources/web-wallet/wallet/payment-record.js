@@ -63,8 +63,10 @@ export function getRefundDue(facts) {
  */
 export function getClaimState(facts) {
   const { direction, verdict, formerReceipt, allowanceCertificate } = facts;
-  // A payee has verified the allowance, so the bank calls it forged only if it has lost it.
-  const hasEvidence = formerReceipt ?? (verdict?.outcome === "forged" && allowanceCertificate);
+  // A payee has verified the allowance and its own address, so the bank doubts them only if it has
+  // lost them.
+  const isDoubted = verdict?.outcome === "forged" || verdict?.outcome === "unknown_payee";
+  const hasEvidence = formerReceipt ?? (isDoubted && allowanceCertificate);
   if (
     !hasEvidence ||
     verdict?.outcome === "settled" ||

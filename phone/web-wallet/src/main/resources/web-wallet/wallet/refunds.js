@@ -12,7 +12,7 @@ import { WalletError } from "./wallet-error.js";
 /** With status 422, the answers that the bank repeats for an id. Any other judges one attempt. */
 const FINAL_ERROR_CODES = ["wallet_frozen", "wallet_blocked", "reference_conflict"];
 
-/** @param {Context} context */
+/** @param {Pick<Context, "account">} context */
 export function mayRefund({ account }) {
   return account.device?.mayRefund ?? true;
 }
@@ -82,11 +82,32 @@ export function queueDueRefunds(store) {
 export async function sendQueuedRefunds(store) {
   for (const refund of await store.database.getAllFromIndex("refunds", "state", "queued")) {
     const record = await store.database.get("payments", refund.paymentId);
-    if (record?.state === "settled") {
-      await saveAnswer(store, await sendRefund(store, record, refund));
+    if (refund.paidAtMillis !== undefined) {
+      await repeatRefund(store, record, refund);
+    } else if (record?.state === "settled") {
+      await saveAnswer(store, await sendRefund(store, record.payment, refund));
     } else if (record?.state === "rejected" && getClaimState(record) !== "filed") {
       await saveAnswer(store, { ...refund, state: "refused", reason: "The sale did not settle." });
     }
+  }
+}
+
+/**
+ * Sends a refund that a restore has lost. A gateway of release 0.5.0 finds the mark invalid, and
+ * refuses a refund for good before its payment has settled.
+ * @param {Store} store
+ * @param {PaymentRecord | undefined} record
+ * @param {RefundRecord} refund
+ */
+async function repeatRefund(store, record, refund) {
+  const source = record?.payment ?? refund.source;
+  if (!source) return;
+  try {
+    await saveAnswer(store, await sendRefund(store, source, refund, true));
+  } catch (error) {
+    if (!(error instanceof GatewayError && error.problem.code === "invalid_request")) throw error;
+    if (record && record.state !== "settled") return;
+    await saveAnswer(store, await sendRefund(store, source, refund));
   }
 }
 
@@ -118,17 +139,19 @@ async function addRefund(store, paymentId, amount) {
 
 /**
  * @param {Store} store
- * @param {PaymentRecord} record
+ * @param {{ payer: string, serial: number }} payment
  * @param {RefundRecord} refund
+ * @param {true} [repeated]
  * @returns {Promise<RefundRecord>}
  */
-async function sendRefund(store, { payment }, refund) {
+async function sendRefund(store, { payer, serial }, refund, repeated) {
   const body = JSON.stringify({
-    payer: payment.payer,
-    serial: payment.serial,
+    payer,
+    serial,
     payment_id: refund.paymentId,
     amount: refund.amount,
     refund_id: refund.refundId,
+    repeated,
   });
   try {
     const answer = /** @type {{ time_millis: number }} */ (
@@ -137,6 +160,8 @@ async function sendRefund(store, { payment }, refund) {
     return { ...refund, state: "paid", paidAtMillis: answer.time_millis };
   } catch (error) {
     if (!(error instanceof GatewayError)) throw error;
+    // After a restore it waits for another write, and each synchronization repeats it.
+    if (error.problem.code === "write_open") return refund;
     const isFinal = error.status === 422 || FINAL_ERROR_CODES.includes(error.problem.code ?? "");
     if (!error.isDefinite || !isFinal) throw error;
     return { ...refund, state: "refused", reason: error.message };
@@ -150,11 +175,10 @@ async function sendRefund(store, { payment }, refund) {
 function saveAnswer(store, refund) {
   return store.runExclusive(async () => {
     const record = await store.database.get("payments", refund.paymentId);
-    if (!record) return;
-    const changed = await applyRefunds(store, record, [refund]);
+    const changed = record && (await applyRefunds(store, record, [refund]));
     await store.commitChanges({}, (transaction) => [
       transaction.objectStore("refunds").put(refund),
-      transaction.objectStore("payments").put(changed),
+      ...(changed ? [transaction.objectStore("payments").put(changed)] : []),
     ]);
   });
 }

@@ -7,7 +7,7 @@ import { generateBatchSizes } from "./batch-sizes.js";
 import { callWallet } from "./gateway.js";
 import { deriveRecord } from "./payment-record.js";
 import { createPaymentFacts } from "./payments.js";
-import { applyRefunds } from "./refunds.js";
+import { applyRefunds, mayRefund } from "./refunds.js";
 import { deleteOldRequests } from "./requests.js";
 
 /** @import { StatementEntry, StatementPage } from "../../../types/api.js" */
@@ -76,12 +76,19 @@ async function storePage(store, { entries, next_cursor: statementCursor }) {
  * @param {StatementEntry} entry
  * @returns {Promise<RefundRecord>}
  */
-async function convertRefund(store, { refund_id, reference, amount, time_millis }) {
+async function convertRefund(store, entry) {
+  const { refund_id, reference, amount, time_millis, counterparty: payer, serial } = entry;
   // Refunds without an id are sequential requests, so their times differ.
   const refundId = refund_id ?? `${time_millis}/${amount}`;
   const stored = await store.database.get("refunds", [reference, refundId]);
+  // The device that made a refund may be lost or revoked by the time that it must be repeated.
+  const mayRepeat =
+    (entry.balance_change ?? 0) < 0 &&
+    refund_id !== undefined &&
+    mayRefund({ account: await store.requireSetting("account") });
   return {
     ...stored,
+    ...(mayRepeat && payer && serial !== undefined && { isOwn: true, source: { payer, serial } }),
     refundId,
     paymentId: reference,
     amount,

@@ -26,6 +26,9 @@ import org.offpay.api.bank.WithdrawalResults;
 import org.offpay.api.claim.Claim;
 import org.offpay.api.claim.ClaimPage;
 import org.offpay.api.claim.ClaimPayout;
+import org.offpay.api.claim.OpenWriteDecision;
+import org.offpay.api.claim.OpenWriteDetails;
+import org.offpay.api.claim.OpenWritePage;
 import org.offpay.api.fraud.Compensation;
 import org.offpay.api.fraud.CompensationRequest;
 import org.offpay.api.fraud.FraudProofPage;
@@ -362,6 +365,24 @@ public final class BankEndpoints {
           ClaimPayout.class,
           Claim.class,
           "Pay a claim from its payer's balance, once");
+
+  public static final Endpoint<Void, OpenWritePage> LIST_OPEN_WRITES =
+      TABLE.addRead(
+          "listOpenWrites",
+          Access.AUDITOR,
+          "/v1/bank/open-writes",
+          OpenWritePage.class,
+          "List the writes that wait for one that a restore lost",
+          Parameter.FROM_ID);
+
+  public static final Endpoint<OpenWriteDecision, OpenWriteDetails> DECIDE_OPEN_WRITE =
+      TABLE.addWrite(
+          "decideOpenWrite",
+          Access.OPERATOR,
+          "POST /v1/bank/open-write-decisions",
+          OpenWriteDecision.class,
+          OpenWriteDetails.class,
+          "Send an open write again, or cancel it; not_found once it is closed");
 
   private BankEndpoints() {}
 

@@ -29,6 +29,7 @@ public enum ErrorCode {
   HEADERS_TOO_LARGE(431, "The request headers exceed their limit"),
   INTERNAL_ERROR(500, "The gateway failed"),
   NOT_IMPLEMENTED(501, "The transfer coding is not supported"),
+  WRITE_OPEN(503, "The write may depend on one that a restore lost"),
   UNAVAILABLE(503, "A required part of the cluster is unreachable"),
   HTTP_VERSION_NOT_SUPPORTED(505, "The HTTP version is not supported");
 

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import org.offpay.api.claim.OpenWriteDetails;
 import org.offpay.api.fraud.PaymentRole;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.StatementOrder;
@@ -84,6 +85,9 @@ public record Parameter<T>(
   public static final Parameter<String> FROM_NAME =
       new Parameter<>(
           "from_name", String.class, Parameter::parseReference, "The previous page's next_name.");
+  public static final Parameter<String> FROM_ID =
+      new Parameter<>(
+          "from_id", String.class, OpenWriteDetails::parseId, "The previous page's next_id.");
   public static final Parameter<Long> SERIAL =
       ofInteger("serial", 0, Validation.MAX_AMOUNT, "The payment's serial.");
   public static final Parameter<Long> FIRST_SERIAL =

@@ -19,6 +19,7 @@ import okhttp3.Request;
 import okhttp3.RequestBody;
 import okhttp3.Response;
 import org.offpay.api.ApiException;
+import org.offpay.api.ErrorCode;
 
 /**
  * Sends calls to one listener of a cluster's gateways, and blocks. It stays with one gateway until
@@ -90,7 +91,8 @@ public final class ApiClient implements Closeable {
           throw e;
         }
       } catch (ApiException e) {
-        if (!e.isRetryable()) {
+        // An open write waits for other writes, which can take days.
+        if (!e.isRetryable() || e.hasCode(ErrorCode.WRITE_OPEN)) {
           throw e;
         }
         preferredIndex = (index + 1) % gateways.size();

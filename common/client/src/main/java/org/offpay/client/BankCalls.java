@@ -33,6 +33,9 @@ import org.offpay.api.bank.WithdrawalResults;
 import org.offpay.api.claim.Claim;
 import org.offpay.api.claim.ClaimPage;
 import org.offpay.api.claim.ClaimPayout;
+import org.offpay.api.claim.OpenWriteDecision;
+import org.offpay.api.claim.OpenWriteDetails;
+import org.offpay.api.claim.OpenWritePage;
 import org.offpay.api.fraud.Compensation;
 import org.offpay.api.fraud.CompensationRequest;
 import org.offpay.api.fraud.FraudProofPage;
@@ -271,8 +274,26 @@ public final class BankCalls {
   }
 
   public static ApiCall<Claim> payClaim(Claim claim, boolean coverShortfall) {
+    return payClaim(claim, coverShortfall, false);
+  }
+
+  public static ApiCall<Claim> payClaim(Claim claim, boolean coverShortfall, boolean overrideHold) {
     return CallBuilder.of(BankEndpoints.PAY_CLAIM)
-        .build(new ClaimPayout(claim.payer(), claim.serial(), claim.paymentId(), coverShortfall));
+        .build(
+            new ClaimPayout(
+                claim.payer(),
+                claim.serial(),
+                claim.paymentId(),
+                coverShortfall,
+                overrideHold ? true : null));
+  }
+
+  public static ApiCall<OpenWritePage> listOpenWrites(@Nullable String fromId) {
+    return CallBuilder.of(BankEndpoints.LIST_OPEN_WRITES).with(Parameter.FROM_ID, fromId).build();
+  }
+
+  public static ApiCall<OpenWriteDetails> decideOpenWrite(String id, boolean cancel) {
+    return CallBuilder.of(BankEndpoints.DECIDE_OPEN_WRITE).build(new OpenWriteDecision(id, cancel));
   }
 
   public static ApiCall<Compensation> compensatePayee(SignedPayment rejectedPayment) {
@@ -282,8 +303,13 @@ public final class BankCalls {
   /** A refusal is final for one {@code claimReference}; a payment is compensated once under any. */
   public static ApiCall<Compensation> compensatePayee(
       SignedPayment rejectedPayment, @Nullable String claimReference) {
+    return compensatePayee(rejectedPayment, claimReference, null);
+  }
+
+  public static ApiCall<Compensation> compensatePayee(
+      SignedPayment rejectedPayment, @Nullable String claimReference, @Nullable Long maxAmount) {
     return CallBuilder.of(BankEndpoints.COMPENSATE)
-        .build(new CompensationRequest(rejectedPayment, claimReference));
+        .build(new CompensationRequest(rejectedPayment, claimReference, maxAmount));
   }
 
   private static <Q, R> CallBuilder<Q, R> startCall(Endpoint<Q, R> endpoint, WalletId wallet) {

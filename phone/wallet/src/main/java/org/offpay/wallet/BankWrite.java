@@ -104,14 +104,7 @@ record BankWrite(long sequence, Operation<?> operation) {
           .ifPresent(
               record -> history.putPayment(record.withRefundedTotal(answer.refundedTotal())));
       if (request.refundId() != null) {
-        Schema.PAID_REFUNDS.put(rows, request.refundId(), request);
-        new EpochRollback(rows)
-            .recordRefund(
-                new EpochRollback.TimedRefund(
-                    request.paymentId(),
-                    request.refundId(),
-                    request.amount(),
-                    answer.timeMillis()));
+        new EpochRollback(rows).recordOwnRefund(request, answer.timeMillis());
       }
     }
 

@@ -14,7 +14,9 @@ import org.offpay.protocol.encoding.ByteWriter;
 public record ClaimRecord(PaymentId paymentId, @Nullable Verdict receipt, State state) {
   /** How far the claim has come. It ends without a trace if the payment settles. */
   public enum State {
-    /** The payment is being uploaded again, or the next synchronization files the claim. */
+    /**
+     * The payment is being uploaded again, or the next synchronization files it or its rejection.
+     */
     UNFILED(1),
     /** The bank has recorded the claim, and its operator has yet to pay it. */
     FILED(2),

@@ -1,6 +1,5 @@
 package org.offpay.wallet;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.claim.ClaimRequest;
 import org.offpay.protocol.AllowanceCertificate;
+import org.offpay.protocol.BankSigned;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.Verdict;
@@ -21,25 +21,52 @@ record ClaimStore(StoreTransaction rows) {
   /** Keeps a receipt that the bank may have lost. */
   void addReceipt(PaymentRecord record, Verdict receipt) {
     if (record.direction() != Direction.UNLOADED && !record.isDeclined()) {
-      // A receipt can succeed where the allowance alone was refused.
+      // A receipt gives precedence, and can succeed where the allowance alone was refused.
       State state =
           findClaim(record)
+              .filter(
+                  known ->
+                      known.state() == State.PAID
+                          || (known.state() == State.FILED && known.receipt() != null))
               .map(ClaimRecord::state)
-              .filter(known -> known != State.REFUSED)
               .orElse(State.UNFILED);
       putClaim(new ClaimRecord(record.computeId(), receipt, state));
     }
   }
 
-  /** A payee has verified the allowance, so the bank calls it forged only if it has lost it. */
+  /** Uploading a rejected payment again could settle it in the place of one that has a receipt. */
+  void addRejection(PaymentRecord record) {
+    if (record.direction() != Direction.UNLOADED && !findClaim(record).isPresent()) {
+      putClaim(new ClaimRecord(record.computeId(), null, State.UNFILED));
+    }
+  }
+
+  /**
+   * A payee has verified the allowance and its own address, so the bank doubts them only if it has
+   * lost them.
+   */
   void recordVerdict(PaymentRecord record, Verdict verdict) {
     if (verdict.isReceipt()) {
       findClaim(record).ifPresent(claim -> Schema.CLAIMS.delete(rows, claim.paymentId()));
-    } else if (verdict.outcome() == Outcome.FORGED
+    } else if ((verdict.outcome() == Outcome.FORGED || verdict.outcome() == Outcome.UNKNOWN_PAYEE)
         && findAllowance(record).isPresent()
         && !findClaim(record).isPresent()) {
       putClaim(new ClaimRecord(record.computeId(), null, State.UNFILED));
     }
+  }
+
+  /** The bank owes nothing for a rejection, so its claim ends without a trace. */
+  void storeAnswer(ClaimRequest request, State state) {
+    PaymentId paymentId = request.signedPayment().payment().computeId();
+    if (request.rejection() == null || state == State.UNFILED) {
+      setState(paymentId, state);
+    } else {
+      Schema.CLAIMS.delete(rows, paymentId);
+    }
+  }
+
+  static boolean isFraud(Verdict verdict) {
+    return verdict.outcome() == Outcome.SERIAL_CONFLICT || verdict.outcome() == Outcome.OVERSPEND;
   }
 
   void setState(PaymentId paymentId, State state) {
@@ -56,20 +83,31 @@ record ClaimStore(StoreTransaction rows) {
     for (ClaimRecord claim : listClaims()) {
       PaymentRecord record = Schema.PAYMENTS.get(rows, claim.paymentId());
       if (claim.state() == State.UNFILED && record.verdict() != null) {
-        requests.add(createRequest(record, claim.receipt()));
+        createRequest(record, claim.receipt()).ifPresent(requests::add);
       }
     }
     return requests;
   }
 
-  private ClaimRequest createRequest(PaymentRecord record, @Nullable Verdict receipt) {
+  private Optional<ClaimRequest> createRequest(PaymentRecord record, @Nullable Verdict receipt) {
     AllowanceCertificate allowance = receipt == null ? findAllowance(record).orElse(null) : null;
-    int keyId = (receipt != null ? receipt : requireNonNull(allowance)).signingKeyId();
-    return new ClaimRequest(
-        record.signedPayment(),
-        receipt,
-        allowance,
-        Schema.BANK_KEYS.get(rows).findKey(KeyPurpose.SIGNING, keyId).orElse(null));
+    Verdict rejection =
+        Optional.ofNullable(record.verdict())
+            .filter(verdict -> receipt == null && isFraud(verdict))
+            .orElse(null);
+    BankSigned evidence = receipt != null ? receipt : rejection != null ? rejection : allowance;
+    return Optional.ofNullable(evidence)
+        .map(
+            signed ->
+                new ClaimRequest(
+                    record.signedPayment(),
+                    receipt,
+                    allowance,
+                    Schema.BANK_KEYS
+                        .get(rows)
+                        .findKey(KeyPurpose.SIGNING, signed.signingKeyId())
+                        .orElse(null),
+                    rejection));
   }
 
   private Optional<AllowanceCertificate> findAllowance(PaymentRecord record) {

@@ -10,7 +10,9 @@ import java.util.Set;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.Problem;
+import org.offpay.api.claim.Claim;
 import org.offpay.api.claim.ClaimRequest;
+import org.offpay.api.claim.ClaimStanding;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.api.wallet.RefundResult;
 import org.offpay.client.ApiClient;
@@ -32,9 +34,7 @@ record EpochRecovery(
     for (ClaimRequest request :
         device.store().runTransaction(rows -> new ClaimStore(rows).listDueRequests())) {
       ClaimRecord.State state = fileClaim(request);
-      device.updateStore(
-          rows ->
-              new ClaimStore(rows).setState(request.signedPayment().payment().computeId(), state));
+      device.updateStore(rows -> new ClaimStore(rows).storeAnswer(request, state));
     }
   }
 
@@ -49,21 +49,44 @@ record EpochRecovery(
   List<Problem> repeatRefunds() throws IOException {
     List<Problem> refusals = new ArrayList<>();
     for (RefundRequest request :
-        device.store().runTransaction(rows -> new EpochRollback(rows).listRepeatableRefunds())) {
+        device
+            .store()
+            .runTransaction(rows -> Schema.LOST_REFUNDS.scanAll(rows).collect(toList()))) {
       BankWrite.Refund refund = new BankWrite.Refund(request);
       try {
-        RefundResult answer = client.execute(calls -> refund.createCall(calls, 0));
+        RefundResult answer = sendLostRefund(request);
         device.updateStore(rows -> refund.storeAnswer(device, rows, answer));
       } catch (ApiException e) {
+        if (e.hasCode(ErrorCode.WRITE_OPEN) || e.hasCode(ErrorCode.INVALID_REQUEST)) {
+          continue;
+        }
         if (!WriteSender.isDefiniteRefusal(refund, e)) {
           throw e;
         }
         refusals.add(e.getProblem());
+        device.updateStore(
+            rows -> Schema.LOST_REFUNDS.delete(rows, requireNonNull(request.refundId())));
       }
-      device.updateStore(
-          rows -> Schema.LOST_REFUNDS.delete(rows, requireNonNull(request.refundId())));
     }
     return refusals;
+  }
+
+  /**
+   * A gateway of release 0.5.0 finds the mark invalid, and refuses a refund for good before its
+   * payment has settled.
+   */
+  private RefundResult sendLostRefund(RefundRequest request) throws IOException {
+    try {
+      return client.execute(calls -> calls.refundPayment(request.markRepeated(), 0));
+    } catch (ApiException e) {
+      if (!e.hasCode(ErrorCode.INVALID_REQUEST)
+          || device
+              .store()
+              .runTransaction(rows -> new EpochRollback(rows).awaitsSettlement(request))) {
+        throw e;
+      }
+      return client.execute(calls -> calls.refundPayment(request, 0));
+    }
   }
 
   /**
@@ -80,10 +103,18 @@ record EpochRecovery(
 
   private ClaimRecord.State fileClaim(ClaimRequest request) throws IOException {
     try {
-      return gateways.execute(PublicCalls.fileClaim(request)).paidAtMillis() == null
-          ? ClaimRecord.State.FILED
-          : ClaimRecord.State.PAID;
+      Claim claim = gateways.execute(PublicCalls.fileClaim(request));
+      if (claim.paidAtMillis() != null) {
+        return ClaimRecord.State.PAID;
+      }
+      return claim.standing() == ClaimStanding.REJECTED
+          ? ClaimRecord.State.REFUSED
+          : ClaimRecord.State.FILED;
     } catch (ApiException e) {
+      // A gateway of release 0.5.0 takes no rejections.
+      if (request.rejection() != null && e.hasCode(ErrorCode.INVALID_REQUEST)) {
+        return ClaimRecord.State.UNFILED;
+      }
       if (!e.hasCode(ErrorCode.PAYMENT_NOT_ELIGIBLE)) {
         throw e;
       }

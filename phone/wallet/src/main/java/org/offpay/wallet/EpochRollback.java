@@ -1,6 +1,6 @@
 package org.offpay.wallet;
 
-import static java.util.stream.Collectors.toList;
+import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Set;
@@ -27,6 +27,17 @@ record EpochRollback(StoreTransaction rows) {
 
   void recordRefund(TimedRefund refund) {
     Schema.REFUND_TIMES.put(rows, refund.getKey(), refund);
+  }
+
+  /**
+   * Keeps a refund that the wallet has paid, through any of its keys, so that this phone can repeat
+   * it.
+   */
+  void recordOwnRefund(RefundRequest refund, long timeMillis) {
+    RefundId id = requireNonNull(refund.refundId());
+    Schema.PAID_REFUNDS.put(rows, id, refund);
+    Schema.LOST_REFUNDS.delete(rows, id);
+    recordRefund(new TimedRefund(refund.paymentId(), id, refund.amount(), timeMillis));
   }
 
   /** Applies each epoch once. That leaves the payments to upload without a packet. */
@@ -58,17 +69,11 @@ record EpochRollback(StoreTransaction rows) {
         .ifPresent(record -> Schema.ALLOWANCES.put(rows, id, record.withoutSpending()));
   }
 
-  /** Returns the refunds to send again, unless their payments have yet to settle again. */
-  List<RefundRequest> listRepeatableRefunds() {
-    return Schema.LOST_REFUNDS
-        .scanAll(rows)
-        .filter(
-            refund ->
-                Schema.PAYMENTS
-                    .find(rows, refund.paymentId())
-                    .map(record -> record.state() == PaymentState.SETTLED)
-                    .orElse(true))
-        .collect(toList());
+  boolean awaitsSettlement(RefundRequest refund) {
+    return Schema.PAYMENTS
+        .find(rows, refund.paymentId())
+        .filter(record -> record.state() != PaymentState.SETTLED)
+        .isPresent();
   }
 
   private void applyEpoch(RestoreEpoch epoch) {
@@ -93,6 +98,9 @@ record EpochRollback(StoreTransaction rows) {
     } else if (Schema.SETTLEMENT_TIMES.find(rows, id).orElse(0L) >= epoch.restoredToMillis()) {
       new ClaimStore(rows).setState(id, State.UNFILED);
     } else {
+      if (verdict != null && ClaimStore.isFraud(verdict) && epoch.mayHaveLost(verdict)) {
+        new ClaimStore(rows).addRejection(record);
+      }
       // Its packet may be sealed to a key that the bank has lost.
       if (record.awaitsVerdict()) {
         storeWithoutPacket(record);

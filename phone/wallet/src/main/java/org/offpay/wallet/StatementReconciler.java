@@ -8,6 +8,8 @@ import org.offpay.api.ErrorCode;
 import org.offpay.api.history.EventType;
 import org.offpay.api.history.StatementEntry;
 import org.offpay.api.history.StatementPage;
+import org.offpay.api.wallet.RefundRequest;
+import org.offpay.api.wallet.WalletDevice;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.WalletId;
@@ -82,6 +84,7 @@ record StatementReconciler(Device device, StoreTransaction rows) {
     PaymentHistory history = new PaymentHistory(rows);
     PaymentId paymentId = PaymentId.parse(entry.reference());
     Optional<PaymentRecord> stored = history.findBySubject(paymentId);
+    recordOwnRefund(entry, paymentId);
     // Refunds without an id were sent one after another, so their times differ.
     String refundKey =
         paymentId + " " + (entry.refundId() == null ? entry.timeMillis() : entry.refundId());
@@ -100,5 +103,22 @@ record StatementReconciler(Device device, StoreTransaction rows) {
     return stored
         .filter(record -> total > record.refundedAmount())
         .map(record -> history.putPayment(record.withRefundedTotal(total)));
+  }
+
+  /** The device that made a refund may be lost or revoked by the time that it must be repeated. */
+  private void recordOwnRefund(StatementEntry entry, PaymentId paymentId) {
+    WalletId payer = entry.counterparty();
+    Long serial = entry.serial();
+    boolean mayRefund = Schema.ADDED_DEVICE.find(rows).map(WalletDevice::mayRefund).orElse(true);
+    if (mayRefund
+        && entry.balanceChange() < 0
+        && entry.refundId() != null
+        && payer != null
+        && serial != null) {
+      new EpochRollback(rows)
+          .recordOwnRefund(
+              new RefundRequest(payer, serial, paymentId, entry.amount(), entry.refundId()),
+              entry.timeMillis());
+    }
   }
 }

@@ -1,5 +1,7 @@
 package org.offpay.wallet;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -7,6 +9,9 @@ import java.util.function.Function;
 import org.offpay.api.ApiException;
 import org.offpay.api.ApiJson;
 import org.offpay.api.ErrorCode;
+import org.offpay.api.wallet.RefundId;
+import org.offpay.api.wallet.RefundRequest;
+import org.offpay.api.wallet.RefundResult;
 import org.offpay.client.WalletClient;
 import org.offpay.wallet.BankWrite.Operation;
 import org.offpay.wallet.WalletException.Code;
@@ -27,9 +32,16 @@ record WriteSender(Device device, WalletClient client, PaymentUploader uploader)
             .store()
             .runTransaction(this::takeUnreportedAnswer)
             .filter(answer -> answer.write().operation().matchesRequest(request));
-    return unreported.isPresent()
-        ? Optional.of(ApiJson.readResponse(unreported.get().answerJson(), answerType))
-        : Optional.empty();
+    if (unreported.isPresent()) {
+      return Optional.of(ApiJson.readResponse(unreported.get().answerJson(), answerType));
+    }
+    Optional<BankWrite.Refund> open =
+        device.store().runTransaction(rows -> findOpenRefund(rows, request));
+    if (open.isPresent()) {
+      resumeUnansweredWrite();
+      return Optional.of(answerType.cast(sendNew(rows -> open.get(), 0, RefundResult.class)));
+    }
+    return Optional.empty();
   }
 
   /**
@@ -66,11 +78,15 @@ record WriteSender(Device device, WalletClient client, PaymentUploader uploader)
     }
   }
 
-  /** Returns whether {@code refusal} judges the write, rather than one attempt to send it. */
+  /**
+   * Returns whether {@code refusal} judges the write, rather than one attempt to send it. An open
+   * refund must not delay other writes, so it counts as judged, and each synchronization repeats
+   * it.
+   */
   static boolean isDefiniteRefusal(Operation<?> operation, ApiException refusal) {
     // During an upgrade, a gateway of release 0.4.0 finds a refund id invalid.
     boolean isUnsupported = operation.hasId() && refusal.hasCode(ErrorCode.INVALID_REQUEST);
-    return !refusal.isRetryable()
+    return (!refusal.isRetryable() || refusal.hasCode(ErrorCode.WRITE_OPEN))
         && !isUnsupported
         && !refusal.hasCode(ErrorCode.REQUEST_EXPIRED)
         && !refusal.hasCode(ErrorCode.UNAUTHENTICATED)
@@ -94,7 +110,7 @@ record WriteSender(Device device, WalletClient client, PaymentUploader uploader)
           Code.WRITE_IN_PROGRESS, "another load or refund of this wallet is in progress");
     }
     long sequence = Math.max(bankSequence, Schema.REQUEST_SEQUENCE.find(rows).orElse(0L)) + 1;
-    BankWrite write = new BankWrite(sequence, operation);
+    BankWrite write = new BankWrite(sequence, reuseOpenRefund(rows, operation));
     Schema.REQUEST_SEQUENCE.put(rows, sequence);
     Schema.UNANSWERED_WRITE.put(rows, write);
     return write;
@@ -126,7 +142,7 @@ record WriteSender(Device device, WalletClient client, PaymentUploader uploader)
       return answer;
     } catch (ApiException e) {
       if (isDefiniteRefusal(operation, e)) {
-        finishWrite(write, rows -> {});
+        finishWrite(write, rows -> storeRefusal(rows, operation, e));
       }
       throw e;
     }
@@ -149,16 +165,49 @@ record WriteSender(Device device, WalletClient client, PaymentUploader uploader)
 
   /** The refund of a declined payment has no caller, and must not displace a caller's answer. */
   private void keepUnreportedAnswer(StoreTransaction rows, BankWrite write, Object answer) {
-    boolean isAutomatic =
-        write.operation() instanceof BankWrite.Refund refund
-            && Schema.PAYMENTS
-                .find(rows, refund.request().paymentId())
-                .filter(PaymentRecord::isDeclined)
-                .isPresent();
-    if (!isAutomatic) {
+    if (!isAutomatic(rows, write.operation())) {
       Schema.UNREPORTED_ANSWER.put(
           rows, new UnreportedAnswer(write, estimateTimeMillis(rows), ApiJson.write(answer)));
     }
+  }
+
+  private static boolean isAutomatic(StoreTransaction rows, Operation<?> operation) {
+    return operation instanceof BankWrite.Refund refund
+        && Schema.PAYMENTS
+            .find(rows, refund.request().paymentId())
+            .filter(PaymentRecord::isDeclined)
+            .isPresent();
+  }
+
+  private static void storeRefusal(
+      StoreTransaction rows, Operation<?> operation, ApiException refusal) {
+    if (operation instanceof BankWrite.Refund refund && refund.hasId()) {
+      RefundId id = requireNonNull(refund.request().refundId());
+      if (refusal.hasCode(ErrorCode.WRITE_OPEN)) {
+        Schema.LOST_REFUNDS.put(rows, id, refund.request());
+      } else {
+        Schema.LOST_REFUNDS.delete(rows, id);
+      }
+    }
+  }
+
+  /** A due refund gets a new id in each synchronization, and the bank would list each as open. */
+  private static Operation<?> reuseOpenRefund(StoreTransaction rows, Operation<?> operation) {
+    if (operation instanceof BankWrite.Refund refund && isAutomatic(rows, refund)) {
+      RefundRequest due = refund.request();
+      return findOpenRefund(
+              rows, new RefundRequest(due.payer(), due.serial(), due.paymentId(), due.amount()))
+          .orElse(refund);
+    }
+    return operation;
+  }
+
+  private static Optional<BankWrite.Refund> findOpenRefund(StoreTransaction rows, Object request) {
+    return Schema.LOST_REFUNDS
+        .scanAll(rows)
+        .map(BankWrite.Refund::new)
+        .filter(refund -> refund.matchesRequest(request))
+        .findFirst();
   }
 
   private Optional<UnreportedAnswer> takeUnreportedAnswer(StoreTransaction rows) {

@@ -70,7 +70,10 @@ final class TestLedger {
         request.receipt() != null,
         1,
         settledPayments.containsKey(id) ? 1L : null,
-        0);
+        0,
+        null,
+        null,
+        null);
   }
 
   synchronized void payClaims() {
@@ -155,7 +158,9 @@ final class TestLedger {
     PaymentId id = request.paymentId();
     Payment payment = settledPayments.get(id);
     if (payment == null || !payment.payee().wallet().equals(payee)) {
-      throw new ApiException(ErrorCode.PAYMENT_NOT_ELIGIBLE, id.toString());
+      throw new ApiException(
+          request.repeated() == null ? ErrorCode.PAYMENT_NOT_ELIGIBLE : ErrorCode.WRITE_OPEN,
+          id.toString());
     }
     long total = sumEvents(EventType.REFUND, id) + request.amount();
     if (total > payment.amount()) {

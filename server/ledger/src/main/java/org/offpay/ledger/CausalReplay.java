@@ -9,7 +9,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.offpay.ledger.ClaimRows.Claim;
 import org.offpay.ledger.api.AllowanceTerms;
+import org.offpay.ledger.api.ClaimState.Standing;
 import org.offpay.ledger.api.command.AcknowledgeTransfer;
 import org.offpay.ledger.api.command.ApplyTransfer;
 import org.offpay.ledger.api.command.Command;
@@ -112,7 +114,10 @@ public final class CausalReplay {
     }
     if (command instanceof CompensateClaim claim) {
       return new Cause(
-          claim.payer().shard(), home -> isDecidedOrRetired(home, claim.payer(), claim.serial()));
+          claim.payer().shard(),
+          home ->
+              isDecidedOrRetired(home, claim.payer(), claim.serial())
+                  || isCompensable(home, claim));
     }
     if (command instanceof RefundById refund) {
       RefundInstruction instruction = refund.instruction();
@@ -135,6 +140,13 @@ public final class CausalReplay {
     return allowance == null
         ? serial < account.retiredSerial() && !home.restore.isSkipped(payer, account, serial)
         : allowance.isDecided(serial);
+  }
+
+  private static boolean isCompensable(Shard home, CompensateClaim command) {
+    Claim claim =
+        home.claims.findClaim(
+            command.payer(), command.serial(), new PaymentId(command.payout().paymentId()));
+    return claim != null && claim.standing() == Standing.COMPENSABLE;
   }
 
   private static boolean isPaymentApplied(Shard home, RefundInstruction refund) {

@@ -5,6 +5,7 @@ import java.util.Locale;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.ExternalTransaction;
 import org.offpay.ledger.api.Limits;
+import org.offpay.ledger.api.OpenWrite;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.StatusCause;
@@ -23,8 +24,11 @@ final class ExternalTransactions {
   private final ShardClock clock;
   private final Wallets wallets;
   private final Feed feed;
+  private final OpenWrites openWrites;
 
-  ExternalTransactions(RowStore rows, ShardClock clock, Wallets wallets, Feed feed) {
+  ExternalTransactions(
+      RowStore rows, ShardClock clock, Wallets wallets, Feed feed, OpenWrites openWrites) {
+    this.openWrites = openWrites;
     this.rows = rows;
     this.clock = clock;
     this.wallets = wallets;
@@ -91,7 +95,17 @@ final class ExternalTransactions {
         command.externalReference(),
         command.kind(),
         command.amount(),
-        () -> refusal.storeAnswer(command, command.refusal()));
+        () -> {
+          openWrites.deferRefusal(
+              OpenWrite.ofTransaction(
+                  command.kind(),
+                  command.wallet(),
+                  null,
+                  command.externalReference(),
+                  command.amount()),
+              command.refusal());
+          refusal.storeAnswer(command, command.refusal());
+        });
   }
 
   ExternalTransaction find(FindExternalTransaction query) {
@@ -123,9 +137,13 @@ final class ExternalTransactions {
     if (stored == null) {
       getRefusalRow(wallet, reference, kind, amount)
           .replayAnswer(new FindExternalTransaction(wallet, reference));
-      operation.run();
       ExternalTransaction applied =
-          new ExternalTransaction(kind, amount, clock.getTimeMillis(), false);
+          openWrites.runAttempt(
+              OpenWrite.ofTransaction(kind, wallet, null, reference, amount),
+              () -> {
+                operation.run();
+                return new ExternalTransaction(kind, amount, clock.getTimeMillis(), false);
+              });
       rows.put(key, Cbor.encode(applied));
       return applied;
     }

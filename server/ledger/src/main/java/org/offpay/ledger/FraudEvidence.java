@@ -7,8 +7,6 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Evidence;
-import org.offpay.ledger.api.StatusCause;
-import org.offpay.ledger.api.WalletStatus;
 import org.offpay.ledger.api.query.ListEvidence;
 import org.offpay.ledger.store.RowStore;
 import org.offpay.protocol.Outcome;
@@ -30,13 +28,21 @@ final class FraudEvidence {
     this.allowances = allowances;
   }
 
-  /** A copy of a known proof changes nothing, so it cannot block a reactivated wallet again. */
   void add(
       AllowanceRow allowance,
       Outcome outcome,
       byte[] rejectedPayment,
       byte @Nullable [] recordedPayment) {
-    byte[] key = Table.EVIDENCE.createKey(allowance.wallet, allowance.getLastSerial());
+    add(allowances.getTerms(allowance), outcome, rejectedPayment, recordedPayment);
+  }
+
+  /** A copy of a known proof changes nothing, so it cannot block a reactivated wallet again. */
+  void add(
+      AllowanceTerms terms,
+      Outcome outcome,
+      byte[] rejectedPayment,
+      byte @Nullable [] recordedPayment) {
+    byte[] key = Table.EVIDENCE.createKey(terms.wallet().value(), terms.getLastSerial());
     Evidence[] stored = Rows.read(rows, key, Evidence[].class);
     List<Evidence> proofs = new ArrayList<>(stored == null ? List.of() : Arrays.asList(stored));
     int length = PaymentLayout.BODY_LENGTH;
@@ -48,15 +54,10 @@ final class FraudEvidence {
                         proof.rejectedPayment(), 0, length, rejectedPayment, 0, length))) {
       return;
     }
-    AllowanceTerms terms = allowances.getTerms(allowance);
     proofs.add(
         new Evidence(outcome, clock.getTimeMillis(), terms, rejectedPayment, recordedPayment));
     rows.put(key, Cbor.encode(proofs));
-    if (wallets.getProfile(terms.wallet()).status() == WalletStatus.ACTIVE) {
-      wallets.setStatus(
-          terms.wallet(),
-          new StatusCause(WalletStatus.BLOCKED, clock.getTimeMillis(), outcome, null));
-    }
+    wallets.blockForFraud(terms.wallet(), outcome, clock.getTimeMillis());
   }
 
   ListEvidence.Result list(ListEvidence query) {

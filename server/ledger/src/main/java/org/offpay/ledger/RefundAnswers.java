@@ -1,9 +1,12 @@
 package org.offpay.ledger;
 
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.offpay.ledger.api.Cbor;
+import org.offpay.ledger.api.OpenWrite;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.Reply;
@@ -31,10 +34,20 @@ final class RefundAnswers {
   private final ShardClock clock;
   private final Devices devices;
   private final Reimbursements reimbursements;
+  private final OpenWrites openWrites;
+  private final RestoreState restore;
 
   record RefusalSlot(byte[] refundId, long timeMillis) {}
 
-  RefundAnswers(RowStore rows, ShardClock clock, Devices devices, Reimbursements reimbursements) {
+  RefundAnswers(
+      RowStore rows,
+      ShardClock clock,
+      Devices devices,
+      Reimbursements reimbursements,
+      OpenWrites openWrites,
+      RestoreState restore) {
+    this.openWrites = openWrites;
+    this.restore = restore;
     this.rows = rows;
     this.clock = clock;
     this.devices = devices;
@@ -45,11 +58,12 @@ final class RefundAnswers {
     return decideOnce(command, command.instruction(), () -> new Reply.Success(payRefund(command)));
   }
 
-  Refund.Result refuse(RecordRefusal.OfRefundById command) {
+  Refund.Result refuse(RecordRefusal.OfRefundById command, boolean isRepeated) {
     return decideOnce(
         command,
         command.instruction(),
         () -> {
+          deferRefusal(command, isRepeated);
           allocateRefusalSlot(command.instruction());
           return command.refusal();
         });
@@ -72,9 +86,55 @@ final class RefundAnswers {
     if (repeated != null) {
       return repeated;
     }
-    devices.requireRefundRight(instruction.wallet(), instruction.signerKey());
-    WalletRequests.requireUnexpired(instruction.expiresAtMillis(), clock);
-    return answer.storeAnswer(command, decision.get());
+    OpenWrite write = describeWrite(instruction);
+    OpenWrite open = openWrites.findWrite(write);
+    // The operator repeats an open refund as it was authorized when it was opened.
+    if (open == null || !Arrays.equals(open.details(), write.details())) {
+      devices.requireRefundRight(instruction.wallet(), instruction.signerKey());
+      WalletRequests.requireUnexpired(instruction.expiresAtMillis(), clock);
+    }
+    return answer.storeAnswer(command, openWrites.runAttempt(write, decision));
+  }
+
+  /** A refund under an allowance from after the restore repeats nothing. */
+  private void deferRefusal(RecordRefusal.OfRefundById command, boolean isRepeated) {
+    RefundInstruction instruction = command.instruction();
+    OpenWrite write = describeWrite(instruction);
+    RefusalCode code = command.refusal().code();
+    boolean isDeferred =
+        openWrites.isDeferred(write, code) || (isRepeated && code != RefusalCode.LIMIT_EXCEEDED);
+    if (!isDeferred || !restore.precedesRestore(instruction.serial())) {
+      return;
+    }
+    if (openWrites.findWrite(write) == null) {
+      CappedTotal count =
+          CappedTotal.read(
+              rows,
+              Table.OPEN_REFUND_COUNT.createKey(
+                  instruction.wallet().value(), restore.getPoint().serialFloor()),
+              MAX_REFUSALS_PER_WALLET);
+      if (count.getRemaining() == 0) {
+        throw new RefusalException(
+            RefusalCode.REFUSAL_QUOTA_EXCEEDED,
+            "wallet "
+                + instruction.wallet()
+                + " has opened "
+                + count.cap()
+                + " refunds since the restore");
+      }
+      count.add(1);
+    }
+    throw openWrites.openWrite(write, command.refusal());
+  }
+
+  private static OpenWrite describeWrite(RefundInstruction refund) {
+    return new OpenWrite(
+        OpenWrite.Kind.REFUND,
+        refund.wallet(),
+        null,
+        HexFormat.of().formatHex(refund.refundId()),
+        refund.amount(),
+        Cbor.encode(refund));
   }
 
   private Refund.Result payRefund(RefundById command) {

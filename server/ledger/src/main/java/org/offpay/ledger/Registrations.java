@@ -4,7 +4,9 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Done;
+import org.offpay.ledger.api.ExternalTransaction;
 import org.offpay.ledger.api.Limits;
+import org.offpay.ledger.api.OpenWrite;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.Reply;
@@ -90,21 +92,36 @@ final class Registrations {
     return new Done();
   }
 
-  WalletId resolve(ResolveWalletReference command) {
-    AnswerRow refusal = AnswerRow.ofDigest(rows, Table.REFUSED_RESOLUTION, command);
-    refusal.replayAnswer(command);
-    if (rows.get(Table.REGISTRATION.createKey(command.walletReference())) != null) {
-      return find(new FindRegistration(command.walletReference()));
-    }
-    return refusal.storeAnswer(
-        command,
-        new Reply.Refusal(
-            RefusalCode.NOT_FOUND,
-            "no wallet had external_reference "
-                + command.walletReference()
-                + " when transaction "
-                + command.transactionReference()
-                + " was first sent"));
+  WalletId resolve(ResolveWalletReference command, OpenWrites openWrites) {
+    AnswerRow answer = AnswerRow.ofDigest(rows, Table.REFUSED_RESOLUTION, command);
+    answer.replayAnswer(command);
+    // It has the id of the write, whose kind and amount the gateway adds.
+    OpenWrite write =
+        OpenWrite.ofTransaction(
+            ExternalTransaction.Kind.DEPOSIT,
+            null,
+            command.walletReference(),
+            command.transactionReference(),
+            0);
+    return openWrites.runAttempt(
+        write,
+        () -> {
+          if (rows.get(Table.REGISTRATION.createKey(command.walletReference())) != null) {
+            return find(new FindRegistration(command.walletReference()));
+          }
+          Reply.Refusal refusal =
+              new Reply.Refusal(
+                  RefusalCode.NOT_FOUND,
+                  "no wallet had external_reference "
+                      + command.walletReference()
+                      + " when transaction "
+                      + command.transactionReference()
+                      + " was first sent");
+          if (openWrites.isDeferred(write, refusal.code())) {
+            throw OpenWrites.createAnswer(refusal);
+          }
+          return answer.storeAnswer(command, refusal);
+        });
   }
 
   WalletId find(FindRegistration query) {
@@ -142,7 +159,9 @@ final class Registrations {
             command.displayName(),
             command.publicKey(),
             0,
-            WalletStatus.ACTIVE));
+            restore.isRestored() && wallets.hasStatusCause(wallet)
+                ? WalletStatus.BLOCKED
+                : WalletStatus.ACTIVE));
     walletCount++;
   }
 

@@ -3,6 +3,7 @@ package org.offpay.ledger;
 import java.util.function.Supplier;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Done;
+import org.offpay.ledger.api.OpenWrite;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.command.Compensate;
@@ -12,6 +13,7 @@ import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.ledger.api.feed.FeedEvent;
 import org.offpay.ledger.api.query.CheckClaim;
 import org.offpay.ledger.store.RowStore;
+import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.WalletId;
 
 /** Online transfers that refer to a payment: refunds and compensation. */
@@ -21,8 +23,16 @@ final class Reimbursements {
   private final Wallets wallets;
   private final Transfers transfers;
   private final Feed feed;
+  private final OpenWrites openWrites;
 
-  Reimbursements(RowStore rows, ShardClock clock, Wallets wallets, Transfers transfers, Feed feed) {
+  Reimbursements(
+      RowStore rows,
+      ShardClock clock,
+      Wallets wallets,
+      Transfers transfers,
+      Feed feed,
+      OpenWrites openWrites) {
+    this.openWrites = openWrites;
     this.rows = rows;
     this.clock = clock;
     this.wallets = wallets;
@@ -60,9 +70,13 @@ final class Reimbursements {
     CheckClaim claim = new CheckClaim(command.paymentId(), command.reference());
     return decideClaimOnce(
         claim,
-        () ->
-            AnswerRow.ofDigest(rows, Table.REFUSED_CLAIM, claim)
-                .storeAnswer(command, command.refusal()));
+        () -> {
+          if (openWrites.isDeferred(describeWrite(claim), command.refusal().code())) {
+            throw OpenWrites.createAnswer(command.refusal());
+          }
+          return AnswerRow.ofDigest(rows, Table.REFUSED_CLAIM, claim)
+              .storeAnswer(command, command.refusal());
+        });
   }
 
   Compensate.Result compensate(Compensate payout, String reference) {
@@ -78,9 +92,14 @@ final class Reimbursements {
     if (stored != null) {
       return new Compensate.Result(stored.amount(), stored.timeMillis(), true);
     }
-    Compensate.Result result = decision.get();
+    Compensate.Result result = openWrites.runAttempt(describeWrite(claim), decision);
     rows.put(key, Cbor.encode(result));
     return result;
+  }
+
+  /** Returns a write with the id of the claim's, whose details the gateway adds. */
+  private static OpenWrite describeWrite(CheckClaim claim) {
+    return OpenWrite.ofCompensation(new PaymentId(claim.paymentId()), 0, Table.NO_VALUE);
   }
 
   private Compensate.Result payCompensation(Compensate command) {

@@ -1,187 +1,191 @@
 package org.offpay.ledger;
 
-import java.util.ArrayList;
+import java.time.Instant;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.offpay.ledger.api.Cbor;
+import org.offpay.ledger.ClaimRows.Claim;
+import org.offpay.ledger.ClaimRows.ClaimedAllowance;
+import org.offpay.ledger.api.ClaimState;
+import org.offpay.ledger.api.ClaimState.Standing;
+import org.offpay.ledger.api.EntryFormat;
+import org.offpay.ledger.api.OpenWrite;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
+import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.RestoreClaim;
 import org.offpay.ledger.api.command.Deposit;
+import org.offpay.ledger.api.command.ExcludePayment;
+import org.offpay.ledger.api.command.FileClaim;
 import org.offpay.ledger.api.command.FileRestoreClaim;
+import org.offpay.ledger.api.command.PayClaim;
 import org.offpay.ledger.api.command.PayRestoreClaim;
 import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.ledger.api.feed.FeedEvent;
+import org.offpay.ledger.api.query.ListClaims;
 import org.offpay.ledger.api.query.ListRestoreClaims;
-import org.offpay.ledger.store.RowStore;
-import org.offpay.protocol.Payment;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.WalletId;
 
 /**
- * Records and pays claims. It takes a payment only if the shard has not decided its serial and
- * never will, so no payment is both claimed and settled or compensated.
+ * Answers the requests on claims, and pays them. Claims and payments together take at most an
+ * allowance's ceiling from its payer.
  */
 record RestoreClaims(
-    RowStore rows,
+    ClaimRows claims,
+    ClaimFiling filing,
+    ShardFormat format,
     ShardClock clock,
     Wallets wallets,
-    Allowances allowances,
     RestoreState restore,
     ExternalTransactions transactions,
     Reimbursements reimbursements,
-    Transfers transfers) {
-  /** Sorts after every serial, in the keys of the totals. */
-  private static final long TOTAL_MARKER = -1;
-
+    Transfers transfers,
+    OpenWrites openWrites) {
   void addHandlers(RequestHandlers handlers) {
-    handlers.add(FileRestoreClaim.class, this::fileClaim);
-    handlers.add(PayRestoreClaim.class, this::payClaim);
-    handlers.add(ListRestoreClaims.class, this::listClaims);
+    handlers.add(FileClaim.class, command -> describeClaim(filing.fileClaim(command)));
+    handlers.add(ExcludePayment.class, filing::excludePayment);
+    handlers.add(PayClaim.class, command -> describeClaim(payClaim(command)));
+    handlers.add(
+        ListClaims.class,
+        query ->
+            new ListClaims.Result(
+                claims.listPage(query.range()).stream().map(this::describeClaim).toList()));
+    // The requests of release 0.5.0.
+    handlers.add(FileRestoreClaim.class, filing::fileClaim);
+    handlers.add(
+        PayRestoreClaim.class,
+        command ->
+            payClaim(
+                    new PayClaim(
+                        command.wallet(),
+                        command.serial(),
+                        command.paymentId(),
+                        command.coversShortfall(),
+                        true))
+                .row());
+    handlers.add(
+        ListRestoreClaims.class,
+        query ->
+            new ListRestoreClaims.Result(claims.listPage(query).stream().map(Claim::row).toList()));
   }
 
-  boolean isPaid(WalletId payer, long serial, PaymentId paymentId) {
-    List<RestoreClaim> claims =
-        decodeClaims(rows.get(Table.RESTORE_CLAIM.createKey(payer.value(), serial)));
-    int index = findIndex(claims, paymentId);
-    return index >= 0 && claims.get(index).paidAtMillis() != 0;
-  }
-
-  boolean isPaid(WalletId payer, PaymentId paymentId) {
-    return Rows.list(
-            rows,
-            Table.RESTORE_CLAIM.createKey(payer.value()),
-            Table.RESTORE_CLAIM.createKey(payer.value(), TOTAL_MARKER),
-            Integer.MAX_VALUE,
-            (key, value) -> decodeClaims(value))
-        .stream()
-        .flatMap(List::stream)
-        .anyMatch(
-            claim ->
-                claim.paidAtMillis() != 0 && claim.decodePayment().computeId().equals(paymentId));
-  }
-
-  private RestoreClaim fileClaim(FileRestoreClaim command) {
-    RestoreClaim claim =
-        new RestoreClaim(
-            command.signedPayment(), command.hasReceipt(), clock.getTimeMillis(), 0, 0);
-    Payment payment = claim.decodePayment();
-    byte[] key = Table.RESTORE_CLAIM.createKey(payment.payer().value(), payment.serial());
-    List<RestoreClaim> claims = decodeClaims(rows.get(key));
-    int index = findIndex(claims, payment.computeId());
-    if (index >= 0) {
-      return claims.get(index);
-    }
-    requireLost(payment, command.hasReceipt());
-    // A receipt is the bank's promise. Without one, the payer alone chose serials and amounts.
-    if (!command.hasReceipt() && !claims.isEmpty()) {
-      throw new RefusalException(
-          RefusalCode.LIMIT_EXCEEDED,
-          "another payment is claimed under serial " + payment.serial());
-    }
-    CappedTotal total =
-        CappedTotal.read(
-            rows,
-            Table.RESTORE_CLAIM.createKey(
-                payment.allowanceId().toBytes(), payment.payer().value(), TOTAL_MARKER),
-            command.hasReceipt() ? Long.MAX_VALUE : command.allowanceCeiling());
-    total.requireRemaining(payment.amount(), "claims under this allowance");
-    total.add(payment.amount());
-    claims.add(claim);
-    rows.put(key, Cbor.encode(claims));
-    return claim;
-  }
-
-  private void requireLost(Payment payment, boolean hasReceipt) {
-    WalletId payer = payment.payer();
-    long serial = payment.serial();
-    AllowanceRow allowance = allowances.find(payer.value(), serial);
-    boolean isLost =
-        allowance == null
-            ? restore.isSkipped(payer, wallets.getAccount(payer), serial)
-            : hasReceipt
-                && restore.isRestored()
-                && allowance.released
-                && !allowance.isDecided(serial);
-    if (!isLost) {
-      throw new RefusalException(
-          RefusalCode.NOT_FOUND,
-          "serial "
-              + serial
-              + " of wallet "
-              + payer
-              + " is not lost: upload the payment for its verdict");
-    }
-  }
-
-  private RestoreClaim payClaim(PayRestoreClaim command) {
+  private Claim payClaim(PayClaim command) {
     PaymentId paymentId = new PaymentId(command.paymentId());
-    byte[] key = Table.RESTORE_CLAIM.createKey(command.wallet().value(), command.serial());
-    List<RestoreClaim> claims = decodeClaims(rows.get(key));
-    int index = findIndex(claims, paymentId);
-    if (index < 0) {
+    Claim claim = claims.findClaim(command.wallet(), command.serial(), paymentId);
+    if (claim == null) {
       throw new RefusalException(RefusalCode.NOT_FOUND, "payment " + paymentId + " has no claim");
     }
-    RestoreClaim claim = claims.get(index);
-    if (claim.paidAtMillis() == 0) {
-      long coveredAmount =
-          transferAmount(claim.decodePayment(), paymentId, command.coversShortfall());
-      claim =
-          new RestoreClaim(
-              claim.signedPayment(),
-              claim.hasReceipt(),
-              claim.filedAtMillis(),
-              clock.getTimeMillis(),
-              coveredAmount);
-      claims.set(index, claim);
-      rows.put(key, Cbor.encode(claims));
+    if (claim.isPaid()) {
+      return claim;
     }
-    return claim;
+    if (format.isAtLeast(EntryFormat.V4)) {
+      requirePayable(claim, command.overridesHold());
+    }
+    long coveredAmount = transferAmount(claim, command.coversShortfall());
+    RestoreClaim row = claim.row();
+    return claims.putClaim(
+        new Claim(
+            new RestoreClaim(
+                row.signedPayment(),
+                row.hasReceipt(),
+                row.filedAtMillis(),
+                clock.getTimeMillis(),
+                coveredAmount),
+            claim.standing()));
+  }
+
+  private void requirePayable(Claim claim, boolean overridesHold) {
+    ClaimState state = describeClaim(claim);
+    if (state.standing().isRejected()) {
+      throw new RefusalException(
+          RefusalCode.PAYMENT_NOT_ELIGIBLE,
+          "payment "
+              + claim.paymentId()
+              + " is a double spend or an overspend; see 'offpay bank fraud compensate'");
+    }
+    if (state.heldUntilMillis() != 0 && !overridesHold) {
+      throw new RefusalException(
+          RefusalCode.PAYMENT_NOT_ELIGIBLE,
+          "payment "
+              + claim.paymentId()
+              + " has no receipt, and a claim with one may take its place until "
+              + Instant.ofEpochMilli(state.heldUntilMillis()));
+    }
   }
 
   /** Returns the amount that the bank has deposited. */
-  private long transferAmount(Payment payment, PaymentId paymentId, boolean coversShortfall) {
-    WalletId payer = payment.payer();
-    WalletId payee = payment.payee().wallet();
+  private long transferAmount(Claim claim, boolean coversShortfall) {
+    WalletId payer = claim.payment().payer();
+    WalletId payee = claim.payment().payee().wallet();
+    long amount = claim.payment().amount();
     // The deposit must not precede a refusal of the transfer.
     wallets.getUnfrozenProfile(payer);
-    long coveredAmount =
-        coversShortfall && transfers.canReach(payee.value())
-            ? Math.max(0, payment.amount() - wallets.getAccount(payer).balance())
-            : 0;
-    if (coveredAmount > 0) {
-      transactions.deposit(new Deposit(payer, coveredAmount, "claim:" + paymentId));
+    long payerShare = computePayerShare(claim);
+    if (payerShare < amount && !coversShortfall) {
+      throw new RefusalException(
+          RefusalCode.INSUFFICIENT_FUNDS,
+          "other payments have used the claim's serial or its allowance's ceiling, so the bank must cover it");
     }
-    FeedEvent event =
+    long advance = Math.max(0, payerShare - wallets.getAccount(payer).balance());
+    long coveredAmount =
+        coversShortfall && transfers.canReach(payee.value()) ? amount - payerShare + advance : 0;
+    if (coveredAmount > 0) {
+      transactions.deposit(new Deposit(payer, coveredAmount, "claim:" + claim.paymentId()));
+    }
+    FeedEvent.Compensated event =
         new FeedEvent.Compensated(
-            clock.getTimeMillis(), payer, payment.amount(), payee, paymentId.toBytes());
-    reimbursements.moveMoney(event, FeedCodec.encode(event), payee);
+            clock.getTimeMillis(), payer, amount, payee, claim.paymentId().toBytes());
+    byte[] record =
+        format.isAtLeast(EntryFormat.V4)
+            ? FeedCodec.encodeClaimPayout(event, claim.payment().requestId().toBytes())
+            : FeedCodec.encode(event);
+    reimbursements.moveMoney(event, record, payee);
+    // The payer's money may only be late: it can come from a write that has yet to be repeated.
+    if (advance > 0 && format.isAtLeast(EntryFormat.V4)) {
+      openWrites.addWrite(
+          new OpenWrite(
+              OpenWrite.Kind.ADVANCE,
+              payer,
+              null,
+              "advance:" + claim.paymentId(),
+              advance,
+              Table.NO_VALUE),
+          new Reply.Refusal(
+              RefusalCode.INSUFFICIENT_FUNDS, "the payer's balance did not cover the claim"));
+    }
     return coveredAmount;
   }
 
-  private ListRestoreClaims.Result listClaims(ListRestoreClaims query) {
-    List<List<RestoreClaim>> serials = new ArrayList<>();
-    rows.scan(
-        Table.RESTORE_CLAIM.createKey(query.fromWallet().value(), query.fromSerial()),
-        Table.RESTORE_CLAIM.createEndKey(),
-        (key, value) -> {
-          if (Table.getField(key, 1) != TOTAL_MARKER) {
-            serials.add(decodeClaims(value));
-          }
-          return serials.size() < query.serialLimit();
-        });
-    return new ListRestoreClaims.Result(serials.stream().flatMap(List::stream).toList());
+  private long computePayerShare(Claim claim) {
+    if (claim.standing() == Standing.DISPLACED) {
+      return 0;
+    }
+    ClaimedAllowance allowance = claims.findAllowance(claim.payment());
+    long remaining = allowance == null ? Long.MAX_VALUE : allowance.capacity();
+    for (Claim other :
+        allowance == null ? List.<Claim>of() : claims.listAllowance(allowance.terms())) {
+      if (other.isPaid() && other.standing() != Standing.DISPLACED) {
+        remaining = Math.max(0, remaining - other.payment().amount());
+      }
+    }
+    return Math.min(claim.payment().amount(), remaining);
   }
 
-  private static List<RestoreClaim> decodeClaims(byte @Nullable [] row) {
-    return new ArrayList<>(
-        row == null ? List.of() : List.of(Cbor.decode(row, RestoreClaim[].class)));
-  }
-
-  private static int findIndex(List<RestoreClaim> claims, PaymentId paymentId) {
-    return claims.stream()
-        .map(claim -> claim.decodePayment().computeId())
-        .toList()
-        .indexOf(paymentId);
+  /**
+   * A claim that release 0.5.0 filed has no stored standing, and can share its serial with a
+   * receipt.
+   */
+  private ClaimState describeClaim(Claim claim) {
+    if (claim.standing() != Standing.PAYABLE || claim.isSecured()) {
+      return new ClaimState(claim.row(), claim.standing(), 0);
+    }
+    if (claims.listSerial(claim.payment().payer(), claim.payment().serial()).stream()
+        .anyMatch(Claim::isSecured)) {
+      return new ClaimState(claim.row(), Standing.REJECTED, 0);
+    }
+    long graceEndMillis = restore.getPoint().graceEndMillis();
+    return new ClaimState(
+        claim.row(),
+        Standing.PAYABLE,
+        clock.getConfirmedTimeMillis() < graceEndMillis ? graceEndMillis : 0);
   }
 }

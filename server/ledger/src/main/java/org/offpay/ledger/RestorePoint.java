@@ -14,6 +14,18 @@ public record RestorePoint(long serialFloor, long graceEndMillis) {
   /** No wallet obtains serials at this rate, and the floor stays below 2^53 until the year 2255. */
   private static final long MAX_SERIALS_PER_MILLISECOND = 1_000;
 
+  /** A short grace period must not hurry the bank's systems. */
+  private static final Duration MIN_RECOVERY_PERIOD = Duration.ofDays(7);
+
+  /** Returns the time until which a write may be the repetition of a lost one. */
+  long getRecoveryEndMillis() {
+    return serialFloor == 0
+        ? 0
+        : Math.max(
+            graceEndMillis,
+            serialFloor / MAX_SERIALS_PER_MILLISECOND + MIN_RECOVERY_PERIOD.toMillis());
+  }
+
   /** The floor follows from the time, because a counter would be restored along with the ledger. */
   public static RestorePoint create(long restoredAtMillis, Duration gracePeriod) {
     return new RestorePoint(

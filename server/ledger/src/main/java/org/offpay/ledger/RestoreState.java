@@ -27,6 +27,11 @@ final class RestoreState {
     return point.serialFloor() > 0;
   }
 
+  /** Returns whether {@code serial} belongs to an allowance from before the latest restore. */
+  boolean precedesRestore(long serial) {
+    return serial >= 0 && serial < point.serialFloor();
+  }
+
   /** Takes effect when the ledger is next opened. */
   void writePoint(RestorePoint newPoint) {
     rows.put(Table.RESTORE.createKey(), Cbor.encode(newPoint));

@@ -52,8 +52,8 @@ public record RestoredLedger(Ledger ledger) {
   /** Makes the shard one of {@code shardCount}, which starts from {@code point}. */
   public void setRestorePoint(int shardCount, RestorePoint point) {
     Shard shard = getShard();
-    // An earlier release would ignore the point, and refuses a store of this format.
-    shard.format.advanceTo(EntryFormat.V3);
+    // The rules of the recovery period hold from the first request on.
+    shard.format.advanceTo(EntryFormat.V4);
     shard.transfers.raiseShardCount(shardCount);
     shard.restore.writePoint(point);
   }

@@ -72,7 +72,7 @@ final class Shard {
   final Settlement settlement;
   final Registrations registrations;
   final RestoreState restore;
-  final RestoreClaims claims;
+  final ClaimRows claims;
   final RequestHandlers handlers = new RequestHandlers();
 
   private final int number;
@@ -85,6 +85,7 @@ final class Shard {
   private final FraudEvidence evidence;
   private final ExternalTransactions transactions;
   private final Reimbursements reimbursements;
+  private final OpenWrites openWrites;
   private long snapshotEpoch;
 
   Shard(ShardRow stored, RowStore rows, Archive archive) {
@@ -98,9 +99,10 @@ final class Shard {
     devices = new Devices(rows, wallets);
     restore = new RestoreState(rows);
     clock.holdExpiryUntil(restore.getPoint().graceEndMillis());
+    openWrites = new OpenWrites(rows, format, clock, restore);
     requests = new WalletRequests(rows, clock, wallets);
     registrations = new Registrations(number, rows, wallets, restore, stored.walletCount());
-    keys = new WalletKeys(rows, format, clock, wallets, requests, devices);
+    keys = new WalletKeys(rows, format, clock, wallets, requests, devices, openWrites);
     feed = new Feed(rows, format, archive, stored.feed());
     transfers = new Transfers(number, format, clock, wallets, stored.transfers());
     live = LiveAllowances.load(rows);
@@ -119,15 +121,14 @@ final class Shard {
             feed,
             evidence,
             stored.paymentCount());
-    reimbursements = new Reimbursements(rows, clock, wallets, transfers, feed);
-    transactions = new ExternalTransactions(rows, clock, wallets, feed);
-    claims =
-        new RestoreClaims(
-            rows, clock, wallets, allowances, restore, transactions, reimbursements, transfers);
+    reimbursements = new Reimbursements(rows, clock, wallets, transfers, feed, openWrites);
+    transactions = new ExternalTransactions(rows, clock, wallets, feed, openWrites);
+    claims = new ClaimRows(rows);
     addWalletHandlers();
     addKeyHandlers();
     addReimbursementHandlers();
     addBankHandlers();
+    addRecoveryHandlers();
     addClusterHandlers();
   }
 
@@ -250,7 +251,8 @@ final class Shard {
   }
 
   private void addReimbursementHandlers() {
-    RefundAnswers refunds = new RefundAnswers(rows, clock, devices, reimbursements);
+    RefundAnswers refunds =
+        new RefundAnswers(rows, clock, devices, reimbursements, openWrites, restore);
     handlers.add(
         Refund.class,
         command -> {
@@ -264,7 +266,9 @@ final class Shard {
           return requests.refuse(command, command.wallet(), command.authorization());
         });
     handlers.add(RefundById.class, refunds::refund);
-    handlers.add(RecordRefusal.OfRefundById.class, refunds::refuse);
+    handlers.add(RecordRefusal.OfRefundById.class, command -> refunds.refuse(command, false));
+    handlers.add(
+        RecordRefusal.OfRepeatedRefund.class, command -> refunds.refuse(command.attempt(), true));
     handlers.add(Compensate.class, command -> reimbursements.compensate(command, ""));
     handlers.add(
         CompensateClaim.class,
@@ -279,7 +283,8 @@ final class Shard {
         command -> registrations.register(command, transfers.getShardCount()));
     handlers.add(CreateWallet.class, registrations::create);
     handlers.add(FindRegistration.class, registrations::find);
-    handlers.add(ResolveWalletReference.class, registrations::resolve);
+    handlers.add(
+        ResolveWalletReference.class, command -> registrations.resolve(command, openWrites));
     handlers.add(RecordRefusal.OfTransaction.class, transactions::refuse);
     handlers.add(Deposit.class, transactions::deposit);
     handlers.add(Withdraw.class, transactions::withdraw);
@@ -287,11 +292,39 @@ final class Shard {
     handlers.add(FindExternalTransaction.class, transactions::find);
     handlers.add(ListEvidence.class, evidence::list);
     handlers.add(ReadStatusCause.class, query -> wallets.getStatusCause(query.wallet()));
-    claims.addHandlers(handlers);
+
     handlers.add(SetFeedCursor.class, feed::setCursor);
     handlers.add(RemoveFeedConsumer.class, feed::removeConsumer);
     handlers.add(
         ListFeedConsumers.class, query -> new ListFeedConsumers.Result(feed.getState().cursors()));
+  }
+
+  private void addRecoveryHandlers() {
+    LostAllowanceClaims lostClaims = new LostAllowanceClaims(claims, clock, wallets, evidence);
+    ClaimFiling filing =
+        new ClaimFiling(
+            number,
+            claims,
+            clock,
+            wallets,
+            allowances,
+            restore,
+            settlement,
+            lostClaims,
+            openWrites);
+    new RestoreClaims(
+            claims,
+            filing,
+            format,
+            clock,
+            wallets,
+            restore,
+            transactions,
+            reimbursements,
+            transfers,
+            openWrites)
+        .addHandlers(handlers);
+    openWrites.addHandlers(handlers);
   }
 
   private void addClusterHandlers() {

@@ -162,6 +162,10 @@ final class StatementScan {
           && ByteBuffer.wrap(record).getLong(FeedCodec.PAYMENT_OFFSET + PaymentLayout.PAYEE_OFFSET)
               == wallet;
     }
+    if (hasId(record, FeedCodec.CLAIM_REQUEST_ID_OFFSET, deviceId)
+        && FeedCodec.decode(record) instanceof FeedEvent.Compensated payout) {
+      return payout.recipient().equals(query.wallet());
+    }
     RefundOrigin origin = FeedCodec.findRefundOrigin(record);
     return origin != null
         && (hasId(origin.deviceId(), 0, deviceId) || hasId(origin.requestId(), 0, deviceId))

@@ -85,6 +85,16 @@ enum Table {
   CLOCK(22),
   /** No fields: the latest {@code SetSilentGateways}. */
   SILENT_GATEWAYS(23),
+  /** Payer, serial, payment id: the standing of a claim that is not simply payable. */
+  CLAIM_STANDING(50),
+  /** Payer, allowance id: its terms, and how much of it claims may take. */
+  CLAIMED_ALLOWANCE(51),
+  /** Id: the {@code OpenWrite.Entry}. */
+  OPEN_WRITE(52),
+  /** Id: the refusal of a cancelled open write. */
+  CANCELLED_WRITE(53),
+  /** Wallet, serial floor: the number of its refunds that were opened since that restore. */
+  OPEN_REFUND_COUNT(54),
   /** No fields: the state of the {@link ExpiryHold}. */
   EXPIRY_HOLD(21);
 

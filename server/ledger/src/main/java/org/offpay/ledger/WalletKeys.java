@@ -3,17 +3,20 @@ package org.offpay.ledger;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.DeviceRecord;
 import org.offpay.ledger.api.EntryFormat;
+import org.offpay.ledger.api.OpenWrite;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.ShardRequest;
 import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.command.AddDevice;
+import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.EnrolKey;
 import org.offpay.ledger.api.command.ReplaceKey;
 import org.offpay.ledger.api.command.RevokeDevice;
@@ -33,6 +36,7 @@ final class WalletKeys {
   private final Wallets wallets;
   private final WalletRequests requests;
   private final Devices devices;
+  private final OpenWrites openWrites;
 
   record FormerKey(byte @Nullable [] publicKey, WalletRequests.LatestRequest latestRequest) {}
 
@@ -42,7 +46,9 @@ final class WalletKeys {
       ShardClock clock,
       Wallets wallets,
       WalletRequests requests,
-      Devices devices) {
+      Devices devices,
+      OpenWrites openWrites) {
+    this.openWrites = openWrites;
     this.rows = rows;
     this.format = format;
     this.clock = clock;
@@ -57,6 +63,15 @@ final class WalletKeys {
    * later.
    */
   WalletProfile decideReplacement(ReplaceKey command) {
+    return runOnceRegistered(
+        OpenWrite.Kind.KEY_REPLACEMENT,
+        command.wallet(),
+        "version " + command.expectedKeyVersion(),
+        command,
+        () -> decideRegisteredReplacement(command));
+  }
+
+  private WalletProfile decideRegisteredReplacement(ReplaceKey command) {
     if (command.publicKey() == null || !format.isAtLeast(EntryFormat.V3)) {
       return replaceKey(command);
     }
@@ -66,7 +81,7 @@ final class WalletKeys {
         "use a new key",
         () -> {
           WalletProfile profile = wallets.getProfile(command.wallet());
-          if (profile.keyVersion() < command.expectedKeyVersion()) {
+          if (profile.keyVersion() < command.expectedKeyVersion() && !openWrites.isRecovering()) {
             WalletRequests.requireKeyVersion(profile, command.expectedKeyVersion());
           }
         });
@@ -80,7 +95,9 @@ final class WalletKeys {
     if (isApplied(command, old)) {
       return old;
     }
-    WalletRequests.requireKeyVersion(old, command.expectedKeyVersion());
+    if (!isVersionLost(old, command.expectedKeyVersion())) {
+      WalletRequests.requireKeyVersion(old, command.expectedKeyVersion());
+    }
     devices.requireUnusedKey(wallet, publicKey);
     if (format.isAtLeast(EntryFormat.V3) && (old.keyVersion() > 0 || old.publicKey() != null)) {
       rows.put(
@@ -98,7 +115,7 @@ final class WalletKeys {
             old.externalReference(),
             old.displayName(),
             publicKey,
-            old.keyVersion() + 1,
+            command.expectedKeyVersion() + 1,
             old.status());
     wallets.putProfile(wallet, replaced);
     return replaced;
@@ -134,14 +151,28 @@ final class WalletKeys {
   }
 
   DeviceRecord revokeDevice(RevokeDevice command) {
-    requireDeviceOwner(command, command.wallet(), command.name());
-    return devices.revoke(command);
+    return runOnceRegistered(
+        OpenWrite.Kind.DEVICE,
+        command.wallet(),
+        "revoke " + command.name(),
+        command,
+        () -> {
+          requireDeviceOwner(command, command.wallet(), command.name());
+          return devices.revoke(command);
+        });
   }
 
   DeviceRecord addDevice(AddDevice command) {
-    requireDeviceOwner(command, command.wallet(), command.name());
-    requireNeverPrimary(command.wallet(), command.publicKey());
-    return devices.add(command);
+    return runOnceRegistered(
+        OpenWrite.Kind.DEVICE,
+        command.wallet(),
+        "add " + command.name(),
+        command,
+        () -> {
+          requireDeviceOwner(command, command.wallet(), command.name());
+          requireNeverPrimary(command.wallet(), command.publicKey());
+          return devices.add(command);
+        });
   }
 
   EnrolKey.Result enrolKey(EnrolKey command) {
@@ -168,6 +199,37 @@ final class WalletKeys {
       device = devices.setKey(command.wallet(), device, command.publicKey());
     }
     return new EnrolKey.Result(profile, device);
+  }
+
+  /**
+   * After a restore, a change skips the lost versions before it, so the latest key wins in any
+   * order.
+   */
+  private boolean isVersionLost(WalletProfile profile, int keyVersion) {
+    return keyVersion > profile.keyVersion()
+        && keyVersion < Integer.MAX_VALUE
+        && openWrites.isRecovering();
+  }
+
+  /** Keeps {@code command} open while a restore may have lost the wallet's registration. */
+  private <R> R runOnceRegistered(
+      OpenWrite.Kind kind,
+      WalletId wallet,
+      String reference,
+      Command<R> command,
+      Supplier<R> attempt) {
+    OpenWrite write = OpenWrite.ofCommand(kind, wallet, reference, 0, command);
+    return openWrites.runAttempt(
+        write,
+        () -> {
+          if (!wallets.contains(wallet)) {
+            openWrites.deferRefusal(
+                write,
+                new Reply.Refusal(
+                    RefusalCode.UNKNOWN_WALLET, "wallet " + wallet + " is not registered"));
+          }
+          return attempt.get();
+        });
   }
 
   /** An interrupted or lost registration may be repeated before a delayed attempt arrives. */

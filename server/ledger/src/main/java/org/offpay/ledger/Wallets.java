@@ -11,6 +11,7 @@ import org.offpay.ledger.api.StatusCause;
 import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.WalletStatus;
 import org.offpay.ledger.store.RowStore;
+import org.offpay.protocol.Outcome;
 import org.offpay.protocol.WalletId;
 
 /** The profile and account rows of a shard's wallets. */
@@ -81,6 +82,23 @@ final class Wallets {
           RefusalCode.NOT_FOUND, "wallet " + wallet + " has no recorded status change");
     }
     return cause;
+  }
+
+  boolean hasStatusCause(WalletId wallet) {
+    return rows.get(Table.STATUS_CAUSE.createKey(wallet.value())) != null;
+  }
+
+  /**
+   * Blocks an active wallet. One whose registration a restore lost is blocked when that is
+   * repeated.
+   */
+  void blockForFraud(WalletId wallet, Outcome outcome, long timeMillis) {
+    StatusCause cause = new StatusCause(WalletStatus.BLOCKED, timeMillis, outcome, null);
+    if (!contains(wallet)) {
+      rows.put(Table.STATUS_CAUSE.createKey(wallet.value()), Cbor.encode(cause));
+    } else if (getProfile(wallet).status() == WalletStatus.ACTIVE) {
+      setStatus(wallet, cause);
+    }
   }
 
   void setStatus(WalletId wallet, StatusCause cause) {

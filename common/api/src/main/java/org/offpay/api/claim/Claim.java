@@ -3,6 +3,7 @@ package org.offpay.api.claim;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.PaymentId;
+import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.WalletId;
 
 /** A payment that cannot settle, because a restore lost its allowance or its decision. */
@@ -15,7 +16,12 @@ public record Claim(
     @JsonPropertyDescription(
             "Whether it had settled. Otherwise it was accepted under a lost allowance.")
         boolean hasReceipt,
-    long filedAtMillis,
+    @JsonPropertyDescription("0 while it is an open write.") long filedAtMillis,
     @JsonPropertyDescription("Absent while the claim is open.") @Nullable Long paidAtMillis,
-    @JsonPropertyDescription("The part that the bank paid, because the payer's balance lacked it.")
-        long coveredAmount) {}
+    @JsonPropertyDescription(
+            "The part that the bank paid, because the payer lacked or did not owe it.")
+        long coveredAmount,
+    @Nullable ClaimStanding standing,
+    @JsonPropertyDescription("Until then a claim with a receipt may take its place.")
+        @Nullable Long heldUntilMillis,
+    @Nullable SignedPayment signedPayment) {}

@@ -16,13 +16,21 @@ public record RefundRequest(
     PaymentId paymentId,
     long amount,
     @JsonPropertyDescription("The idempotency key. If absent, request_sequence takes its role.")
-        @Nullable RefundId refundId) {
+        @Nullable RefundId refundId,
+    @JsonPropertyDescription(
+            "Whether it was paid before a restore. It then stays open until it can be paid again.")
+        @Nullable Boolean repeated) {
   @JsonCreator
   public RefundRequest {
     Validation.require("payer", payer);
     Protocol.requireRange("serial", serial, 0, Validation.MAX_AMOUNT);
     Validation.require("payment_id", paymentId);
     Validation.checkAmount("amount", amount);
+  }
+
+  public RefundRequest(
+      WalletId payer, long serial, PaymentId paymentId, long amount, @Nullable RefundId refundId) {
+    this(payer, serial, paymentId, amount, refundId, null);
   }
 
   public RefundRequest(WalletId payer, long serial, PaymentId paymentId, long amount) {
@@ -35,5 +43,9 @@ public record RefundRequest(
 
   public RefundRequest withId(RefundId id) {
     return new RefundRequest(payer, serial, paymentId, amount, id);
+  }
+
+  public RefundRequest markRepeated() {
+    return new RefundRequest(payer, serial, paymentId, amount, refundId, true);
   }
 }

@@ -1,14 +1,11 @@
 package org.offpay.cli.bank;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import org.offpay.admin.bank.BankSession;
-import org.offpay.api.ApiException;
 import org.offpay.api.claim.Claim;
-import org.offpay.api.claim.ClaimPage;
+import org.offpay.api.claim.OpenWriteDetails;
 import org.offpay.cli.common.OutputOption;
-import org.offpay.cli.common.TextTable;
 import org.offpay.client.BankCalls;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -19,101 +16,131 @@ import picocli.CommandLine.Parameters;
 /** {@code offpay bank claims}. */
 @Command(
     name = "claims",
-    description = "Handle the payments that a restore from backup lost.",
-    subcommands = {ClaimsCommand.ListSubcommand.class, ClaimsCommand.PaySubcommand.class})
+    description = "Handle the payments and writes that a restore from backup lost.",
+    subcommands = {
+      ClaimsCommand.ListSubcommand.class,
+      ClaimsCommand.WritesSubcommand.class,
+      ClaimsCommand.PaySubcommand.class,
+      ClaimsCommand.CancelSubcommand.class
+    })
 final class ClaimsCommand {
-  @Command(name = "list", description = "List the claims that phones have filed.")
+  @Command(
+      name = "list",
+      description = "List the claims and the open writes. With --json, the claims alone.")
   static final class ListSubcommand extends BankApiCommand {
     @Mixin private OutputOption output;
 
     @Override
     protected void runCommand(BankSession bank) throws IOException {
-      List<Claim> claims = readClaims(bank);
-      output.printResult(claims, formatClaims(bank, claims));
+      RecoveryItems items = RecoveryItems.readItems(bank);
+      output.printResult(items.claims(), items.formatItems(bank));
+      if (!items.writes().isEmpty()) {
+        printNotice(
+            "Open writes: "
+                + items.writes().size()
+                + ". 'offpay bank claims writes' lists them alone.");
+      }
     }
   }
 
-  @Command(name = "pay", description = "Pay claims from their payers' balances, each once.")
+  @Command(
+      name = "writes",
+      description = "List the writes that wait for one that the restore lost.")
+  static final class WritesSubcommand extends BankApiCommand {
+    @Mixin private OutputOption output;
+
+    @Override
+    protected void runCommand(BankSession bank) throws IOException {
+      List<OpenWriteDetails> writes = RecoveryItems.readWrites(bank);
+      output.printResult(writes, new RecoveryItems(List.of(), writes).formatWrites(bank));
+    }
+  }
+
+  @Command(
+      name = "pay",
+      description = "Pay claims from their payers' balances, and apply open writes, each once.")
   static final class PaySubcommand extends BankApiCommand {
     @ArgGroup(multiplicity = "1")
     private Selection selection = new Selection();
 
     @Option(
         names = "--cover-shortfall",
-        description = "Deposit what a payer's balance lacks, at the bank's expense.")
+        description = "Deposit what a payer lacks or does not owe, at the bank's expense.")
     private boolean coversShortfall;
+
+    @Option(
+        names = "--override-hold",
+        description = "Pay claims without a receipt before the grace period ends.")
+    private boolean overridesHold;
 
     @Mixin private OutputOption output;
 
     @Override
     protected void runCommand(BankSession bank) throws IOException {
-      List<Claim> selected = selection.selectClaims(readClaims(bank));
-      List<Claim> paid = new ArrayList<>();
-      for (Claim claim : selected) {
-        try {
-          paid.add(bank.execute(BankCalls.payClaim(claim, coversShortfall)));
-        } catch (ApiException e) {
-          if (e.isRetryable()) {
-            throw e;
-          }
-          printNotice("Claim " + claim.paymentId() + " stays open: " + e.getMessage());
-        }
-      }
-      output.printResult(paid, formatClaims(bank, paid));
-      if (paid.size() < selected.size()) {
+      RecoveryRun run = new RecoveryRun(bank, overridesHold);
+      RecoveryItems done = run.runRounds(selection.createSelector(bank), coversShortfall);
+      output.printResult(done.claims(), done.formatItems(bank));
+      List<String> failures = run.listFailures();
+      run.listNotices().forEach(this::printNotice);
+      failures.forEach(this::printNotice);
+      if (!failures.isEmpty()) {
         throw new IllegalStateException(
-            "%d of %d claims were refused; --cover-shortfall pays those that exceed a balance"
-                .formatted(selected.size() - paid.size(), selected.size()));
+            "claims and writes that were not applied: "
+                + failures.size()
+                + ". Run this again once more has been repeated; --cover-shortfall pays claims that exceed a balance");
       }
+    }
+  }
+
+  @Command(name = "cancel", description = "Refuse an open write for good.")
+  static final class CancelSubcommand extends BankApiCommand {
+    @Parameters(paramLabel = "WRITE", description = "The id of a listed write.")
+    private String id;
+
+    @Mixin private OutputOption output;
+
+    @Override
+    protected void runCommand(BankSession bank) throws IOException {
+      OpenWriteDetails write = bank.execute(BankCalls.decideOpenWrite(id, true));
+      output.printResult(write, new RecoveryItems(List.of(), List.of(write)).formatWrites(bank));
     }
   }
 
   static final class Selection {
-    @Parameters(paramLabel = "PAYMENT", description = "The id of a listed payment.")
-    private String paymentText = "";
+    @Parameters(paramLabel = "ID", description = "The id of a listed payment or write.")
+    private String idText = "";
 
-    @Option(names = "--all", description = "Every open claim.")
+    @Option(names = "--all", description = "Every open claim and write.")
     private boolean selectsAll;
 
-    List<Claim> selectClaims(List<Claim> claims) {
-      if (selectsAll) {
-        return claims.stream().filter(claim -> claim.paidAtMillis() == null).toList();
+    RecoveryRun.Selector createSelector(BankSession bank) throws IOException {
+      if (!selectsAll) {
+        requireListed(RecoveryItems.readItems(bank));
       }
-      return List.of(
-          claims.stream()
-              .filter(claim -> claim.paymentId().toString().equalsIgnoreCase(paymentText))
-              .findAny()
-              .orElseThrow(
-                  () -> new IllegalArgumentException("payment " + paymentText + " has no claim")));
+      return () -> {
+        RecoveryItems items = RecoveryItems.readItems(bank);
+        return new RecoveryItems(
+            items.claims().stream()
+                .filter(
+                    claim ->
+                        selectsAll
+                            ? RecoveryItems.isOpen(claim)
+                            : claim.paidAtMillis() == null && hasId(claim.paymentId()))
+                .toList(),
+            items.writes().stream().filter(write -> selectsAll || hasId(write.id())).toList());
+      };
     }
-  }
 
-  private static List<Claim> readClaims(BankSession bank) throws IOException {
-    List<Claim> claims = new ArrayList<>();
-    ClaimPage page = new ClaimPage(List.of(), null, 0);
-    do {
-      page = bank.execute(BankCalls.listClaims(page.nextWallet(), page.nextSerial()));
-      claims.addAll(page.claims());
-    } while (page.nextWallet() != null);
-    return claims;
-  }
-
-  private static String formatClaims(BankSession bank, List<Claim> claims) {
-    TextTable table =
-        new TextTable("PAYMENT", "PAYER", "PAYEE", "AMOUNT", "EVIDENCE", "STATE", "COVERED");
-    long openTotal = 0;
-    for (Claim claim : claims) {
-      boolean isOpen = claim.paidAtMillis() == null;
-      openTotal += isOpen ? claim.amount() : 0;
-      table.addRow(
-          claim.paymentId(),
-          claim.payer(),
-          claim.payee(),
-          bank.formatAmount(claim.amount()),
-          claim.hasReceipt() ? "receipt" : "allowance",
-          isOpen ? "open" : "paid",
-          bank.formatAmount(claim.coveredAmount()));
+    private void requireListed(RecoveryItems items) {
+      if (items.claims().stream().map(Claim::paymentId).noneMatch(this::hasId)
+          && items.writes().stream().map(OpenWriteDetails::id).noneMatch(this::hasId)) {
+        throw new IllegalArgumentException(
+            idText + " is neither a claimed payment nor an open write");
+      }
     }
-    return table + "Claims: " + claims.size() + ". Open: " + bank.formatAmount(openTotal) + ".";
+
+    private boolean hasId(Object id) {
+      return id.toString().equalsIgnoreCase(idText);
+    }
   }
 }

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.admin.bank.BankSession;
 import org.offpay.api.ApiJson;
@@ -126,13 +127,23 @@ final class FraudCommand {
         description = "The id of a listed payment, or the payee's signed payment in hexadecimal.")
     private String paymentText;
 
+    @Option(
+        names = "--max-amount",
+        paramLabel = "AMOUNT",
+        description =
+            "Pay no more. After a restore, the amount of the compensation that is repeated.")
+    private @Nullable String maxAmount;
+
     @Mixin private OutputOption output;
 
     @Override
     protected void runCommand(BankSession bank) throws IOException {
       Compensation paid =
           bank.execute(
-              BankCalls.compensatePayee(resolvePayment(bank), "claim-" + UUID.randomUUID()));
+              BankCalls.compensatePayee(
+                  resolvePayment(bank),
+                  "claim-" + UUID.randomUUID(),
+                  maxAmount == null ? null : bank.getCurrency().parseAmount(maxAmount)));
       output.printResult(
           paid,
           "%s %s to wallet %s"
@@ -147,8 +158,10 @@ final class FraudCommand {
       if (bytes.length != Sha256.LENGTH) {
         return SignedPayment.decode(bytes);
       }
-      return ListProofs.readProofs(bank, null).stream()
-          .map(FraudProof::rejectedPayment)
+      return Stream.concat(
+              ListProofs.readProofs(bank, null).stream().map(FraudProof::rejectedPayment),
+              RecoveryItems.readClaims(bank).stream()
+                  .flatMap(claim -> Stream.ofNullable(claim.signedPayment())))
           .filter(signed -> signed.payment().computeId().equals(new PaymentId(bytes)))
           .findFirst()
           .orElseThrow(

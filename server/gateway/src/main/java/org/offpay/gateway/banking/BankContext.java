@@ -18,6 +18,7 @@ import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.ledgerclient.shard.ShardUnavailableException;
 import org.offpay.protocol.BankSigner;
 import org.offpay.protocol.crypto.CryptoProvider;
+import org.offpay.protocol.keys.RestoreEpoch;
 import org.offpay.transport.Futures;
 
 /** What every operation needs: the ledger, the bank's keys and threads for expensive work. */
@@ -27,6 +28,10 @@ public record BankContext(
 
   public OnlineKeys getKeys() {
     return keys.get();
+  }
+
+  boolean isRestored() {
+    return !RestoreEpoch.listEpochs(getKeys().getPublicKeys()).isEmpty();
   }
 
   /** Returns the key that signs a record that a shard stored under {@code keyId}. */

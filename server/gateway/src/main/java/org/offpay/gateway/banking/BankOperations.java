@@ -20,13 +20,17 @@ public record BankOperations(
     FraudProofs fraudProofs,
     DenyLists denyLists,
     Compensations compensations,
-    Claims claims) {
+    Claims claims,
+    OpenWriteService openWrites) {
   public static BankOperations create(BankContext context) {
     Policies policies = new Policies(context);
     WalletService wallets = new WalletService(context);
     WalletDevices devices = new WalletDevices(context.ledger());
     Payments payments = new Payments(context);
     Claims claims = new Claims(context);
+    Transactions transactions = new Transactions(context.ledger());
+    PaymentRefunds refunds = new PaymentRefunds(context.ledger(), payments, claims);
+    Compensations compensations = new Compensations(context, policies, payments);
     return new BankOperations(
         new BatchPacer(
             () -> context.ledger().getShardClient().hasRecentPayments(), context.workers()),
@@ -35,10 +39,10 @@ public record BankOperations(
         wallets,
         devices,
         new Enrolments(context, wallets, devices),
-        new Transactions(context.ledger()),
+        transactions,
         new AllowanceService(context, policies),
         payments,
-        new PaymentRefunds(context.ledger(), payments, claims),
+        refunds,
         new Statements(context, wallets),
         new FeedService(context),
         new ConsumerRegistry(context),
@@ -46,7 +50,8 @@ public record BankOperations(
         new Audits(context.ledger()),
         new FraudProofs(context),
         new DenyLists(context),
-        new Compensations(context, policies, payments),
-        claims);
+        compensations,
+        claims,
+        new OpenWriteService(context, transactions, refunds, compensations, claims));
   }
 }

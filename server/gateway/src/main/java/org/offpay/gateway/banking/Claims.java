@@ -1,9 +1,10 @@
 package org.offpay.gateway.banking;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -14,16 +15,22 @@ import org.offpay.api.claim.Claim;
 import org.offpay.api.claim.ClaimPage;
 import org.offpay.api.claim.ClaimPayout;
 import org.offpay.api.claim.ClaimRequest;
-import org.offpay.api.fraud.FraudProof;
+import org.offpay.api.claim.ClaimStanding;
+import org.offpay.ledger.api.AllowanceTerms;
+import org.offpay.ledger.api.ClaimState;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.RestoreClaim;
-import org.offpay.ledger.api.command.FileRestoreClaim;
-import org.offpay.ledger.api.command.PayRestoreClaim;
+import org.offpay.ledger.api.command.FileClaim;
+import org.offpay.ledger.api.command.PayClaim;
+import org.offpay.ledger.api.query.ListClaims;
 import org.offpay.ledger.api.query.ListRestoreClaims;
 import org.offpay.ledger.api.query.ReadWallet;
+import org.offpay.ledger.api.query.WalletState;
+import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.protocol.Allowance;
 import org.offpay.protocol.AllowanceCertificate;
+import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Payment;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.SignedPayment;
@@ -38,9 +45,17 @@ public record Claims(BankContext bank) {
   /** Needs no credential: the request holds the bank's and the payer's signatures. */
   public CompletableFuture<Claim> fileClaim(ClaimRequest request) {
     Payment payment = request.signedPayment().payment();
-    FileRestoreClaim command = verifyEvidence(request);
-    return bank.ledger()
-        .callHomeShard(payment.payer(), command)
+    FileClaim command = verifyEvidence(request);
+    // The claim is on the operator's list, so the phone has nothing more to do.
+    ClaimState open =
+        new ClaimState(
+            new RestoreClaim(command.signedPayment(), request.receipt() != null, 0, 0, 0),
+            request.rejection() == null
+                ? ClaimState.Standing.PAYABLE
+                : ClaimState.Standing.REJECTED,
+            0);
+    return Futures.recoverRefusal(
+            executeFiling(command), RefusalCode.WRITE_OPEN, () -> completedFuture(open))
         .thenApply(Claims::describeClaim)
         .exceptionally(
             error -> {
@@ -51,13 +66,42 @@ public record Claims(BankContext bank) {
             });
   }
 
+  /** Shard 0 keeps the claim open if the restore has lost the payer's shard. */
+  CompletableFuture<ClaimState> executeFiling(FileClaim command) {
+    Payment payment = command.decodePayment();
+    LedgerClient ledger = bank.ledger();
+    CompletableFuture<Boolean> isPayeeKnown =
+        command.formerOutcome() != null
+            ? completedFuture(true)
+            : Futures.recoverRefusal(
+                readPayee(payment).thenApply(state -> true),
+                RefusalCode.UNKNOWN_WALLET,
+                () -> completedFuture(false));
+    int shard = payment.payer().shard();
+    return isPayeeKnown.thenCompose(
+        isKnown ->
+            ledger
+                .checkShardExists(shard)
+                .thenCompose(
+                    exists ->
+                        ledger.callShard(
+                            exists ? shard : 0,
+                            new FileClaim(
+                                command.signedPayment(),
+                                command.formerOutcome(),
+                                command.allowance(),
+                                isKnown,
+                                bank.getKeys().getSigner().keyId()))));
+  }
+
   /** Lists claims of the shard of {@code fromWallet}. */
   public CompletableFuture<ClaimPage> listClaims(WalletId fromWallet, long fromSerial) {
     int nextShard = fromWallet.shard() + 1;
     return bank.ledger()
         .callHomeShard(
             fromWallet,
-            new ListRestoreClaims(fromWallet, fromSerial, ListRestoreClaims.MAX_SERIAL_LIMIT))
+            new ListClaims(
+                new ListRestoreClaims(fromWallet, fromSerial, ListRestoreClaims.MAX_SERIAL_LIMIT)))
         .thenCombine(
             bank.readShardCount(),
             (page, shardCount) -> {
@@ -80,10 +124,8 @@ public record Claims(BankContext bank) {
                         new ApiException(
                             ErrorCode.NOT_FOUND,
                             "payment " + payout.paymentId() + " has no claim")))
-        .thenApply(Claims::describeClaim)
         // The restore may have lost the payee's registration too.
-        .thenCompose(
-            claim -> bank.ledger().callHomeShard(claim.payee(), new ReadWallet(claim.payee())))
+        .thenCompose(claim -> readPayee(claim.decodePayment()))
         .thenCompose(existingPayee -> debitPayer(payout))
         .thenApply(Claims::describeClaim);
   }
@@ -99,31 +141,34 @@ public record Claims(BankContext bank) {
                     .findAny());
   }
 
+  private CompletableFuture<WalletState> readPayee(Payment payment) {
+    WalletId payee = payment.payee().wallet();
+    return bank.ledger().callHomeShard(payee, new ReadWallet(payee));
+  }
+
   /** The first attempt collects the payer's credits in transit, which reduce the shortfall. */
-  private CompletableFuture<RestoreClaim> debitPayer(ClaimPayout payout) {
-    Function<Boolean, CompletableFuture<RestoreClaim>> attempt =
+  private CompletableFuture<ClaimState> debitPayer(ClaimPayout payout) {
+    Function<Boolean, CompletableFuture<ClaimState>> attempt =
         coversShortfall ->
             bank.ledger()
                 .executeDebit(
-                    new PayRestoreClaim(
+                    new PayClaim(
                         payout.payer(),
                         payout.serial(),
                         payout.paymentId().toBytes(),
-                        coversShortfall));
+                        coversShortfall,
+                        Boolean.TRUE.equals(payout.overrideHold())));
     return payout.coverShortfall()
         ? Futures.recoverRefusal(
             attempt.apply(false), RefusalCode.INSUFFICIENT_FUNDS, () -> attempt.apply(true))
         : attempt.apply(false);
   }
 
-  private FileRestoreClaim verifyEvidence(ClaimRequest request) {
+  private FileClaim verifyEvidence(ClaimRequest request) {
     SignedPayment signed = request.signedPayment();
     Payment payment = signed.payment();
     BankKeys ownKeys = bank.getKeys().getPublicKeys();
-    requireEligible(
-        !RestoreEpoch.listEpochs(ownKeys).isEmpty(),
-        payment,
-        "is not lost: the ledger was never restored");
+    requireEligible(bank.isRestored(), payment, "is not lost: the ledger was never restored");
     BankKeys keys =
         ownKeys
             .tryAddCertificates(bank.crypto(), Stream.ofNullable(request.keyCertificate()).toList())
@@ -134,42 +179,79 @@ public record Claims(BankContext bank) {
         "has an invalid signature");
     requireEligible(
         !payment.payer().equals(payment.payee().wallet()), payment, "is to its own payer");
-    Verdict receipt = request.receipt();
-    if (receipt != null) {
+    Verdict verdict = request.receipt() != null ? request.receipt() : request.rejection();
+    if (verdict != null) {
+      Set<Outcome> outcomes =
+          request.receipt() != null
+              ? Set.of(Outcome.SETTLED)
+              : Set.of(Outcome.SERIAL_CONFLICT, Outcome.OVERSPEND);
+      String name = request.receipt() != null ? "receipt" : "rejection";
       requireEligible(
-          receipt.isReceipt()
-              && receipt.subject().equals(payment.computeId())
-              && keys.verifySignature(bank.crypto(), receipt),
+          outcomes.contains(verdict.outcome())
+              && verdict.subject().equals(payment.computeId())
+              && keys.verifySignature(bank.crypto(), verdict),
           payment,
-          "has no valid receipt");
+          "has no valid " + name);
       requireEligible(
-          RestoreEpoch.isInDoubt(ownKeys, receipt), payment, "has a receipt that no restore lost");
-      return new FileRestoreClaim(signed.encode(), true, 0);
+          RestoreEpoch.isInDoubt(ownKeys, verdict),
+          payment,
+          "has a " + name + " that no restore lost");
     }
-    AllowanceCertificate signedAllowance = requireNonNull(request.allowance());
-    Allowance allowance = signedAllowance.allowance();
+    AllowanceTerms terms =
+        Optional.ofNullable(request.allowance())
+            .filter(certificate -> coversPayment(keys, certificate, payment))
+            .map(Claims::toTerms)
+            .orElse(null);
     requireEligible(
-        keys.verifySignature(bank.crypto(), signedAllowance)
-            && FraudProof.isUnderAllowance(payment, allowance)
-            && payment.createdAtMillis() <= allowance.expiresAtMillis()
-            && payment.amount() <= allowance.maxPaymentAmount(),
+        verdict != null || terms != null,
         payment,
         "is not within an allowance that the bank signed");
-    return new FileRestoreClaim(signed.encode(), false, allowance.ceiling());
+    return new FileClaim(
+        signed.encode(), verdict == null ? null : verdict.outcome(), terms, false, 0);
   }
 
-  private static Claim describeClaim(RestoreClaim state) {
-    Payment payment = state.decodePayment();
+  private boolean coversPayment(BankKeys keys, AllowanceCertificate certificate, Payment payment) {
+    Allowance allowance = certificate.allowance();
+    return keys.verifySignature(bank.crypto(), certificate)
+        && allowance.coversPayment(payment)
+        && payment.createdAtMillis() <= allowance.expiresAtMillis();
+  }
+
+  private static AllowanceTerms toTerms(AllowanceCertificate certificate) {
+    Allowance allowance = certificate.allowance();
+    return new AllowanceTerms(
+        allowance.wallet(),
+        allowance.id().toBytes(),
+        allowance.payerKey().toBytes(),
+        allowance.ceiling(),
+        allowance.maxPaymentAmount(),
+        allowance.firstSerial(),
+        allowance.serialCount(),
+        allowance.expiresAtMillis(),
+        allowance.uploadDeadlineMillis(),
+        allowance.uploadDeadlineMillis(),
+        certificate.signingKeyId());
+  }
+
+  private static Claim describeClaim(ClaimState state) {
+    RestoreClaim claim = state.claim();
+    SignedPayment signed = SignedPayment.decode(claim.signedPayment());
+    Payment payment = signed.payment();
     return new Claim(
         payment.computeId(),
         payment.payer(),
         payment.serial(),
         payment.payee().wallet(),
         payment.amount(),
-        state.hasReceipt(),
-        state.filedAtMillis(),
-        state.paidAtMillis() == 0 ? null : state.paidAtMillis(),
-        state.coveredAmount());
+        claim.hasReceipt(),
+        claim.filedAtMillis(),
+        claim.paidAtMillis() == 0 ? null : claim.paidAtMillis(),
+        claim.coveredAmount(),
+        state.standing().isRejected()
+            ? ClaimStanding.REJECTED
+            : ClaimStanding.valueOf(state.standing().name()),
+        state.heldUntilMillis() == 0 ? null : state.heldUntilMillis(),
+        signed);
   }
 
   private static void requireEligible(boolean condition, Payment payment, String reason) {

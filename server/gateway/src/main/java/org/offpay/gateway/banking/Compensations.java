@@ -1,5 +1,7 @@
 package org.offpay.gateway.banking;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -8,11 +10,13 @@ import org.offpay.api.fraud.Compensation;
 import org.offpay.api.fraud.CompensationRequest;
 import org.offpay.api.fraud.FraudProof;
 import org.offpay.api.policy.Guarantee;
+import org.offpay.ledger.api.OpenWrite;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.command.Compensate;
 import org.offpay.ledger.api.command.CompensateClaim;
+import org.offpay.ledger.api.command.ExcludePayment;
 import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.query.AllowanceState;
 import org.offpay.ledger.api.query.CheckClaim;
@@ -22,6 +26,8 @@ import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.protocol.Allowance;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Payment;
+import org.offpay.protocol.PaymentId;
+import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.WalletId;
 import org.offpay.transport.Futures;
 
@@ -45,7 +51,7 @@ public final class Compensations {
         claim,
         "has an invalid signature");
     requireEligible(!claim.isUnload(), claim, "is addressed to its own payer");
-    return decideClaim(claim, Objects.requireNonNullElse(request.externalReference(), ""))
+    return decideClaim(request)
         .thenApply(
             paid ->
                 new Compensation(
@@ -56,28 +62,23 @@ public final class Compensations {
                     paid.repeated()));
   }
 
-  private CompletableFuture<Compensate.Result> decideClaim(Payment claim, String reference) {
+  private CompletableFuture<Compensate.Result> decideClaim(CompensationRequest request) {
     return readGuarantee()
         .thenCompose(
             guarantee ->
                 guarantee
-                    .map(present -> decideWithGuarantee(claim, reference, present))
-                    .orElseGet(() -> refuseWithoutGuarantee(claim, reference)));
+                    .map(present -> decideWithGuarantee(request, present))
+                    .orElseGet(() -> refuseWithoutGuarantee(request)));
   }
 
   /**
    * Stores the refusal on the policy's shard. It is final if the policy still names no guarantee
    * afterwards, because any attempt that later finds one also finds the refusal.
    */
-  private CompletableFuture<Compensate.Result> refuseWithoutGuarantee(
-      Payment claim, String reference) {
+  private CompletableFuture<Compensate.Result> refuseWithoutGuarantee(CompensationRequest request) {
     Reply.Refusal refusal =
         new Reply.Refusal(RefusalCode.POLICY_VIOLATION, "the policy names no guarantee wallet");
-    CompletableFuture<Compensate.Result> stored =
-        bank.ledger()
-            .callShard(
-                Policies.SHARD,
-                new RecordRefusal.OfClaim(claim.computeId().toBytes(), reference, refusal));
+    CompletableFuture<Compensate.Result> stored = recordRefusal(Policies.SHARD, request, refusal);
     return Futures.recoverRefusal(
         stored,
         RefusalCode.POLICY_VIOLATION,
@@ -86,30 +87,62 @@ public final class Compensations {
                 .thenCompose(
                     guarantee ->
                         guarantee
-                            .map(added -> decideWithGuarantee(claim, reference, added))
+                            .map(added -> decideWithGuarantee(request, added))
                             .orElse(stored)));
   }
 
   private CompletableFuture<Compensate.Result> decideWithGuarantee(
-      Payment claim, String reference, Guarantee guarantee) {
+      CompensationRequest request, Guarantee guarantee) {
+    Payment claim = request.signedPayment().payment();
+    String reference = getReference(request);
     byte[] paymentId = claim.computeId().toBytes();
     LedgerClient ledger = bank.ledger();
     return FinalRefusals.decideWrite(
         () ->
             ledger
                 .callShard(Policies.SHARD, new CheckClaim(paymentId, reference))
-                .thenCompose(done -> checkRejection(claim))
+                .thenCompose(done -> checkEligibility(request.signedPayment()))
                 .thenCompose(
                     unused ->
                         ledger.executeDebit(
                             new CompensateClaim(
-                                createCommand(claim, guarantee),
+                                createCommand(request, guarantee),
                                 reference,
                                 claim.payer(),
                                 claim.serial()))),
-        refusal ->
-            ledger.callHomeShard(
-                guarantee.wallet(), new RecordRefusal.OfClaim(paymentId, reference, refusal)));
+        refusal -> recordRefusal(guarantee.wallet().shard(), request, refusal));
+  }
+
+  private CompletableFuture<Compensate.Result> recordRefusal(
+      int shard, CompensationRequest request, Reply.Refusal refusal) {
+    PaymentId paymentId = request.signedPayment().payment().computeId();
+    return FinalRefusals.listIfOpen(
+        bank.ledger()
+            .callShard(
+                shard,
+                new RecordRefusal.OfClaim(paymentId.toBytes(), getReference(request), refusal)),
+        bank.ledger(),
+        shard,
+        () ->
+            OpenWrite.ofCompensation(
+                paymentId, getAmount(request), request.signedPayment().encode()),
+        refusal.code());
+  }
+
+  private CompletableFuture<?> checkEligibility(SignedPayment signed) {
+    Payment claim = signed.payment();
+    WalletId payee = claim.payee().wallet();
+    CompletableFuture<Boolean> isShownByClaims =
+        bank.isRestored()
+            ? bank.ledger()
+                .callHomeShard(
+                    claim.payer(),
+                    new ExcludePayment(signed.encode(), bank.getKeys().getSigner().keyId()))
+            : completedFuture(false);
+    return isShownByClaims
+        .thenCompose(isShown -> isShown ? completedFuture(null) : checkRejection(claim))
+        // A credit to a wallet that does not exist could never be delivered.
+        .thenCompose(unused -> bank.ledger().callHomeShard(payee, new ReadWallet(payee)));
   }
 
   private CompletableFuture<Optional<Guarantee>> readGuarantee() {
@@ -122,8 +155,7 @@ public final class Compensations {
    * A shard keeps only some evidence per allowance, so the rejection is derived again from the
    * allowance and from the decision recorded for the serial. Both are immutable.
    */
-  private CompletableFuture<?> checkRejection(Payment claim) {
-    WalletId payee = claim.payee().wallet();
+  private CompletableFuture<Void> checkRejection(Payment claim) {
     return bank.ledger()
         .callHomeShard(claim.payer(), new ListAllowances(claim.payer(), claim.serial(), 1))
         .thenAccept(listed -> checkAllowance(claim, listed.allowances()))
@@ -134,9 +166,7 @@ public final class Compensations {
                     recorded.outcome() != Outcome.SETTLED
                         || !recorded.paymentId().equals(claim.computeId()),
                     claim,
-                    "has settled"))
-        // A credit to a wallet that does not exist could never be delivered.
-        .thenCompose(unused -> bank.ledger().callHomeShard(payee, new ReadWallet(payee)));
+                    "has settled"));
   }
 
   private static void checkAllowance(Payment claim, List<AllowanceState> candidates) {
@@ -151,15 +181,26 @@ public final class Compensations {
         "exceeds its allowance's expiry or amount per payment, which a payee checks offline");
   }
 
-  private static Compensate createCommand(Payment claim, Guarantee guarantee) {
+  private static Compensate createCommand(CompensationRequest request, Guarantee guarantee) {
+    Payment claim = request.signedPayment().payment();
     return new Compensate(
         guarantee.wallet(),
         claim.computeId().toBytes(),
         claim.allowanceId().toBytes(),
         claim.payee().wallet(),
-        claim.amount(),
+        getAmount(request),
         guarantee.allowanceCap(),
         guarantee.payeeCap());
+  }
+
+  private static long getAmount(CompensationRequest request) {
+    return Math.min(
+        request.signedPayment().payment().amount(),
+        Objects.requireNonNullElse(request.maxAmount(), Long.MAX_VALUE));
+  }
+
+  private static String getReference(CompensationRequest request) {
+    return Objects.requireNonNullElse(request.externalReference(), "");
   }
 
   private static void requireEligible(boolean condition, Payment claim, String reason) {

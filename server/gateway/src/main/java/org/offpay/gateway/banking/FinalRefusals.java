@@ -5,9 +5,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.offpay.ledger.api.OpenWrite;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.Reply;
+import org.offpay.ledger.api.command.AddOpenWrite;
+import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.transport.Futures;
 
 /**
@@ -40,6 +43,30 @@ final class FinalRefusals {
         error -> {
           Reply.Refusal refusal = requireRefusal(error);
           return STATE_DEPENDENT_CODES.contains(refusal.code()) ? recorder.apply(refusal) : result;
+        });
+  }
+
+  /**
+   * Returns {@code answer}. If that is {@code WRITE_OPEN}, it first lists the write on {@code
+   * shard}, which has seen too little of it to do so.
+   */
+  static <R> CompletableFuture<R> listIfOpen(
+      CompletableFuture<R> answer,
+      LedgerClient ledger,
+      int shard,
+      Supplier<OpenWrite> write,
+      RefusalCode causeCode) {
+    return answer.exceptionallyCompose(
+        error -> {
+          Reply.Refusal refusal = requireRefusal(error);
+          return refusal.code() == RefusalCode.WRITE_OPEN
+              ? ledger
+                  .callShard(
+                      shard,
+                      new AddOpenWrite(
+                          write.get(), new Reply.Refusal(causeCode, refusal.message())))
+                  .thenCompose(done -> answer)
+              : answer;
         });
   }
 

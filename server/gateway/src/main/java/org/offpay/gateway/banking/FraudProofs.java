@@ -2,6 +2,8 @@ package org.offpay.gateway.banking;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.offpay.api.fraud.FraudProof;
@@ -9,10 +11,12 @@ import org.offpay.api.fraud.FraudProofPage;
 import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.Evidence;
+import org.offpay.ledger.api.RestoreClaim;
 import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.ledger.api.feed.FeedRecord;
 import org.offpay.ledger.api.query.ListEvidence;
 import org.offpay.ledger.api.query.ListPayments;
+import org.offpay.ledger.api.query.ListRestoreClaims;
 import org.offpay.protocol.Allowance;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.SignedPayment;
@@ -88,7 +92,41 @@ public final class FraudProofs {
                             Decision.unpack(FeedCodec.getPackedDecision(record)).outcome()
                                 == Outcome.SETTLED)
                     .map(FeedCodec::getSignedPayment)
-                    .toList());
+                    .toList())
+        .thenCompose(
+            settled ->
+                settled.isEmpty() && bank.isRestored()
+                    ? readOtherClaims(evidence, terms.firstSerial(), new ArrayList<>())
+                    : completedFuture(settled));
+  }
+
+  /** Adds the other payments that are claimed under a lost allowance to {@code payments}. */
+  private CompletableFuture<List<byte[]>> readOtherClaims(
+      Evidence evidence, long fromSerial, List<byte[]> payments) {
+    Allowance allowance = AllowanceService.toAllowance(evidence.allowance());
+    return bank.ledger()
+        .callHomeShard(
+            allowance.wallet(),
+            new ListRestoreClaims(
+                allowance.wallet(), fromSerial, ListRestoreClaims.MAX_SERIAL_LIMIT))
+        .thenCompose(
+            page -> {
+              List<RestoreClaim> claims =
+                  page.claims().stream()
+                      .filter(
+                          claim -> FraudProof.isUnderAllowance(claim.decodePayment(), allowance))
+                      .toList();
+              claims.stream()
+                  .map(RestoreClaim::signedPayment)
+                  .filter(signed -> !Arrays.equals(signed, evidence.rejectedPayment()))
+                  .forEach(payments::add);
+              return claims.isEmpty()
+                  ? completedFuture(payments)
+                  : readOtherClaims(
+                      evidence,
+                      claims.get(claims.size() - 1).decodePayment().serial() + 1,
+                      payments);
+            });
   }
 
   private static FraudProofPage createPage(List<FraudProof> proofs) {

@@ -1,5 +1,7 @@
 package org.offpay.gateway.banking;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -23,6 +25,7 @@ import org.offpay.ledger.api.query.ListAllowances;
 import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Payment;
+import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.WalletId;
 import org.offpay.transport.Futures;
 
@@ -68,16 +71,28 @@ public final class PaymentRefunds {
             request.serial(),
             request.paymentId().toBytes(),
             request.amount());
+    return executeRefund(instruction, Boolean.TRUE.equals(request.repeated()));
+  }
+
+  CompletableFuture<Refund.Result> executeRefund(
+      RefundInstruction instruction, boolean isRepeated) {
     return decideRefund(
-        payee.getWallet(),
-        request,
+        instruction.wallet(),
+        new RefundRequest(
+            instruction.payer(),
+            instruction.serial(),
+            new PaymentId(instruction.paymentId()),
+            instruction.amount()),
         payment ->
             new RefundById(
                 instruction,
                 payment.amount(),
                 payment.requestId().toBytes(),
                 payment.createdAtMillis()),
-        refusal -> new RecordRefusal.OfRefundById(instruction, refusal));
+        refusal -> {
+          RecordRefusal.OfRefundById attempt = new RecordRefusal.OfRefundById(instruction, refusal);
+          return isRepeated ? new RecordRefusal.OfRepeatedRefund(attempt) : attempt;
+        });
   }
 
   private CompletableFuture<Refund.Result> refundBySequence(
@@ -122,10 +137,8 @@ public final class PaymentRefunds {
               if (error != null) {
                 FinalRefusals.requireRefusal(error);
               }
-              if (error != null
-                  || paid.isEmpty()
-                  || !paid.get().computeId().equals(request.paymentId())
-                  || !paid.get().payee().wallet().equals(payee)) {
+              if (error != null || paid.isEmpty() || !paid.get().payee().wallet().equals(payee)) {
+
                 throw new RefusalException(
                     RefusalCode.PAYMENT_NOT_ELIGIBLE,
                     "the bank has no record that payment %s settled to wallet %s"
@@ -137,26 +150,35 @@ public final class PaymentRefunds {
 
   /** Finds the payment with the request's serial that has settled, or was paid as a claim. */
   private CompletableFuture<Optional<Payment>> findPaidPayment(RefundRequest request) {
-    WalletId payer = request.payer();
     return Futures.recoverRefusal(
-        payments
-            .readPayment(payer, request.serial())
-            // Another allowance or a feed consumer can keep a retired payment in the archive.
-            .thenCombine(
-                ledger.callHomeShard(payer, new ListAllowances(payer, request.serial(), 1)),
-                (recorded, listed) ->
-                    recorded.outcome() == Outcome.SETTLED
-                            && request.serial() >= listed.retiredSerial()
-                        ? Optional.of(recorded.signedPayment().payment())
-                        : Optional.<Payment>empty()),
-        RefusalCode.NOT_FOUND,
-        () ->
-            claims
-                .findClaim(request.payer(), request.serial(), request.paymentId())
-                .thenApply(
-                    found ->
-                        found
-                            .filter(claim -> claim.paidAtMillis() != 0)
-                            .map(RestoreClaim::decodePayment)));
+            findSettledPayment(request),
+            RefusalCode.NOT_FOUND,
+            () -> completedFuture(Optional.empty()))
+        .thenCompose(
+            settled ->
+                settled.isPresent()
+                    ? completedFuture(settled)
+                    : claims
+                        .findClaim(request.payer(), request.serial(), request.paymentId())
+                        .thenApply(
+                            found ->
+                                found
+                                    .filter(claim -> claim.paidAtMillis() != 0)
+                                    .map(RestoreClaim::decodePayment)));
+  }
+
+  /** Another allowance or a feed consumer can keep a retired payment in the archive. */
+  private CompletableFuture<Optional<Payment>> findSettledPayment(RefundRequest request) {
+    WalletId payer = request.payer();
+    return payments
+        .readPayment(payer, request.serial())
+        .thenCombine(
+            ledger.callHomeShard(payer, new ListAllowances(payer, request.serial(), 1)),
+            (recorded, listed) ->
+                recorded.outcome() == Outcome.SETTLED
+                        && recorded.paymentId().equals(request.paymentId())
+                        && request.serial() >= listed.retiredSerial()
+                    ? Optional.of(recorded.signedPayment().payment())
+                    : Optional.empty());
   }
 }

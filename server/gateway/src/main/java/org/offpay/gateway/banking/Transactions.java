@@ -14,6 +14,7 @@ import org.offpay.api.bank.Transaction.TransactionType;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.ledger.api.ExternalTransaction;
 import org.offpay.ledger.api.ExternalTransaction.Kind;
+import org.offpay.ledger.api.OpenWrite;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.WalletStatus;
@@ -41,7 +42,7 @@ public final class Transactions {
   public CompletableFuture<Transaction> depositFunds(TransactionRequest request) {
     String reference = request.externalReference();
     long amount = request.amount();
-    return resolveWallet(request)
+    return resolveWallet(request, Kind.DEPOSIT)
         .thenCompose(
             wallet ->
                 decideTransaction(
@@ -55,7 +56,7 @@ public final class Transactions {
   public CompletableFuture<Transaction> withdrawFunds(TransactionRequest request) {
     String reference = request.externalReference();
     long amount = request.amount();
-    return resolveWallet(request)
+    return resolveWallet(request, Kind.WITHDRAWAL)
         .thenCompose(
             wallet ->
                 decideTransaction(
@@ -111,13 +112,19 @@ public final class Transactions {
             });
   }
 
-  private CompletableFuture<WalletId> resolveWallet(TransactionRequest request) {
+  private CompletableFuture<WalletId> resolveWallet(TransactionRequest request, Kind kind) {
     String walletReference = request.walletReference();
-    return walletReference == null
-        ? completedFuture(request.wallet())
-        : ledger.callShard(
-            ledger.getDirectoryShard(walletReference),
-            new ResolveWalletReference(walletReference, request.externalReference()));
+    if (walletReference == null) {
+      return completedFuture(request.wallet());
+    }
+    int shard = ledger.getDirectoryShard(walletReference);
+    String reference = request.externalReference();
+    return FinalRefusals.listIfOpen(
+        ledger.callShard(shard, new ResolveWalletReference(walletReference, reference)),
+        ledger,
+        shard,
+        () -> OpenWrite.ofTransaction(kind, null, walletReference, reference, request.amount()),
+        RefusalCode.NOT_FOUND);
   }
 
   private CompletableFuture<Transaction> decideTransaction(

@@ -19,6 +19,7 @@ import org.offpay.gateway.banking.Claims;
 import org.offpay.gateway.banking.ConsumerRegistry;
 import org.offpay.gateway.banking.Enrolments;
 import org.offpay.gateway.banking.LedgerSnapshots;
+import org.offpay.gateway.banking.OpenWriteService;
 import org.offpay.gateway.banking.Payments;
 import org.offpay.gateway.banking.Transactions;
 import org.offpay.gateway.banking.WalletDevices;
@@ -35,7 +36,7 @@ final class BankRoutes {
     addHistoryRoutes(routes, bank);
     addSnapshotRoutes(routes, bank.snapshots());
     addConsumerRoutes(routes, bank.consumers());
-    addClaimRoutes(routes, bank.claims());
+    addClaimRoutes(routes, bank.claims(), bank.openWrites());
     routes.addRoute(
         BankEndpoints.RECORD_AUDIT, request -> bank.audits().recordAudit(request.parseBody()));
     routes.addRoute(
@@ -185,7 +186,15 @@ final class BankRoutes {
         request -> snapshots.readDigests(request.requireParameter(Parameter.EPOCH)));
   }
 
-  private static void addClaimRoutes(RouteTable routes, Claims claims) {
+  private static void addClaimRoutes(
+      RouteTable routes, Claims claims, OpenWriteService openWrites) {
+    routes.addRoute(
+        BankEndpoints.LIST_OPEN_WRITES,
+        request ->
+            openWrites.listWrites(
+                request.findParameter(Parameter.FROM_ID).orElse(OpenWriteService.FIRST_ID)));
+    routes.addRoute(
+        BankEndpoints.DECIDE_OPEN_WRITE, request -> openWrites.decideWrite(request.parseBody()));
     routes.addRoute(
         BankEndpoints.LIST_CLAIMS,
         request -> claims.listClaims(request.getFromWallet(), request.getFromSerial()));

@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
 final class ErrorMapping {
   private static final Logger logger = LoggerFactory.getLogger(ErrorMapping.class);
 
+  private static final String OPEN_WRITE_NOTICE =
+      "; the ledger was restored, so the write stays open and may still be applied";
+
   private ErrorMapping() {}
 
   static Problem toProblem(Throwable error) {
@@ -32,7 +35,9 @@ final class ErrorMapping {
       return refusal.getProblem();
     }
     if (cause instanceof RefusalException refusal) {
-      return Problem.of(toErrorCode(refusal.getCode()), detail);
+      return Problem.of(
+          toErrorCode(refusal.getCode()),
+          refusal.getCode() == RefusalCode.WRITE_OPEN ? detail + OPEN_WRITE_NOTICE : detail);
     }
     if (cause instanceof ShardUnavailableException || cause instanceof RpcException) {
       return Problem.of(ErrorCode.UNAVAILABLE, detail);
@@ -89,6 +94,7 @@ final class ErrorMapping {
       case PAYMENT_NOT_ELIGIBLE -> ErrorCode.PAYMENT_NOT_ELIGIBLE;
       case INVALID_ENROLMENT_CODE -> ErrorCode.INVALID_ENROLMENT_CODE;
       case REFUSAL_QUOTA_EXCEEDED -> ErrorCode.OVERLOADED;
+      case WRITE_OPEN -> ErrorCode.WRITE_OPEN;
       case FEED_TRUNCATED -> ErrorCode.FEED_TRUNCATED;
     };
   }

@@ -53,7 +53,7 @@ class RouteTableTest {
     BankOperations uncalled =
         new BankOperations(
             null, null, null, null, null, null, null, null, null, null, null, null, null, null,
-            null, null, null, null, null);
+            null, null, null, null, null, null);
     PublicRoutes.addRoutes(routes, uncalled, null);
     BankRoutes.addRoutes(routes, uncalled);
     routes.addDocumentRoute(Runnable::run);

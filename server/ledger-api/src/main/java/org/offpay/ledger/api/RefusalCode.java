@@ -29,5 +29,7 @@ public enum RefusalCode {
   /** The enrolment code has expired or has been used. */
   INVALID_ENROLMENT_CODE,
   /** The write is undecided, because the wallet's quota of stored refusals is exhausted. */
-  REFUSAL_QUOTA_EXCEEDED
+  REFUSAL_QUOTA_EXCEEDED,
+  /** The write is undecided, because it may depend on one that a restore lost. */
+  WRITE_OPEN
 }

@@ -5,18 +5,23 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.offpay.ledger.api.command.AcknowledgeTransfer;
 import org.offpay.ledger.api.command.AddDevice;
+import org.offpay.ledger.api.command.AddOpenWrite;
 import org.offpay.ledger.api.command.AdvanceClock;
 import org.offpay.ledger.api.command.AdvanceExpiry;
 import org.offpay.ledger.api.command.ApplyTransfer;
+import org.offpay.ledger.api.command.CloseOpenWrite;
 import org.offpay.ledger.api.command.Compensate;
 import org.offpay.ledger.api.command.CompensateClaim;
 import org.offpay.ledger.api.command.CreateWallet;
 import org.offpay.ledger.api.command.CutSnapshot;
 import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.EnrolKey;
+import org.offpay.ledger.api.command.ExcludePayment;
+import org.offpay.ledger.api.command.FileClaim;
 import org.offpay.ledger.api.command.FileRestoreClaim;
 import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.command.IssueCappedAllowance;
+import org.offpay.ledger.api.command.PayClaim;
 import org.offpay.ledger.api.command.PayRestoreClaim;
 import org.offpay.ledger.api.command.PutDocument;
 import org.offpay.ledger.api.command.PutDocumentOnce;
@@ -40,10 +45,12 @@ import org.offpay.ledger.api.query.FindExternalTransaction;
 import org.offpay.ledger.api.query.FindRegistration;
 import org.offpay.ledger.api.query.GetDocument;
 import org.offpay.ledger.api.query.ListAllowances;
+import org.offpay.ledger.api.query.ListClaims;
 import org.offpay.ledger.api.query.ListDeniedAllowances;
 import org.offpay.ledger.api.query.ListDevices;
 import org.offpay.ledger.api.query.ListEvidence;
 import org.offpay.ledger.api.query.ListFeedConsumers;
+import org.offpay.ledger.api.query.ListOpenWrites;
 import org.offpay.ledger.api.query.ListPayments;
 import org.offpay.ledger.api.query.ListRestoreClaims;
 import org.offpay.ledger.api.query.ReadEntryFormat;
@@ -132,7 +139,15 @@ public final class ShardCodec {
           ReadStatusCause.class,
           AdvanceClock.class,
           SetSilentGateways.class,
-          ConfirmTime.class);
+          ConfirmTime.class,
+          FileClaim.class,
+          PayClaim.class,
+          ExcludePayment.class,
+          AddOpenWrite.class,
+          CloseOpenWrite.class,
+          ListClaims.class,
+          ListOpenWrites.class,
+          RecordRefusal.OfRepeatedRefund.class);
 
   private static final ClassValue<Class<?>> RESULT_TYPES =
       new ClassValue<>() {

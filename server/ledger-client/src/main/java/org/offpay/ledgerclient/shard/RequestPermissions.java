@@ -15,6 +15,7 @@ import org.offpay.ledger.api.command.AdvanceExpiry;
 import org.offpay.ledger.api.command.ApplyTransfer;
 import org.offpay.ledger.api.command.CutSnapshot;
 import org.offpay.ledger.api.command.EnrolKey;
+import org.offpay.ledger.api.command.FileClaim;
 import org.offpay.ledger.api.command.FileRestoreClaim;
 import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.command.IssueCappedAllowance;
@@ -50,6 +51,7 @@ final class RequestPermissions {
   private static final Set<Class<?>> PUBLIC_REQUESTS =
       Set.of(
           EnrolKey.class,
+          FileClaim.class,
           FileRestoreClaim.class,
           IssueAllowance.class,
           IssueCappedAllowance.class,
@@ -58,6 +60,7 @@ final class RequestPermissions {
           RecordRefusal.OfAllowance.class,
           RecordRefusal.OfRefund.class,
           RecordRefusal.OfRefundById.class,
+          RecordRefusal.OfRepeatedRefund.class,
           FlushOutbox.class,
           PutDocument.class,
           ReportBacklog.class,

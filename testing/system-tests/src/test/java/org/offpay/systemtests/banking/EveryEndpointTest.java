@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -153,7 +154,11 @@ class EveryEndpointTest {
     assertDocumented(endpoint, call.body(), response);
 
     List<Object> finalState = readState();
-    connectToGateway(1, endpoint).execute(call);
+    if (endpoint.equals(BankEndpoints.DECIDE_OPEN_WRITE)) {
+      assertRefused(ErrorCode.NOT_FOUND, () -> connectToGateway(1, endpoint).execute(call));
+    } else {
+      connectToGateway(1, endpoint).execute(call);
+    }
     assertThat(readState()).as("state after a replay").isEqualTo(finalState);
     boolean isWrite =
         !endpoint.method().equals("GET")
@@ -212,7 +217,7 @@ class EveryEndpointTest {
             payee.id(), new DeviceRegistration("Till", true, WalletKey.of(till.key()))));
     ClaimRequest claim = createClaim(5, 50);
     cluster.callBank(
-        BankCalls.payClaim(cluster.publicApi.execute(PublicCalls.fileClaim(claim)), true));
+        BankCalls.payClaim(cluster.publicApi.execute(PublicCalls.fileClaim(claim)), true, true));
     cluster.refundPayment(till, SharedCluster.createRefund(claim.signedPayment().payment(), 5));
     cluster.refundPayment(till, SharedCluster.createRefund(payment, 100));
     cluster.settlePayment(payer, 1, payer.wallet(), TestCluster.ESCROW_AMOUNT - 100);
@@ -375,9 +380,28 @@ class EveryEndpointTest {
       case "fileClaim" -> createClaimCall();
       case "listClaims" ->
           BankCalls.listClaims(cluster.publicApi.execute(createClaimCall()).payer(), 0);
-      case "payClaim" -> BankCalls.payClaim(cluster.publicApi.execute(createClaimCall()), true);
+      case "payClaim" ->
+          BankCalls.payClaim(cluster.publicApi.execute(createClaimCall()), true, true);
+      case "listOpenWrites" -> BankCalls.listOpenWrites(openWithdrawal());
+      case "decideOpenWrite" -> BankCalls.decideOpenWrite(openWithdrawal(), true);
       default -> throw new AssertionError("add an example of " + endpoint);
     };
+  }
+
+  /** Returns the id of an open write. */
+  private String openWithdrawal() throws IOException {
+    String reference = "open-" + payee.id();
+    assertRefused(
+        ErrorCode.WRITE_OPEN,
+        () ->
+            cluster.callBank(
+                BankCalls.withdrawFunds(TransactionRequest.of(payee.id(), 1_000_000, reference))));
+    return StreamSupport.stream(cluster.runOffpayJson("bank claims writes").spliterator(), false)
+        .filter(write -> write.get("reference").asText().equals(reference))
+        .findAny()
+        .orElseThrow()
+        .get("id")
+        .asText();
   }
 
   private ApiCall<Claim> createClaimCall() {
@@ -426,6 +450,7 @@ class EveryEndpointTest {
         cluster.callBank(BankCalls.readFeed(null, null, Validation.MAX_BATCH_SIZE)).nextCursor(),
         cluster.callBank(BankCalls.getPolicy()),
         cluster.callBank(BankCalls.listClaims(payment.payer(), 0)),
+        cluster.runOffpayJson("bank claims writes"),
         cluster.callBank(BankCalls.listConsumers()));
   }
 

@@ -187,9 +187,10 @@ class DisasterRecoveryTest {
         .contains("Claims: 2.");
     bankApi.execute(
         BankCalls.withdrawFunds(TransactionRequest.of(bob.getId(), DEPOSIT - 1_000, "cash")));
-    assertThat(runCommand("bank", "claims", "pay", "--all").requireFailure())
-        .contains("1 of 2 claims");
-    runCommand("bank", "claims", "pay", "--all", "--cover-shortfall").requireSuccess();
+    assertThat(runCommand("bank", "claims", "pay", "--all", "--override-hold").requireFailure())
+        .contains("not applied: 1");
+    runCommand("bank", "claims", "pay", "--all", "--override-hold", "--cover-shortfall")
+        .requireSuccess();
     synchronizePhones(shop, bob);
     assertTakings(shop, 90 + 180 + 360 + 800);
     assertThat(readBalance(bob)).as("the refund").isEqualTo(40);

@@ -45,7 +45,7 @@ class GatewayRolesTest {
       EnrolKey FileRestoreClaim IssueAllowance IssueCappedAllowance Refund RefundById OfAllowance
       OfRefund OfRefundById FlushOutbox PutDocument ReportBacklog FindDevice GetDocument
       ListAllowances ListDeniedAllowances ListPayments ListRestoreClaims ReadEntryFormat ReadNames
-      ReadPendingCredits ReadShard ReadWallet ScanStatement
+      ReadPendingCredits ReadShard ReadWallet ScanStatement FileClaim OfRepeatedRefund
       """;
 
   private static final ServerId PUBLIC_GATEWAY = ServerId.ofGateway(0);

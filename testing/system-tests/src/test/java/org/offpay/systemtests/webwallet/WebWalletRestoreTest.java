@@ -42,7 +42,7 @@ class WebWalletRestoreTest {
     phones.reconnectPhone(customer);
     customer.assertShows("Ready to spend €0.00");
 
-    test.runCommand("bank", "claims", "pay", "--all");
+    test.runCommand("bank", "claims", "pay", "--all", "--override-hold");
     seller.synchronize();
     seller.assertShows("Today €9.00 Pending €0.00", "Claim paid");
     phones.assertLedger("Rosa", 9_00, 0);

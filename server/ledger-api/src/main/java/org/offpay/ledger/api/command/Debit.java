@@ -16,7 +16,8 @@ public sealed interface Debit<R> extends Command<R>
         WalletDebit,
         IssueCappedAllowance,
         RefundById,
-        PayRestoreClaim {
+        PayRestoreClaim,
+        PayClaim {
   WalletId wallet();
 
   /** Returns the final attempt of this command. */

@@ -7,8 +7,8 @@ import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.SignedPayment;
 
 /**
- * Records a claim on the payer's shard, once per payment. The gateway has verified the payer's
- * signature, and the bank's on a receipt or on the allowance.
+ * Release 0.5.0's {@link FileClaim}. Records a claim on the payer's shard, once per payment. The
+ * gateway has verified the payer's signature, and the bank's on a receipt or on the allowance.
  *
  * @param allowanceCeiling caps the claims under the allowance; unused if {@code hasReceipt}
  */

@@ -5,11 +5,7 @@ import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.RestoreClaim;
 import org.offpay.protocol.WalletId;
 
-/**
- * Moves the amount of a claim from the balance of its payer, {@code wallet}, to its payee, once.
- *
- * @param coversShortfall whether the bank first deposits what the balance lacks
- */
+/** Release 0.5.0's {@link PayClaim}. */
 public record PayRestoreClaim(
     WalletId wallet, long serial, byte[] paymentId, boolean coversShortfall)
     implements Debit<RestoreClaim> {

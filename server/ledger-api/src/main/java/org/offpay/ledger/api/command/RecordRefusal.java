@@ -66,6 +66,25 @@ public sealed interface RecordRefusal<R> extends Command<R> {
     }
   }
 
+  /**
+   * Keeps open the refund that its sender says a restore has lost, even after the recovery period.
+   */
+  record OfRepeatedRefund(OfRefundById attempt) implements RecordRefusal<Refund.Result> {
+    public OfRepeatedRefund {
+      Limits.requirePresent("attempt", attempt);
+    }
+
+    @Override
+    public Reply.Refusal refusal() {
+      return attempt.refusal();
+    }
+
+    @Override
+    public int getRequiredFormat() {
+      return EntryFormat.V4;
+    }
+  }
+
   /** Refuses a {@link CompensateClaim}. */
   record OfClaim(byte[] paymentId, String reference, Reply.Refusal refusal)
       implements RecordRefusal<Compensate.Result> {

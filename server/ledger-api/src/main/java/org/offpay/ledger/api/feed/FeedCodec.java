@@ -27,6 +27,9 @@ public final class FeedCodec {
   /** Lies in the padding after the longest {@code Refunded}, which earlier releases ignore. */
   private static final int REFUND_ORIGIN_OFFSET = 128;
 
+  /** The offset of the request id in the padding of a claim's payout. */
+  public static final int CLAIM_REQUEST_ID_OFFSET = REFUND_ORIGIN_OFFSET;
+
   /** An event's tag is its index here. Archives store the tags, so only append. */
   private static final List<Class<? extends FeedEvent>> EVENT_TYPES =
       List.of(
@@ -79,6 +82,17 @@ public final class FeedCodec {
     return ByteBuffer.allocate(RECORD_LENGTH)
         .put(encode(refund))
         .put(REFUND_ORIGIN_OFFSET, Cbor.encode(origin))
+        .array();
+  }
+
+  /**
+   * Encodes the payout of a claim with the id of its sale's request, which names the selling
+   * device.
+   */
+  public static byte[] encodeClaimPayout(FeedEvent.Compensated payout, byte[] requestId) {
+    return ByteBuffer.allocate(RECORD_LENGTH)
+        .put(encode(payout))
+        .put(CLAIM_REQUEST_ID_OFFSET, requestId)
         .array();
   }
 

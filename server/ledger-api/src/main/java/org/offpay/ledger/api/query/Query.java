@@ -22,6 +22,8 @@ public sealed interface Query<R> extends ShardRequest<R>
         GetDocument,
         ReadShard,
         ListRestoreClaims,
+        ListClaims,
+        ListOpenWrites,
         ListEvidence,
         ListFeedConsumers,
         ScanQuery {}

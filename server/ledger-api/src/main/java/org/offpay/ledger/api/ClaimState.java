@@ -1,0 +1,29 @@
+package org.offpay.ledger.api;
+
+/**
+ * A claim, and who has to pay it.
+ *
+ * @param heldUntilMillis until this time a claim with a receipt may still take its place; otherwise
+ *     0
+ */
+public record ClaimState(RestoreClaim claim, Standing standing, long heldUntilMillis) {
+  /** Follows from the other payments and claims under the claim's allowance. */
+  public enum Standing {
+    /** The payer owes it, as far as its allowance's ceiling reaches. */
+    PAYABLE,
+    /**
+     * The bank owes it: it has a receipt, but another payment has taken its serial or its escrow.
+     */
+    DISPLACED,
+    /** It is a double spend or an overspend. A receipt for it would still make it payable. */
+    REJECTED,
+    /** It is rejected for good, because the guarantee wallet may have paid for it. */
+    COMPENSABLE,
+    /** The payment has settled, so nothing is recorded. */
+    SETTLED;
+
+    public boolean isRejected() {
+      return this == REJECTED || this == COMPENSABLE;
+    }
+  }
+}

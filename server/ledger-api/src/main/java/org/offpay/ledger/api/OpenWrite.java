@@ -1,0 +1,95 @@
+package org.offpay.ledger.api;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.offpay.protocol.PaymentId;
+import org.offpay.protocol.WalletId;
+import org.offpay.protocol.crypto.Sha256;
+
+/**
+ * A write that cannot be applied yet and is not refused, because a restore may have lost what it
+ * depends on.
+ *
+ * @param wallet null for a compensation, and if the write names its wallet by {@code
+ *     walletReference}
+ * @param reference with the kind and the wallet, the write's idempotency key
+ * @param details what else it takes to send the write again; see {@link Kind}
+ */
+public record OpenWrite(
+    Kind kind,
+    @Nullable WalletId wallet,
+    @Nullable String walletReference,
+    String reference,
+    long amount,
+    byte[] details) {
+  public static final int ID_LENGTH = 16;
+
+  /** The first five are those of {@link ExternalTransaction}, and have no details. */
+  public enum Kind {
+    DEPOSIT,
+    WITHDRAWAL,
+    ACTIVATION,
+    BLOCK,
+    FREEZE,
+    /** The withdrawal of what the bank deposited to a payer in order to pay a claim. */
+    ADVANCE,
+    /** The details are a {@code RefundInstruction}. */
+    REFUND,
+    /** The details are the signed payment. */
+    COMPENSATION,
+    /** The details of this and the following kinds are the encoded command. */
+    CLAIM,
+    DEVICE,
+    KEY_REPLACEMENT;
+
+    /** Returns whether the reference is an external reference within the wallet. */
+    public boolean isTransaction() {
+      return compareTo(ADVANCE) <= 0;
+    }
+  }
+
+  /**
+   * A stored write.
+   *
+   * @param cause the refusal that its latest attempt would have got
+   */
+  public record Entry(OpenWrite write, Reply.Refusal cause, long openedAtMillis) {}
+
+  public OpenWrite {
+    Limits.requirePresent("kind", kind);
+    Limits.requirePresent("reference", reference);
+    Limits.requirePresent("details", details);
+  }
+
+  public static OpenWrite ofTransaction(
+      ExternalTransaction.Kind kind,
+      @Nullable WalletId wallet,
+      @Nullable String walletReference,
+      String reference,
+      long amount) {
+    return new OpenWrite(
+        Kind.valueOf(kind.name()), wallet, walletReference, reference, amount, new byte[0]);
+  }
+
+  public static OpenWrite ofCompensation(PaymentId paymentId, long amount, byte[] signedPayment) {
+    return new OpenWrite(
+        Kind.COMPENSATION, null, null, paymentId.toString(), amount, signedPayment);
+  }
+
+  public static OpenWrite ofCommand(
+      Kind kind, WalletId wallet, String reference, long amount, ShardRequest<?> command) {
+    return new OpenWrite(kind, wallet, null, reference, amount, ShardCodec.encodeRequest(command));
+  }
+
+  /**
+   * Returns the id, which all attempts of the write share. A wallet's transactions share their
+   * references.
+   */
+  public byte[] computeId() {
+    Kind namespace = kind.isTransaction() ? Kind.DEPOSIT : kind;
+    return Arrays.copyOf(
+        Sha256.computeDigest(
+            Cbor.encode(Arrays.asList(namespace, wallet, walletReference, reference))),
+        ID_LENGTH);
+  }
+}

@@ -1,0 +1,139 @@
+package org.offpay.ledger;
+
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.offpay.ledger.api.Cbor;
+import org.offpay.ledger.api.Done;
+import org.offpay.ledger.api.EntryFormat;
+import org.offpay.ledger.api.OpenWrite;
+import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.RefusalException;
+import org.offpay.ledger.api.Reply;
+import org.offpay.ledger.api.command.AddOpenWrite;
+import org.offpay.ledger.api.command.CloseOpenWrite;
+import org.offpay.ledger.api.query.ListOpenWrites;
+import org.offpay.ledger.store.RowStore;
+
+/**
+ * Keeps a write undecided where it would be refused for good, during the recovery period after a
+ * restore. A shard cannot tell a repeated write from a new one, and what a repeated write depends
+ * on may come back after it. The write stays listed until an attempt succeeds or the operator
+ * cancels it.
+ */
+record OpenWrites(RowStore rows, ShardFormat format, ShardClock clock, RestoreState restore) {
+  void addHandlers(RequestHandlers handlers) {
+    handlers.add(
+        AddOpenWrite.class,
+        command -> {
+          addWrite(command.write(), command.cause());
+          return new Done();
+        });
+    handlers.add(CloseOpenWrite.class, this::closeWrite);
+    handlers.add(ListOpenWrites.class, this::listWrites);
+  }
+
+  boolean isRecovering() {
+    return isEnabled()
+        && clock.getConfirmedTimeMillis() < restore.getPoint().getRecoveryEndMillis();
+  }
+
+  /**
+   * Runs an attempt of {@code write} unless that is cancelled, and closes it if the attempt
+   * succeeds.
+   */
+  <R> R runAttempt(OpenWrite write, Supplier<R> attempt) {
+    if (!isEnabled()) {
+      return attempt.get();
+    }
+    byte[] id = write.computeId();
+    Reply.Refusal refusal =
+        Rows.read(rows, Table.CANCELLED_WRITE.createKey(id), Reply.Refusal.class);
+    if (refusal != null) {
+      throw new RefusalException(refusal.code(), refusal.message());
+    }
+    R result = attempt.get();
+    closeWrite(new CloseOpenWrite(id, false));
+    return result;
+  }
+
+  /** Returns the stored write that has the id of {@code write}. */
+  @Nullable OpenWrite findWrite(OpenWrite write) {
+    OpenWrite.Entry entry = isEnabled() ? findEntry(write.computeId()) : null;
+    return entry == null ? null : entry.write();
+  }
+
+  /**
+   * Returns whether the refusal of {@code write} with {@code code} may be due to the order of
+   * repetition.
+   */
+  boolean isDeferred(OpenWrite write, RefusalCode code) {
+    // Only the caps on compensations come from the policy, whose change the restore may have lost.
+    return (code != RefusalCode.LIMIT_EXCEEDED || write.kind() == OpenWrite.Kind.COMPENSATION)
+        && (isRecovering() || findWrite(write) != null);
+  }
+
+  /**
+   * Lists {@code write} and throws {@code WRITE_OPEN}, or returns if {@code refusal} is to be its
+   * answer.
+   */
+  void deferRefusal(OpenWrite write, Reply.Refusal refusal) {
+    if (isDeferred(write, refusal.code())) {
+      throw openWrite(write, refusal);
+    }
+    if (findWrite(write) != null) {
+      closeWrite(new CloseOpenWrite(write.computeId(), false));
+    }
+  }
+
+  /** Lists {@code write}, and returns the answer to its attempt. */
+  RefusalException openWrite(OpenWrite write, Reply.Refusal cause) {
+    addWrite(write, cause);
+    return createAnswer(cause);
+  }
+
+  static RefusalException createAnswer(Reply.Refusal cause) {
+    return new RefusalException(RefusalCode.WRITE_OPEN, cause.message());
+  }
+
+  void addWrite(OpenWrite write, Reply.Refusal cause) {
+    byte[] id = write.computeId();
+    OpenWrite.Entry known = findEntry(id);
+    OpenWrite.Entry entry =
+        known != null && known.write().amount() == write.amount()
+            ? new OpenWrite.Entry(known.write(), cause, known.openedAtMillis())
+            : new OpenWrite.Entry(write, cause, clock.getTimeMillis());
+    rows.put(Table.OPEN_WRITE.createKey(id), Cbor.encode(entry));
+  }
+
+  private boolean closeWrite(CloseOpenWrite command) {
+    OpenWrite.Entry entry = findEntry(command.id());
+    if (entry == null) {
+      return false;
+    }
+    rows.delete(Table.OPEN_WRITE.createKey(command.id()));
+    // The ids of the others do not tell a retry from a later request that must be able to succeed.
+    OpenWrite.Kind kind = entry.write().kind();
+    if (command.cancels() && (kind.isTransaction() || kind == OpenWrite.Kind.REFUND)) {
+      rows.put(Table.CANCELLED_WRITE.createKey(command.id()), Cbor.encode(entry.cause()));
+    }
+    return true;
+  }
+
+  private ListOpenWrites.Result listWrites(ListOpenWrites query) {
+    return new ListOpenWrites.Result(
+        Rows.list(
+            rows,
+            Table.OPEN_WRITE.createKey(query.fromId()),
+            Table.OPEN_WRITE.createEndKey(),
+            query.limit(),
+            (key, value) -> Cbor.decode(value, OpenWrite.Entry.class)));
+  }
+
+  private OpenWrite.@Nullable Entry findEntry(byte[] id) {
+    return Rows.read(rows, Table.OPEN_WRITE.createKey(id), OpenWrite.Entry.class);
+  }
+
+  private boolean isEnabled() {
+    return restore.isRestored() && format.isAtLeast(EntryFormat.V4);
+  }
+}

@@ -1,0 +1,298 @@
+package org.offpay.systemtests.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.offpay.api.ApiException;
+import org.offpay.api.bank.AccountStatus;
+import org.offpay.api.bank.TransactionRequest;
+import org.offpay.api.bank.WalletDetails;
+import org.offpay.api.claim.Claim;
+import org.offpay.api.claim.ClaimStanding;
+import org.offpay.api.claim.OpenWriteDetails;
+import org.offpay.api.policy.AllowanceLimits;
+import org.offpay.api.policy.Guarantee;
+import org.offpay.api.policy.VersionedPolicy;
+import org.offpay.client.ApiCall;
+import org.offpay.client.BankCalls;
+import org.offpay.localcluster.LocalCluster;
+import org.offpay.localcluster.LocalClusterOptions;
+import org.offpay.protocol.WalletId;
+import org.offpay.systemtests.restore.RandomHistory.Operation;
+import org.offpay.systemtests.support.FollowerProcess;
+import org.offpay.systemtests.support.Restores;
+import org.offpay.systemtests.support.TestCluster;
+import org.offpay.systemtests.support.Threads;
+
+/**
+ * Runs random histories with real wallets, loses their ends, and lets the phones, the bank's
+ * systems and the operator repeat in random order. The old cluster is the model: it ran the same
+ * history without the loss. {@code -Doffpay.restoreSeeds=FIRST-LAST} runs other seeds.
+ */
+class RestoreModelTest {
+  private static final int HISTORY_COUNT = 8;
+  private static final int MAX_PHASE_STEPS = 20;
+
+  @RegisterExtension final TestCluster test = new TestCluster(new LocalClusterOptions(1, 1));
+  @TempDir private Path root;
+  private final List<RandomHistory> histories = new ArrayList<>();
+  private Random random;
+  private ModelBank bank;
+  private int shardCount = 1;
+
+  static LongStream listSeeds() {
+    String[] range = System.getProperty("offpay.restoreSeeds", "1-2").split("-", 2);
+    return LongStream.rangeClosed(Long.parseLong(range[0]), Long.parseLong(range[1]));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void restore_randomHistoryRepeatedInRandomOrder_givesTheBalancesWithoutTheLoss(long seed)
+      throws Exception {
+    random = new Random(seed);
+    bank = new ModelBank(test.getCluster());
+    Path backup = root.resolve("backup");
+    Path offline = runHistories(backup, /* outdatesOffline= */ seed % 2 == 0);
+
+    List<WalletDetails> expected = bank.readWallets();
+    test.getCluster().getServers().stopAll();
+
+    try (LocalCluster restored =
+        LocalCluster.start(
+            new LocalClusterOptions(1, 1), new Restores(backup, offline, List.of()))) {
+
+      bank.connectTo(restored);
+      repeatEverythingOnce();
+
+      finishRecovery();
+      assertTotalsDifferOnlyByListedItems(expected);
+      assertThat(bank.readWallets())
+          .usingRecursiveFieldByFieldElementComparatorOnFields("wallet", "status", "publicKey")
+          .containsExactlyElementsOf(expected);
+
+      for (WalletDetails wallet : expected) {
+        if (wallet.status() == AccountStatus.FROZEN) {
+          bank.changeStatus(wallet.wallet(), AccountStatus.ACTIVE);
+        }
+      }
+
+      finishRecovery();
+      assertTotalsDifferOnlyByListedItems(expected);
+      assertThat(listOpenClaims()).isEmpty();
+      assertThat(listOpenWrites()).allSatisfy(this::assertIsRefundAfterRetirement);
+
+      assertFraudIsProven(expected);
+      bank.runCommand("audit --full").requireSuccess();
+    }
+  }
+
+  /** Returns the offline directory for the restore. */
+  private Path runHistories(Path backup, boolean outdatesOffline) throws Exception {
+
+    configureBank();
+    for (int index = 0; index < HISTORY_COUNT; index++) {
+      histories.add(new RandomHistory(bank, "h" + index + "-", random.nextLong()));
+    }
+
+    CompletableFuture<Set<Operation>> interruptedPhase;
+    try (FollowerProcess follower = new FollowerProcess(test.getCluster(), backup)) {
+      follower.waitUntilSaved();
+      runPhase();
+      changeCluster(true);
+      follower.waitUntilSaved();
+      interruptedPhase = CompletableFuture.supplyAsync(this::runPhase);
+      Thread.sleep(random.nextInt(2_000));
+    }
+
+    Set<Operation> lostOperations = interruptedPhase.join();
+    Path offline = test.getCluster().getDirectory().getOfflineDirectory();
+    Path outdated = root.resolve("offline");
+    PathUtils.copyDirectory(offline, outdated);
+    changeCluster(!outdatesOffline);
+    do {
+      lostOperations.addAll(runPhase());
+    } while (lostOperations.size() < Operation.values().length);
+    for (RandomHistory history : histories) {
+      history.deliverPendingPayments();
+    }
+    return outdatesOffline ? outdated : offline;
+  }
+
+  private void configureBank() throws IOException {
+    changeCluster(true);
+    WalletId guarantee = bank.registerWallet("guarantee");
+    bank.executeRepeatable(
+        BankCalls.depositFunds(TransactionRequest.of(guarantee, 1_000_000, "fund")));
+    VersionedPolicy current = bank.executeOnce(BankCalls.getPolicy());
+    VersionedPolicy updated =
+        bank.executeOnce(
+            BankCalls.updatePolicy(
+                current.version(),
+                current
+                    .policy()
+                    .withAllowanceLimits(AllowanceLimits.UNRESTRICTED)
+                    .withRetentionMillis(1_000)
+                    .withGuarantee(new Guarantee(guarantee, 70, 1_000_000))));
+    TestCluster.waitUntilAsserted(
+        () -> assertThat(bank.executeOnce(BankCalls.getCachedPolicy())).isEqualTo(updated));
+  }
+
+  private void changeCluster(boolean addsShard) {
+    if (addsShard) {
+      bank.runCommand("topology add-shards --total=" + ++shardCount).requireSuccess();
+    }
+    bank.runCommand("keys rotate signing sealing address").requireSuccess();
+  }
+
+  private Set<Operation> runPhase() {
+    try {
+      return Threads.callConcurrently(
+              HISTORY_COUNT, index -> histories.get(index).runSteps(MAX_PHASE_STEPS))
+          .stream()
+          .flatMap(Set::stream)
+          .collect(Collectors.toCollection(HashSet::new));
+    } catch (Exception e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  /** The operator pays at any time, even at the bank's expense. */
+  private void repeatEverythingOnce() throws Exception {
+    List<Callable<?>> actions = new ArrayList<>();
+    bank.listRepeatableCalls().forEach(call -> actions.add(() -> repeatCall(call)));
+    histories.forEach(
+        history -> history.listPhones().forEach(phone -> actions.add(phone::tryRecover)));
+    for (String options : List.of("", "", " --cover-shortfall", " --cover-shortfall")) {
+      actions.add(() -> bank.runCommand("bank claims pay --all" + options));
+    }
+    Collections.shuffle(actions, random);
+    for (Callable<?> action : actions) {
+      action.call();
+    }
+  }
+
+  private boolean repeatCall(ApiCall<?> call) throws IOException {
+    try {
+      bank.executeOnce(call);
+      return true;
+    } catch (ApiException e) {
+      // A later key or a revocation that is repeated first makes the earlier request obsolete.
+      boolean isObsolete =
+          call.target().matches(".*/(key-replacements|devices|device-revocations)");
+      assertThat(e.getProblem().code())
+          .as("%s: %s", call.target(), e.getMessage())
+          .isIn(
+              isObsolete
+                  ? List.of("write_open", "stale_key_version", "reference_conflict", "not_found")
+                  : List.of("write_open"));
+      return false;
+    }
+  }
+
+  /**
+   * A phone enrols once its device is added. It refunds a declined payment once that is paid as a
+   * claim.
+   */
+  private void finishRecovery() throws Exception {
+    bank.runCommand("bank claims pay --all");
+    for (int round = 0; round < 2; round++) {
+      Threads.callConcurrently(
+          HISTORY_COUNT,
+          index -> {
+            for (ModelPhone phone : histories.get(index).listPhones()) {
+              assertThat(phone.tryRecover()).isTrue();
+            }
+            return null;
+          });
+      bank.runCommand("bank claims pay --all --override-hold --cover-shortfall");
+    }
+  }
+
+  private void assertTotalsDifferOnlyByListedItems(List<WalletDetails> expected)
+      throws IOException {
+    Map<WalletId, Long> totals = sumFunds(bank.readWallets());
+    for (Claim claim : listOpenClaims()) {
+      moveAmount(totals, claim.payer(), claim.payee(), claim.amount());
+    }
+    for (OpenWriteDetails write : listOpenWrites()) {
+      switch (write.type()) {
+        case WITHDRAWAL, ADVANCE -> totals.merge(write.wallet(), -write.amount(), Long::sum);
+        case REFUND -> moveAmount(totals, write.wallet(), findRecipient(write), write.amount());
+        default -> throw new AssertionError("still open: " + write);
+      }
+    }
+    sumFunds(expected).forEach((wallet, total) -> totals.merge(wallet, -total, Long::sum));
+    totals.values().removeIf(difference -> difference == 0);
+    assertThat(totals)
+        .as(
+            () ->
+                "unlisted differences, beside these claims:\n"
+                    + bank.runCommand("bank claims list").output())
+        .isEmpty();
+  }
+
+  private void assertIsRefundAfterRetirement(OpenWriteDetails write) {
+    assertThat(write.type()).as("%s", write).isEqualTo(OpenWriteDetails.Type.REFUND);
+    assertThat(write.cause()).contains("no record");
+  }
+
+  private void assertFraudIsProven(List<WalletDetails> expected) {
+    assertThat(bank.runCommand("bank fraud list").requireSuccess())
+        .doesNotContain("INVALID")
+        .contains(
+            expected.stream()
+                .filter(wallet -> wallet.status() == AccountStatus.BLOCKED)
+                .map(wallet -> wallet.wallet().toString())
+                .toList());
+  }
+
+  private WalletId findRecipient(OpenWriteDetails refund) {
+    return histories.stream()
+        .map(history -> history.getRecipientsByRefundId().get(refund.reference()))
+        .filter(Objects::nonNull)
+        .findAny()
+        .orElseThrow();
+  }
+
+  private List<Claim> listOpenClaims() throws IOException {
+    return bank.readList("bank claims list", Claim[].class).stream()
+        .filter(claim -> claim.paidAtMillis() == null && claim.standing() != ClaimStanding.REJECTED)
+        .toList();
+  }
+
+  private List<OpenWriteDetails> listOpenWrites() throws IOException {
+    return bank.readList("bank claims writes", OpenWriteDetails[].class);
+  }
+
+  private static Map<WalletId, Long> sumFunds(List<WalletDetails> wallets) {
+    return wallets.stream()
+        .collect(
+            Collectors.toMap(
+                WalletDetails::wallet,
+                wallet -> wallet.funds().balance() + wallet.funds().escrow()));
+  }
+
+  private static void moveAmount(
+      Map<WalletId, Long> totals, WalletId sender, WalletId recipient, long amount) {
+    totals.merge(sender, -amount, Long::sum);
+    totals.merge(recipient, amount, Long::sum);
+  }
+}
