@@ -24,6 +24,13 @@ groups:
         annotations:
           summary: "The replica of shard {{ $labels.shard }} on {{ $labels.instance }} has not caught up."
 
+      - alert: OffpayNodeAvoided
+        # The range bridges the returns of a node whose fault comes and goes.
+        expr: max by (instance, cause) (avg_over_time(offpay_shard_avoided[2m])) > 0.25
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is avoided as leader. Cause: {{ $labels.cause }}."
+
       - alert: OffpaySpoolAgeHigh
         expr: offpay_gateway_spool_age_seconds > 30
         for: 30s

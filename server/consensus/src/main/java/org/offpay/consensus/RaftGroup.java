@@ -42,7 +42,10 @@ public interface RaftGroup<P extends Proposal> extends AutoCloseable {
   /** True between {@code onLeaderStart} and {@code onLeaderStop}. A hint, not a lease. */
   boolean isLeader();
 
-  /** Returns the node that this replica believes to be the leader. */
+  /**
+   * Returns the node that this replica believes to lead, or to be about to: itself as a candidate,
+   * or its successor during a transfer. Clients then need not try a replica that may be slow.
+   */
   OptionalInt getLeaderId();
 
   /**

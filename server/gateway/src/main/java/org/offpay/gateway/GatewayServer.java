@@ -184,7 +184,7 @@ public final class GatewayServer implements AutoCloseable {
     KeyRingOpener opener =
         new KeyRingOpener(NativeCryptoProvider.INSTANCE, KeyFiles.readWrappingKey(directory));
     DocumentType<OnlineKeys> type = KeyRingDocument.createOpenedType(opener::openRing);
-    return ledger.getDocuments().watchDocument(type, type.readInitialValue(directory));
+    return ledger.getDocuments().watchSignedDocument(type, type.readInitialValue(directory));
   }
 
   private <T extends AutoCloseable> T addResource(T resource) {

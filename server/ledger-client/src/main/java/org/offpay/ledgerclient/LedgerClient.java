@@ -28,7 +28,6 @@ import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledgerclient.document.ClusterDocuments;
 import org.offpay.ledgerclient.document.DocumentWatcher;
-import org.offpay.ledgerclient.document.TopologyDiscovery;
 import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.protocol.WalletId;
 import org.offpay.transport.Futures;
@@ -61,8 +60,7 @@ public final class LedgerClient implements AutoCloseable {
     documents = new ClusterDocuments(shardClient, cacheDirectory);
     topologyWatcher = documents.watchDocument(DocumentType.TOPOLOGY, initialTopology);
     topologyWatcher.addListener(shardClient::updateTopology);
-    documents.startDiscovery(
-        new TopologyDiscovery(topologyWatcher, shardClient, transport, peerAddresses));
+    documents.startDiscovery(topologyWatcher, transport, peerAddresses);
   }
 
   /**

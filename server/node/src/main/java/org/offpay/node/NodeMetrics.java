@@ -5,15 +5,19 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.monitoring.DiskMetrics;
+import org.offpay.consensus.health.Slowness;
 import org.offpay.ledger.api.query.ShardState;
 import org.offpay.node.proposal.AdmissionLimit;
 import org.offpay.node.replica.ShardReplica;
@@ -53,6 +57,27 @@ final class NodeMetrics {
   }
 
   private List<Meter> registerMeters(int shard) {
+    List<Meter> meters = new ArrayList<>(registerReplicaMeters(shard));
+    for (Slowness cause : Slowness.values()) {
+      meters.add(
+          Gauge.builder(
+                  "offpay.shard.avoided",
+                  () ->
+                      readValue(
+                          shard,
+                          replica ->
+                              replica.getGroup().getStatus().slowness().equals(Optional.of(cause))
+                                  ? 1
+                                  : 0))
+              .description("1 while this replica is avoided as leader for the cause")
+              .tags(
+                  "shard", Integer.toString(shard), "cause", cause.name().toLowerCase(Locale.ROOT))
+              .register(registry));
+    }
+    return meters;
+  }
+
+  private List<Meter> registerReplicaMeters(int shard) {
     return List.of(
         addGauge(
             shard,

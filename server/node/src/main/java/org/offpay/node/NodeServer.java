@@ -22,7 +22,6 @@ import org.offpay.io.CriticalThreads;
 import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.ledgerclient.admin.NodeAdminClient;
 import org.offpay.ledgerclient.document.DocumentWatcher;
-import org.offpay.ledgerclient.document.TopologyDiscovery;
 import org.offpay.ledgerclient.shard.ShardServer;
 import org.offpay.node.replica.BootClock;
 import org.offpay.node.replica.ReplicaResources;
@@ -134,7 +133,8 @@ public final class NodeServer implements AutoCloseable {
     ShardServer.registerServices(
         server, new ReplicaRouter(nodeId, replicas, () -> topology.getCurrent().version()));
     server.register(Service.VERDICT_CACHE, new EmptyVerdictCache());
-    server.register(Service.TOPOLOGY, TopologyDiscovery.createService(topology));
+    client.getDocuments().watchDocument(DocumentType.OPAQUE_KEY_RING, new byte[0]);
+    server.register(Service.TOPOLOGY, client.getDocuments().createService());
     server.register(Service.ADMINISTRATION, addComponent(new AdminService(replicas)));
 
     PrometheusMeterRegistry registry = MonitoringServer.createRegistry();

@@ -9,6 +9,10 @@ public record DocumentType<T>(
   public static final DocumentType<Topology> TOPOLOGY =
       ofJson(Topology.DOCUMENT_NAME, Topology.class);
 
+  /** The root-signed key ring as a node holds it, to pass it on unread. */
+  public static final DocumentType<byte[]> OPAQUE_KEY_RING =
+      new DocumentType<>("key-ring", content -> content, content -> content);
+
   /** Returns the type of a document that {@link ConfigCodec} encodes. */
   public static <T> DocumentType<T> ofJson(String name, Class<T> contentType) {
     return new DocumentType<>(

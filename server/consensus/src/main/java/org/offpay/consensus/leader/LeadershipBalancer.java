@@ -2,10 +2,12 @@ package org.offpay.consensus.leader;
 
 import com.alipay.sofa.jraft.core.State;
 import java.util.Comparator;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.format.Members;
 import org.offpay.consensus.health.ReplicaHealth;
 import org.offpay.consensus.health.Slowness;
@@ -14,7 +16,10 @@ import org.offpay.consensus.jraft.JraftOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Moves leadership away from a slow leader and back to the preferred one. */
+/**
+ * Moves leadership away from a slow leader and back to the preferred one. Confined to the control
+ * thread.
+ */
 public final class LeadershipBalancer {
   private static final Logger logger = LoggerFactory.getLogger(LeadershipBalancer.class);
 
@@ -27,12 +32,17 @@ public final class LeadershipBalancer {
   /** A return to the preferred leader is not worth a longer interruption. */
   private static final long MAX_REBALANCE_ELECTION_MILLIS = 500;
 
+  private static final long SUCCESSOR_HINT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private record Transfer(int successorId, long startNanos) {}
+
   private final int groupId;
   private final JraftNode node;
   private final Followers followers;
   private final ReplicaHealth health;
   private final LeadershipPolicy policy = new LeadershipPolicy();
   private volatile long declineUntilNanos = System.nanoTime();
+  private volatile @Nullable Transfer latestTransfer;
   private long nextHandoverNanos = System.nanoTime();
   private long nextRebalanceNanos = System.nanoTime();
 
@@ -44,9 +54,17 @@ public final class LeadershipBalancer {
     this.followers = followers;
   }
 
-  /** May be called on any thread; the other methods belong to the control thread. */
+  /** May be called on any thread. */
   public boolean acceptsLeadership() {
     return System.nanoTime() - declineUntilNanos >= 0 && health.findSlowness().isEmpty();
+  }
+
+  /** Returns the target of a transfer that has just started. May be called on any thread. */
+  public OptionalInt findSuccessorId() {
+    Transfer transfer = latestTransfer;
+    return transfer != null && System.nanoTime() - transfer.startNanos() < SUCCESSOR_HINT_NANOS
+        ? OptionalInt.of(transfer.successorId())
+        : OptionalInt.empty();
   }
 
   /** Called once per heartbeat interval, whatever the replica's role. */
@@ -105,6 +123,7 @@ public final class LeadershipBalancer {
   private boolean transferTo(int nodeId, String cause) {
     boolean isStarted = node.transferLeadershipTo(Members.toPeer(nodeId)).isOk();
     if (isStarted) {
+      latestTransfer = new Transfer(nodeId, System.nanoTime());
       logger.info("Group {} transfers leadership to node {}: {}", groupId, nodeId, cause);
     }
     return isStarted;

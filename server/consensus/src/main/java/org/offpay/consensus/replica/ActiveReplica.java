@@ -16,6 +16,7 @@ import org.offpay.cluster.tls.Identity;
 import org.offpay.consensus.GroupStatus;
 import org.offpay.consensus.Membership;
 import org.offpay.consensus.Proposal;
+import org.offpay.consensus.RaftGroup;
 import org.offpay.consensus.ReplicaUnavailableException;
 import org.offpay.consensus.ReplicatedStateMachine;
 import org.offpay.consensus.format.EntryId;
@@ -136,6 +137,17 @@ final class ActiveReplica<P extends Proposal> {
 
   OptionalInt getLeaderId() {
     return node.findLeaderId();
+  }
+
+  /** See {@link RaftGroup#getLeaderId}. */
+  OptionalInt findExpectedLeaderId() {
+    OptionalInt localId = OptionalInt.of(context.host().nodeId());
+    State state = node.getNodeState();
+    if (state == State.STATE_LEADER || state == State.STATE_CANDIDATE) {
+      return localId;
+    }
+    OptionalInt leaderId = getLeaderId();
+    return leaderId.isEmpty() || leaderId.equals(localId) ? balancer.findSuccessorId() : leaderId;
   }
 
   Members getMembers() {

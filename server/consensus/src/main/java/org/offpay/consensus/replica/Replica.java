@@ -154,7 +154,7 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
 
   @Override
   public OptionalInt getLeaderId() {
-    return findRunning().map(ActiveReplica::getLeaderId).orElse(OptionalInt.empty());
+    return findRunning().map(ActiveReplica::findExpectedLeaderId).orElse(OptionalInt.empty());
   }
 
   @Override
@@ -212,8 +212,7 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
   @Override
   public boolean overrideRecovery() {
     boolean isWaitingForFloor =
-        findRunning().isPresent()
-            && getLeaderId().isEmpty()
+        findRunning().filter(replica -> replica.getLeaderId().isEmpty()).isPresent()
             && !startup.getStorage().getVotes().hasReachedFloor();
     if (isWaitingForFloor) {
       VoteStore votes = startup.getStorage().getVotes();

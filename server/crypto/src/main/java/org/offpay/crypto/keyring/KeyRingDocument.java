@@ -7,7 +7,7 @@ import org.offpay.protocol.crypto.PortableCryptoProvider;
 /** The JSON form in which the cluster stores a signed {@link KeyRing}. */
 public record KeyRingDocument(byte[] signedRing) {
   /** The name of the cluster document. */
-  public static final String NAME = "key-ring";
+  public static final String NAME = DocumentType.OPAQUE_KEY_RING.name();
 
   public static final DocumentType<KeyRingDocument> TYPE =
       DocumentType.ofJson(NAME, KeyRingDocument.class);

@@ -2,14 +2,25 @@ package org.offpay.ledgerclient.document;
 
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.buffer.ByteBufUtil;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.DocumentType;
+import org.offpay.cluster.config.Topology;
 import org.offpay.io.CriticalThreads;
+import org.offpay.ledger.api.Cbor;
 import org.offpay.ledgerclient.shard.ShardClient;
+import org.offpay.transport.NodeLink;
+import org.offpay.transport.Service;
+import org.offpay.transport.ServiceHandler;
+import org.offpay.transport.Transport;
 
 /** Polls all the documents that a process watches together, so that the polls share one message. */
 public final class ClusterDocuments implements AutoCloseable {
@@ -18,9 +29,13 @@ public final class ClusterDocuments implements AutoCloseable {
 
   private static final long SCRUB_INTERVAL_SECONDS = 10;
 
+  /** The topology is not signed, so only a long outage lets any node supply it. */
+  private static final int TOPOLOGY_DISCOVERY_POLL_COUNT = 15;
+
   private final ShardClient client;
   private final Path cacheDirectory;
   private final List<DocumentWatcher<?>> watchers = new CopyOnWriteArrayList<>();
+  private final List<DocumentDiscovery> discoveries = new CopyOnWriteArrayList<>();
   private final ScheduledExecutorService executor = CriticalThreads.createScheduler("documents");
 
   public ClusterDocuments(ShardClient client, Path cacheDirectory) {
@@ -34,8 +49,60 @@ public final class ClusterDocuments implements AutoCloseable {
         TimeUnit.SECONDS);
   }
 
-  public void startDiscovery(TopologyDiscovery discovery) {
-    schedulePoll(discovery::pollNodesIfDue);
+  /**
+   * Lets any node supply the topology, because all replicas of shard 0 may have moved while this
+   * process was down, and the signed documents. It also asks the nodes in {@code peerAddresses}
+   * that the known topology lacks.
+   */
+  public void startDiscovery(
+      DocumentWatcher<Topology> topology,
+      Transport transport,
+      Map<Integer, Address> peerAddresses) {
+    discoveries.add(
+        new DocumentDiscovery(topology, TOPOLOGY_DISCOVERY_POLL_COUNT, topology::offerDocument));
+    schedulePoll(
+        () ->
+            discoveries.forEach(
+                discovery ->
+                    discovery.pollNodesIfDue(
+                        request -> callNodes(request, transport, peerAddresses))));
+  }
+
+  /** Returns the handler of {@link Service#TOPOLOGY}, which serves the watched documents. */
+  public ServiceHandler createService() {
+    return (caller, payload) -> {
+      DocumentDiscovery.Request request =
+          Cbor.decode(ByteBufUtil.getBytes(payload), DocumentDiscovery.Request.class);
+      DocumentWatcher<?> watcher =
+          watchers.stream()
+              .filter(candidate -> candidate.getName().equals(request.getName()))
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new IllegalArgumentException(
+                          "this node has no copy of document " + request.getName()));
+      return CompletableFuture.completedFuture(
+          Cbor.encode(watcher.exportDocument(request.knownVersion())));
+    };
+  }
+
+  private List<CompletableFuture<byte[]>> callNodes(
+      byte[] request, Transport transport, Map<Integer, Address> peerAddresses) {
+    Topology topology = client.getTopology();
+    List<CompletableFuture<byte[]>> calls = new ArrayList<>();
+    for (Topology.Node node : topology.nodes()) {
+      calls.add(client.callNode(node.id(), Service.TOPOLOGY, request, POLL_INTERVAL_MILLIS));
+    }
+    peerAddresses.forEach(
+        (nodeId, address) -> {
+          if (topology.findNode(nodeId).isEmpty()) {
+            NodeLink link = transport.createLink(nodeId, address);
+            calls.add(
+                link.call(Service.TOPOLOGY, request, POLL_INTERVAL_MILLIS)
+                    .whenComplete((unused, error) -> link.close()));
+          }
+        });
+    return calls;
   }
 
   public void registerMetrics(MeterRegistry registry) {
@@ -58,6 +125,18 @@ public final class ClusterDocuments implements AutoCloseable {
         new DocumentWatcher<>(client, type, initialValue, cacheDirectory, executor);
     watchers.add(watcher);
     watcher.refresh();
+    return watcher;
+  }
+
+  /**
+   * Watches a document that any node may supply while shard 0 does not answer. The decoder of
+   * {@code type} must verify a signature, and refuse content older than what it has accepted.
+   */
+  public <T> DocumentWatcher<T> watchSignedDocument(DocumentType<T> type, T initialValue) {
+    DocumentWatcher<T> watcher = watchDocument(type, initialValue);
+    discoveries.add(
+        new DocumentDiscovery(
+            watcher, /* minUnansweredPollCount= */ 1, watcher::offerSignedDocument));
     return watcher;
   }
 

@@ -46,6 +46,9 @@ public final class DocumentWatcher<T> {
   /** A cache without a checksum, until shard 0 has confirmed or replaced it. */
   private volatile @Nullable CachedDocument unverifiedCache;
 
+  /** The content of the last signed copy that was adopted. Confined to the document thread. */
+  private byte @Nullable [] signedCopy;
+
   // Guarded by this.
   private boolean isReadRunning;
   private @Nullable CompletableFuture<Versioned<T>> nextRead;
@@ -135,6 +138,10 @@ public final class DocumentWatcher<T> {
             attempt, RefusalCode.VERSION_CONFLICT, () -> update(change, attemptCount - 1));
   }
 
+  String getName() {
+    return type.name();
+  }
+
   DocumentCache getCache() {
     return cache;
   }
@@ -156,11 +163,39 @@ public final class DocumentWatcher<T> {
         latest.version() > knownVersion ? type.encoder().apply(latest.value()) : null);
   }
 
-  /** Adopts another process's copy if it is newer. */
+  /** Adopts another process's copy if its version is higher. */
   void offerDocument(Document document) {
     if (document.version() > current.version()) {
       adoptIfChanged(document, /* minVersion= */ 0);
     }
+  }
+
+  /**
+   * Adopts another process's copy unless the type's decoder refuses it as forged or outdated. Its
+   * version is not signed and is ignored: a false one would hide every later update on shard 0.
+   */
+  void offerSignedDocument(Document document) {
+    byte[] content = document.content();
+    if (content != null) {
+      executor.execute(() -> adoptSignedCopy(content));
+    }
+  }
+
+  private void adoptSignedCopy(byte[] content) {
+    // The version of a cache without a checksum may be damaged, and must not get one.
+    if (Arrays.equals(content, signedCopy) || unverifiedCache != null) {
+      return;
+    }
+    T value;
+    try {
+      value = type.decoder().apply(content);
+    } catch (RuntimeException e) {
+      logger.debug("Ignoring a node's copy of document {}: {}", type.name(), e.getMessage());
+      return;
+    }
+    signedCopy = content;
+    publishDocument(new Versioned<>(current.version(), value), content);
+    logger.info("Adopted a node's copy of document {}", type.name());
   }
 
   private synchronized void startNextRead() {
@@ -222,14 +257,18 @@ public final class DocumentWatcher<T> {
     }
     byte[] content = requireNonNull(document.content());
     Versioned<T> latest = new Versioned<>(document.version(), type.decoder().apply(content));
-    cache.writeDocument(document.version(), content);
+    publishDocument(latest, content);
+    logger.info("Adopted version {} of document {}", latest.version(), type.name());
+    return latest;
+  }
+
+  private void publishDocument(Versioned<T> latest, byte[] content) {
+    cache.writeDocument(latest.version(), content);
     synchronized (listeners) {
       current = latest;
       unverifiedCache = null;
       listeners.forEach(listener -> notifyListener(listener, latest));
     }
-    logger.info("Adopted version {} of document {}", latest.version(), type.name());
-    return latest;
   }
 
   private void notifyListener(Consumer<T> listener, Versioned<T> latest) {

@@ -8,13 +8,17 @@ import org.offpay.cluster.config.Topology;
 final class LeaderTracker {
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** A candidate names itself. One that has not won after this many retries may be cut off. */
+  private static final int MAX_SELF_HINT_COUNT = 10;
+
   private List<Integer> replicas;
   private int targetId;
   private int nextReplicaIndex;
   private int failureCount;
+  private int selfHintCount;
   private long backoffEndNanos;
 
-  /** Incremented with each new target, so that many calls that fail together change it once. */
+  /** Incremented with each new attempt, so that many calls that fail together count once. */
   private long generation;
 
   LeaderTracker(Topology.Shard shard, long nowNanos) {
@@ -43,7 +47,7 @@ final class LeaderTracker {
    * Returns 0 until every replica could have been tried once: after that an election is running.
    */
   long getRetryDelayNanos() {
-    return failureCount < replicas.size() ? 0 : RETRY_DELAY_NANOS;
+    return failureCount < replicas.size() && selfHintCount == 0 ? 0 : RETRY_DELAY_NANOS;
   }
 
   void startBackoff(long endNanos) {
@@ -57,6 +61,7 @@ final class LeaderTracker {
 
   void recordSuccess() {
     failureCount = 0;
+    selfHintCount = 0;
   }
 
   /** Moves on from the target of {@code failedGeneration}, to the hinted leader if there is one. */
@@ -65,6 +70,11 @@ final class LeaderTracker {
       return;
     }
     failureCount = Math.min(failureCount + 1, replicas.size());
+    if (hintedLeaderId == targetId && selfHintCount < MAX_SELF_HINT_COUNT) {
+      selfHintCount++;
+      generation++;
+      return;
+    }
     boolean isHintUsable =
         hintedLeaderId != NotLeaderException.UNKNOWN_LEADER && hintedLeaderId != targetId;
     setTarget(isHintUsable ? hintedLeaderId : selectNextReplica());
@@ -72,6 +82,7 @@ final class LeaderTracker {
 
   void setTarget(int nodeId) {
     targetId = nodeId;
+    selfHintCount = 0;
     generation++;
   }
 

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.offpay.cluster.config.DocumentType;
 import org.offpay.cluster.config.FileNames;
 import org.offpay.cluster.tls.Identity;
+import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Document;
 import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.RefusalCode;
@@ -35,6 +37,7 @@ import org.offpay.ledgerclient.ScriptedCluster;
 import org.offpay.ledgerclient.document.DocumentWatcher.Versioned;
 import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.transport.Futures;
+import org.offpay.transport.Service;
 import org.offpay.transport.TestNetwork;
 
 class DocumentWatcherTest {
@@ -163,6 +166,66 @@ class DocumentWatcherTest {
 
     assertThat(watcher.getCache().getRepairCount()).isEqualTo(1);
     assertThat(createWatcher().getCurrent()).isEqualTo(new Versioned<>(2, "second"));
+  }
+
+  /** The decoder stands for the key ring's, which verifies the root's signature. */
+  @Test
+  void watchSignedDocument_shardDown_adoptsOnlyValidCopiesAndNotTheirVersion() {
+    DocumentType<String> signedType =
+        new DocumentType<>(
+            TYPE.name(),
+            TYPE.decoder()
+                .andThen(
+                    text ->
+                        Optional.of(text)
+                            .filter(candidate -> candidate.startsWith("signed"))
+                            .orElseThrow()),
+            TYPE.encoder());
+    List<String> copies = List.of("forged", "signed second");
+    for (int nodeId = 0; nodeId < copies.size(); nodeId++) {
+      byte[] response = Cbor.encode(new Document(1_000, copies.get(nodeId).getBytes(UTF_8)));
+      cluster
+          .nodes
+          .get(nodeId)
+          .server
+          .register(
+              Service.TOPOLOGY, (caller, request) -> CompletableFuture.completedFuture(response));
+    }
+    cluster.leaders.set(0, -1);
+    ClusterDocuments documents = network.closeAfterTest(new ClusterDocuments(client, directory));
+    documents.startDiscovery(
+        new DocumentWatcher<>(
+            client, DocumentType.TOPOLOGY, client.getTopology(), directory, Runnable::run),
+        cluster.nodes.get(0).transport,
+        Map.of());
+    DocumentWatcher<String> watcher = documents.watchSignedDocument(signedType, "signed first");
+    List<String> seen = new CopyOnWriteArrayList<>();
+    watcher.addListener(seen::add);
+
+    waitUntil(() -> seen.size() == 2);
+    assertThat(seen).containsExactly("signed first", "signed second");
+    assertThat(createWatcher().getCurrent()).isEqualTo(new Versioned<>(0, "signed second"));
+
+    storeDocument(3, "signed third");
+    cluster.leaders.set(0, 0);
+    waitUntil(() -> watcher.getCurrent().version() == 3);
+  }
+
+  @Test
+  void createService_requestOfRelease050_answersForTheTopology() {
+    record OldRequest(long knownVersion) {}
+    ClusterDocuments documents = network.closeAfterTest(new ClusterDocuments(client, directory));
+    documents.watchDocument(DocumentType.TOPOLOGY, client.getTopology());
+    cluster.nodes.get(0).server.register(Service.TOPOLOGY, documents.createService());
+
+    byte[] response =
+        awaitResult(
+            client.callNode(
+                0, Service.TOPOLOGY, Cbor.encode(new OldRequest(-1)), TestNetwork.TIMEOUT_MILLIS));
+
+    assertThat(
+            DocumentType.TOPOLOGY.decoder().apply(Cbor.decode(response, Document.class).content()))
+        .isEqualTo(client.getTopology());
   }
 
   private Path getCacheFile() {

@@ -21,6 +21,8 @@ import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.Balance;
 import org.offpay.api.wallet.Consistency;
 import org.offpay.client.BankCalls;
+import org.offpay.cluster.config.DocumentType;
+import org.offpay.cluster.config.FileNames;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ShardState;
 import org.offpay.localcluster.LocalCluster;
@@ -181,13 +183,59 @@ class DeliveredPaymentTest {
     }
 
     @Test
+    void pendingPayment_gatewayMissedRotationAndShard0IsDown_settlesWithANodesKeyRing()
+        throws IOException {
+      cluster.killServer(GATEWAY);
+      test.runCommand("keys", "rotate", "sealing");
+      test.reconnectBank();
+      SamplePayer payer =
+          test.getBank().createPayer(wallet, ESCROW_AMOUNT, AllowanceRequest.of(ESCROW_AMOUNT));
+      SamplePayment payment = payer.resealPayment(payer.createPayment(0, payee, AMOUNT));
+      assertThat(PacketHeader.tryParse(payment.packet()).sealingKeyId()).isEqualTo(2);
+      List<ServerId> healthyNodes = test.waitForReplicas(wallet.id().shard());
+      Path keyRingCache =
+          FileNames.getDocumentCacheFile(
+              cluster.getDataDirectory(healthyNodes.get(0)), DocumentType.OPAQUE_KEY_RING.name());
+      waitUntilAsserted(() -> assertThat(keyRingCache).exists());
+      for (ServerId node : test.waitForReplicas(0)) {
+        cluster.killServer(node);
+      }
+      for (ServerId node : healthyNodes) {
+        cluster.pauseServer(node);
+      }
+      cluster.startServer(GATEWAY);
+      waitUntilAsserted(() -> assertPending(List.of(payment.packet())));
+
+      for (ServerId node : healthyNodes) {
+        cluster.resumeServer(node);
+      }
+
+      waitUntilAsserted(
+          () -> assertThat(readAvailableFunds().escrow()).isEqualTo(ESCROW_AMOUNT - AMOUNT));
+      test.settlePayment(payment);
+      // Only shard 0 can confirm that a key does not exist.
+      byte[] packetOfUnknownKey = payment.packet().clone();
+      packetOfUnknownKey[2] = 99;
+      assertPending(List.of(packetOfUnknownKey));
+    }
+
+    @Test
     void pendingPayment_shard0ConfirmsItsKeyAfterDeadline_settles() throws IOException {
+      // The nodes that stay up must miss the rotation too, or they would supply the key ring.
+      List<ServerId> otherNodes = test.waitForReplicas(wallet.id().shard());
+      for (ServerId node : otherNodes) {
+        cluster.killServer(node);
+      }
       cluster.killServer(GATEWAY);
       test.runCommand("keys", "rotate", "sealing");
       test.reconnectBank();
       for (ServerId node : test.waitForReplicas(0)) {
         cluster.killServer(node);
       }
+      for (ServerId node : otherNodes) {
+        cluster.startServer(node);
+      }
+      otherNodes.forEach(cluster::waitUntilCaughtUp);
       cluster.startServer(GATEWAY);
       waitUntilAsserted(() -> test.getBank().uploadPackets(GATEWAY.index(), List.of(new byte[0])));
       SamplePayer payer = createShortLivedPayer();
