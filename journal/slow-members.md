@@ -1,0 +1,69 @@
+# A slow or half-reachable node
+
+## Problem
+
+0.5.0 replaced a dead leader in a second, and a sick one never. Upload p99 of each second under an 8 s fault on a leading node, at
+3,000 uploads/s on a shared 32-core machine (one run each):
+
+| Fault | Before | After: first three seconds | After: later seconds |
+|---|---|---|---|
+| `isolate` | No answer until the fault ended; 9,691 ms | 617, 21, 51 | 10 to 35 |
+| `delay` | 872 to 1,036 | 586, 556, 13 | 10 to 17, and one of 249 |
+| `stutter` | 334 to 351 | 318, 346, 13 | 12 to 17, and one of 229 |
+| `slow_disk` | 28 to 58 | 9, 27, 12 | 8 to 16 |
+
+The guess that a slow leader disk hurts most was wrong: two followers commit without it. Slow disks hurt elections.
+The "after" run also had other changes of 0.6.0, which explain its lower ordinary latency.
+
+## Reaching a leader through a replica
+
+| Option | Verdict |
+|---|---|
+| A follower forwards the request and names the caller | A stolen node could name a bank gateway, and deposit money. Rejected by reading. |
+| The same, with the caller's signature on each request | A signature on the payment path, replay protection, and a change to every service. Not built. |
+| Only hand over | Fails when different gateways have lost different nodes, and leaves out the tools. |
+| The replica copies the bytes of the caller's own TLS session | Chosen. It sits below every service and caller, and works with a 0.5.0 leader. |
+
+A call uses a relay only after the target has answered through it. Sending the call itself on trial would have added another 0.6 s to
+every failover from a paused leader. All of the target's peers are tried at once, which needs no rotation and no further timeout.
+
+## Deciding who is slow
+
+The old rule compared the leader's durable index with a follower's. With 1 s per fsync on every node, the phases of the syncs differ
+by more than its 0.7 s, so it handed over, and the election then failed. It is gone.
+
+A round trip does not say which end is slow. But the round trip to a replica's *nearest majority* does: with one delayed node of three, only that
+node has no near peer. So each replica computes what it would add to a commit, and all compare one number, which excludes cycles.
+The number includes the needed follower's fsync. With one node dead and one slow, both survivors then get the same sum, and nobody pays
+for an election that cannot help.
+
+Filtering each signal over a window was designed and dropped: after a healed partition, one late probe filled the window. The comparison
+itself must now hold for 0.8 s, which also covers the 300 ms age of the reports when all nodes slow down together.
+
+One pause counts for at most 300 ms, so a single long collection moves nothing. The probes replaced those that kept connections open.
+
+The two slow seconds in the table were returns to a preferred leader in *another* shard. During the transfer no replica named a leader, so clients
+tried each in turn, the slow one included. A leader now names its successor, and a candidate itself.
+
+## Elections on slow disks
+
+A vote takes three syncs in a row: the candidate's, then the voter's term and vote. Three timeouts of the library ignored that:
+
+- The candidate gave up after 0.8 to 1.6 s. The timeout now grows by 1.5 times the measured election, and is re-read while it runs, because in an
+  idle group the election's own syncs are the first slow ones. It also doubles with each failure.
+- The voter restarts its timer *before* it syncs the vote, so it had timed out by the time it answered. It now waits for the candidate.
+- Late responses to votes and appends were discarded.
+
+A longer election timeout would have been simpler, but the library uses the same value to refuse pre-votes, so one slow follower would delay every failover.
+Writing term and vote in one sync would save a third. It needs the vote on disk before the library has compared the logs, and after a crash that vote
+would be granted to a stale candidate.
+
+## The key ring from any node
+
+The first design adopted a node's copy with its document version, as for the topology. That version is not signed: a stolen node could attach a
+huge one to the current ring, and the gateway would never see another revocation. The gateway keeps the last version that shard 0 gave it.
+
+## Injecting a slow disk
+
+`LD_PRELOAD` needs a C compiler, and a FUSE or device-mapper delay needs root. A Java agent patches `FileChannel.force` instead. It misses RocksDB's
+native syncs, which only snapshots wait for.
