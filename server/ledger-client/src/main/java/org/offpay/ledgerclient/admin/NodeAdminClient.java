@@ -6,7 +6,8 @@ import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.transport.Service;
 
 /**
- * Calls one node's administration service, which needs the operator role. Calls are not retried.
+ * Calls one node's administration service, which needs the operator role. A call is repeated only
+ * after a failed link.
  */
 public final class NodeAdminClient {
   /** The most bytes that {@link #readBackupFile} returns. */

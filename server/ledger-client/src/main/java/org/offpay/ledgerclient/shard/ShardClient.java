@@ -1,12 +1,12 @@
 package org.offpay.ledgerclient.shard;
 
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.EventLoop;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.offpay.cluster.config.Address;
@@ -42,7 +42,6 @@ public final class ShardClient implements AutoCloseable {
 
   private static final long RECENT_PAYMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long STATUS_TIMEOUT_MILLIS = 2_000;
-  private static final long STATUS_RETRY_DELAY_MILLIS = 100;
 
   private final Scheduler scheduler;
   private final NodeCaller links;
@@ -75,7 +74,7 @@ public final class ShardClient implements AutoCloseable {
     this.scheduler = scheduler;
     this.topology = topology;
     lastPaymentNanos = scheduler.getNowNanos() - RECENT_PAYMENT_NANOS;
-    dispatcher = new Dispatcher(scheduler, routes.values(), this::requestStatus);
+    dispatcher = new Dispatcher(scheduler, routes.values(), this::getNodeStatus);
     updateTopology(topology);
   }
 
@@ -177,28 +176,24 @@ public final class ShardClient implements AutoCloseable {
             answer -> ShardMessages.decodeReply(request, answer)));
   }
 
-  /**
-   * Sends {@code request} once, to the replica on {@code nodeId}; for example, to compare replicas.
-   */
+  /** Sends {@code request} to the replica on {@code nodeId}; for example, to compare replicas. */
   public <R> CompletableFuture<R> callReplica(
       int nodeId, int shard, ShardRequest<R> request, long timeoutMillis) {
     byte[] body = ShardCodec.encodeRequest(request);
-    return links
-        .call(
-            nodeId,
-            Service.SHARD,
-            ShardMessages.allocateRequest(shard, body.length).writeBytes(body),
-            timeoutMillis)
+    ByteBuf message = ShardMessages.allocateRequest(shard, body.length).writeBytes(body);
+    byte[] payload = ByteBufUtil.getBytes(message);
+    message.release();
+    return callNode(nodeId, Service.SHARD, payload, timeoutMillis)
         .thenApply(
             response -> ShardMessages.decodeReply(request, ShardMessages.readAnswer(response)));
   }
 
-  /** Calls another service of a node once, without waiting for a dispatch. */
+  /** Calls one node without waiting for a dispatch. See {@link NodeCaller#callWithFallback}. */
   public CompletableFuture<byte[]> callNode(
       int nodeId, Service service, byte[] request, long timeoutMillis) {
     return isClosed
         ? CompletableFuture.failedFuture(createClosedError())
-        : links.call(nodeId, service, Unpooled.wrappedBuffer(request), timeoutMillis);
+        : links.callWithFallback(nodeId, service, request, timeoutMillis);
   }
 
   /**
@@ -206,30 +201,7 @@ public final class ShardClient implements AutoCloseable {
    * silent.
    */
   public CompletableFuture<NodeStatus> getNodeStatus(int nodeId) {
-    return getNodeStatus(
-        nodeId, scheduler.getNowNanos() + TimeUnit.MILLISECONDS.toNanos(STATUS_TIMEOUT_MILLIS));
-  }
-
-  private CompletableFuture<NodeStatus> getNodeStatus(int nodeId, long deadlineNanos) {
-    return requestStatus(nodeId)
-        .exceptionallyCompose(
-            error -> {
-              // A cold JVM's first TLS handshake can take long enough to count as silence.
-              if (RpcException.from(error).getReason() != Reason.UNRESPONSIVE
-                  || scheduler.getNowNanos() - deadlineNanos > 0) {
-                return CompletableFuture.failedFuture(error);
-              }
-              Executor delayed =
-                  CompletableFuture.delayedExecutor(
-                      STATUS_RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS, Runnable::run);
-              return CompletableFuture.completedFuture(nodeId)
-                  .thenComposeAsync(id -> getNodeStatus(id, deadlineNanos), delayed);
-            });
-  }
-
-  private CompletableFuture<NodeStatus> requestStatus(int nodeId) {
-    return links
-        .call(nodeId, Service.STATUS, Unpooled.EMPTY_BUFFER, STATUS_TIMEOUT_MILLIS)
+    return callNode(nodeId, Service.STATUS, new byte[0], STATUS_TIMEOUT_MILLIS)
         .thenApply(response -> Cbor.decode(response, NodeStatus.class));
   }
 

@@ -6,6 +6,7 @@ import static org.offpay.systemtests.support.TestCluster.ESCROW_AMOUNT;
 import static org.offpay.systemtests.support.TestCluster.waitUntilAsserted;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
