@@ -193,7 +193,12 @@ class DisasterRecoveryTest {
         .requireSuccess();
     synchronizePhones(shop, bob);
     assertTakings(shop, 90 + 180 + 360 + 800);
-    assertThat(readBalance(bob)).as("the refund").isEqualTo(40);
+    // The refund of 40 has reduced the shortfall of 200, and the next deposit repays the rest.
+    assertThat(runCommand("bank", "claims", "writes").requireSuccess())
+        .containsPattern("advance .*1.60");
+    bankApi.execute(BankCalls.depositFunds(TransactionRequest.of(bob.getId(), 200, "salary")));
+    runCommand("bank", "claims", "pay", "--all").requireSuccess();
+    assertThat(readBalance(bob)).isEqualTo(40);
 
     runCommand("keys", "rotate", "signing", "sealing").requireSuccess();
     connectPhone(bob).loadAllowance(AllowanceRequest.of(40));
