@@ -186,7 +186,23 @@ Microseconds a signature, each row adding to the one above. The library takes 59
 | No bounds checks | 41 | 23 | 13.6 | 12.3 | 11.3 | 11.0 | 12.4 | 33 |
 | Each step over 8 additions, and over all square roots | 41 | 23 | 13.3 | 12.0 | 11.0 | 10.7 | 12.1 | 32 |
 
-JDK 25 gained 1.4 us on the second row. `ObjectAlignmentInBytes=16` gained 0.5 us in two runs, and 32 lost 0.3.
+JDK 25 gained 1.4 us on the second row. With `ObjectAlignmentInBytes=32` and two elements of padding, no vector crosses a cache line ("Align the limbs' vectors
+to 32 bytes"). That took 10.1 and 10.3 us against 10.6 and 10.9, but made the objects of even this path a fifth larger, and the option applies to the whole
+gateway. It went in "Leave the limbs' vectors unaligned".
+
+The roofline is 410 multiplications and 340 squares, or 3.1 us at four operations a cycle. The kernels at their measured speed take 5.8 us of the 10.7.
+
+A profile of a gateway at 100,000 first copies/s on two gateways, while the host was busy, in us for each payment:
+
+| | In the gateway | On an idle core |
+|---|--:|--:|
+| Batches, with 0.1% forged | 18.5 | 12.1 |
+| Receipts | 14.9 | 9.8 |
+| The library: HPKE packets, failed blocks and rechecks | 2.5 | 1.6 |
+| Opening packets | 2.8 | 1.8 |
+
+Every part is 1.5 times slower, including the library's signature, which needs almost no memory. So the cause is the sibling thread of crypto-providers.md, and not
+cache misses. Compilation took 0.3 us and collection 0.1.
 
 ## Requests in the packets' batches
 

@@ -41,8 +41,8 @@ final class BatchInverter {
   /** A lane's inverse is the product of the other lanes, divided by the product of all. */
   private boolean invertProduct() {
     for (int distance = 1; distance < LANES; distance *= 2) {
-      for (int lane = 0; lane < LANES; lane++) {
-        Limbs.copyLane(swappedProduct, lane, product, lane ^ distance, 1);
+      for (int index = 0; index < product.length; index++) {
+        swappedProduct[index] = product[index ^ distance];
       }
       arithmetic.multiply(inverse, distance == 1 ? one : inverse, swappedProduct);
       arithmetic.multiply(product, product, swappedProduct);

@@ -146,7 +146,7 @@ final class BatchScalars {
     for (int lane = 0; lane < LANES; lane++) {
       long[] sum = generatorScalars[Blocks.getBlock(vector, lane)];
       for (int limb = 0; limb < LIMB_COUNT; limb++) {
-        sum[limb] += (long) scratch[Limbs.getIndex(limb, lane)];
+        sum[limb] += (long) scratch[limb * LANES + lane];
       }
     }
   }

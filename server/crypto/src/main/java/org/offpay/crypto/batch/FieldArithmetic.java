@@ -2,12 +2,7 @@ package org.offpay.crypto.batch;
 
 import static jdk.incubator.vector.DoubleVector.broadcast;
 import static jdk.incubator.vector.DoubleVector.fromArray;
-import static org.offpay.crypto.batch.Limbs.LIMB_0;
-import static org.offpay.crypto.batch.Limbs.LIMB_1;
-import static org.offpay.crypto.batch.Limbs.LIMB_2;
-import static org.offpay.crypto.batch.Limbs.LIMB_3;
-import static org.offpay.crypto.batch.Limbs.LIMB_4;
-import static org.offpay.crypto.batch.Limbs.LIMB_5;
+import static org.offpay.crypto.batch.Limbs.LANES;
 import static org.offpay.crypto.batch.Limbs.SPECIES;
 
 import jdk.incubator.vector.DoubleVector;
@@ -37,18 +32,18 @@ class FieldArithmetic extends MontgomeryArithmetic {
    */
   @Override
   void multiply(double[] out, double[] a, double[] b) {
-    DoubleVector a0 = fromArray(SPECIES, a, LIMB_0);
-    DoubleVector a1 = fromArray(SPECIES, a, LIMB_1);
-    DoubleVector a2 = fromArray(SPECIES, a, LIMB_2);
-    DoubleVector a3 = fromArray(SPECIES, a, LIMB_3);
-    DoubleVector a4 = fromArray(SPECIES, a, LIMB_4);
-    DoubleVector a5 = fromArray(SPECIES, a, LIMB_5);
-    DoubleVector b0 = fromArray(SPECIES, b, LIMB_0);
-    DoubleVector b1 = fromArray(SPECIES, b, LIMB_1);
-    DoubleVector b2 = fromArray(SPECIES, b, LIMB_2);
-    DoubleVector b3 = fromArray(SPECIES, b, LIMB_3);
-    DoubleVector b4 = fromArray(SPECIES, b, LIMB_4);
-    DoubleVector b5 = fromArray(SPECIES, b, LIMB_5);
+    DoubleVector a0 = fromArray(SPECIES, a, 0);
+    DoubleVector a1 = fromArray(SPECIES, a, LANES);
+    DoubleVector a2 = fromArray(SPECIES, a, 2 * LANES);
+    DoubleVector a3 = fromArray(SPECIES, a, 3 * LANES);
+    DoubleVector a4 = fromArray(SPECIES, a, 4 * LANES);
+    DoubleVector a5 = fromArray(SPECIES, a, 5 * LANES);
+    DoubleVector b0 = fromArray(SPECIES, b, 0);
+    DoubleVector b1 = fromArray(SPECIES, b, LANES);
+    DoubleVector b2 = fromArray(SPECIES, b, 2 * LANES);
+    DoubleVector b3 = fromArray(SPECIES, b, 3 * LANES);
+    DoubleVector b4 = fromArray(SPECIES, b, 4 * LANES);
+    DoubleVector b5 = fromArray(SPECIES, b, 5 * LANES);
     DoubleVector p4 = broadcast(SPECIES, P4);
     DoubleVector p5 = broadcast(SPECIES, P5);
     DoubleVector bias = broadcast(SPECIES, BIAS);
@@ -145,7 +140,7 @@ class FieldArithmetic extends MontgomeryArithmetic {
             .add(carry);
     carry = h7.fma(scale, carryBias);
     DoubleVector excess0 = column.add(bias).sub(bias);
-    column.sub(excess0).intoArray(out, LIMB_0);
+    column.sub(excess0).intoArray(out, 0);
 
     h1 = a2.fma(b5, bias);
     h2 = a3.fma(b4, h1);
@@ -164,7 +159,7 @@ class FieldArithmetic extends MontgomeryArithmetic {
             .add(carry);
     carry = h6.fma(scale, carryBias);
     DoubleVector excess1 = column.add(bias).sub(bias);
-    excess0.fma(scale, column.sub(excess1)).intoArray(out, LIMB_1);
+    excess0.fma(scale, column.sub(excess1)).intoArray(out, LANES);
 
     h1 = a3.fma(b5, bias);
     h2 = a4.fma(b4, h1);
@@ -180,7 +175,7 @@ class FieldArithmetic extends MontgomeryArithmetic {
             .add(carry);
     carry = h5.fma(scale, carryBias);
     DoubleVector excess2 = column.add(bias).sub(bias);
-    excess1.fma(scale, column.sub(excess2)).intoArray(out, LIMB_2);
+    excess1.fma(scale, column.sub(excess2)).intoArray(out, 2 * LANES);
 
     h1 = a4.fma(b5, bias);
     h2 = a5.fma(b4, h1);
@@ -194,24 +189,24 @@ class FieldArithmetic extends MontgomeryArithmetic {
             .add(carry);
     carry = h4.fma(scale, carryBias);
     DoubleVector excess3 = column.add(bias).sub(bias);
-    excess2.fma(scale, column.sub(excess3)).intoArray(out, LIMB_3);
+    excess2.fma(scale, column.sub(excess3)).intoArray(out, 3 * LANES);
 
     h1 = m5.fma(p5, bias);
     column = m5.fma(p5, bias.sub(h1)).add(a5.fma(b5, carry));
     carry = h1.fma(scale, carryBias);
     DoubleVector excess4 = column.add(bias).sub(bias);
-    excess3.fma(scale, column.sub(excess4)).intoArray(out, LIMB_4);
-    excess4.fma(scale, carry).intoArray(out, LIMB_5);
+    excess3.fma(scale, column.sub(excess4)).intoArray(out, 4 * LANES);
+    excess4.fma(scale, carry).intoArray(out, 5 * LANES);
   }
 
   /** As {@link #multiply}, with 21 limb products instead of 36. */
   void square(double[] out, double[] a) {
-    DoubleVector a0 = fromArray(SPECIES, a, LIMB_0);
-    DoubleVector a1 = fromArray(SPECIES, a, LIMB_1);
-    DoubleVector a2 = fromArray(SPECIES, a, LIMB_2);
-    DoubleVector a3 = fromArray(SPECIES, a, LIMB_3);
-    DoubleVector a4 = fromArray(SPECIES, a, LIMB_4);
-    DoubleVector a5 = fromArray(SPECIES, a, LIMB_5);
+    DoubleVector a0 = fromArray(SPECIES, a, 0);
+    DoubleVector a1 = fromArray(SPECIES, a, LANES);
+    DoubleVector a2 = fromArray(SPECIES, a, 2 * LANES);
+    DoubleVector a3 = fromArray(SPECIES, a, 3 * LANES);
+    DoubleVector a4 = fromArray(SPECIES, a, 4 * LANES);
+    DoubleVector a5 = fromArray(SPECIES, a, 5 * LANES);
     DoubleVector twiceA0 = a0.add(a0);
     DoubleVector twiceA1 = a1.add(a1);
     DoubleVector twiceA2 = a2.add(a2);
@@ -288,7 +283,7 @@ class FieldArithmetic extends MontgomeryArithmetic {
             .add(carry);
     carry = h5.fma(scale, carryBias);
     DoubleVector excess0 = column.add(bias).sub(bias);
-    column.sub(excess0).intoArray(out, LIMB_0);
+    column.sub(excess0).intoArray(out, 0);
 
     h1 = twiceA2.fma(a5, bias);
     h2 = twiceA3.fma(a4, h1);
@@ -304,7 +299,7 @@ class FieldArithmetic extends MontgomeryArithmetic {
             .add(carry);
     carry = h4.fma(scale, carryBias);
     DoubleVector excess1 = column.add(bias).sub(bias);
-    excess0.fma(scale, column.sub(excess1)).intoArray(out, LIMB_1);
+    excess0.fma(scale, column.sub(excess1)).intoArray(out, LANES);
 
     h1 = twiceA3.fma(a5, bias);
     h2 = a4.fma(a4, h1);
@@ -319,7 +314,7 @@ class FieldArithmetic extends MontgomeryArithmetic {
             .add(carry);
     carry = h4.fma(scale, carryBias);
     DoubleVector excess2 = column.add(bias).sub(bias);
-    excess1.fma(scale, column.sub(excess2)).intoArray(out, LIMB_2);
+    excess1.fma(scale, column.sub(excess2)).intoArray(out, 2 * LANES);
 
     h1 = twiceA4.fma(a5, bias);
     h2 = m4.fma(p5, h1);
@@ -332,24 +327,24 @@ class FieldArithmetic extends MontgomeryArithmetic {
             .add(carry);
     carry = h3.fma(scale, carryBias);
     DoubleVector excess3 = column.add(bias).sub(bias);
-    excess2.fma(scale, column.sub(excess3)).intoArray(out, LIMB_3);
+    excess2.fma(scale, column.sub(excess3)).intoArray(out, 3 * LANES);
 
     h1 = m5.fma(p5, bias);
     column = m5.fma(p5, bias.sub(h1)).add(a5.fma(a5, carry));
     carry = h1.fma(scale, carryBias);
     DoubleVector excess4 = column.add(bias).sub(bias);
-    excess3.fma(scale, column.sub(excess4)).intoArray(out, LIMB_4);
-    excess4.fma(scale, carry).intoArray(out, LIMB_5);
+    excess3.fma(scale, column.sub(excess4)).intoArray(out, 4 * LANES);
+    excess4.fma(scale, carry).intoArray(out, 5 * LANES);
   }
 
   /** Subtracts, removes the multiple of p that the top limb indicates, and carries. */
   void subtractAndReduce(double[] out, double[] a, double[] b) {
-    DoubleVector t0 = fromArray(SPECIES, a, LIMB_0).sub(fromArray(SPECIES, b, LIMB_0));
-    DoubleVector t1 = fromArray(SPECIES, a, LIMB_1).sub(fromArray(SPECIES, b, LIMB_1));
-    DoubleVector t2 = fromArray(SPECIES, a, LIMB_2).sub(fromArray(SPECIES, b, LIMB_2));
-    DoubleVector t3 = fromArray(SPECIES, a, LIMB_3).sub(fromArray(SPECIES, b, LIMB_3));
-    DoubleVector t4 = fromArray(SPECIES, a, LIMB_4).sub(fromArray(SPECIES, b, LIMB_4));
-    DoubleVector t5 = fromArray(SPECIES, a, LIMB_5).sub(fromArray(SPECIES, b, LIMB_5));
+    DoubleVector t0 = fromArray(SPECIES, a, 0).sub(fromArray(SPECIES, b, 0));
+    DoubleVector t1 = fromArray(SPECIES, a, LANES).sub(fromArray(SPECIES, b, LANES));
+    DoubleVector t2 = fromArray(SPECIES, a, 2 * LANES).sub(fromArray(SPECIES, b, 2 * LANES));
+    DoubleVector t3 = fromArray(SPECIES, a, 3 * LANES).sub(fromArray(SPECIES, b, 3 * LANES));
+    DoubleVector t4 = fromArray(SPECIES, a, 4 * LANES).sub(fromArray(SPECIES, b, 4 * LANES));
+    DoubleVector t5 = fromArray(SPECIES, a, 5 * LANES).sub(fromArray(SPECIES, b, 5 * LANES));
 
     DoubleVector integerBias = broadcast(SPECIES, INTEGER_BIAS);
     DoubleVector quotient = t5.fma(broadcast(SPECIES, 1 / P5), integerBias).sub(integerBias);
@@ -365,11 +360,11 @@ class FieldArithmetic extends MontgomeryArithmetic {
     DoubleVector excess2 = t2.add(bias).sub(bias);
     DoubleVector excess3 = t3.add(bias).sub(bias);
     DoubleVector excess4 = t4.add(bias).sub(bias);
-    t0.sub(excess0).intoArray(out, LIMB_0);
-    excess0.fma(scale, t1.sub(excess1)).intoArray(out, LIMB_1);
-    excess1.fma(scale, t2.sub(excess2)).intoArray(out, LIMB_2);
-    excess2.fma(scale, t3.sub(excess3)).intoArray(out, LIMB_3);
-    excess3.fma(scale, t4.sub(excess4)).intoArray(out, LIMB_4);
-    excess4.fma(scale, t5).intoArray(out, LIMB_5);
+    t0.sub(excess0).intoArray(out, 0);
+    excess0.fma(scale, t1.sub(excess1)).intoArray(out, LANES);
+    excess1.fma(scale, t2.sub(excess2)).intoArray(out, 2 * LANES);
+    excess2.fma(scale, t3.sub(excess3)).intoArray(out, 3 * LANES);
+    excess3.fma(scale, t4.sub(excess4)).intoArray(out, 4 * LANES);
+    excess4.fma(scale, t5).intoArray(out, 5 * LANES);
   }
 }

@@ -8,7 +8,7 @@ import org.bouncycastle.util.Pack;
 
 /**
  * The layout of one integer for each vector lane in a {@code double[]}. Each integer is six signed
- * limbs in base 2^48, and the same limb of all lanes is one vector.
+ * limbs in base 2^48, and limb {@code i} of a lane is at index {@code i * LANES + lane}.
  */
 final class Limbs {
   /** Eight lanes with AVX-512, otherwise four. */
@@ -21,19 +21,7 @@ final class Limbs {
   static final int LIMB_COUNT = 6;
   static final int LIMB_BITS = 48;
   static final long LIMB_MASK = (1L << LIMB_BITS) - 1;
-
-  /**
-   * The index of each limb's first lane. With the array's header of 16 bytes, two unused elements
-   * align the vectors to 32 bytes if the JVM aligns objects so.
-   */
-  static final int LIMB_0 = 2;
-
-  static final int LIMB_1 = LIMB_0 + LANES;
-  static final int LIMB_2 = LIMB_1 + LANES;
-  static final int LIMB_3 = LIMB_2 + LANES;
-  static final int LIMB_4 = LIMB_3 + LANES;
-  static final int LIMB_5 = LIMB_4 + LANES;
-  static final int ARRAY_LENGTH = LIMB_5 + LANES;
+  static final int ARRAY_LENGTH = LIMB_COUNT * LANES;
 
   /** The length of a big-endian 256-bit integer. */
   static final int ENCODED_LENGTH = 32;
@@ -43,10 +31,6 @@ final class Limbs {
   /** With narrower registers the Vector API is emulated, hundreds of times more slowly. */
   static boolean hasHardwareSupport() {
     return DoubleVector.SPECIES_PREFERRED.length() >= LANES;
-  }
-
-  static int getIndex(int limb, int lane) {
-    return LIMB_0 + limb * LANES + lane;
   }
 
   static double[] allocate() {
@@ -91,19 +75,19 @@ final class Limbs {
     long limb2 = ((word2 << 48) | (word1 >>> 16)) >> 16;
     long limb3 = word2 >> 16;
     long limb4 = (word3 << 16) >> 16;
-    limbs[LIMB_0 + lane] = (double) limb0;
-    limbs[LIMB_1 + lane] = (double) (limb1 + (limb0 >>> 63));
-    limbs[LIMB_2 + lane] = (double) (limb2 + (limb1 >>> 63));
-    limbs[LIMB_3 + lane] = (double) (limb3 + (limb2 >>> 63));
-    limbs[LIMB_4 + lane] = (double) (limb4 + (limb3 >>> 63));
-    limbs[LIMB_5 + lane] = (double) ((word3 >>> 48) + (limb4 >>> 63));
+    limbs[lane] = (double) limb0;
+    limbs[LANES + lane] = (double) (limb1 + (limb0 >>> 63));
+    limbs[2 * LANES + lane] = (double) (limb2 + (limb1 >>> 63));
+    limbs[3 * LANES + lane] = (double) (limb3 + (limb2 >>> 63));
+    limbs[4 * LANES + lane] = (double) (limb4 + (limb3 >>> 63));
+    limbs[5 * LANES + lane] = (double) ((word3 >>> 48) + (limb4 >>> 63));
   }
 
   /** Copies a lane, negated if {@code sign} is -1 and unchanged if it is 1. */
   static void copyLane(
       double[] target, int targetLane, double[] source, int sourceLane, double sign) {
     for (int limb = 0; limb < LIMB_COUNT; limb++) {
-      target[getIndex(limb, targetLane)] = sign * source[getIndex(limb, sourceLane)];
+      target[limb * LANES + targetLane] = sign * source[limb * LANES + sourceLane];
     }
   }
 

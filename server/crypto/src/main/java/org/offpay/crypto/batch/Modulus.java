@@ -1,5 +1,6 @@
 package org.offpay.crypto.batch;
 
+import static org.offpay.crypto.batch.Limbs.LANES;
 import static org.offpay.crypto.batch.Limbs.LIMB_BITS;
 import static org.offpay.crypto.batch.Limbs.LIMB_COUNT;
 import static org.offpay.crypto.batch.Limbs.LIMB_MASK;
@@ -36,7 +37,7 @@ final class Modulus {
 
   void readResidue(long[] residue, double[] source, int lane) {
     for (int limb = 0; limb < LIMB_COUNT; limb++) {
-      residue[limb] = (long) source[Limbs.getIndex(limb, lane)];
+      residue[limb] = (long) source[limb * LANES + lane];
     }
     reduceToResidue(residue);
   }

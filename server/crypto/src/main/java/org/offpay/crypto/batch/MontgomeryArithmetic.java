@@ -2,12 +2,6 @@ package org.offpay.crypto.batch;
 
 import static jdk.incubator.vector.DoubleVector.fromArray;
 import static org.offpay.crypto.batch.Limbs.LANES;
-import static org.offpay.crypto.batch.Limbs.LIMB_0;
-import static org.offpay.crypto.batch.Limbs.LIMB_1;
-import static org.offpay.crypto.batch.Limbs.LIMB_2;
-import static org.offpay.crypto.batch.Limbs.LIMB_3;
-import static org.offpay.crypto.batch.Limbs.LIMB_4;
-import static org.offpay.crypto.batch.Limbs.LIMB_5;
 import static org.offpay.crypto.batch.Limbs.LIMB_BITS;
 import static org.offpay.crypto.batch.Limbs.LIMB_COUNT;
 import static org.offpay.crypto.batch.Limbs.SPECIES;
@@ -57,22 +51,38 @@ abstract class MontgomeryArithmetic {
    * inlined into its callers, where the Vector API's own calls can exceed the inlining depth.
    */
   void add(double[] out, double[] a, double[] b) {
-    fromArray(SPECIES, a, LIMB_0).add(fromArray(SPECIES, b, LIMB_0)).intoArray(out, LIMB_0);
-    fromArray(SPECIES, a, LIMB_1).add(fromArray(SPECIES, b, LIMB_1)).intoArray(out, LIMB_1);
-    fromArray(SPECIES, a, LIMB_2).add(fromArray(SPECIES, b, LIMB_2)).intoArray(out, LIMB_2);
-    fromArray(SPECIES, a, LIMB_3).add(fromArray(SPECIES, b, LIMB_3)).intoArray(out, LIMB_3);
-    fromArray(SPECIES, a, LIMB_4).add(fromArray(SPECIES, b, LIMB_4)).intoArray(out, LIMB_4);
-    fromArray(SPECIES, a, LIMB_5).add(fromArray(SPECIES, b, LIMB_5)).intoArray(out, LIMB_5);
+    fromArray(SPECIES, a, 0).add(fromArray(SPECIES, b, 0)).intoArray(out, 0);
+    fromArray(SPECIES, a, LANES).add(fromArray(SPECIES, b, LANES)).intoArray(out, LANES);
+    fromArray(SPECIES, a, 2 * LANES)
+        .add(fromArray(SPECIES, b, 2 * LANES))
+        .intoArray(out, 2 * LANES);
+    fromArray(SPECIES, a, 3 * LANES)
+        .add(fromArray(SPECIES, b, 3 * LANES))
+        .intoArray(out, 3 * LANES);
+    fromArray(SPECIES, a, 4 * LANES)
+        .add(fromArray(SPECIES, b, 4 * LANES))
+        .intoArray(out, 4 * LANES);
+    fromArray(SPECIES, a, 5 * LANES)
+        .add(fromArray(SPECIES, b, 5 * LANES))
+        .intoArray(out, 5 * LANES);
   }
 
   /** Subtracts reduced elements without carrying. */
   void subtract(double[] out, double[] a, double[] b) {
-    fromArray(SPECIES, a, LIMB_0).sub(fromArray(SPECIES, b, LIMB_0)).intoArray(out, LIMB_0);
-    fromArray(SPECIES, a, LIMB_1).sub(fromArray(SPECIES, b, LIMB_1)).intoArray(out, LIMB_1);
-    fromArray(SPECIES, a, LIMB_2).sub(fromArray(SPECIES, b, LIMB_2)).intoArray(out, LIMB_2);
-    fromArray(SPECIES, a, LIMB_3).sub(fromArray(SPECIES, b, LIMB_3)).intoArray(out, LIMB_3);
-    fromArray(SPECIES, a, LIMB_4).sub(fromArray(SPECIES, b, LIMB_4)).intoArray(out, LIMB_4);
-    fromArray(SPECIES, a, LIMB_5).sub(fromArray(SPECIES, b, LIMB_5)).intoArray(out, LIMB_5);
+    fromArray(SPECIES, a, 0).sub(fromArray(SPECIES, b, 0)).intoArray(out, 0);
+    fromArray(SPECIES, a, LANES).sub(fromArray(SPECIES, b, LANES)).intoArray(out, LANES);
+    fromArray(SPECIES, a, 2 * LANES)
+        .sub(fromArray(SPECIES, b, 2 * LANES))
+        .intoArray(out, 2 * LANES);
+    fromArray(SPECIES, a, 3 * LANES)
+        .sub(fromArray(SPECIES, b, 3 * LANES))
+        .intoArray(out, 3 * LANES);
+    fromArray(SPECIES, a, 4 * LANES)
+        .sub(fromArray(SPECIES, b, 4 * LANES))
+        .intoArray(out, 4 * LANES);
+    fromArray(SPECIES, a, 5 * LANES)
+        .sub(fromArray(SPECIES, b, 5 * LANES))
+        .intoArray(out, 5 * LANES);
   }
 
   final void toMontgomery(double[] out, double[] a) {

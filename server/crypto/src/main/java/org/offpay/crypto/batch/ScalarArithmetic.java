@@ -4,9 +4,7 @@ import static jdk.incubator.vector.DoubleVector.broadcast;
 import static jdk.incubator.vector.DoubleVector.fromArray;
 import static org.offpay.crypto.batch.Limbs.ARRAY_LENGTH;
 import static org.offpay.crypto.batch.Limbs.LANES;
-import static org.offpay.crypto.batch.Limbs.LIMB_0;
 import static org.offpay.crypto.batch.Limbs.LIMB_BITS;
-import static org.offpay.crypto.batch.Limbs.LIMB_COUNT;
 import static org.offpay.crypto.batch.Limbs.SPECIES;
 
 import java.math.BigInteger;
@@ -19,10 +17,10 @@ class ScalarArithmetic extends MontgomeryArithmetic {
 
   /** -1/n modulo 2^48, within ±2^47. */
   private static final double NEGATED_INVERSE =
-      Limbs.broadcast(P256.ORDER.negate().modInverse(BigInteger.ONE.shiftLeft(LIMB_BITS)))[LIMB_0];
+      Limbs.broadcast(P256.ORDER.negate().modInverse(BigInteger.ONE.shiftLeft(LIMB_BITS)))[0];
 
-  private final double[] columns = new double[Limbs.getIndex(2 * LIMB_COUNT, 0)];
-  private final double[] quotient = new double[LIMB_0 + LANES];
+  private final double[] columns = new double[2 * ARRAY_LENGTH];
+  private final double[] quotient = new double[LANES];
 
   ScalarArithmetic() {
     super(P256.ORDER);
@@ -31,18 +29,18 @@ class ScalarArithmetic extends MontgomeryArithmetic {
   @Override
   void multiply(double[] out, double[] a, double[] b) {
     Arrays.fill(columns, 0);
-    for (int offset = LIMB_0; offset < ARRAY_LENGTH; offset += LANES) {
+    for (int offset = 0; offset < ARRAY_LENGTH; offset += LANES) {
       addRow(offset, a, offset, b);
     }
-    for (int offset = LIMB_0; offset < columns.length - LANES; offset += LANES) {
+    for (int offset = 0; offset < columns.length - LANES; offset += LANES) {
       carryColumn(offset);
       if (offset < ARRAY_LENGTH) {
         computeQuotient(offset);
-        addRow(offset, quotient, LIMB_0, ORDER);
+        addRow(offset, quotient, 0, ORDER);
         carryColumn(offset);
       }
     }
-    System.arraycopy(columns, ARRAY_LENGTH, out, LIMB_0, LIMB_COUNT * LANES);
+    System.arraycopy(columns, ARRAY_LENGTH, out, 0, ARRAY_LENGTH);
   }
 
   /** Adds the product of one limb of {@code a} and all of {@code b} to the columns. */
@@ -50,10 +48,10 @@ class ScalarArithmetic extends MontgomeryArithmetic {
     DoubleVector bias = broadcast(SPECIES, BIAS);
     DoubleVector negatedScale = broadcast(SPECIES, -INVERSE_RADIX);
     DoubleVector x = fromArray(SPECIES, a, aOffset);
-    for (int offset = LIMB_0; offset < ARRAY_LENGTH; offset += LANES) {
+    for (int offset = 0; offset < ARRAY_LENGTH; offset += LANES) {
       DoubleVector y = fromArray(SPECIES, b, offset);
       DoubleVector negatedHigh = bias.sub(x.fma(y, bias));
-      int column = columnOffset + offset - LIMB_0;
+      int column = columnOffset + offset;
       x.fma(y, negatedHigh).add(fromArray(SPECIES, columns, column)).intoArray(columns, column);
       negatedHigh
           .fma(negatedScale, fromArray(SPECIES, columns, column + LANES))
@@ -66,9 +64,7 @@ class ScalarArithmetic extends MontgomeryArithmetic {
     DoubleVector bias = broadcast(SPECIES, BIAS);
     DoubleVector negatedInverse = broadcast(SPECIES, NEGATED_INVERSE);
     DoubleVector column = fromArray(SPECIES, columns, offset);
-    column
-        .fma(negatedInverse, bias.sub(column.fma(negatedInverse, bias)))
-        .intoArray(quotient, LIMB_0);
+    column.fma(negatedInverse, bias.sub(column.fma(negatedInverse, bias))).intoArray(quotient, 0);
   }
 
   private void carryColumn(int offset) {

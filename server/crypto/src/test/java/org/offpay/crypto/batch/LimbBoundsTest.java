@@ -229,7 +229,7 @@ class LimbBoundsTest {
   /** Throws if a limb is not an integer. */
   private static long[] readLimbs(double[] element, int lane) {
     return IntStream.range(0, LIMB_COUNT)
-        .mapToLong(limb -> new BigDecimal(element[Limbs.getIndex(limb, lane)]).longValueExact())
+        .mapToLong(limb -> new BigDecimal(element[limb * LANES + lane]).longValueExact())
         .toArray();
   }
 
@@ -257,12 +257,12 @@ class LimbBoundsTest {
   /** Modes 1 and 2 put all limbs near the upper or lower bound, so that no products cancel. */
   private double[] drawSum(int mode) {
     double[] limbs = Limbs.allocate();
-    for (int index = 0; index < LIMB_COUNT * LANES; index++) {
+    for (int index = 0; index < limbs.length; index++) {
       long max = SUM[index / LANES];
       long nearMax = max - (random.nextLong(max) >> random.nextInt(8, 48));
       long[] choices = {0, 1, -1, max, -max, max / 2, nearMax, random.nextLong(-max, max)};
       long[] modes = {choices[Math.min(random.nextInt(12), choices.length - 1)], nearMax, -nearMax};
-      limbs[Limbs.LIMB_0 + index] = (double) modes[mode];
+      limbs[index] = (double) modes[mode];
     }
     return limbs;
   }
