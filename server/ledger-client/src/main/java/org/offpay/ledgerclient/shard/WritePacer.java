@@ -42,7 +42,7 @@ final class WritePacer {
    */
   private static final double MIN_LONG_PERIOD_PAYMENTS_PER_SECOND = 500;
 
-  private static final double MAX_LONG_PERIOD_PAYMENTS_PER_SECOND = 14_000;
+  private static final double MAX_LONG_PERIOD_PAYMENTS_PER_SECOND = 11_000;
 
   /** Gateways grow in number with the nodes, so beyond this a shorter period would flood those. */
   private static final int MAX_SHORT_PERIOD_NODE_COUNT = 36;

@@ -80,6 +80,8 @@ public final class WarmUp implements AutoCloseable {
     if (isStopDue()) {
       return 0;
     }
+    long touchedBytes = HeapPretouch.touchHeap(Runtime.getRuntime().totalMemory(), this::isStopDue);
+    LOGGER.info("Touched {} MiB of the heap", touchedBytes >> 20);
     try (LoopbackShard shard = new LoopbackShard()) {
       shard.startReplicas(
           TlsCredentials.load(credentialsDirectory), Identity.ofNode(nodeId), resources, directory);
