@@ -1,7 +1,7 @@
 package org.offpay.transport;
 
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -14,7 +14,7 @@ import java.util.concurrent.RejectedExecutionException;
 public final class ResponseBatch {
   private static final ThreadLocal<ResponseBatch> CURRENT = new ThreadLocal<>();
 
-  private final Map<Executor, List<Runnable>> responsesByEventLoop = new IdentityHashMap<>();
+  private final Map<Executor, List<Runnable>> responsesByEventLoop = new HashMap<>();
 
   private ResponseBatch() {}
 

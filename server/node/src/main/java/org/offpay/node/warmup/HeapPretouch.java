@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
- * Writes to the unused part of the initial heap once. On a virtual machine the first write to a page
- * can cost 4 ms for each MiB, which a collection would otherwise pay in its pause. Unlike {@code
- * -XX:+AlwaysPreTouch}, this does not delay the start of the replicas.
+ * Writes to the unused part of the initial heap once. On a virtual machine the first write to a
+ * page can cost 4 ms for each MiB, which a collection would otherwise pay in its pause. Unlike
+ * {@code -XX:+AlwaysPreTouch}, this does not delay the start of the replicas.
  */
 final class HeapPretouch {
   /** Just under a heap region, so that a collection never copies a block. */
