@@ -2,7 +2,11 @@ package org.offpay.protocol;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import org.bouncycastle.crypto.digests.SHA256Digest;
+import org.bouncycastle.crypto.generators.HKDFBytesGenerator;
+import org.bouncycastle.crypto.params.HKDFParameters;
 import org.offpay.protocol.crypto.Hpke;
+import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.encoding.ByteWriter;
 
 /** Domain separators: a signature, MAC or seal is valid for one message type at one bank. */
@@ -21,6 +25,9 @@ public enum Domain {
   DENY_LIST("deny-list"),
   DENIED_ALLOWANCE("denied-allowance"),
   WALLET_REQUEST("wallet-request"),
+  SYNC("sync"),
+  TOKEN_REQUEST_KEY("token-request-key"),
+  TOKEN_RESPONSE_KEY("token-response-key"),
   PAYMENT_REQUEST("payment-request"),
   PAYMENT_REPLY("payment-reply"),
   ACKNOWLEDGEMENT("acknowledgement");
@@ -39,6 +46,15 @@ public enum Domain {
         .writeBytes(bankId)
         .writeBytes(body)
         .toBytes();
+  }
+
+  /** Returns HKDF-SHA256 without a salt, whose {@code info} is the separator and the bank id. */
+  public byte[] deriveKey(BankId bankId, SecretBytes secret) {
+    HKDFBytesGenerator hkdf = new HKDFBytesGenerator(new SHA256Digest());
+    hkdf.init(new HKDFParameters(secret.exposeBytes(), null, bindMessage(bankId, new byte[0])));
+    byte[] key = new byte[SecretBytes.LENGTH];
+    hkdf.generateBytes(key, 0, key.length);
+    return key;
   }
 
   /** Returns HPKE whose {@code info} is the separator and the bank id. */

@@ -58,7 +58,7 @@ public record PayeeCertificate(
     return encodeBody(address, key, displayName, signingKeyId);
   }
 
-  static byte[] encodeBody(
+  public static byte[] encodeBody(
       PayeeAddress address, WalletKey key, String displayName, int signingKeyId) {
     return Protocol.startMessage(MAX_BODY_LENGTH)
         .writeBytes(address.encode())

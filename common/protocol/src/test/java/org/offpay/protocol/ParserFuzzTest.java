@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.offpay.protocol.crypto.AesGcm;
 import org.offpay.protocol.encoding.MalformedMessageException;
 import org.offpay.protocol.peer.PeerText;
 import org.offpay.protocol.request.WalletAuthorization;
+import org.offpay.protocol.sync.DatagramToken;
 import org.offpay.protocol.upload.PacketCheck;
 
 /** Replays the seed inputs. With {@code JAZZER_FUZZ=1}, fuzzes the selected test from them. */
@@ -32,6 +35,19 @@ class ParserFuzzTest {
     } else {
       assertThat(input).isEqualTo(Examples.createPacket());
     }
+  }
+
+  @MethodSource("listBinarySeeds")
+  @FuzzTest(maxDuration = "2m")
+  void decryptRequest_anyBytes_acceptsOnlyTheEncryptedDatagram(byte[] input) {
+    boolean isAuthentic =
+        DatagramToken.findKeyId(input) >= 0
+            && SyncExamples.TOKEN_KEYS
+                    .recoverToken(input)
+                    .decryptRequest(AesGcm.createCipher(), input)
+                != null;
+
+    assertThat(isAuthentic).isEqualTo(Arrays.equals(input, SyncExamples.DATAGRAM));
   }
 
   @MethodSource("listTextSeeds")
@@ -56,7 +72,8 @@ class ParserFuzzTest {
 
   static Stream<byte[]> listBinarySeeds() {
     return Stream.concat(
-        WireFormat.ALL.stream().map(WireFormat::encodeExample), Stream.of(Examples.createPacket()));
+        WireFormat.ALL.stream().map(WireFormat::encodeExample),
+        Stream.of(Examples.createPacket(), SyncExamples.DATAGRAM));
   }
 
   static Stream<byte[]> listTextSeeds() {

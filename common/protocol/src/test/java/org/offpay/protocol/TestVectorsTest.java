@@ -56,6 +56,9 @@ class TestVectorsTest {
     vectors.put(
         "ticket_packet",
         ByteText.encodeHex(Examples.TICKET_PROOF.sealPacket(Examples.CRYPTO, Examples.BANK_ID)));
+    vectors.put("datagram_token", ByteText.encodeHex(SyncExamples.TOKEN.encode()));
+    vectors.put("sync_datagram", ByteText.encodeHex(SyncExamples.DATAGRAM));
+    vectors.put("sync_datagram_answer", ByteText.encodeHex(SyncExamples.ANSWER));
     return vectors;
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.function.Function;
+import org.offpay.protocol.SyncExamples.PaddedRequest;
 import org.offpay.protocol.encoding.MalformedMessageException;
 import org.offpay.protocol.keys.BankKeys;
 import org.offpay.protocol.keys.KeyCertificate;
@@ -12,6 +13,7 @@ import org.offpay.protocol.peer.HpkeProof;
 import org.offpay.protocol.peer.PaymentReply;
 import org.offpay.protocol.peer.PeerMessage;
 import org.offpay.protocol.peer.TicketProof;
+import org.offpay.protocol.sync.SyncResponse;
 import org.offpay.protocol.ticket.TicketBook;
 import org.offpay.protocol.upload.UploadCodec;
 import org.offpay.protocol.upload.UploadResult;
@@ -79,7 +81,14 @@ record WireFormat<T>(
                   Examples.REQUEST.terms(),
                   Examples.TICKET_PROOF,
                   Examples.createSecret(10))),
-          new WireFormat<>("deny_list", Examples.DENY_LIST, DenyList::encode, DenyList::decode));
+          new WireFormat<>("deny_list", Examples.DENY_LIST, DenyList::encode, DenyList::decode),
+          new WireFormat<>(
+              "sync_request",
+              new PaddedRequest(SyncExamples.HTTPS_REQUEST, 0),
+              PaddedRequest::encode,
+              PaddedRequest::decode),
+          createSyncResponseFormat("sync_response", SyncExamples.RESPONSE),
+          createSyncResponseFormat("sync_refusal", SyncExamples.REFUSAL));
 
   byte[] encodeExample() {
     return encoder.apply(example);
@@ -99,6 +108,15 @@ record WireFormat<T>(
       return;
     }
     assertThat(encoder.apply(value)).as(name).isEqualTo(bytes);
+  }
+
+  private static WireFormat<SyncResponse> createSyncResponseFormat(
+      String name, SyncResponse example) {
+    return new WireFormat<>(
+        name,
+        example,
+        SyncResponse::encode,
+        bytes -> SyncResponse.decode(SyncExamples.HTTPS_REQUEST, bytes));
   }
 
   private static WireFormat<PeerMessage> createPeerFormat(String name, PeerMessage example) {

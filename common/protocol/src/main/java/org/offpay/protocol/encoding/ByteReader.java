@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.bouncycastle.util.Pack;
+import org.jspecify.annotations.Nullable;
 
 /** Reads big-endian fields. Every failure is a {@link MalformedMessageException}. */
 public final class ByteReader {
@@ -112,7 +113,15 @@ public final class ByteReader {
     return Collections.unmodifiableList(items);
   }
 
+  /** Reads a boolean, then an item if that is true. */
+  public <T> @Nullable T readOptional(Function<ByteReader, T> parser) {
+    return readBoolean() ? parser.apply(this) : null;
+  }
+
   private int consumeBytes(int count) {
+    if (count < 0) {
+      throw new MalformedMessageException(name + " has the negative length " + count);
+    }
     if (count > source.length - position) {
       throw new MalformedMessageException(
           name

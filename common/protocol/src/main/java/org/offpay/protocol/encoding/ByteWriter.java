@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.Function;
 import org.bouncycastle.util.Pack;
+import org.jspecify.annotations.Nullable;
 
 /** Appends big-endian fields to a growing array. */
 public final class ByteWriter {
@@ -76,6 +77,15 @@ public final class ByteWriter {
       writeBytes(encoder.apply(item));
     }
     return this;
+  }
+
+  /** Writes whether {@code item} is present, then its encoding if it is. */
+  public <T> ByteWriter writeOptional(@Nullable T item, Function<T, byte[]> encoder) {
+    return item == null ? writeBoolean(false) : writeBoolean(true).writeBytes(encoder.apply(item));
+  }
+
+  public int getLength() {
+    return length;
   }
 
   public byte[] toBytes() {

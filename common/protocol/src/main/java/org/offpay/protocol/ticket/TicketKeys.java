@@ -1,13 +1,8 @@
 package org.offpay.protocol.ticket;
 
 import java.nio.ByteBuffer;
-import java.security.GeneralSecurityException;
 import java.util.function.Supplier;
 import javax.crypto.Cipher;
-import javax.crypto.spec.SecretKeySpec;
-import org.bouncycastle.crypto.digests.SHA256Digest;
-import org.bouncycastle.crypto.generators.HKDFBytesGenerator;
-import org.bouncycastle.crypto.params.HKDFParameters;
 import org.bouncycastle.util.Pack;
 import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.Allowance;
@@ -20,6 +15,7 @@ import org.offpay.protocol.Protocol;
 import org.offpay.protocol.TicketCertificate;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.crypto.AesGcm;
+import org.offpay.protocol.crypto.BlockCipher;
 import org.offpay.protocol.crypto.CryptoProvider;
 import org.offpay.protocol.crypto.SecretBytes;
 
@@ -44,8 +40,8 @@ public final class TicketKeys {
 
   public TicketKeys(
       CryptoProvider crypto, BankId bankId, int sealingKeyId, SecretBytes sealingSecret) {
-    byte[] idKey = deriveKey(sealingSecret, Domain.TICKET_ID_KEY, bankId);
-    byte[] derivationKey = deriveKey(sealingSecret, Domain.TICKET_DERIVATION_KEY, bankId);
+    byte[] idKey = Domain.TICKET_ID_KEY.deriveKey(bankId, sealingSecret);
+    byte[] derivationKey = Domain.TICKET_DERIVATION_KEY.deriveKey(bankId, sealingSecret);
     this.sealingKeyId = sealingKeyId;
     this.threadCiphers =
         ThreadLocal.withInitial(() -> new ThreadCiphers(crypto, idKey, derivationKey))::get;
@@ -90,7 +86,7 @@ public final class TicketKeys {
     if (!ciphers.decryptId(source, offset + ID_OFFSET)) {
       return null;
     }
-    transformBlocks(ciphers.keyDerivation, source, offset + ID_OFFSET, ciphers.ticketKey);
+    ciphers.keyDerivation.transformBlocks(source, offset + ID_OFFSET, ciphers.ticketKey);
     AesGcm.initializeCipher(
         ciphers.packetDecryption,
         Cipher.DECRYPT_MODE,
@@ -125,8 +121,8 @@ public final class TicketKeys {
     ThreadCiphers ciphers = threadCiphers.get();
     byte[] ids = new byte[count * BLOCK_LENGTH];
     byte[] keys = new byte[count * BLOCK_LENGTH];
-    transformBlocks(ciphers.idEncryption, blocks.array(), 0, ids);
-    transformBlocks(ciphers.keyDerivation, ids, 0, keys);
+    ciphers.idEncryption.transformBlocks(blocks.array(), 0, ids);
+    ciphers.keyDerivation.transformBlocks(ids, 0, keys);
     ByteBuffer tickets = ByteBuffer.allocate(count * Ticket.LENGTH);
     for (int offset = 0; offset < ids.length; offset += BLOCK_LENGTH) {
       tickets.put(ids, offset, BLOCK_LENGTH).put(keys, offset, BLOCK_LENGTH);
@@ -134,56 +130,26 @@ public final class TicketKeys {
     return tickets.array();
   }
 
-  /** HKDF-SHA256 without a salt, whose {@code info} is the separator and the bank id. */
-  private static byte[] deriveKey(SecretBytes secret, Domain domain, BankId bankId) {
-    HKDFBytesGenerator hkdf = new HKDFBytesGenerator(new SHA256Digest());
-    hkdf.init(
-        new HKDFParameters(secret.exposeBytes(), null, domain.bindMessage(bankId, new byte[0])));
-    byte[] key = new byte[SecretBytes.LENGTH];
-    hkdf.generateBytes(key, 0, key.length);
-    return key;
-  }
-
-  /** Fills {@code target} with the result of {@code cipher} on the blocks from {@code offset}. */
-  private static void transformBlocks(Cipher cipher, byte[] source, int offset, byte[] target) {
-    try {
-      cipher.doFinal(source, offset, target.length, target, 0);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("AES failed on " + target.length + " bytes", e);
-    }
-  }
-
   /** The ciphers and buffers of one thread. An AES key schedule costs more than 20 blocks. */
   private static final class ThreadCiphers {
-    final Cipher idEncryption;
-    final Cipher idDecryption;
-    final Cipher keyDerivation;
+    final BlockCipher idEncryption;
+    final BlockCipher idDecryption;
+    final BlockCipher keyDerivation;
     final Cipher packetDecryption;
     final byte[] walletAndSerial = new byte[BLOCK_LENGTH];
     final byte[] ticketKey = new byte[BLOCK_LENGTH];
 
     ThreadCiphers(CryptoProvider crypto, byte[] idKey, byte[] derivationKey) {
-      idEncryption = createBlockCipher(Cipher.ENCRYPT_MODE, idKey);
-      idDecryption = createBlockCipher(Cipher.DECRYPT_MODE, idKey);
-      keyDerivation = createBlockCipher(Cipher.ENCRYPT_MODE, derivationKey);
+      idEncryption = BlockCipher.createEncryption(idKey);
+      idDecryption = BlockCipher.createDecryption(idKey);
+      keyDerivation = BlockCipher.createEncryption(derivationKey);
       packetDecryption = crypto.createAesGcmCipher();
     }
 
     /** Sets {@link #walletAndSerial}, and returns whether the bank can have issued the serial. */
     boolean decryptId(byte[] source, int idOffset) {
-      transformBlocks(idDecryption, source, idOffset, walletAndSerial);
+      idDecryption.transformBlocks(source, idOffset, walletAndSerial);
       return Pack.bigEndianToLong(walletAndSerial, Long.BYTES) >>> SERIAL_BIT_COUNT == 0;
-    }
-
-    @SuppressWarnings("InsecureCryptoUsage") // AES as a permutation of single, distinct blocks.
-    private static Cipher createBlockCipher(int mode, byte[] key) {
-      try {
-        Cipher cipher = Cipher.getInstance("AES/ECB/NoPadding");
-        cipher.init(mode, new SecretKeySpec(key, "AES"));
-        return cipher;
-      } catch (GeneralSecurityException e) {
-        throw new IllegalStateException("the platform does not provide AES-256", e);
-      }
     }
   }
 }

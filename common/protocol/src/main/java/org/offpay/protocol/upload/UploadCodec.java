@@ -18,6 +18,8 @@ public final class UploadCodec {
   /** The longest request body, about three times a full request of well-formed packets. */
   public static final int MAX_REQUEST_LENGTH = 1 << 20;
 
+  public static final int MAX_RESULT_LENGTH = 1 + Verdict.LENGTH;
+
   private static final int STATUS_DECIDED = 0;
   private static final int STATUS_PENDING = 1;
   private static final int STATUS_RETRY = 2;
@@ -48,9 +50,14 @@ public final class UploadCodec {
   }
 
   public static byte[] encodeResponse(List<? extends UploadResult> results) {
-    ByteWriter writer =
-        Protocol.startMessage(PREFIX_LENGTH + results.size() * (1 + Verdict.LENGTH))
-            .writeUint16(results.size());
+    return writeResults(
+            Protocol.startMessage(PREFIX_LENGTH + results.size() * MAX_RESULT_LENGTH), results)
+        .toBytes();
+  }
+
+  /** Writes {@code list<result>}, and returns {@code writer}. */
+  public static ByteWriter writeResults(ByteWriter writer, List<? extends UploadResult> results) {
+    writer.writeUint16(results.size());
     for (UploadResult result : results) {
       if (result instanceof Decided decided) {
         writer.writeUint8(STATUS_DECIDED).writeBytes(decided.encodedVerdict());
@@ -58,17 +65,16 @@ public final class UploadCodec {
         writer.writeUint8(result == Undecided.PENDING ? STATUS_PENDING : STATUS_RETRY);
       }
     }
-    return writer.toBytes();
+    return writer;
   }
 
   public static List<UploadResult> decodeResponse(byte[] body) {
     return ByteReader.parseMessage(
-        "upload response",
-        body,
-        reader ->
-            reader
-                .requireVersion(Protocol.VERSION)
-                .readList(MAX_PACKET_COUNT, UploadCodec::readResult));
+        "upload response", body, reader -> readResults(reader.requireVersion(Protocol.VERSION)));
+  }
+
+  public static List<UploadResult> readResults(ByteReader reader) {
+    return reader.readList(MAX_PACKET_COUNT, UploadCodec::readResult);
   }
 
   private static UploadResult readResult(ByteReader reader) {

@@ -9,7 +9,7 @@ import org.offpay.protocol.keys.KeyPurpose;
 public enum KeyKind {
   /** Ed25519: signs verdicts, allowances and payee certificates. */
   SIGNING(1, KeyPurpose.SIGNING),
-  /** X25519: opens packets. */
+  /** X25519: opens packets. Tickets and datagram tokens derive from its secret. */
   SEALING(2, KeyPurpose.SEALING),
   /** HMAC: authenticates payee addresses. */
   ADDRESS(3, null),

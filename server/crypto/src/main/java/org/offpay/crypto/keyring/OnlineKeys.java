@@ -13,6 +13,7 @@ import org.offpay.protocol.crypto.CryptoProvider;
 import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.keys.AddressKey;
 import org.offpay.protocol.keys.BankKeys;
+import org.offpay.protocol.sync.TokenKeys;
 import org.offpay.protocol.ticket.TicketKeys;
 import org.offpay.protocol.upload.PacketVerifier;
 
@@ -26,6 +27,7 @@ public final class OnlineKeys {
   private final BankSigner activeSigner;
   private final AddressKey activeAddressKey;
   private final TicketKeys activeTicketKeys;
+  private final Map<Integer, TokenKeys> tokenKeysById = new HashMap<>();
 
   public OnlineKeys(CryptoProvider crypto, KeyRing ring, SecretBytes wrappingSecret) {
     this.ring = ring;
@@ -37,7 +39,12 @@ public final class OnlineKeys {
       SecretBytes secret = secrets.get(index);
       switch (entry.kind()) {
         case SIGNING -> addSigningKey(crypto, entry, secret);
-        case SEALING -> sealingSecrets.put(entry.id(), secret);
+        case SEALING -> {
+          sealingSecrets.put(entry.id(), secret);
+          if (entry.state() != KeyState.REVOKED) {
+            tokenKeysById.put(entry.id(), new TokenKeys(ring.getBankId(), entry.id(), secret));
+          }
+        }
         case ADDRESS ->
             addressKeys.put(entry.id(), new AddressKey(ring.getBankId(), entry.id(), secret));
         case ENROLMENT -> addEnrolmentKey(entry, secret);
@@ -105,6 +112,16 @@ public final class OnlineKeys {
   /** Returns the keys for new tickets, which derive from the active sealing key. */
   public TicketKeys getTicketKeys() {
     return activeTicketKeys;
+  }
+
+  /** Returns the keys for new datagram tokens, which derive from the active sealing key. */
+  public TokenKeys getTokenKeys() {
+    return requireNonNull(tokenKeysById.get(activeTicketKeys.getSealingKeyId()));
+  }
+
+  /** Returns null if the sealing key {@code keyId} is unknown or revoked. */
+  public @Nullable TokenKeys findTokenKeys(int keyId) {
+    return tokenKeysById.get(keyId);
   }
 
   /** Returns the key for new enrolment codes. */

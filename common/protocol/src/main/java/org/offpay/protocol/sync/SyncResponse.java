@@ -1,0 +1,127 @@
+package org.offpay.protocol.sync;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.offpay.protocol.Protocol;
+import org.offpay.protocol.encoding.ByteReader;
+import org.offpay.protocol.encoding.ByteWriter;
+import org.offpay.protocol.upload.UploadCodec;
+import org.offpay.protocol.upload.UploadResult;
+
+/**
+ * The answer to a {@link SyncRequest}.
+ *
+ * @param bankVersion the version of the bank's keys and terms
+ * @param retryAfterSeconds 0 unless the gateway lacked capacity for a packet or the section
+ * @param results one for each packet, in order
+ * @param updates JSON, or empty; always empty in a datagram
+ */
+public record SyncResponse(
+    long bankVersion,
+    int retryAfterSeconds,
+    List<UploadResult> results,
+    List<DatagramToken> tokens,
+    @Nullable SyncRefusal refusal,
+    @Nullable SyncStatus status,
+    @Nullable SyncBalance balance,
+    byte[] updates) {
+
+  /** The version, two list counts, three presence bytes and the fixed-size fields. */
+  private static final int BASE_LENGTH = 1 + 2 * Short.BYTES + 3 + Long.BYTES + 1 + Integer.BYTES;
+
+  /** Returns the length with a verdict on each packet, a refusal of any section, and no token. */
+  public static int computeMinLength(SyncRequest request) {
+    return BASE_LENGTH
+        + request.packets().size() * UploadCodec.MAX_RESULT_LENGTH
+        + (request.section() == null ? 0 : SyncRefusal.LENGTH);
+  }
+
+  /** Returns a bound on the length of a complete answer in a datagram. */
+  public static int computeMaxLength(SyncRequest request, int allowanceCount) {
+    int length = computeMinLength(request) + request.tokenCount() * DatagramToken.LENGTH;
+    if (request.section() != null) {
+      SyncSection.Claims claims = request.section().claims();
+      length += claims.readsStatus() ? SyncStatus.computeLength(allowanceCount) : 0;
+      length += claims.balanceRead() == SyncSection.BalanceRead.NONE ? 0 : SyncBalance.LENGTH;
+    }
+    return length;
+  }
+
+  /** Decodes the answer to {@code request}, without verifying its verdicts. */
+  public static SyncResponse decode(SyncRequest request, byte[] encoded) {
+    SyncResponse response =
+        ByteReader.parseMessage("sync response", encoded, SyncResponse::readFrom);
+    int packetCount = request.packets().size();
+    Protocol.requireRange("result count", response.results.size(), packetCount, packetCount);
+    return response;
+  }
+
+  public byte[] encode() {
+    ByteWriter writer =
+        Protocol.startMessage(computeLength())
+            .writeInt64(bankVersion)
+            .writeUint8(retryAfterSeconds);
+    return UploadCodec.writeResults(writer, results)
+        .writeList(tokens, DatagramToken::encode)
+        .writeOptional(refusal, SyncRefusal::encode)
+        .writeOptional(status, SyncStatus::encode)
+        .writeOptional(balance, SyncBalance::encode)
+        .writeInt32(updates.length)
+        .writeBytes(updates)
+        .toBytes();
+  }
+
+  /**
+   * Returns a response of at most {@code maxLength} bytes, which must be at least {@link
+   * #computeMinLength}. It omits tokens first, then the answer to the section.
+   */
+  public SyncResponse shortenTo(int maxLength) {
+    int excessLength = computeLength() - maxLength;
+    if (excessLength <= 0) {
+      return this;
+    }
+    int tokenCount = tokens.size() + Math.floorDiv(-excessLength, DatagramToken.LENGTH);
+    return tokenCount >= 0
+        ? new SyncResponse(
+            bankVersion,
+            retryAfterSeconds,
+            results,
+            tokens.subList(0, tokenCount),
+            refusal,
+            status,
+            balance,
+            updates)
+        : new SyncResponse(
+            bankVersion,
+            retryAfterSeconds,
+            results,
+            List.of(),
+            new SyncRefusal(SyncRefusal.Reason.REQUEST_TOO_LARGE, 0),
+            null,
+            null,
+            new byte[0]);
+  }
+
+  private int computeLength() {
+    int length = BASE_LENGTH + tokens.size() * DatagramToken.LENGTH + updates.length;
+    for (UploadResult result : results) {
+      length += result instanceof UploadResult.Decided ? UploadCodec.MAX_RESULT_LENGTH : 1;
+    }
+    return length
+        + (refusal == null ? 0 : SyncRefusal.LENGTH)
+        + (status == null ? 0 : SyncStatus.computeLength(status.allowances().size()))
+        + (balance == null ? 0 : SyncBalance.LENGTH);
+  }
+
+  private static SyncResponse readFrom(ByteReader reader) {
+    return new SyncResponse(
+        reader.requireVersion(Protocol.VERSION).readInt64(),
+        reader.readUint8(),
+        UploadCodec.readResults(reader),
+        reader.readList(SyncRequest.MAX_TOKEN_COUNT, DatagramToken::readFrom),
+        reader.readOptional(SyncRefusal::readFrom),
+        reader.readOptional(SyncStatus::readFrom),
+        reader.readOptional(SyncBalance::readFrom),
+        reader.readBytes(reader.readInt32()));
+  }
+}
