@@ -38,6 +38,8 @@ import org.offpay.transport.Transport;
  * the operations that span shards. Threading and failures are those of {@link ShardClient}.
  */
 public final class LedgerClient implements AutoCloseable {
+  private static final long DELIVERY_TIMEOUT_MILLIS = 2_000;
+
   private final ShardClient shardClient;
   private final ClusterDocuments documents;
   private final DocumentWatcher<Topology> topologyWatcher;
@@ -142,6 +144,12 @@ public final class LedgerClient implements AutoCloseable {
         () ->
             flushOutboxes(wallet)
                 .thenCompose(done -> callShard(wallet.shard(), debit.afterFlush())));
+  }
+
+  /** Sends one shard's credits to another now. It never fails, and waits at most 2 s. */
+  public CompletableFuture<Done> tryDeliverCredits(int sourceShard, int destinationShard) {
+    return callShard(sourceShard, new FlushOutbox(destinationShard), DELIVERY_TIMEOUT_MILLIS)
+        .exceptionally(error -> new Done());
   }
 
   /**

@@ -8,10 +8,18 @@ import org.offpay.ledger.api.RefusalException;
  *
  * @param nextSerial the first serial of its next allowance
  * @param retiredSerial every serial below this one is retired
+ * @param transferTotal the money that has come from other wallets, plus the refunds and claims paid
+ *     to them, modulo 2^63 and since log entry format 4. It tells a phone that its statement has
+ *     news.
  */
 record Account(
-    long balance, long depositTotal, long withdrawalTotal, long nextSerial, long retiredSerial) {
-  static final Account EMPTY = new Account(0, 0, 0, 0, 0);
+    long balance,
+    long depositTotal,
+    long withdrawalTotal,
+    long nextSerial,
+    long retiredSerial,
+    long transferTotal) {
+  static final Account EMPTY = new Account(0, 0, 0, 0, 0, 0);
 
   Account {
     if (balance < 0 || retiredSerial > nextSerial) {
@@ -27,7 +35,12 @@ record Account(
 
   Account credit(long amount) {
     return new Account(
-        Math.addExact(balance, amount), depositTotal, withdrawalTotal, nextSerial, retiredSerial);
+        Math.addExact(balance, amount),
+        depositTotal,
+        withdrawalTotal,
+        nextSerial,
+        retiredSerial,
+        transferTotal);
   }
 
   Account debit(long amount) {
@@ -45,7 +58,8 @@ record Account(
             Math.addExact(depositTotal, amount),
             withdrawalTotal,
             nextSerial,
-            retiredSerial)
+            retiredSerial,
+            transferTotal)
         .credit(amount);
   }
 
@@ -55,16 +69,37 @@ record Account(
         depositTotal,
         Math.addExact(withdrawalTotal, amount),
         nextSerial,
-        retiredSerial);
+        retiredSerial,
+        transferTotal);
   }
 
   Account assignSerials(long serialCount) {
     return new Account(
-        balance, depositTotal, withdrawalTotal, nextSerial + serialCount, retiredSerial);
+        balance,
+        depositTotal,
+        withdrawalTotal,
+        nextSerial + serialCount,
+        retiredSerial,
+        transferTotal);
   }
 
   Account retireSerials(long serialCount) {
     return new Account(
-        balance, depositTotal, withdrawalTotal, nextSerial, retiredSerial + serialCount);
+        balance,
+        depositTotal,
+        withdrawalTotal,
+        nextSerial,
+        retiredSerial + serialCount,
+        transferTotal);
+  }
+
+  Account countTransfer(long amount) {
+    return new Account(
+        balance,
+        depositTotal,
+        withdrawalTotal,
+        nextSerial,
+        retiredSerial,
+        (transferTotal + amount) & Long.MAX_VALUE);
   }
 }

@@ -4,11 +4,12 @@ import java.util.Arrays;
 import java.util.HexFormat;
 
 /**
- * Reads and writes the same bytes as {@code Cbor}, an array of five unsigned integers, without
- * creating a parser: every credit rewrites an account, and an audit reads all of them.
+ * Reads and writes a CBOR array of unsigned integers without creating a parser: every credit
+ * rewrites an account, and an audit reads all of them. A transfer total of 0 is omitted, which
+ * gives the five fields of earlier releases.
  */
 final class AccountCodec {
-  private static final int FIELD_COUNT = 5;
+  private static final int FIELD_COUNT = 6;
   private static final byte ARRAY_START = (byte) 0x9F;
   private static final byte ARRAY_END = (byte) 0xFF;
 
@@ -25,12 +26,15 @@ final class AccountCodec {
       account.depositTotal(),
       account.withdrawalTotal(),
       account.nextSerial(),
-      account.retiredSerial()
+      account.retiredSerial(),
+      account.transferTotal()
     };
     byte[] encoded = new byte[2 + FIELD_COUNT * (1 + Long.BYTES)];
     int length = 0;
     encoded[length++] = ARRAY_START;
-    for (long field : fields) {
+    int fieldCount = account.transferTotal() == 0 ? FIELD_COUNT - 1 : FIELD_COUNT;
+    for (int fieldIndex = 0; fieldIndex < fieldCount; fieldIndex++) {
+      long field = fields[fieldIndex];
       int header = selectHeader(field);
       encoded[length++] = (byte) header;
       for (int index = getValueLength(header) - 1; index >= 0; index--) {
@@ -45,6 +49,9 @@ final class AccountCodec {
     long[] fields = new long[FIELD_COUNT];
     int offset = 1;
     for (int index = 0; index < FIELD_COUNT; index++) {
+      if (index == FIELD_COUNT - 1 && encoded[offset] == ARRAY_END) {
+        break;
+      }
       int header = Byte.toUnsignedInt(encoded[offset++]);
       if (header > LAST_LENGTH_HEADER) {
         throw createMalformedError(encoded);
@@ -57,7 +64,7 @@ final class AccountCodec {
     if (encoded[0] != ARRAY_START || encoded[offset] != ARRAY_END) {
       throw createMalformedError(encoded);
     }
-    return new Account(fields[0], fields[1], fields[2], fields[3], fields[4]);
+    return new Account(fields[0], fields[1], fields[2], fields[3], fields[4], fields[5]);
   }
 
   private static IllegalArgumentException createMalformedError(byte[] encoded) {

@@ -16,6 +16,7 @@ import org.offpay.ledger.api.command.IssueCappedAllowance;
 import org.offpay.ledger.api.feed.FeedEvent;
 import org.offpay.ledger.api.query.AllowanceState;
 import org.offpay.ledger.api.query.ListAllowances;
+import org.offpay.ledger.api.query.ReadSyncState;
 import org.offpay.ledger.store.RowStore;
 import org.offpay.protocol.WalletId;
 
@@ -141,6 +142,14 @@ final class Allowances {
 
   long getEscrow(WalletId wallet) {
     return listLive(wallet).mapToLong(AllowanceRow::getUnspent).sum();
+  }
+
+  List<ReadSyncState.Usage> listUsages(WalletId wallet) {
+    return listLive(wallet)
+        .map(
+            row ->
+                new ReadSyncState.Usage(row.firstSerial, row.getUnspent(), row.getDecidedCount()))
+        .toList();
   }
 
   ListAllowances.Result list(ListAllowances query) {

@@ -158,7 +158,7 @@ final class Devices {
   }
 
   /** Compares the whole key, because a key with a given 48-bit id can be computed. */
-  private @Nullable DeviceRecord findByKey(WalletId wallet, byte[] publicKey) {
+  @Nullable DeviceRecord findByKey(WalletId wallet, byte[] publicKey) {
     return findName(wallet, computeId(publicKey))
         .map(name -> getByName(wallet, name))
         .filter(device -> Arrays.equals(device.publicKey(), publicKey))

@@ -136,6 +136,7 @@ final class Reimbursements {
           RefusalCode.UNKNOWN_WALLET, "the shard of wallet " + recipient + " does not exist");
     }
     wallets.updateAccount(event.wallet(), account -> account.debit(event.amount()));
+    transfers.countTransfer(event.wallet(), event.amount());
     transfers.addCredit(recipient.value(), event.amount());
     feed.appendTransfer(record, event.wallet(), recipient);
   }

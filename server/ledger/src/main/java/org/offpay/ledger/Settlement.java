@@ -153,6 +153,10 @@ final class Settlement {
   private long settle(PaymentView payment, AllowanceRow allowance) {
     allowance.decide(payment.getSerial(), payment.getAmount());
     transfers.addCredit(payment.getPayee(), payment.getAmount());
+    if (payment.getPayee() == payment.getPayer()) {
+      // An unload is not money from another wallet, although it arrives as such.
+      transfers.countTransfer(new WalletId(payment.getPayer()), -payment.getAmount());
+    }
     paymentCount++;
     return recordDecision(payment, allowance, Outcome.SETTLED);
   }

@@ -53,6 +53,7 @@ import org.offpay.ledger.api.query.ReadFormerKey;
 import org.offpay.ledger.api.query.ReadPendingCredits;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ReadStatusCause;
+import org.offpay.ledger.api.query.ReadSyncState;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledger.api.query.ShardState;
 import org.offpay.ledger.api.query.WalletState;
@@ -238,6 +239,9 @@ final class Shard {
     handlers.add(ReadWallet.class, this::readWallet);
     handlers.add(ReadPendingCredits.class, query -> transfers.readPendingCredits(query.wallet()));
     handlers.add(ListAllowances.class, allowances::list);
+    handlers.add(
+        ReadSyncState.class,
+        new SyncStates(format, clock, wallets, devices, allowances, transfers)::readState);
   }
 
   private void addKeyHandlers() {

@@ -111,6 +111,13 @@ final class Transfers {
     }
   }
 
+  /** Adds {@code amount} to a wallet's {@link Account#transferTotal}. */
+  void countTransfer(WalletId wallet, long amount) {
+    if (format.isAtLeast(EntryFormat.V4)) {
+      wallets.updateAccount(wallet, account -> account.countTransfer(amount));
+    }
+  }
+
   SealOutbox.Result seal(int destinationShard) {
     Outbox outbox = getOutbox(destinationShard);
     outbox.seal();
@@ -128,8 +135,10 @@ final class Transfers {
     if (batch.sequence() == appliedSequences[sourceShard] + 1) {
       for (int index = 0; index < batch.payees().length; index++) {
         long amount = batch.amounts()[index];
+        long countedAmount = format.isAtLeast(EntryFormat.V4) ? amount : 0;
         wallets.updateAccount(
-            new WalletId(batch.payees()[index]), account -> account.credit(amount));
+            new WalletId(batch.payees()[index]),
+            account -> account.credit(amount).countTransfer(countedAmount));
       }
       creditCount += batch.payees().length;
       appliedSequences[sourceShard] = batch.sequence();

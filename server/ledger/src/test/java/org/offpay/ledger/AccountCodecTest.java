@@ -21,6 +21,15 @@ class AccountCodecTest {
   }
 
   @Example
+  void encodeAndDecode_noTransferTotal_hasTheFiveFieldsOfEarlierReleases() {
+    Account account = new Account(1, 2, 3, 5, 4, 0);
+    byte[] released = HexFormat.of().parseHex("9f0102030504ff");
+
+    assertThat(AccountCodec.encode(account)).isEqualTo(released);
+    assertThat(AccountCodec.decode(released)).isEqualTo(account);
+  }
+
+  @Example
   void decode_fieldIsNotAnUnsignedInteger_throws() {
     assertThatThrownBy(() -> AccountCodec.decode(HexFormat.of().parseHex("9f00f6000000ff")))
         .hasMessage("malformed Account: 9f00f6000000ff");
@@ -32,10 +41,15 @@ class AccountCodecTest {
         .between(0, 62)
         .flatMap(bit -> Arbitraries.longs().between((1L << bit) - 1, (1L << bit) + 9))
         .array(long[].class)
-        .ofSize(5)
+        .ofSize(6)
         .map(
             fields ->
                 new Account(
-                    fields[0], fields[1], fields[2], Math.max(fields[3], fields[4]), fields[4]));
+                    fields[0],
+                    fields[1],
+                    fields[2],
+                    Math.max(fields[3], fields[4]),
+                    fields[4],
+                    Math.max(1, fields[5])));
   }
 }

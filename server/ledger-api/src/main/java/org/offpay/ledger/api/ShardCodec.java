@@ -65,6 +65,7 @@ import org.offpay.ledger.api.query.ReadSnapshotRows;
 import org.offpay.ledger.api.query.ReadSnapshotSummary;
 import org.offpay.ledger.api.query.ReadStatement;
 import org.offpay.ledger.api.query.ReadStatusCause;
+import org.offpay.ledger.api.query.ReadSyncState;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledger.api.query.ScanStatement;
 
@@ -147,7 +148,8 @@ public final class ShardCodec {
           CloseOpenWrite.class,
           ListClaims.class,
           ListOpenWrites.class,
-          RecordRefusal.OfRepeatedRefund.class);
+          RecordRefusal.OfRepeatedRefund.class,
+          ReadSyncState.class);
 
   private static final ClassValue<Class<?>> RESULT_TYPES =
       new ClassValue<>() {

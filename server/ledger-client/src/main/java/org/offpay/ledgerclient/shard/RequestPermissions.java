@@ -38,6 +38,7 @@ import org.offpay.ledger.api.query.ReadEntryFormat;
 import org.offpay.ledger.api.query.ReadNames;
 import org.offpay.ledger.api.query.ReadPendingCredits;
 import org.offpay.ledger.api.query.ReadShard;
+import org.offpay.ledger.api.query.ReadSyncState;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledger.api.query.ScanStatement;
 import org.offpay.transport.RpcException;
@@ -74,6 +75,7 @@ final class RequestPermissions {
           ReadNames.class,
           ReadPendingCredits.class,
           ReadShard.class,
+          ReadSyncState.class,
           ReadWallet.class,
           ScanStatement.class);
 

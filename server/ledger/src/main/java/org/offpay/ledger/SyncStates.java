@@ -1,0 +1,45 @@
+package org.offpay.ledger;
+
+import java.util.Arrays;
+import java.util.List;
+import org.offpay.ledger.api.DeviceRecord;
+import org.offpay.ledger.api.EntryFormat;
+import org.offpay.ledger.api.WalletProfile;
+import org.offpay.ledger.api.query.PendingCredits;
+import org.offpay.ledger.api.query.ReadSyncState;
+import org.offpay.protocol.WalletId;
+
+/** Answers {@link ReadSyncState} from two rows and the live allowances. */
+record SyncStates(
+    ShardFormat format,
+    ShardClock clock,
+    Wallets wallets,
+    Devices devices,
+    Allowances allowances,
+    Transfers transfers) {
+
+  ReadSyncState.Result readState(ReadSyncState query) {
+    WalletId wallet = query.wallet();
+    WalletProfile profile = wallets.getProfile(wallet);
+    DeviceRecord device =
+        Arrays.equals(profile.publicKey(), query.publicKey())
+            ? null
+            : devices.findByKey(wallet, query.publicKey());
+    return new ReadSyncState.Result(
+        profile,
+        device,
+        device == null ? allowances.listUsages(wallet) : List.of(),
+        format.isAtLeast(EntryFormat.V4) ? computeTransferTotal(wallet) : -1,
+        transfers.getShardCount(),
+        clock.getTimeMillis());
+  }
+
+  /** The shard's own outbox counts, so an unload never shows, not even while it is in transit. */
+  private long computeTransferTotal(WalletId wallet) {
+    Account account = wallets.getAccount(wallet);
+    for (PendingCredits.Credit credit : transfers.readPendingCredits(wallet).credits()) {
+      account = account.countTransfer(credit.amount());
+    }
+    return account.transferTotal();
+  }
+}
