@@ -20,6 +20,9 @@ public final class PublicEndpoints {
   /** Takes and returns the binary formats of {@code UploadCodec}. */
   public static final String PACKETS_PATH = "/v1/packets";
 
+  /** Takes a binary {@code SyncRequest} and returns a {@code SyncResponse}. */
+  public static final String SYNC_PATH = "/v1/sync";
+
   /** Both listeners serve the OpenAPI document here. */
   public static final String OPENAPI_PATH = "/v1/openapi.json";
 

@@ -1,37 +1,32 @@
 package org.offpay.client;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
-import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
-import javax.net.ssl.SSLHandshakeException;
 import okhttp3.ConnectionPool;
-import okhttp3.Headers;
+import okhttp3.EventListener;
 import okhttp3.OkHttpClient;
-import okhttp3.Request;
-import okhttp3.RequestBody;
-import okhttp3.Response;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
 
 /**
  * Sends calls to one listener of a cluster's gateways, and blocks. It stays with one gateway until
- * that fails, then tries the others in turn, as {@link RetrySchedule} prescribes. Safe for
- * concurrent use.
+ * that fails or is silent, then tries the others in turn, as {@link RetrySchedule} prescribes. Safe
+ * for concurrent use.
  */
 public final class ApiClient implements Closeable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration DEFAULT_RESPONSE_TIMEOUT = Duration.ofSeconds(30);
   private static final int MAX_IDLE_CONNECTIONS = 64;
   private static final long IDLE_CONNECTION_SECONDS = 20;
-  private static final Pattern DELAY_SECONDS = Pattern.compile("[0-9]{1,6}");
 
   private final OkHttpClient http;
   private final List<URI> gateways;
@@ -58,7 +53,10 @@ public final class ApiClient implements Closeable {
     return new ApiClient(http, gateways, timeout);
   }
 
-  /** Returns a client on the same connections that waits {@code timeout} on a silent gateway. */
+  /**
+   * Returns a client on the same connections that waits {@code timeout} on a silent gateway. A
+   * whole attempt may take 5 s longer, plus a second for each kilobyte.
+   */
   public ApiClient withResponseTimeout(Duration timeout) {
     return new ApiClient(
         http.newBuilder().readTimeout(timeout).writeTimeout(timeout).build(),
@@ -81,21 +79,31 @@ public final class ApiClient implements Closeable {
   public <R> R execute(ApiCall<R> call) throws IOException {
     long startNanos = System.nanoTime();
     RetrySchedule schedule = new RetrySchedule(gateways.size(), ThreadLocalRandom.current());
-    for (int index = preferredIndex; ; index = (index + 1) % gateways.size()) {
+    for (int nextIndex = preferredIndex; ; ) {
+      int firstIndex = nextIndex;
+      HedgedCall<R> hedged =
+          new HedgedCall<>(
+              offset -> new HttpAttempt<>(http, gateways.get(wrapIndex(firstIndex + offset)), call),
+              schedule.countUntriedGateways());
       try {
-        R result = send(gateways.get(index), call);
-        preferredIndex = index;
+        R result = hedged.execute();
+        preferredIndex = wrapIndex(firstIndex + hedged.getFinishedIndex());
         return result;
       } catch (IOException e) {
+        nextIndex = wrapIndex(firstIndex + hedged.getAttemptCount());
+        schedule.recordHedges(hedged.getAttemptCount() - 1);
         if (!waitForRetry(schedule.drawDelayMillis(RetrySchedule.NO_RESPONSE, 0), startNanos)) {
           throw e;
         }
       } catch (ApiException e) {
         // An open write waits for other writes, which can take days.
-        if (!e.isRetryable() || e.hasCode(ErrorCode.WRITE_OPEN)) {
+        boolean isFinal = !e.isRetryable() || e.hasCode(ErrorCode.WRITE_OPEN);
+        preferredIndex = wrapIndex(firstIndex + hedged.getFinishedIndex() + (isFinal ? 0 : 1));
+        if (isFinal) {
           throw e;
         }
-        preferredIndex = (index + 1) % gateways.size();
+        nextIndex = wrapIndex(firstIndex + hedged.getAttemptCount());
+        schedule.recordHedges(hedged.getAttemptCount() - 1);
         long delayMillis =
             schedule.drawDelayMillis(e.getProblem().status(), e.getRetryAfter().toMillis());
         if (!waitForRetry(delayMillis, startNanos)) {
@@ -111,37 +119,28 @@ public final class ApiClient implements Closeable {
     http.connectionPool().evictAll();
   }
 
-  private <R> R send(URI gateway, ApiCall<R> call) throws IOException {
-    Request request =
-        new Request.Builder()
-            .url(gateway.resolve(call.target()).toString())
-            .headers(Headers.of(call.headers()))
-            .method(
-                call.method(), call.method().equals("GET") ? null : RequestBody.create(call.body()))
-            .build();
-    try (Response response = http.newCall(request).execute()) {
-      return parseResponse(call, response);
-    } catch (IOException e) {
-      boolean isUntrusted =
-          e instanceof SSLHandshakeException && e.getCause() instanceof CertificateException;
-      throw new IOException(
-          "gateway "
-              + gateway
-              + (isUntrusted ? " has an untrusted TLS certificate: " : ": ")
-              + e.getMessage(),
-          e);
-    }
+  int getPreferredIndex() {
+    return preferredIndex;
   }
 
-  private static <R> R parseResponse(ApiCall<R> call, Response response) throws IOException {
-    try {
-      return call.parseResponse(response.code(), response.body().bytes());
-    } catch (ApiException e) {
-      String seconds = response.header("Retry-After");
-      throw seconds != null && DELAY_SECONDS.matcher(seconds).matches()
-          ? new ApiException(e.getProblem(), Duration.ofSeconds(Long.parseLong(seconds)))
-          : e;
-    }
+  void setPreferredIndex(int index) {
+    preferredIndex = index;
+  }
+
+  List<URI> getGateways() {
+    return gateways;
+  }
+
+  /** Waits as after status 429, or returns false at once if that would pass the retry timeout. */
+  boolean waitForCapacity(Duration retryAfter, long startNanos) throws InterruptedIOException {
+    return waitForRetry(
+        new RetrySchedule(gateways.size(), ThreadLocalRandom.current())
+            .drawDelayMillis(ErrorCode.OVERLOADED.getHttpStatus(), retryAfter.toMillis()),
+        startNanos);
+  }
+
+  private int wrapIndex(int index) {
+    return index % gateways.size();
   }
 
   private static OkHttpClient createHttpClient(ClientTls tls) {
@@ -149,6 +148,7 @@ public final class ApiClient implements Closeable {
         .sslSocketFactory(tls.context().getSocketFactory(), tls.trustManager())
         .connectionPool(
             new ConnectionPool(MAX_IDLE_CONNECTIONS, IDLE_CONNECTION_SECONDS, TimeUnit.SECONDS))
+        .eventListenerFactory(call -> requireNonNull(call.request().tag(EventListener.class)))
         .followRedirects(false)
         .connectTimeout(CONNECT_TIMEOUT)
         .readTimeout(DEFAULT_RESPONSE_TIMEOUT)
@@ -158,6 +158,9 @@ public final class ApiClient implements Closeable {
 
   /** Returns false, without waiting, if the delay would end after the retry timeout. */
   private boolean waitForRetry(long delayMillis, long startNanos) throws InterruptedIOException {
+    if (Thread.currentThread().isInterrupted()) {
+      throw BackgroundTasks.reportInterruption();
+    }
     Duration remaining = retryTimeout.minusNanos(System.nanoTime() - startNanos);
     if (delayMillis > Math.max(0, remaining.toMillis())) {
       return false;
@@ -166,8 +169,7 @@ public final class ApiClient implements Closeable {
       Thread.sleep(delayMillis);
       return true;
     } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while waiting to retry");
+      throw BackgroundTasks.reportInterruption();
     }
   }
 }

@@ -1,19 +1,27 @@
 package org.offpay.client;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.ConnectException;
+import java.net.NoRouteToHostException;
+import java.net.UnknownHostException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLHandshakeException;
+import org.offpay.api.ApiException;
 
 /**
- * Sizes the requests of a long transfer so that it advances on a link that cuts long ones. It
- * starts small, because a process that has just started knows nothing about the link.
+ * Sizes the requests of a long transfer, so that it takes few round trips on a good link and still
+ * advances on one that cuts long requests.
  */
 public final class BatchSizer {
   private static final int MIN_ITEM_COUNT = 4;
-  private static final int FIRST_ITEM_COUNT = 16;
 
   /** About 80 kB of packets. */
-  private static final int MAX_ITEM_COUNT = 256;
+  private static final int FIRST_ITEM_COUNT = 256;
+
+  private static final int MAX_ITEM_COUNT = 1000;
+  private static final int SIZE_FACTOR = 4;
 
   private int itemCount = FIRST_ITEM_COUNT;
 
@@ -44,28 +52,40 @@ public final class BatchSizer {
   }
 
   /**
-   * Repeats {@code batch} until nothing remains. A failure halves the size, and a success doubles
-   * it unless this transfer has had a failure.
+   * Repeats {@code batch} until nothing remains. A cut or a timeout divides the size by four, and a
+   * success multiplies it unless this transfer has had a failure.
    *
-   * @throws IOException if the first request fails, or two in a row
+   * @throws IOException after a timeout, a cut of the smallest size, or a failure to connect
    */
   public synchronized void runBatches(Batch batch) throws IOException {
     int maxItemCount = MAX_ITEM_COUNT;
-    boolean hasAdvanced = false;
     for (boolean hasMore = true; hasMore; ) {
       try {
         hasMore = batch.transferItems(itemCount);
-        hasAdvanced = true;
         // The last batch may be short, and then proves nothing about the link.
-        itemCount = hasMore ? Math.min(maxItemCount, 2 * itemCount) : itemCount;
+        itemCount = hasMore ? Math.min(maxItemCount, SIZE_FACTOR * itemCount) : itemCount;
       } catch (IOException e) {
-        itemCount = Math.max(MIN_ITEM_COUNT, itemCount / 2);
-        maxItemCount = itemCount;
-        if (!hasAdvanced) {
+        if (!mayDependOnSize(e) || itemCount == MIN_ITEM_COUNT) {
           throw e;
         }
-        hasAdvanced = false;
+        itemCount = Math.max(MIN_ITEM_COUNT, itemCount / SIZE_FACTOR);
+        maxItemCount = itemCount;
+        if (hasCause(e, InterruptedIOException.class)) {
+          throw e;
+        }
       }
     }
+  }
+
+  private static boolean mayDependOnSize(IOException error) {
+    return !hasCause(error, ConnectException.class)
+        && !hasCause(error, NoRouteToHostException.class)
+        && !hasCause(error, UnknownHostException.class)
+        && !hasCause(error, SSLHandshakeException.class)
+        && !hasCause(error, ApiException.class);
+  }
+
+  private static boolean hasCause(Throwable error, Class<? extends Throwable> type) {
+    return type.isInstance(error) || (error.getCause() != null && hasCause(error.getCause(), type));
   }
 }

@@ -12,6 +12,8 @@ import org.offpay.api.wallet.EnrolmentRequest;
 import org.offpay.api.wallet.PayeeIdentity;
 import org.offpay.protocol.Protocol;
 import org.offpay.protocol.WalletKey;
+import org.offpay.protocol.sync.SyncRequest;
+import org.offpay.protocol.sync.SyncResponse;
 import org.offpay.protocol.upload.UploadCodec;
 import org.offpay.protocol.upload.UploadResult;
 
@@ -39,6 +41,16 @@ public final class PublicCalls {
 
   public static ApiCall<Claim> fileClaim(ClaimRequest request) {
     return CallBuilder.of(PublicEndpoints.FILE_CLAIM).build(request);
+  }
+
+  /** Sends a sync message over HTTPS. The caller verifies what the response holds. */
+  public static ApiCall<SyncResponse> synchronize(SyncRequest request) {
+    return new ApiCall<>(
+        "POST",
+        PublicEndpoints.SYNC_PATH,
+        UPLOAD_HEADERS,
+        request.encode(),
+        response -> SyncResponse.decode(request, response));
   }
 
   /** Uploads packets. The results are in their order; the caller verifies each verdict. */

@@ -14,6 +14,14 @@ public final class RetrySchedule {
   private static final long FIRST_BACKOFF_MILLIS = 100;
   private static final long MAX_BACKOFF_MILLIS = 2_000;
 
+  private static final long FIRST_HEDGE_DELAY_MILLIS = 1_000;
+  private static final int MAX_HEDGE_DOUBLINGS = 4;
+
+  /** A longer body is assumed to cross a link of 4 kB/s, which a second copy would congest. */
+  private static final int SMALL_BODY_LENGTH = 8192;
+
+  private static final int SLOW_BYTES_PER_MILLI = 4;
+
   private final int gatewayCount;
   private final Random random;
   private int attemptCount;
@@ -23,6 +31,34 @@ public final class RetrySchedule {
   public RetrySchedule(int gatewayCount, Random random) {
     this.gatewayCount = gatewayCount;
     this.random = random;
+  }
+
+  /**
+   * Returns how long an attempt may make no progress before the next starts beside it. A bank's
+   * call may be slow and expensive, so it is repeated only while it has no connection.
+   *
+   * @param isConnected whether the attempt has completed its TLS handshake
+   * @param attemptCount the attempts that have started together, at least 1
+   */
+  public static long computeHedgeDelayMillis(
+      ApiCall<?> call, boolean isConnected, int attemptCount) {
+    long delayMillis = FIRST_HEDGE_DELAY_MILLIS << Math.min(attemptCount - 1, MAX_HEDGE_DOUBLINGS);
+    if (!isConnected) {
+      return delayMillis;
+    }
+    return call.target().startsWith("/v1/bank/")
+        ? Integer.MAX_VALUE
+        : delayMillis + Math.max(0, call.body().length - SMALL_BODY_LENGTH) / SLOW_BYTES_PER_MILLI;
+  }
+
+  /** Returns how many gateways may be tried before the next backoff. */
+  public int countUntriedGateways() {
+    return gatewayCount - attemptCount % gatewayCount;
+  }
+
+  /** Records attempts that ran beside the one whose failure is recorded next. */
+  public void recordHedges(int hedgeCount) {
+    attemptCount += hedgeCount;
   }
 
   /**

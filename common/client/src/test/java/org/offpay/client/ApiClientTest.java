@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import mockwebserver3.MockResponse;
 import mockwebserver3.MockWebServer;
 import okio.Buffer;
@@ -16,12 +19,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.api.ApiException;
 import org.offpay.api.ApiJson;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.Problem;
 import org.offpay.api.policy.Policy;
 import org.offpay.api.policy.VersionedPolicy;
+import org.offpay.api.wallet.DenyListUpdate;
 import org.offpay.protocol.upload.UploadCodec;
 
 class ApiClientTest {
@@ -111,6 +116,67 @@ class ApiClientTest {
     assertThatThrownBy(() -> client.execute(PublicCalls.uploadPackets(List.of(new byte[1]))))
         .isInstanceOf(IOException.class)
         .hasMessageContaining("result count");
+  }
+
+  @Test
+  void execute_gatewayNeverAnswers_usesAnotherBesideItAndStays() throws IOException {
+    try (ServerSocket paused = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
+        ApiClient both =
+            new ApiClient(
+                    List.of(
+                        URI.create("http://127.0.0.1:" + paused.getLocalPort()),
+                        gateway.url("/").uri()),
+                    ClientTls.trustPlatform())
+                .withResponseTimeout(Duration.ofHours(1))) {
+      both.setPreferredIndex(0);
+      enqueueJson(gateway, 200, new DenyListUpdate(null));
+
+      assertThat(both.execute(PublicCalls.getDenyList(0)).denyList()).isNull();
+      assertThat(both.getPreferredIndex()).isOne();
+    }
+  }
+
+  @Test
+  void execute_slowBankCall_isNotRepeated() throws IOException {
+    gateway.enqueue(
+        new MockResponse.Builder()
+            .headersDelay(1_500, TimeUnit.MILLISECONDS)
+            .body(new Buffer().write(ApiJson.write(POLICY)))
+            .build());
+    URI address = gateway.url("/").uri();
+
+    try (ApiClient both = new ApiClient(List.of(address, address), ClientTls.trustPlatform())) {
+      assertThat(both.execute(BankCalls.getPolicy())).isEqualTo(POLICY);
+    }
+    assertThat(gateway.getRequestCount()).isOne();
+  }
+
+  @Test
+  void execute_responseTrickles_failsAtTheDeadline() {
+    gateway.enqueue(
+        new MockResponse.Builder()
+            .body(" ".repeat(100_000))
+            .throttleBody(100, 500, TimeUnit.MILLISECONDS)
+            .build());
+
+    assertThatThrownBy(
+            () -> client.withResponseTimeout(Duration.ofSeconds(2)).execute(PublicCalls.getKeys()))
+        .isInstanceOf(IOException.class)
+        .hasCauseInstanceOf(SocketTimeoutException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1799454262778", "-1", "Fri, 31 Dec 2027 23:59:59 GMT"})
+  void execute_proxyErrorWithUnusualRetryAfter_triesAnotherGateway(String retryAfter)
+      throws IOException {
+    gateway.enqueue(
+        new MockResponse.Builder().code(503).addHeader("Retry-After", retryAfter).build());
+    enqueueJson(gateway, 200, POLICY);
+    URI address = gateway.url("/").uri();
+
+    try (ApiClient both = new ApiClient(List.of(address, address), ClientTls.trustPlatform())) {
+      assertThat(both.execute(BankCalls.getPolicy())).isEqualTo(POLICY);
+    }
   }
 
   private static void enqueueJson(MockWebServer server, int status, Object body) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.offpay.api.ApiException;
 import org.offpay.client.ApiClient;
+import org.offpay.protocol.Verdict;
 import org.offpay.protocol.keys.BankKeys;
 import org.offpay.protocol.peer.PaymentReply;
 import org.offpay.protocol.peer.RelayBundle;
@@ -16,8 +17,7 @@ import org.offpay.relay.ContactSummary;
 import org.offpay.relay.Relay;
 import org.offpay.relay.RelayOptions;
 import org.offpay.relay.store.RelayStore;
-import org.offpay.relay.upload.GatewayUplink;
-import org.offpay.relay.upload.Uploader;
+import org.offpay.relay.upload.UploadBackoff;
 import org.offpay.wallet.Acceptance;
 import org.offpay.wallet.OnlineWallet;
 import org.offpay.wallet.PaymentRecord;
@@ -26,14 +26,15 @@ import org.offpay.wallet.Wallet;
 
 /**
  * A wallet, its relay and their uploads. It passes packets, verdicts and keys between the two
- * before and after each use, so an app calls {@link #getWallet} for everything else. It starts no
- * thread, is safe for concurrent use, and no offline method waits for {@link #synchronize}.
+ * before and after each use, so an app calls {@link #getWallet} for everything else. It does
+ * nothing in the background, is safe for concurrent use, and no offline method waits for {@link
+ * #synchronize}.
  */
 public final class OffpayPhone {
   private final Wallet wallet;
   private final OnlineWallet online;
   private final Relay relay;
-  private final Uploader uploader;
+  private final UploadBackoff backoff;
 
   /** What a contact or a bundle transferred, and the wallet's payments that it decided. */
   public record TransferResult(ContactSummary transferred, List<PaymentRecord> decidedPayments) {}
@@ -44,7 +45,7 @@ public final class OffpayPhone {
     this.wallet = wallet;
     this.online = new OnlineWallet(wallet, gateways);
     this.relay = new Relay(relayStore, wallet.getBankKeys(), options);
-    this.uploader = new Uploader(relay, new GatewayUplink(gateways));
+    this.backoff = new UploadBackoff(options.random());
   }
 
   public Wallet getWallet() {
@@ -88,9 +89,7 @@ public final class OffpayPhone {
 
   /** Gives the relay the wallet's keys and pending packets, and returns it. */
   public Relay updateRelay() {
-    BankKeys keys = wallet.getBankKeys();
-    relay.addKeys(keys.getCertificates(), keys.getRevocations());
-    wallet.findDenyList().ifPresent(relay::addDenyList);
+    copyKeysToRelay();
     relay.setOwnPackets(
         wallet.listPendingPayments().stream().map(PaymentRecord::packet).collect(toList()));
     return relay;
@@ -98,11 +97,18 @@ public final class OffpayPhone {
 
   /** As {@link OnlineWallet#synchronize()}, and also uploads the packets carried for others. */
   public SyncResult synchronize() throws IOException {
-    synchronized (uploader) {
+    synchronized (backoff) {
       try {
-        return online.synchronize(this::uploadPackets);
+        RelayCarrier carrier = new RelayCarrier();
+        SyncResult result = online.synchronize(carrier);
+        relay.recordCoverage();
+        backoff.recordUpload(
+            carrier.verdictCount > 0 || !hasUndecidedPackets(), carrier.retryAfter);
+        carrier.decidedPayments.addAll(result.decidedPayments());
+        return new SyncResult(
+            carrier.decidedPayments, result.resumedWrite(), result.refundRefusals());
       } catch (IOException | ApiException e) {
-        uploader.recordFailure(e);
+        backoff.recordFailure(e);
         throw e;
       }
     }
@@ -115,20 +121,9 @@ public final class OffpayPhone {
 
   /** Returns the time to wait after a synchronization that failed or left packets undecided. */
   public Duration drawRetryDelay() {
-    synchronized (uploader) {
-      return uploader.drawRetryDelay();
+    synchronized (backoff) {
+      return backoff.drawDelay();
     }
-  }
-
-  private List<PaymentRecord> uploadPackets() throws IOException {
-    updateRelay().recordCoverage();
-    List<PaymentRecord> decided;
-    try {
-      uploader.uploadPackets();
-    } finally {
-      decided = updateWallet();
-    }
-    return decided;
   }
 
   private List<PaymentRecord> updateWallet() {
@@ -142,9 +137,35 @@ public final class OffpayPhone {
     return decided;
   }
 
+  private void copyKeysToRelay() {
+    BankKeys keys = wallet.getBankKeys();
+    relay.addKeys(keys.getCertificates(), keys.getRevocations());
+    wallet.findDenyList().ifPresent(relay::addDenyList);
+  }
+
   private void copyKeysToWallet() {
     BankKeys keys = relay.getBankKeys();
     wallet.addKeys(keys.getCertificates(), keys.getRevocations());
     relay.findDenyList().ifPresent(wallet::addDenyList);
+  }
+
+  /** The relay's part in one synchronization. */
+  private final class RelayCarrier implements OnlineWallet.PacketCarrier {
+    final List<PaymentRecord> decidedPayments = new ArrayList<>();
+    int verdictCount;
+    Duration retryAfter = Duration.ZERO;
+
+    @Override
+    public List<byte[]> listPackets() {
+      return updateRelay().listPackets();
+    }
+
+    @Override
+    public void storeVerdicts(List<Verdict> verdicts, Duration newRetryAfter) {
+      retryAfter = newRetryAfter;
+      copyKeysToRelay();
+      verdictCount += relay.addVerdicts(verdicts);
+      decidedPayments.addAll(updateWallet());
+    }
   }
 }

@@ -25,6 +25,11 @@ record BankClock(Clock deviceClock, StoreTransaction rows) {
         .orElse(latestMillis);
   }
 
+  /** Returns the device's time, corrected by its error at the last online call. */
+  long getCorrectedMillis() {
+    return deviceClock.millis() + Schema.CLOCK_OFFSET_MILLIS.find(rows).orElse(0L);
+  }
+
   /** Records the bank's current time, from an online read. */
   void setCurrentTime(long bankTimeMillis) {
     Schema.CLOCK_OFFSET_MILLIS.put(rows, bankTimeMillis - deviceClock.millis());

@@ -18,17 +18,9 @@ import org.offpay.api.wallet.RefundResult;
 import org.offpay.client.ApiClient;
 import org.offpay.client.PublicCalls;
 import org.offpay.client.WalletClient;
-import org.offpay.protocol.PaymentId;
-import org.offpay.wallet.store.StoreTransaction;
 
 /** The calls with which a synchronization repeats what a restore lost. Each is idempotent. */
-record EpochRecovery(
-    Device device, ApiClient gateways, WalletClient client, PaymentUploader uploader) {
-  /** Uploads the payments whose verdicts in doubt came through a relay, even the phone's own. */
-  List<PaymentRecord> confirmVerdicts() throws IOException {
-    return uploader.uploadPayments(device.store().runTransaction(EpochRecovery::takeUnconfirmed));
-  }
-
+record EpochRecovery(Device device, ApiClient gateways, WalletClient client) {
   /** Needs no credential, so it works even if the restore has lost the wallet. */
   void fileClaims() throws IOException {
     for (ClaimRequest request :
@@ -87,18 +79,6 @@ record EpochRecovery(
       }
       return client.execute(calls -> calls.refundPayment(request, 0));
     }
-  }
-
-  /**
-   * If the upload then fails, the payment stays pending, and the relay offers its verdict again.
-   */
-  private static List<PaymentRecord> takeUnconfirmed(StoreTransaction rows) {
-    List<PaymentId> ids = Schema.UNCONFIRMED_VERDICTS.scanAll(rows).collect(toList());
-    ids.forEach(id -> Schema.UNCONFIRMED_VERDICTS.delete(rows, id));
-    return ids.stream()
-        .map(id -> Schema.PAYMENTS.get(rows, id))
-        .filter(PaymentRecord::awaitsVerdict)
-        .collect(toList());
   }
 
   private ClaimRecord.State fileClaim(ClaimRequest request) throws IOException {

@@ -3,21 +3,21 @@ package org.offpay.wallet;
 import static java.util.stream.Collectors.toList;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
 import org.offpay.api.Currency;
-import org.offpay.api.ErrorCode;
 import org.offpay.api.Problem;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.StatementPage;
-import org.offpay.api.history.StatementQuery;
-import org.offpay.api.wallet.AllowancePage;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.Balance;
 import org.offpay.api.wallet.BankInfo;
@@ -29,17 +29,17 @@ import org.offpay.api.wallet.RefundRequest;
 import org.offpay.api.wallet.RefundResult;
 import org.offpay.api.wallet.WalletDevice;
 import org.offpay.client.ApiClient;
-import org.offpay.client.BatchSizer;
 import org.offpay.client.PublicCalls;
-import org.offpay.client.WalletCalls;
+import org.offpay.client.SyncClient;
 import org.offpay.client.WalletClient;
 import org.offpay.protocol.Allowance;
-import org.offpay.protocol.AllowanceId;
 import org.offpay.protocol.BankId;
 import org.offpay.protocol.DenyList;
 import org.offpay.protocol.PaymentId;
+import org.offpay.protocol.Verdict;
 import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.keys.BankKeys;
+import org.offpay.wallet.WalletSync.Goal;
 
 /**
  * A wallet's calls to the bank. They block. An {@link IOException} or a retryable {@code
@@ -49,27 +49,48 @@ public final class OnlineWallet {
   private final Wallet wallet;
   private final Device device;
   private final ApiClient gateways;
-  private final BankId bankId;
   private final WalletClient client;
+  private final SyncClient syncClient;
+  private final AllowanceRefresher allowances;
   private final PaymentUploader uploader;
   private final WriteSender writes;
   private final EpochRecovery recovery;
-  private final BatchSizer statementPages = new BatchSizer();
 
-  /** Delivers the wallet's pending packets to the bank, for example together with a relay's. */
-  public interface UploadStep {
-    /** Returns the payments that got a verdict. */
-    List<PaymentRecord> uploadPayments() throws IOException;
+  /** Holds other people's packets, which a synchronization uploads with the wallet's own. */
+  public interface PacketCarrier {
+    PacketCarrier NONE =
+        new PacketCarrier() {
+          @Override
+          public List<byte[]> listPackets() {
+            return List.of();
+          }
+
+          @Override
+          public void storeVerdicts(List<Verdict> verdicts, Duration retryAfter) {}
+        };
+
+    /** Returns the packets that await a verdict. The wallet's own may be among them. */
+    List<byte[]> listPackets();
+
+    /**
+     * Takes the unverified verdicts of an upload, also of one that failed midway. The wallet has
+     * stored their keys by then.
+     *
+     * @param retryAfter how long the gateway asked the phone to wait, or zero
+     */
+    void storeVerdicts(List<Verdict> verdicts, Duration retryAfter);
   }
 
   public OnlineWallet(Wallet wallet, ApiClient gateways) {
     this.wallet = wallet;
     this.device = wallet.getDevice();
     this.gateways = gateways;
-    this.bankId = wallet.getBankKeys().getBankId();
+    BankId bankId = wallet.getBankKeys().getBankId();
     this.client = new WalletClient(gateways, bankId, wallet.getId(), device.key(), device.clock());
-    this.uploader = new PaymentUploader(wallet, gateways);
-    this.recovery = new EpochRecovery(device, gateways, client, uploader);
+    this.syncClient = new SyncClient(gateways, new WalletTokens(device));
+    this.allowances = new AllowanceRefresher(device, client);
+    this.uploader = new PaymentUploader(wallet, syncClient, allowances);
+    this.recovery = new EpochRecovery(device, gateways, client);
     this.writes = new WriteSender(device, client, uploader);
   }
 
@@ -101,14 +122,15 @@ public final class OnlineWallet {
   public Allowance loadAllowance(AllowanceRequest request) throws IOException {
     requirePermission(!wallet.findAddedDevice().isPresent(), "load money");
     Currency currency = wallet.getCurrency();
-    BankInfo bank = refreshBankInfo();
+    Balance funds = askBank(Goal.LOAD).requireBalance();
+    BankInfo bank = device.store().runTransaction(Schema.BANK_INFO::get);
     if (!bank.currency().equals(currency)) {
       throw new WalletException(
           WalletException.Code.CURRENCY_MISMATCH,
           "the bank's currency is now " + bank.currency().code() + "; enter the amount again");
     }
     Optional<IssuedAllowance> repeated = writes.tryRepeat(request, IssuedAllowance.class);
-    IssuedAllowance issued = repeated.isPresent() ? repeated.get() : sendLoad(request, bank);
+    IssuedAllowance issued = repeated.isPresent() ? repeated.get() : sendLoad(request, bank, funds);
     try {
       uploader.completeUnloads();
     } catch (IOException | ApiException ignored) {
@@ -122,13 +144,8 @@ public final class OnlineWallet {
    * that did so. {@link Wallet#getSummary} shows what could not be unloaded.
    */
   public List<PaymentRecord> unloadAllowances() throws IOException {
-    refreshBankInfo();
-    if (!Boolean.TRUE.equals(getBalance(Consistency.AVAILABLE).mayUnload())) {
-      throw new WalletException(
-          WalletException.Code.CANNOT_UNLOAD, "the bank does not support unloading yet");
-    }
     writes.resumeUnansweredWrite();
-    refreshAllowances();
+    askBank(Goal.LOAD).requireAnswer();
     new RestoreGuard(device)
         .runSigningTransaction(rows -> new Unloader(device, rows).unloadAllowances(id -> true));
     List<PaymentRecord> unloads = uploader.listPendingUnloads();
@@ -152,7 +169,7 @@ public final class OnlineWallet {
 
   /** Refunds a payment that is known from the statement, such as a sale of another device. */
   public RefundResult refundPayment(RefundRequest request) throws IOException {
-    BankInfo bank = refreshBankInfo();
+    refreshBankInfo();
     requirePermission(mayRefund(), "refund");
     Optional<RefundResult> repeated = writes.tryRepeat(request, RefundResult.class);
     if (repeated.isPresent()) {
@@ -161,9 +178,9 @@ public final class OnlineWallet {
     writes.resumeUnansweredWrite();
     if (!wallet.findPayment(request.paymentId()).isPresent()) {
       // Without its record, a reply that arrives later would pay for a sale with refunded money.
-      reconcileStatement(bank);
+      askBank(Goal.EVERYTHING).requireAnswer();
     }
-    return sendRefund(planRefund(request, bank));
+    return sendRefund(planRefund(request));
   }
 
   /**
@@ -173,54 +190,58 @@ public final class OnlineWallet {
    * list.
    */
   public SyncResult synchronize() throws IOException {
-    return synchronize(() -> uploader.uploadPayments(wallet.listPendingPayments()));
+    return synchronize(PacketCarrier.NONE);
   }
 
-  /** As {@link #synchronize()}, with {@code upload} in place of the wallet's own upload. */
-  public SyncResult synchronize(UploadStep upload) throws IOException {
-    // First, because it needs no credential: it works even if the wallet's key has been replaced.
-    BankInfo bank = refreshBankInfo();
-    List<PaymentRecord> changed = new ArrayList<>(upload.uploadPayments());
-    changed.addAll(recovery.confirmVerdicts());
+  /** As {@link #synchronize()}, and also uploads the packets of {@code carrier}. */
+  public SyncResult synchronize(PacketCarrier carrier) throws IOException {
+    List<PaymentRecord> changed = new ArrayList<>();
+    WalletSync sync = exchangeEverything(carrier, changed);
+    // Before the refusal, because a claim needs no credential.
     recovery.fileClaims();
     try {
-      getBalance(Consistency.AVAILABLE);
+      sync.requireAnswer();
     } catch (ApiException e) {
       recovery.handleRefusal(e);
       throw e;
     }
     SyncResult.ResumedWrite resumedWrite = writes.resumeUnansweredWrite();
     if (resumedWrite == SyncResult.ResumedWrite.COMPLETED) {
-      changed.addAll(uploader.uploadPayments(uploader.listPendingUnloads()));
+      // A load may have signed unloads, and a copy of this wallet may have used its allowance.
+      exchangeEverything(carrier, changed).requireAnswer();
     }
-    PayeeIdentity identity = client.execute(WalletCalls::getPayeeCertificate);
-    device.updateStore(rows -> new StoredAccount(device, rows).storeIdentity(identity));
-    refreshAllowances();
-    refreshTickets(bank);
-    refreshDenyList();
-    changed.addAll(reconcileStatement(bank));
+    allowances.refreshTickets();
     List<Problem> refundRefusals = recovery.repeatRefunds();
     if (mayRefund()) {
-      refundRefusals.addAll(sendDueRefunds(bank, changed::add));
+      refundRefusals.addAll(sendDueRefunds(changed::add));
     }
+    changed.removeIf(record -> record.awaitsVerdict() && !record.onStatement());
     return new SyncResult(changed, resumedWrite, refundRefusals);
   }
 
   /** Uploads every pending payment once, and returns those that got a verdict. */
   public List<PaymentRecord> uploadPayments() throws IOException {
-    refreshBankInfo();
-    return uploader.uploadPayments(wallet.listPendingPayments());
+    Set<ByteBuffer> sentPackets = new HashSet<>();
+    List<PaymentRecord> decided = new ArrayList<>();
+    if (wallet.listPendingPayments().isEmpty()) {
+      // A revocation or a restore may have voided a verdict.
+      refreshBankInfo();
+    }
+    for (List<byte[]> packets = takeUnsent(List.of(), sentPackets);
+        !packets.isEmpty();
+        packets = takeUnsent(List.of(), sentPackets)) {
+      WalletSync sync = new WalletSync(wallet, allowances, Goal.VERDICTS);
+      sync.run(syncClient, packets);
+      decided.addAll(sync.listChangedPayments());
+    }
+    decided.removeIf(PaymentRecord::awaitsVerdict);
+    return decided;
   }
 
   /** Reads and stores the bank's keys, currency and limits. */
   public BankInfo refreshBankInfo() throws IOException {
     BankInfo bank = gateways.execute(PublicCalls.getKeys());
-    BankKeys keys = bank.verifyKeys(device.crypto(), bankId);
-    device.updateStore(
-        rows -> {
-          new VerdictApplier(device, rows).addKeys(keys.getCertificates(), keys.getRevocations());
-          new StoredAccount(device, rows).storeBankTerms(bank);
-        });
+    wallet.storeBankInfo(bank);
     return bank;
   }
 
@@ -228,20 +249,14 @@ public final class OnlineWallet {
   public void refreshDenyList() throws IOException {
     long checksum =
         wallet.findDenyList().map(DenyList::getChecksum).orElse(DenyList.EMPTY_CHECKSUM);
-    try {
-      Optional.ofNullable(gateways.execute(PublicCalls.getDenyList(checksum)).denyList())
-          .ifPresent(wallet::addDenyList);
-    } catch (ApiException e) {
-      rethrowUnlessNotFound(e);
-    }
+    Optional.ofNullable(gateways.execute(PublicCalls.getDenyList(checksum)).denyList())
+        .ifPresent(wallet::addDenyList);
   }
 
   /** Reads the balance, and measures the error of the device's clock against the bank's time. */
   public Balance getBalance(Consistency consistency) throws IOException {
-    Balance balance = client.execute(calls -> calls.getBalance(consistency));
-    device.updateStore(
-        rows -> new BankClock(device.clock(), rows).setCurrentTime(balance.bankTimeMillis()));
-    return balance;
+    return askBank(consistency == Consistency.STRONG ? Goal.STRONG_BALANCE : Goal.AVAILABLE_BALANCE)
+        .requireBalance();
   }
 
   /** Reads a page of the bank's statement, oldest first. A null {@code cursor} is its start. */
@@ -249,47 +264,58 @@ public final class OnlineWallet {
     return client.execute(calls -> calls.getStatement(cursor, limit));
   }
 
-  private IssuedAllowance sendLoad(AllowanceRequest request, BankInfo bank) throws IOException {
-    writes.resumeUnansweredWrite();
-    if (device.hasSigningCounter()) {
-      // An allowance that a copy of this wallet has used must not be merged.
-      refreshAllowances();
-    }
-    Balance funds = getBalance(Consistency.AVAILABLE);
+  private WalletSync askBank(Goal goal) throws IOException {
+    WalletSync sync = new WalletSync(wallet, allowances, goal);
+    sync.run(syncClient, List.of());
+    return sync;
+  }
+
+  /** Repeats while a response has made new packets, as a revocation or a refused ticket does. */
+  private WalletSync exchangeEverything(PacketCarrier carrier, List<PaymentRecord> changed)
+      throws IOException {
+    Set<ByteBuffer> sentPackets = new HashSet<>();
+    List<byte[]> packets = takeUnsent(carrier.listPackets(), sentPackets);
+    WalletSync sync;
+    do {
+      sync = new WalletSync(wallet, allowances, Goal.EVERYTHING);
+      try {
+        sync.run(syncClient, packets);
+      } finally {
+        carrier.storeVerdicts(sync.listVerdicts(), sync.getRetryAfter());
+      }
+      changed.addAll(sync.listChangedPayments());
+      packets = takeUnsent(List.of(), sentPackets);
+    } while (!packets.isEmpty() && sync.getRetryAfter().isZero());
+    return sync;
+  }
+
+  /** Returns the own and then the carried packets that {@code sentPackets} lacks, and adds them. */
+  private List<byte[]> takeUnsent(List<byte[]> carried, Set<ByteBuffer> sentPackets) {
+    return Stream.concat(
+            wallet.listPendingPayments().stream().map(PaymentRecord::packet), carried.stream())
+        .filter(packet -> sentPackets.add(ByteBuffer.wrap(packet)))
+        .collect(toList());
+  }
+
+  private IssuedAllowance sendLoad(AllowanceRequest request, BankInfo bank, Balance earlierFunds)
+      throws IOException {
+    Balance funds =
+        writes.resumeUnansweredWrite() == SyncResult.ResumedWrite.NONE
+            ? earlierFunds
+            : askBank(Goal.LOAD).requireBalance();
     return writes.sendNew(
         rows -> new Unloader(device, rows).planLoad(request, bank.allowanceLimits(), funds),
         funds.requestSequence(),
         IssuedAllowance.class);
   }
 
-  private List<PaymentRecord> reconcileStatement(BankInfo bank) throws IOException {
-    List<PaymentRecord> changed = new ArrayList<>();
-    // Signed payments in statements came in the same release as refund ids.
-    if (!hasRefundIds(bank)) {
-      return changed;
-    }
-    statementPages.runBatches(
-        limit -> {
-          Cursor cursor = device.store().runTransaction(Schema.STATEMENT_CURSOR::find).orElse(null);
-          StatementQuery query = StatementQuery.of(cursor, limit).withSignedPayments();
-          StatementPage page = client.execute(calls -> calls.getStatement(query));
-          changed.addAll(
-              device
-                  .store()
-                  .runTransaction(rows -> new StatementReconciler(device, rows).applyPage(page)));
-          return page.hasMore();
-        });
-    return changed;
-  }
-
   /** Passes each refunded payment to {@code onRefunded}, and returns the bank's refusals. */
-  private List<Problem> sendDueRefunds(BankInfo bank, Consumer<PaymentRecord> onRefunded)
-      throws IOException {
+  private List<Problem> sendDueRefunds(Consumer<PaymentRecord> onRefunded) throws IOException {
     List<Problem> refusals = new ArrayList<>();
     for (PaymentRecord record :
         device.store().runTransaction(rows -> new PaymentHistory(rows).listDueRefunds())) {
       BankWrite.Refund refund =
-          planRefund(RefundRequest.of(record.getPayment(), record.getRefundDue()), bank);
+          planRefund(RefundRequest.of(record.getPayment(), record.getRefundDue()));
       try {
         sendRefund(refund);
         onRefunded.accept(readAgain(record));
@@ -303,15 +329,13 @@ public final class OnlineWallet {
     return refusals;
   }
 
-  private BankWrite.Refund planRefund(RefundRequest request, BankInfo bank) {
-    boolean needsId = request.refundId() == null && hasRefundIds(bank);
+  private BankWrite.Refund planRefund(RefundRequest request) {
     return new BankWrite.Refund(
-        needsId ? request.withId(RefundId.generate(device.random())) : request);
+        request.refundId() == null ? request.withId(RefundId.generate(device.random())) : request);
   }
 
   private RefundResult sendRefund(BankWrite.Refund refund) throws IOException {
-    long bankSequence = refund.hasId() ? 0 : getBalance(Consistency.AVAILABLE).requestSequence();
-    return writes.sendNew(rows -> refund, bankSequence, RefundResult.class);
+    return writes.sendNew(rows -> refund, /* bankSequence= */ 0, RefundResult.class);
   }
 
   private boolean mayRefund() {
@@ -326,50 +350,7 @@ public final class OnlineWallet {
     }
   }
 
-  private static boolean hasRefundIds(BankInfo bank) {
-    return Boolean.TRUE.equals(bank.refundIds());
-  }
-
   private PaymentRecord readAgain(PaymentRecord record) {
     return device.store().runTransaction(rows -> Schema.PAYMENTS.get(rows, record.computeId()));
-  }
-
-  private void refreshAllowances() throws IOException {
-    Set<AllowanceId> listedIds = new HashSet<>();
-    Long nextSerial = 0L;
-    while (nextSerial != null) {
-      long fromSerial = nextSerial;
-      AllowancePage page = client.execute(calls -> calls.listAllowances(fromSerial));
-      device.updateStore(
-          rows -> page.allowances().forEach(new StoredAccount(device, rows)::storeListedAllowance));
-      page.allowances()
-          .forEach(usage -> listedIds.add(usage.allowance().signedAllowance().allowance().id()));
-      nextSerial = page.nextSerial();
-    }
-    device.updateStore(rows -> new EpochRollback(rows).deleteLostAllowances(listedIds));
-  }
-
-  private void refreshTickets(BankInfo bank) throws IOException {
-    boolean isEnabled = Boolean.TRUE.equals(bank.sealingTickets());
-    for (Allowance terms :
-        device
-            .store()
-            .runTransaction(rows -> new TicketBooks(device, rows).planRefresh(isEnabled))) {
-      try {
-        IssuedAllowance issued = client.execute(calls -> calls.getAllowance(terms.firstSerial()));
-        device.updateStore(rows -> new TicketBooks(device, rows).storeBook(issued));
-      } catch (ApiException e) {
-        rethrowUnlessNotFound(e);
-      }
-    }
-  }
-
-  /**
-   * A gateway before release 0.5.0 has neither tickets nor a deny list, and a wallet works without.
-   */
-  private static void rethrowUnlessNotFound(ApiException error) {
-    if (!error.hasCode(ErrorCode.NOT_FOUND)) {
-      throw error;
-    }
   }
 }

@@ -5,33 +5,15 @@ import static java.util.stream.Collectors.toList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.offpay.client.ApiClient;
-import org.offpay.client.BatchSizer;
-import org.offpay.client.PublicCalls;
-import org.offpay.protocol.upload.UploadResult;
+import org.offpay.client.SyncClient;
 
 /** Uploads a wallet's own packets and stores their verdicts. */
-final class PaymentUploader {
-  private final Wallet wallet;
-  private final ApiClient gateways;
-  private final BatchSizer batches = new BatchSizer();
-
-  PaymentUploader(Wallet wallet, ApiClient gateways) {
-    this.wallet = wallet;
-    this.gateways = gateways;
-  }
-
+record PaymentUploader(Wallet wallet, SyncClient client, AllowanceRefresher allowances) {
   /** Uploads each of {@code records} once, and returns those that got a verdict. */
   List<PaymentRecord> uploadPayments(List<PaymentRecord> records) throws IOException {
-    List<PaymentRecord> decided = new ArrayList<>();
-    batches.sendAll(
-        records.stream().map(PaymentRecord::packet).collect(toList()),
-        packets -> {
-          List<UploadResult> results = gateways.execute(PublicCalls.uploadPackets(packets));
-          decided.addAll(
-              wallet.applyVerdicts(
-                  UploadResult.decodeVerdicts(results), VerdictApplier::applyCurrentVerdict));
-        });
+    WalletSync sync = new WalletSync(wallet, allowances, WalletSync.Goal.VERDICTS);
+    sync.run(client, records.stream().map(PaymentRecord::packet).collect(toList()));
+    List<PaymentRecord> decided = new ArrayList<>(sync.listChangedPayments());
     // A payment whose ticket the bank refused now has an HPKE packet.
     List<PaymentRecord> resealed =
         decided.stream().filter(PaymentRecord::awaitsVerdict).collect(toList());

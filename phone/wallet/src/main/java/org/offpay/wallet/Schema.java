@@ -2,10 +2,12 @@ package org.offpay.wallet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
 import java.util.function.Function;
 import org.offpay.api.ApiJson;
 import org.offpay.api.Currency;
 import org.offpay.api.history.Cursor;
+import org.offpay.api.wallet.BankInfo;
 import org.offpay.api.wallet.RefundId;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.api.wallet.WalletDevice;
@@ -25,6 +27,8 @@ import org.offpay.protocol.encoding.ByteWriter;
 import org.offpay.protocol.keys.BankKeys;
 import org.offpay.protocol.peer.PaymentReply;
 import org.offpay.protocol.peer.PeerMessage;
+import org.offpay.protocol.sync.DatagramToken;
+import org.offpay.protocol.sync.SyncRequest;
 
 /** Everything that a wallet stores. A change to a prefix or an encoding needs a new version. */
 final class Schema {
@@ -107,8 +111,18 @@ final class Schema {
           reader -> AllowanceCertificate.decode(reader.readSizedBytes()));
   static final WalletTable<PaymentId, ClaimRecord> CLAIMS =
       new WalletTable<>(85, PaymentId::toBytes, ClaimRecord::encode, ClaimRecord::readFrom);
-  static final WalletTable<PaymentId, PaymentId> UNCONFIRMED_VERDICTS =
-      createIndex(86, PaymentId::toBytes);
+  // Prefix 86 may hold rows of release 0.5.0, which nothing reads.
+
+  // For the sync message.
+  static final Cell<BankInfo> BANK_INFO =
+      new Cell<>(96, Schema::encodeBankInfo, reader -> readJson(reader, BankInfo.class));
+  static final Cell<Long> STATEMENT_VERSION = createLongCell(97);
+  static final Cell<Long> HTTPS_STATUS_MILLIS = createLongCell(98);
+  static final Cell<List<DatagramToken>> DATAGRAM_TOKENS =
+      new Cell<>(
+          99,
+          tokens -> new ByteWriter().writeList(tokens, DatagramToken::encode).toBytes(),
+          reader -> reader.readList(SyncRequest.MAX_TOKEN_COUNT, DatagramToken::readFrom));
 
   // Only PaymentHistory writes the tables below.
   static final WalletTable<PaymentId, PaymentRecord> PAYMENTS =
@@ -164,6 +178,19 @@ final class Schema {
 
   static <T> T readJson(ByteReader reader, Class<T> type) {
     return ApiJson.readRequest(reader.readSizedBytes(), type);
+  }
+
+  /** Omits the key set, which {@link #BANK_KEYS} holds. */
+  private static byte[] encodeBankInfo(BankInfo bank) {
+    return encodeJson(
+        new BankInfo(
+            bank.bankId(),
+            new byte[0],
+            bank.currency(),
+            bank.allowanceLimits(),
+            bank.refundIds(),
+            bank.sealingTickets(),
+            bank.version()));
   }
 
   private static byte[] encodeJson(Object value) {

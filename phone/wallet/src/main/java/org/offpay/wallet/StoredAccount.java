@@ -4,7 +4,11 @@ import static java.util.stream.Collectors.toList;
 
 import java.math.BigDecimal;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import org.offpay.api.Currency;
 import org.offpay.api.policy.AllowanceLimits;
 import org.offpay.api.wallet.AllowancePage.AllowanceUsage;
@@ -18,6 +22,7 @@ import org.offpay.protocol.SignedAllowance;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.keys.BankKeys;
+import org.offpay.protocol.sync.SyncStatus;
 import org.offpay.wallet.WalletException.Code;
 import org.offpay.wallet.store.StoreTransaction;
 
@@ -65,6 +70,7 @@ record StoredAccount(Device device, StoreTransaction rows) {
   }
 
   void storeBankTerms(BankInfo bank) {
+    Schema.BANK_INFO.put(rows, bank);
     storeCurrency(bank.currency());
     AllowanceLimits limits = bank.allowanceLimits();
     Schema.MAX_PAYMENT_AMOUNT.put(rows, Math.min(limits.maxPaymentAmount(), limits.maxCeiling()));
@@ -98,15 +104,44 @@ record StoredAccount(Device device, StoreTransaction rows) {
     SignedAllowance allowance = usage.allowance().signedAllowance();
     AllowanceId id = allowance.allowance().id();
     if (usage.released()) {
-      Schema.ALLOWANCES.delete(rows, id);
+      deleteReleasedAllowance(id);
       return;
     }
     requireBankSignature(allowance);
+    Optional<AllowanceRecord> stored = Schema.ALLOWANCES.find(rows, id);
+    // An unknown one may be the answer to this store's own load, which is then repeated.
+    if (!stored.isPresent() && Schema.UNANSWERED_WRITE.find(rows).isPresent()) {
+      return;
+    }
     putAllowance(
-        Schema.ALLOWANCES
-            .find(rows, id)
+        stored
             .orElse(new AllowanceRecord(allowance, 0, 0, false, false))
             .withBankUsage(allowance, usage.spent(), usage.decidedCount()));
+  }
+
+  /** Stops spending an allowance of which the bank has seen more than this store has signed. */
+  void storeUsage(List<SyncStatus.Usage> usages) {
+    Map<Long, SyncStatus.Usage> usagesBySerial = new HashMap<>();
+    usages.forEach(usage -> usagesBySerial.put(usage.firstSerial(), usage));
+    for (AllowanceRecord record : Schema.ALLOWANCES.scanAll(rows).collect(toList())) {
+      SyncStatus.Usage usage = usagesBySerial.get(record.getTerms().firstSerial());
+      if (usage != null) {
+        long spentAmount = record.getTerms().ceiling() - usage.unspent();
+        putAllowance(
+            record.withBankUsage(record.signedAllowance(), spentAmount, usage.decidedCount()));
+      }
+    }
+  }
+
+  /** Deletes the allowances that were released and retired while the phone was offline. */
+  void deleteRetiredAllowances(Set<AllowanceId> listedIds, long bankTimeMillis) {
+    Schema.ALLOWANCES
+        .scanAll(rows)
+        .map(AllowanceRecord::getTerms)
+        .filter(
+            terms ->
+                terms.uploadDeadlineMillis() < bankTimeMillis && !listedIds.contains(terms.id()))
+        .forEach(terms -> deleteReleasedAllowance(terms.id()));
   }
 
   WalletSummary getSummary() {
@@ -168,6 +203,14 @@ record StoredAccount(Device device, StoreTransaction rows) {
           message.getDomain()
               + " does not verify under bank signing key "
               + message.signingKeyId());
+    }
+  }
+
+  /** No more of its payments can settle, so the statement is due once. */
+  private void deleteReleasedAllowance(AllowanceId id) {
+    if (Schema.ALLOWANCES.find(rows, id).isPresent()) {
+      Schema.ALLOWANCES.delete(rows, id);
+      Schema.STATEMENT_VERSION.delete(rows);
     }
   }
 

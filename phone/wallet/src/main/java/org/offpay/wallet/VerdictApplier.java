@@ -30,9 +30,6 @@ record VerdictApplier(Device device, StoreTransaction rows) {
       return applyCurrentVerdict(verdict);
     }
     // Only the bank can tell whether a restore has kept it. Until then a receipt is mere evidence.
-    own.filter(PaymentRecord::awaitsVerdict)
-        .map(PaymentRecord::computeId)
-        .ifPresent(id -> Schema.UNCONFIRMED_VERDICTS.put(rows, id, id));
     own.filter(record -> verdict.isReceipt() && record.state() != PaymentState.SETTLED)
         .filter(record -> keys.verifySignature(device.crypto(), verdict))
         .ifPresent(record -> new ClaimStore(rows).addReceipt(record, verdict));

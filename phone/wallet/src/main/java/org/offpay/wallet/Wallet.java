@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.offpay.api.Currency;
+import org.offpay.api.wallet.BankInfo;
 import org.offpay.api.wallet.WalletDevice;
 import org.offpay.protocol.DenyList;
 import org.offpay.protocol.PayeeCertificate;
@@ -234,6 +235,16 @@ public final class Wallet {
 
   public BankKeys getBankKeys() {
     return runTransaction(Schema.BANK_KEYS::get);
+  }
+
+  /** Verifies and stores the bank's keys and terms. */
+  void storeBankInfo(BankInfo bank) {
+    BankKeys keys = bank.verifyKeys(device.crypto(), getBankKeys().getBankId());
+    device.updateStore(
+        rows -> {
+          new VerdictApplier(device, rows).addKeys(keys.getCertificates(), keys.getRevocations());
+          new StoredAccount(device, rows).storeBankTerms(bank);
+        });
   }
 
   Device getDevice() {

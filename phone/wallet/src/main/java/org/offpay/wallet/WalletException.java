@@ -18,8 +18,6 @@ public final class WalletException extends RuntimeException {
     CURRENCY_MISMATCH,
     /** No allowance of the bank could pay the amount. */
     AMOUNT_OVER_LIMIT,
-    /** The bank does not support unloading yet. */
-    CANNOT_UNLOAD,
     /** An added device cannot load, and refunds only if the bank gave it that right. */
     NOT_PERMITTED,
     UNKNOWN_REQUEST,

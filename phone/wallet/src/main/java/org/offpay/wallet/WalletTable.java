@@ -37,6 +37,10 @@ record WalletTable<K, V>(
     rows.delete(encodeKey(key));
   }
 
+  boolean isEmpty(StoreTransaction rows) {
+    return !scanRange(rows, new byte[] {(byte) prefix}, 1).findAny().isPresent();
+  }
+
   Stream<V> scanAll(StoreTransaction rows) {
     return scanRange(rows, new byte[] {(byte) prefix}, Integer.MAX_VALUE);
   }

@@ -25,7 +25,10 @@ class EpochRecoveryTest {
     bank.createBackup();
     bank.restoreBackup();
 
-    seller.online.synchronize(() -> seller.wallet.applyVerdicts(receipts));
+    seller.online.refreshBankInfo();
+    seller.wallet.applyVerdicts(receipts);
+    assertThat(seller.wallet.getSummary().received().settled()).isZero();
+    seller.online.synchronize();
 
     assertThat(seller.wallet.getSummary().received().settled()).isEqualTo(100);
     assertThat(seller.wallet.listClaims()).isEmpty();

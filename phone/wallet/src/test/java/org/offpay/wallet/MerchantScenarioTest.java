@@ -50,7 +50,7 @@ class MerchantScenarioTest extends TwoPhoneFixture {
       payer.payAmount(new TestPhone(bank, "Stall", store), 100);
     }
     bank.timeMillis = allowance.uploadDeadlineMillis() + 2 * TestBank.DAY_MILLIS;
-    bank.dropsAnswers = true;
+    bank.setDropsAnswers(true);
 
     try (SqliteWalletStore store = new SqliteWalletStore(file)) {
       TestPhone restarted = new TestPhone(bank, "Stall", store);

@@ -20,12 +20,12 @@ class OnlineWalletTest extends TwoPhoneFixture {
   void loadAllowance_retryAfterTwoLostAnswersAndASynchronization_movesNoMoney() throws IOException {
     payer.payAmount(payee, 100);
     payee.online.synchronize();
-    bank.dropsAnswers = true;
+    bank.setDropsAnswers(true);
     assertThatThrownBy(() -> payee.online.refundPayment(payee.getLatestPayment().computeId(), 100))
         .isInstanceOf(IOException.class);
     bank.droppedPathSuffix = "/allowances";
     assertThatThrownBy(() -> payee.loadAmount(500)).isInstanceOf(IOException.class);
-    bank.dropsAnswers = false;
+    bank.setDropsAnswers(false);
     payee.online.synchronize();
 
     payee.loadAmount(500);
@@ -125,9 +125,9 @@ class OnlineWalletTest extends TwoPhoneFixture {
   }
 
   private void dropAnswer(ThrowingCallable write) {
-    bank.dropsAnswers = true;
+    bank.setDropsAnswers(true);
     assertThatThrownBy(write).isInstanceOf(IOException.class);
-    bank.dropsAnswers = false;
+    bank.setDropsAnswers(false);
   }
 
   private void assertEscrow(TestPhone phone, long expectedAmount) {

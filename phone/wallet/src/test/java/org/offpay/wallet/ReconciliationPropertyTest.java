@@ -218,7 +218,7 @@ class ReconciliationPropertyTest {
 
     private void setFaults(double crashProbability, boolean dropsAnswers) {
       stores.forEach(store -> store.crashProbability = crashProbability);
-      bank.dropsAnswers = dropsAnswers;
+      bank.setDropsAnswers(dropsAnswers);
     }
   }
 }

@@ -90,12 +90,12 @@ class SharedScenariosTest {
     for (String line : lines) {
       Step step = Step.parse(line);
       String expectedError = step.takeOption("error");
-      bank.dropsAnswers = "lost".equals(step.takeOption("answer"));
+      bank.setDropsAnswers("lost".equals(step.takeOption("answer")));
       if (expectedError != null) {
         TestPhone.assertRefused(
             WalletException.Code.valueOf(expectedError.toUpperCase(Locale.ROOT)),
             () -> runStep(step));
-      } else if (bank.dropsAnswers) {
+      } else if (bank.dropsAnswers()) {
         assertThatThrownBy(() -> runStep(step), line).isInstanceOf(IOException.class);
       } else {
         assertThatCode(() -> runStep(step)).as(line).doesNotThrowAnyException();

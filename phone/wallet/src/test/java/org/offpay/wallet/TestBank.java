@@ -4,10 +4,12 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +22,7 @@ import org.offpay.api.ApiException;
 import org.offpay.api.ApiJson;
 import org.offpay.api.Currency;
 import org.offpay.api.ErrorCode;
+import org.offpay.api.PublicEndpoints;
 import org.offpay.api.claim.ClaimRequest;
 import org.offpay.api.policy.AllowanceLimits;
 import org.offpay.api.wallet.AllowancePage;
@@ -40,6 +43,7 @@ import org.offpay.protocol.Allowance;
 import org.offpay.protocol.AllowanceId;
 import org.offpay.protocol.BankId;
 import org.offpay.protocol.BankSigner;
+import org.offpay.protocol.DenyList;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.PacketHeader;
@@ -57,10 +61,11 @@ import org.offpay.protocol.keys.KeyPurpose;
 import org.offpay.protocol.keys.RestoreEpoch;
 import org.offpay.protocol.keys.RootSigner;
 import org.offpay.protocol.request.WalletAuthorization;
+import org.offpay.protocol.sync.SyncRequest;
+import org.offpay.protocol.sync.TokenKeys;
 import org.offpay.protocol.ticket.TicketKeys;
 import org.offpay.protocol.upload.PacketCheck;
 import org.offpay.protocol.upload.PacketVerifier;
-import org.offpay.protocol.upload.UploadCodec;
 import org.offpay.protocol.upload.UploadResult;
 
 /** A minimal bank behind the real HTTP client. The system tests use a real cluster instead. */
@@ -84,15 +89,18 @@ final class TestBank implements AutoCloseable {
   volatile Currency currency = CURRENCY;
   final TestLedger ledger = new TestLedger(() -> timeMillis);
 
-  /** Whether POST requests take effect and then get no answer. */
-  volatile boolean dropsAnswers;
+  final TestSyncEndpoint sync = new TestSyncEndpoint(this);
+  volatile boolean dropsDatagrams;
 
   volatile boolean issuesTickets = true;
   volatile boolean opensTickets = true;
   volatile List<AllowanceId> deniedIds = List.of();
   volatile String droppedPathSuffix = "";
 
-  private final HttpServer server;
+  private final List<String> httpCalls = new ArrayList<>();
+  private volatile boolean dropsAnswers;
+  private HttpServer server;
+  private TestDatagramPort datagramPort;
   private final Map<Integer, SecretBytes> sealingKeys = new HashMap<>();
   private final Map<WalletId, String> names = new HashMap<>();
   private final Map<WalletId, LatestWrite> latestWrites = new HashMap<>();
@@ -105,7 +113,7 @@ final class TestBank implements AutoCloseable {
   TestBank() {
     rotateKeys();
     try {
-      server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+      bindPorts();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -115,6 +123,23 @@ final class TestBank implements AutoCloseable {
         new ApiClient(
             List.of(URI.create("http://localhost:" + server.getAddress().getPort())),
             ClientTls.trustPlatform());
+  }
+
+  /** If set, writes and uploads take effect and then get no answer, and the UDP port is closed. */
+  void setDropsAnswers(boolean isEnabled) {
+    dropsAnswers = isEnabled;
+    datagramPort.setReachable(!isEnabled);
+  }
+
+  boolean dropsAnswers() {
+    return dropsAnswers;
+  }
+
+  /** Returns the method and last path segment of each request since the previous call. */
+  synchronized List<String> takeHttpCalls() {
+    List<String> calls = List.copyOf(httpCalls);
+    httpCalls.clear();
+    return calls;
   }
 
   synchronized void rotateKeys() {
@@ -182,7 +207,7 @@ final class TestBank implements AutoCloseable {
   }
 
   synchronized BankInfo getInfo() {
-    return new BankInfo(bankId, keys.encode(), currency, limits, true, issuesTickets);
+    return BankInfo.of(keys, currency, limits, issuesTickets);
   }
 
   synchronized void resetSequence(WalletId wallet) {
@@ -220,11 +245,72 @@ final class TestBank implements AutoCloseable {
   public void close() {
     client.close();
     server.stop(0);
+    try {
+      datagramPort.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  List<UploadResult> decidePackets(List<byte[]> packets) {
+    return packets.stream()
+        .<UploadResult>map(packet -> new UploadResult.Decided(decidePacket(packet).encode()))
+        .toList();
+  }
+
+  TokenKeys createTokenKeys(int keyId) {
+    return new TokenKeys(bankId, keyId, sealingKeys.get(keyId));
+  }
+
+  DenyList signDenyList() {
+    return signer.signDenyList(timeMillis, deniedIds);
+  }
+
+  PayeeIdentity certifyPayee(WalletId wallet, WalletKey key) {
+    return enrolWallet(names.get(wallet), key);
+  }
+
+  Balance readBalance(WalletId wallet) {
+    return new Balance(
+        wallet,
+        INITIAL_BALANCE + getBalanceChange(wallet),
+        ledger.getEscrow(wallet),
+        false,
+        getLatestWrite(wallet).sequence(),
+        timeMillis,
+        true);
+  }
+
+  AllowancePage listAllowances(WalletId wallet) {
+    return new AllowancePage(
+        ledger.listAllowances().stream()
+            .filter(allowance -> allowance.wallet().equals(wallet))
+            .map(this::computeUsage)
+            .toList(),
+        null);
+  }
+
+  /** The UDP port with the number of a free TCP port may be in use. */
+  private void bindPorts() throws IOException {
+    while (datagramPort == null) {
+      server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+      try {
+        datagramPort = new TestDatagramPort(server.getAddress(), this::answerDatagram);
+      } catch (BindException e) {
+        server.stop(0);
+      }
+    }
+  }
+
+  private synchronized byte[] answerDatagram(byte[] datagram) {
+    byte[] answer = sync.answerDatagram(datagram);
+    return dropsDatagrams ? null : answer;
   }
 
   private void handleExchange(HttpExchange exchange) throws IOException {
     try (exchange) {
       int status = 200;
+      byte[] requestBody = exchange.getRequestBody().readAllBytes();
       Object answer;
       try {
         answer =
@@ -234,12 +320,16 @@ final class TestBank implements AutoCloseable {
                     + Path.of(exchange.getRequestURI().getPath()).getFileName(),
                 HttpUrl.get("http://localhost" + exchange.getRequestURI()),
                 exchange.getRequestHeaders().getFirst("Authorization"),
-                exchange.getRequestBody().readAllBytes());
+                requestBody);
       } catch (ApiException e) {
         status = e.getProblem().status();
         answer = e.getProblem();
       }
+      boolean isRead =
+          exchange.getRequestURI().getPath().equals(PublicEndpoints.SYNC_PATH)
+              && SyncRequest.decode(requestBody).packets().isEmpty();
       if (!(dropsAnswers
+          && !isRead
           && exchange.getRequestMethod().equals("POST")
           && exchange.getRequestURI().getPath().endsWith(droppedPathSuffix))) {
         byte[] body = answer instanceof byte[] bytes ? bytes : ApiJson.write(answer);
@@ -252,15 +342,12 @@ final class TestBank implements AutoCloseable {
 
   private synchronized Object answerCall(
       String call, HttpUrl url, String authorization, byte[] body) {
+    httpCalls.add(call);
     return switch (call) {
       case "GET keys" -> getInfo();
-      case "GET deny-list" -> new DenyListUpdate(signer.signDenyList(timeMillis, deniedIds));
+      case "GET deny-list" -> new DenyListUpdate(signDenyList());
       case "POST claims" -> ledger.fileClaim(ApiJson.readRequest(body, ClaimRequest.class));
-      case "POST packets" ->
-          UploadCodec.encodeResponse(
-              UploadCodec.decodeRequest(body).stream()
-                  .map(packet -> new UploadResult.Decided(decidePacket(packet).encode()))
-                  .toList());
+      case "POST sync" -> sync.answerRequest(SyncRequest.decode(body)).encode();
       case "POST enrolments" -> {
         EnrolmentRequest request = ApiJson.readRequest(body, EnrolmentRequest.class);
         yield enrolWallet(request.code(), request.publicKey());
@@ -273,28 +360,11 @@ final class TestBank implements AutoCloseable {
       String call, HttpUrl url, WalletAuthorization caller, byte[] body) {
     WalletId wallet = caller.wallet();
     return switch (call) {
-      case "GET balance" ->
-          new Balance(
-              wallet,
-              INITIAL_BALANCE + getBalanceChange(wallet),
-              ledger.getEscrow(wallet),
-              false,
-              getLatestWrite(wallet).sequence(),
-              timeMillis,
-              true);
       case "GET statement" ->
           ledger.readStatement(
               wallet,
               Long.parseLong(Objects.requireNonNullElse(url.queryParameter("cursor"), "0")),
               Integer.parseInt(url.queryParameter("limit")));
-      case "GET payee-certificate" -> enrolWallet(names.get(wallet), caller.key());
-      case "GET allowances" ->
-          new AllowancePage(
-              ledger.listAllowances().stream()
-                  .filter(allowance -> allowance.wallet().equals(wallet))
-                  .map(this::computeUsage)
-                  .toList(),
-              null);
       case "POST allowances" ->
           applyOnce(
               caller,

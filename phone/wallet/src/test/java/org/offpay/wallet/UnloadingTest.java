@@ -70,11 +70,11 @@ class UnloadingTest {
   @Test
   void loadAllowance_mergeGetsNoAnswer_leavesTheOldAllowanceSpendable() throws IOException {
     payer.loadAmount(200);
-    bank.dropsAnswers = true;
+    bank.setDropsAnswers(true);
     assertThatThrownBy(() -> payer.loadAmount(300)).isInstanceOf(IOException.class);
 
     assertThat(payer.payAmount(payee, 150).getStatus()).isEqualTo(AcceptanceStatus.ACCEPTED);
-    bank.dropsAnswers = false;
+    bank.setDropsAnswers(false);
     payer.online.synchronize();
     assertThat(payer.wallet.getSummary().computeSpendableAmount()).isEqualTo(500);
     assertThat(bank.getBalanceChange(payer.wallet.getId())).isEqualTo(-650);

@@ -26,7 +26,6 @@ import org.offpay.crypto.keyring.KeyRingOpener;
 import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.gateway.banking.TicketSupport;
 import org.offpay.gateway.budget.ByteBudget;
-import org.offpay.gateway.http.HttpListener;
 import org.offpay.gateway.http.Listeners;
 import org.offpay.gateway.http.Route;
 import org.offpay.gateway.http.UploadHandler;
@@ -39,6 +38,8 @@ import org.offpay.gateway.packets.PacketPipeline;
 import org.offpay.gateway.packets.RequestVerifier;
 import org.offpay.gateway.routes.JsonApi;
 import org.offpay.gateway.spool.Spool;
+import org.offpay.gateway.sync.PublicPort;
+import org.offpay.gateway.sync.SyncService;
 import org.offpay.gateway.warmup.BackgroundWarmUp;
 import org.offpay.gateway.warmup.GatewayWarmUp;
 import org.offpay.gateway.web.WebWalletRoutes;
@@ -160,8 +161,11 @@ public final class GatewayServer implements AutoCloseable {
     List<Route> publicRoutes = new ArrayList<>(api.listPublicRoutes());
     publicRoutes.add(UploadHandler.createRoute(pipeline, registry));
     publicRoutes.addAll(WebWalletRoutes.createRoutes());
-    HttpListener publicListener =
-        listeners.startPublicListener(config.publicListenAddress(), publicRoutes, registry);
+    SyncService sync = new SyncService(api.getOperations(), pipeline, requestVerifier, registry);
+    PublicPort publicPort =
+        addResource(
+            new PublicPort(
+                listeners, config.publicListenAddress(), sync, publicRoutes, budget, registry));
     BackgroundWarmUp warmUp =
         addResource(
             new BackgroundWarmUp(
@@ -175,7 +179,7 @@ public final class GatewayServer implements AutoCloseable {
                     dataDirectory.resolve("warm-up")),
                 batchVerifier,
                 MAX_WARM_UP_DURATION,
-                publicListener));
+                publicPort));
     readinessProblem = () -> warmUp.isRunning() ? Optional.of("warming up") : Optional.empty();
     logger.info("{} serves the public API on {}", identity, config.publicListenAddress());
   }

@@ -4,29 +4,50 @@ import java.io.IOException;
 import java.util.List;
 import org.offpay.api.ApiException;
 import org.offpay.api.wallet.BankInfo;
-import org.offpay.client.ApiCall;
 import org.offpay.client.ApiClient;
 import org.offpay.client.PublicCalls;
+import org.offpay.client.SyncClient;
+import org.offpay.client.TokenStore;
 import org.offpay.protocol.upload.UploadResult;
 
-/** An uplink over HTTPS. The client fails over to the next gateway within each call. */
-public record GatewayUplink(ApiClient gateways) implements Uplink {
+/**
+ * An uplink to the bank's gateways. Its first upload goes over HTTPS, and gets the tokens with
+ * which later ones go in datagrams.
+ */
+public final class GatewayUplink implements Uplink {
+  private final ApiClient gateways;
+  private final SyncClient client;
+
+  /** Keeps the tokens in memory. */
+  public GatewayUplink(ApiClient gateways) {
+    this(gateways, TokenStore.createVolatile());
+  }
+
+  public GatewayUplink(ApiClient gateways, TokenStore tokens) {
+    this.gateways = gateways;
+    client = new SyncClient(gateways, tokens);
+  }
+
   @Override
   public List<UploadResult> uploadPackets(List<byte[]> packets) throws IOException {
-    return executeCall(PublicCalls.uploadPackets(packets));
+    try {
+      return client.synchronize(packets, (response, isDatagram) -> {}).results();
+    } catch (ApiException e) {
+      throw describeRefusal("the upload", e);
+    }
   }
 
   @Override
   public BankInfo fetchBankInfo() throws IOException {
-    return executeCall(PublicCalls.getKeys());
+    try {
+      return gateways.execute(PublicCalls.getKeys());
+    } catch (ApiException e) {
+      throw describeRefusal("the request for the bank's keys", e);
+    }
   }
 
   /** A refusal is unsigned and decides no packet, so it is a failure like any other. */
-  private <R> R executeCall(ApiCall<R> call) throws IOException {
-    try {
-      return gateways.execute(call);
-    } catch (ApiException e) {
-      throw new IOException(call + " was refused: " + e.getMessage(), e);
-    }
+  private static IOException describeRefusal(String request, ApiException refusal) {
+    return new IOException(request + " was refused: " + refusal.getMessage(), refusal);
   }
 }

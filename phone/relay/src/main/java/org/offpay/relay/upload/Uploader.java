@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.offpay.api.ApiException;
 import org.offpay.client.BatchSizer;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.encoding.MalformedMessageException;
@@ -19,18 +18,16 @@ import org.offpay.relay.Relay;
  * relay has packets. One thread at a time may use it.
  */
 public final class Uploader {
-  private static final long FIRST_BACKOFF_MILLIS = 500;
-  private static final long MAX_BACKOFF_MILLIS = 30_000;
 
   private final Relay relay;
   private final Uplink uplink;
   private final BatchSizer batches = new BatchSizer();
-  private Duration retryAfter = Duration.ZERO;
-  private long backoffMillis = FIRST_BACKOFF_MILLIS;
+  private final UploadBackoff backoff;
 
   public Uploader(Relay relay, Uplink uplink) {
     this.relay = relay;
     this.uplink = uplink;
+    backoff = new UploadBackoff(relay.getOptions().random());
   }
 
   /**
@@ -39,38 +36,21 @@ public final class Uploader {
    * @throws IOException if no gateway answered a request; the verdicts of earlier ones are stored
    */
   public int uploadPackets() throws IOException {
-    doubleBackoff();
     List<byte[]> packets = relay.listPackets();
     AtomicInteger verdictCount = new AtomicInteger();
-    retryAfter = Duration.ZERO;
-    batches.sendAll(packets, batch -> verdictCount.addAndGet(uploadBatch(batch)));
-    if (verdictCount.get() > 0 || packets.isEmpty()) {
-      backoffMillis = FIRST_BACKOFF_MILLIS;
+    try {
+      batches.sendAll(packets, batch -> verdictCount.addAndGet(uploadBatch(batch)));
+    } catch (IOException e) {
+      backoff.recordFailure(e);
+      throw e;
     }
+    backoff.recordUpload(verdictCount.get() > 0 || packets.isEmpty(), Duration.ZERO);
     return verdictCount.get();
   }
 
-  /**
-   * Returns the gateway's {@code Retry-After} plus a uniformly random delay, so that a crowd does
-   * not retry in step. Its upper bound doubles with each upload that yields no verdict.
-   */
+  /** See {@link UploadBackoff#drawDelay}. */
   public Duration drawRetryDelay() {
-    return retryAfter.plusMillis((long) (relay.getOptions().random().nextDouble() * backoffMillis));
-  }
-
-  /** Lengthens the retry delay after another call to the bank has failed. */
-  public void recordFailure(Exception failure) {
-    doubleBackoff();
-    retryAfter = getRetryAfter(failure);
-  }
-
-  private void doubleBackoff() {
-    backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
-  }
-
-  private static Duration getRetryAfter(Exception failure) {
-    Throwable cause = failure instanceof ApiException ? failure : failure.getCause();
-    return cause instanceof ApiException refusal ? refusal.getRetryAfter() : Duration.ZERO;
+    return backoff.drawDelay();
   }
 
   private int uploadBatch(List<byte[]> packets) throws IOException {
@@ -82,9 +62,6 @@ public final class Uploader {
       }
     } catch (MalformedMessageException e) {
       throw new IOException("the gateway's response is malformed: " + e.getMessage(), e);
-    } catch (IOException e) {
-      retryAfter = getRetryAfter(e);
-      throw e;
     }
     relay.recordCoverage();
     return relay.addVerdicts(verdicts);

@@ -30,15 +30,26 @@ public final class DenyLists {
   /** A gateway thus makes the shards read at most 1,000 rows a second. */
   private static final long LIFETIME_NANOS_PER_ROW = TimeUnit.MILLISECONDS.toNanos(1);
 
-  /** A synchronizing phone waits no longer for a shard that is down. */
   private static final long READ_TIMEOUT_MILLIS = 2_000;
+
+  /** A synchronizing phone waits no longer for a slow shard. */
+  private static final long MAX_WAIT_MILLIS = 500;
+
+  /**
+   * A request in this last part of the lifetime starts the next read, so a busy gateway never
+   * waits.
+   */
+  private static final long REFRESH_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private static final CompletableFuture<Boolean> NO_WAIT = completedFuture(false);
 
   private final Supplier<CompletableFuture<List<ListDeniedAllowances.Result>>> shardReader;
   private final Supplier<BankSigner> signer;
   private final LongSupplier nanoClock;
   private volatile @Nullable DenyList latest;
   private volatile long expiresAtNanos;
-  private CompletableFuture<Boolean> refresh = completedFuture(false);
+  private CompletableFuture<Boolean> refresh = NO_WAIT;
+  private CompletableFuture<Boolean> refreshWait = NO_WAIT;
 
   DenyLists(BankContext bank) {
     this(
@@ -64,7 +75,10 @@ public final class DenyLists {
    * complete one, or none: advice must not fail a synchronization.
    */
   public CompletableFuture<DenyListUpdate> readUpdate(Optional<Long> knownChecksum) {
-    return refreshIfExpired()
+    long remainingNanos = expiresAtNanos - nanoClock.getAsLong();
+    CompletableFuture<Boolean> wait =
+        remainingNanos > REFRESH_LEAD_NANOS ? NO_WAIT : startRefresh();
+    return (remainingNanos > 0 ? NO_WAIT : wait)
         .thenApply(
             unused -> {
               DenyList list = latest;
@@ -75,8 +89,8 @@ public final class DenyLists {
             });
   }
 
-  private synchronized CompletableFuture<Boolean> refreshIfExpired() {
-    if (refresh.isDone() && nanoClock.getAsLong() - expiresAtNanos >= 0) {
+  private synchronized CompletableFuture<Boolean> startRefresh() {
+    if (refresh.isDone() && expiresAtNanos - nanoClock.getAsLong() <= REFRESH_LEAD_NANOS) {
       refresh =
           shardReader
               .get()
@@ -89,8 +103,9 @@ public final class DenyLists {
                             + Math.max(MIN_LIFETIME_NANOS, rowCount * LIFETIME_NANOS_PER_ROW);
                     return error == null;
                   });
+      refreshWait = refresh.copy().completeOnTimeout(false, MAX_WAIT_MILLIS, TimeUnit.MILLISECONDS);
     }
-    return refresh;
+    return refreshWait;
   }
 
   /**

@@ -21,6 +21,7 @@ import org.offpay.protocol.DisplayNames;
 import org.offpay.protocol.PayeeCertificate;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.WalletKey;
+import org.offpay.protocol.sync.WalletVersions;
 
 /** Binds a phone's key to a wallet, and certifies that key to payers. */
 public final class Enrolments {
@@ -95,6 +96,19 @@ public final class Enrolments {
                 name);
     return new PayeeIdentity(
         wallet, name, certificate, device == null ? null : WalletDevices.describeDevice(device));
+  }
+
+  /**
+   * Returns the version of the certificate that {@link #certifyPayee} would sign for {@code key}.
+   */
+  long computeIdentityVersion(WalletId wallet, WalletProfile profile, WalletKey key) {
+    OnlineKeys keys = bank.getKeys();
+    return WalletVersions.computeDigest(
+        PayeeCertificate.encodeBody(
+            keys.getAddressKey().issueAddress(wallet),
+            key,
+            DisplayNames.sanitize(profile.displayName()),
+            keys.getSigner().keyId()));
   }
 
   /** Redeeming a code for a wallet that has a key would lock out that key without notice. */

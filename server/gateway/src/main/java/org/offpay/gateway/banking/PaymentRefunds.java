@@ -53,10 +53,20 @@ public final class PaymentRefunds {
     RefundId id = request.refundId();
     CompletableFuture<Refund.Result> result =
         id == null ? refundBySequence(payee, request) : refundById(payee, request, id);
-    return result.thenApply(
-        paid ->
-            new RefundResult(
-                request.paymentId(), request.amount(), paid.refundedTotal(), paid.timeMillis()));
+    // The payer's next synchronization asks her home shard alone whether she has a refund.
+    return result
+        .thenCompose(
+            paid ->
+                ledger
+                    .tryDeliverCredits(payee.getWallet().shard(), request.payer().shard())
+                    .thenApply(done -> paid))
+        .thenApply(
+            paid ->
+                new RefundResult(
+                    request.paymentId(),
+                    request.amount(),
+                    paid.refundedTotal(),
+                    paid.timeMillis()));
   }
 
   private CompletableFuture<Refund.Result> refundById(

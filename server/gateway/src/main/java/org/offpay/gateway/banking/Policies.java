@@ -35,6 +35,11 @@ public final class Policies {
   private final BankContext bank;
   private final DocumentWatcher<Policy> document;
 
+  /** Every sync response has its version. */
+  private volatile @Nullable CachedInfo cachedInfo;
+
+  private record CachedInfo(OnlineKeys keys, Policy policy, BankInfo info) {}
+
   Policies(BankContext bank) {
     this.bank = bank;
     Policy initial =
@@ -57,13 +62,20 @@ public final class Policies {
   public BankInfo getBankInfo() {
     OnlineKeys keys = bank.getKeys();
     Policy policy = getCachedPolicy();
-    return new BankInfo(
-        keys.getBankId(),
-        keys.getPublicKeys().encode(),
-        policy.currency(),
-        policy.allowanceLimits(),
-        /* refundIds= */ true,
-        policy.sealingTickets());
+    CachedInfo cached = cachedInfo;
+    if (cached == null || !cached.keys().equals(keys) || !cached.policy().equals(policy)) {
+      cached =
+          new CachedInfo(
+              keys,
+              policy,
+              BankInfo.of(
+                  keys.getPublicKeys(),
+                  policy.currency(),
+                  policy.allowanceLimits(),
+                  policy.sealingTickets()));
+      cachedInfo = cached;
+    }
+    return cached.info();
   }
 
   /** Reads the latest committed version. */

@@ -11,6 +11,7 @@ import org.offpay.api.Problem;
 import org.offpay.api.PublicEndpoints;
 import org.offpay.ledger.api.DeviceRecord;
 import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.query.WalletState;
 import org.offpay.protocol.request.HttpCall;
 import org.offpay.protocol.request.WalletAuthorization;
@@ -18,20 +19,24 @@ import org.offpay.transport.Futures;
 
 /** A request whose signature matches the key in {@code claims}. Whose key that is remains open. */
 public record SignedRequest(WalletAuthorization claims, HttpCall call) {
-  boolean hasPrimaryKey(WalletState state) {
-    return Arrays.equals(state.profile().publicKey(), claims.key().toBytes());
+  boolean hasPrimaryKey(WalletProfile profile) {
+    return Arrays.equals(profile.publicKey(), claims.key().toBytes());
+  }
+
+  AuthenticatedWallet authenticate(WalletState state, @Nullable DeviceRecord device) {
+    checkSigner(state.profile(), device, state.timeMillis());
+    return new AuthenticatedWallet(this, state, device);
   }
 
   /** Checks the key and the expiry. {@code device} is the wallet's device with that key, if any. */
-  AuthenticatedWallet authenticate(WalletState state, @Nullable DeviceRecord device) {
+  void checkSigner(WalletProfile profile, @Nullable DeviceRecord device, long bankTimeMillis) {
     if (device != null && device.revoked()) {
       throw new ApiException(
           ErrorCode.UNAUTHENTICATED, "device " + device.name() + " has been revoked");
     }
-    if (device == null && !hasPrimaryKey(state)) {
+    if (device == null && !hasPrimaryKey(profile)) {
       throw createKeyMismatch();
     }
-    long bankTimeMillis = state.timeMillis();
     long expiresAtMillis = claims.expiresAtMillis();
     if (expiresAtMillis < bankTimeMillis
         || expiresAtMillis > bankTimeMillis + PublicEndpoints.MAX_REQUEST_LIFETIME_MILLIS) {
@@ -42,7 +47,6 @@ public record SignedRequest(WalletAuthorization claims, HttpCall call) {
       throw new ApiException(
           Problem.of(ErrorCode.REQUEST_EXPIRED, detail).withBankTime(bankTimeMillis));
     }
-    return new AuthenticatedWallet(this, state, device);
   }
 
   /** Makes an unknown wallet fail as a wrong key does, so that nobody can probe for wallet ids. */

@@ -5,10 +5,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.EventPage;
+import org.offpay.api.history.LedgerEvent;
+import org.offpay.api.history.StatementEntry;
 import org.offpay.api.history.StatementOrder;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.history.StatementQuery;
@@ -60,9 +63,39 @@ public final class Statements {
         new StatementView(wallet, caller.state().profile(), query, /* showsPayerNames= */ false));
   }
 
+  /** Reads a page with signed payments and without names, which saves two round trips. */
+  CompletableFuture<StatementPage> readUnnamedPage(
+      WalletId wallet, StatementQuery requested, int shardCount) {
+    StatementQuery query = requested.withLimit(Math.min(requested.limit(), MAX_WALLET_PAGE_SIZE));
+    return readPage(
+        wallet,
+        query,
+        shardCount,
+        (events, unavailableShards) ->
+            CompletableFuture.completedFuture(
+                events.stream().map(event -> StatementEntry.of(wallet, event)).toList()));
+  }
+
   private CompletableFuture<StatementPage> readPage(
       WalletId wallet, StatementQuery query, StatementView view) {
-    return scanShards(wallet, query)
+    return bank.readShardCount(query.consistency())
+        .thenCompose(
+            count ->
+                readPage(
+                    wallet,
+                    query,
+                    count,
+                    (events, unavailableShards) ->
+                        view.describeEvents(bank, events, unavailableShards)));
+  }
+
+  private CompletableFuture<StatementPage> readPage(
+      WalletId wallet,
+      StatementQuery query,
+      int shardCount,
+      BiFunction<List<LedgerEvent>, List<Integer>, CompletableFuture<List<StatementEntry>>>
+          describeEvents) {
+    return scanShards(wallet, query, shardCount)
         .thenComposeAsync(
             answers -> {
               List<ScanStatement.Result> scans = new ArrayList<>();
@@ -77,7 +110,8 @@ public final class Statements {
               boolean isTruncated =
                   reachesDeletedRecords(query, scans)
                       && !(isNewestFirst(query) && merged.hasMore());
-              return view.describeEvents(bank, merged.events(), unavailableShards)
+              return describeEvents
+                  .apply(merged.events(), unavailableShards)
                   .thenApply(
                       entries ->
                           new StatementPage(
@@ -91,13 +125,10 @@ public final class Statements {
   }
 
   private CompletableFuture<List<Optional<ScanStatement.Result>>> scanShards(
-      WalletId wallet, StatementQuery query) {
+      WalletId wallet, StatementQuery query, int shardCount) {
     IntFunction<CompletableFuture<Optional<ScanStatement.Result>>> scanShard =
         shard -> bank.readShard(shard, createScan(wallet, query, shard), query.consistency());
-    return bank.readShardCount(query.consistency())
-        .thenCompose(
-            count ->
-                Futures.collectResults(IntStream.range(0, count).mapToObj(scanShard).toList()));
+    return Futures.collectResults(IntStream.range(0, shardCount).mapToObj(scanShard).toList());
   }
 
   /** Stands in for an unreachable shard, and leaves its component of the cursor unchanged. */

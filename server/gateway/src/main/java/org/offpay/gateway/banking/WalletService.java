@@ -121,7 +121,7 @@ public final class WalletService {
       SignedRequest request, WalletState state) {
     Supplier<CompletableFuture<AuthenticatedWallet>> withoutDevice =
         () -> CompletableFuture.completedFuture(request.authenticate(state, null));
-    if (request.hasPrimaryKey(state)) {
+    if (request.hasPrimaryKey(state.profile())) {
       return withoutDevice.get();
     }
     WalletId wallet = request.claims().wallet();

@@ -36,14 +36,18 @@ public final class UploadHandler implements RequestHandler {
   private UploadHandler(PacketPipeline pipeline, MeterRegistry registry) {
     this.pipeline = pipeline;
     this.registry = registry;
-    latency =
-        Timer.builder("offpay.gateway.upload.duration")
-            .description("From the last byte of an upload request to its results")
-            .serviceLevelObjectives(
-                LongStream.of(5, 10, 25, 50, 100, 250, 500, 1000, 2500)
-                    .mapToObj(Duration::ofMillis)
-                    .toArray(Duration[]::new))
-            .register(registry);
+    latency = registerLatency(registry);
+  }
+
+  /** Returns the timer of all uploads, whichever route or transport brings them. */
+  public static Timer registerLatency(MeterRegistry registry) {
+    return Timer.builder("offpay.gateway.upload.duration")
+        .description("From the last byte of an upload request to its results")
+        .serviceLevelObjectives(
+            LongStream.of(5, 10, 25, 50, 100, 250, 500, 1000, 2500)
+                .mapToObj(Duration::ofMillis)
+                .toArray(Duration[]::new))
+        .register(registry);
   }
 
   public static Route createRoute(PacketPipeline pipeline, MeterRegistry registry) {

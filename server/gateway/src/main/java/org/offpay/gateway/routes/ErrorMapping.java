@@ -20,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The one mapping from the failures of operations to problem documents. */
-final class ErrorMapping {
+public final class ErrorMapping {
   private static final Logger logger = LoggerFactory.getLogger(ErrorMapping.class);
 
   private static final String OPEN_WRITE_NOTICE =
@@ -28,7 +28,7 @@ final class ErrorMapping {
 
   private ErrorMapping() {}
 
-  static Problem toProblem(Throwable error) {
+  public static Problem toProblem(Throwable error) {
     Throwable cause = Futures.unwrapError(error);
     String detail = String.valueOf(cause.getMessage());
     if (cause instanceof ApiException refusal) {

@@ -8,7 +8,6 @@ import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.offpay.cluster.tls.TlsCredentials;
 import org.offpay.crypto.keyring.OnlineKeys;
-import org.offpay.gateway.banking.Audits;
 import org.offpay.gateway.banking.BankContext;
 import org.offpay.gateway.banking.BankOperations;
 import org.offpay.gateway.http.Route;
@@ -27,7 +26,7 @@ public final class JsonApi implements AutoCloseable {
           new DefaultThreadFactory("json-api", true));
   private final RouteTable publicRoutes;
   private final RouteTable bankRoutes;
-  private final Audits audits;
+  private final BankOperations operations;
 
   public JsonApi(
       LedgerClient ledger,
@@ -36,9 +35,7 @@ public final class JsonApi implements AutoCloseable {
       RequestVerifier verifier,
       TlsCredentials tls) {
 
-    BankOperations operations =
-        BankOperations.create(new BankContext(ledger, keys, crypto, workers));
-    audits = operations.audits();
+    operations = BankOperations.create(new BankContext(ledger, keys, crypto, workers));
     // A wallet's request costs less than its handshake, so it is not worth waking a worker.
     publicRoutes = new RouteTable(eventLoop -> eventLoop, tls);
     bankRoutes = new RouteTable(eventLoop -> workers, tls);
@@ -49,7 +46,11 @@ public final class JsonApi implements AutoCloseable {
   }
 
   public void registerMetrics(MeterRegistry registry) {
-    audits.registerGauges(registry);
+    operations.audits().registerGauges(registry);
+  }
+
+  public BankOperations getOperations() {
+    return operations;
   }
 
   /** Returns the routes of the listener for phones. */

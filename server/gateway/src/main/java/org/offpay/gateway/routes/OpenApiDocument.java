@@ -38,7 +38,14 @@ final class OpenApiDocument {
         .put("title", "offpay")
         .put("version", "1")
         .put("description", DESCRIPTION);
-    addPacketUpload();
+    addBinaryOperation(
+        PublicEndpoints.PACKETS_PATH,
+        "uploadPackets",
+        "Upload sealed packets and get their verdicts");
+    addBinaryOperation(
+        PublicEndpoints.SYNC_PATH,
+        "synchronize",
+        "Upload packets and get what has changed for a wallet");
     PublicEndpoints.listEndpoints().forEach(this::addEndpoint);
     BankEndpoints.listEndpoints().forEach(this::addEndpoint);
     ObjectNode components = root.putObject("components");
@@ -49,13 +56,8 @@ final class OpenApiDocument {
     return root;
   }
 
-  private void addPacketUpload() {
-    ObjectNode operation =
-        addOperation(
-            "post",
-            PublicEndpoints.PACKETS_PATH,
-            "uploadPackets",
-            "Upload sealed packets and get their verdicts");
+  private void addBinaryOperation(String path, String operationId, String summary) {
+    ObjectNode operation = addOperation("post", path, operationId, summary);
     addContent(operation.putObject("requestBody").put("required", true), UploadCodec.CONTENT_TYPE);
     addContent(addSuccessResponse(operation), UploadCodec.CONTENT_TYPE);
   }

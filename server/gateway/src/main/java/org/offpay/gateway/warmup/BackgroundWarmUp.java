@@ -3,7 +3,7 @@ package org.offpay.gateway.warmup;
 import java.io.IOException;
 import java.time.Duration;
 import org.offpay.crypto.batch.BatchVerifier;
-import org.offpay.gateway.http.HttpListener;
+import org.offpay.gateway.sync.PublicPort;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,20 +25,20 @@ public final class BackgroundWarmUp implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final long SHUTDOWN_TIMEOUT_MILLIS = 5_000;
 
-  private final HttpListener listener;
+  private final PublicPort port;
   private final long deadlineNanos;
   private final Thread thread;
   private volatile boolean isClosed;
 
   /** A {@code maxDuration} of zero skips the warm-up. */
   public BackgroundWarmUp(
-      GatewayWarmUp warmUp, BatchVerifier verifier, Duration maxDuration, HttpListener listener) {
-    this.listener = listener;
+      GatewayWarmUp warmUp, BatchVerifier verifier, Duration maxDuration, PublicPort port) {
+    this.port = port;
     deadlineNanos = System.nanoTime() + maxDuration.toNanos();
     thread = new Thread(() -> runWarmUp(warmUp, verifier), "warm-up");
     thread.setDaemon(true);
     if (!maxDuration.isZero()) {
-      listener.setSlowStart(true);
+      port.getHttpsListener().setSlowStart(true);
       thread.start();
     }
   }
@@ -69,25 +69,25 @@ public final class BackgroundWarmUp implements AutoCloseable {
       }
       logger.info(
           "Warmed up with {}% of the synthetic requests and {} real ones",
-          percentage, listener.getRequestCount());
+          percentage, port.getRequestCount());
     } catch (IOException | InterruptedException | RuntimeException e) {
       logger.warn("Warm-up failed, so the first requests will be slow", e);
     } finally {
-      listener.setSlowStart(false);
+      port.getHttpsListener().setSlowStart(false);
     }
   }
 
   private void waitForRealLoad() throws InterruptedException {
     long startNanos = System.nanoTime();
     while (!isExpired()
-        && listener.getRequestCount() < WARM_REQUEST_COUNT
+        && port.getRequestCount() < WARM_REQUEST_COUNT
         && System.nanoTime() - startNanos < REAL_LOAD_TIMEOUT.toNanos()) {
       Thread.sleep(POLL_INTERVAL.toMillis());
     }
   }
 
   private boolean isPreempted() {
-    return isExpired() || listener.getRequestCount() >= LOAD_REQUEST_COUNT;
+    return isExpired() || port.getRequestCount() >= LOAD_REQUEST_COUNT;
   }
 
   private boolean isExpired() {

@@ -18,7 +18,6 @@ import org.offpay.crypto.batch.BatchVerifier;
 import org.offpay.crypto.keyring.KeyRingDocument;
 import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.gateway.budget.ByteBudget;
-import org.offpay.gateway.http.HttpListener;
 import org.offpay.gateway.http.Listeners;
 import org.offpay.gateway.http.Route;
 import org.offpay.gateway.http.UploadHandler;
@@ -29,6 +28,8 @@ import org.offpay.gateway.packets.PacketPipeline;
 import org.offpay.gateway.packets.RequestVerifier;
 import org.offpay.gateway.routes.JsonApi;
 import org.offpay.gateway.spool.Spool;
+import org.offpay.gateway.sync.PublicPort;
+import org.offpay.gateway.sync.SyncService;
 import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.ledgerclient.document.DocumentWatcher;
 import org.offpay.ledgerclient.shard.ShardServer;
@@ -86,11 +87,13 @@ public record GatewayWarmUp(
                 ByteBudget.createForHeap(),
                 CACHE_CAPACITY,
                 registry);
-        HttpListener listener = startListener(pipeline, api, registry);
+        PublicPort port = openPort(pipeline, api, verifier, registry);
         WarmUpClient client =
             new WarmUpClient(
-                new Address(FREE_PORT.host(), listener.getPort()),
-                new SyntheticRequests(keys, walletKey))) {
+                new Address(FREE_PORT.host(), port.getHttpsListener().getPort()),
+                new Address(FREE_PORT.host(), port.getDatagramPort()),
+                new SyntheticRequests(
+                    keys, api.getOperations().policies().getBankInfo(), walletKey))) {
       ledger.getShardClient().getStageTimers().registerMetrics(registry);
       int connectionCount =
           client.sendRequests(count -> count < CONNECTION_COUNT && !isCancelled.getAsBoolean());
@@ -98,11 +101,18 @@ public record GatewayWarmUp(
     }
   }
 
-  private HttpListener startListener(PacketPipeline pipeline, JsonApi api, MeterRegistry registry)
+  private PublicPort openPort(
+      PacketPipeline pipeline, JsonApi api, RequestVerifier verifier, MeterRegistry registry)
       throws IOException {
     List<Route> routes = new ArrayList<>(api.listPublicRoutes());
     routes.add(UploadHandler.createRoute(pipeline, registry));
-    return listeners.startPublicListener(FREE_PORT, routes, registry);
+    return new PublicPort(
+        listeners,
+        FREE_PORT,
+        new SyncService(api.getOperations(), pipeline, verifier, registry),
+        routes,
+        ByteBudget.createForHeap(),
+        registry);
   }
 
   private static RpcServer startNode(Transport transport, SigningKey walletKey) throws IOException {

@@ -17,9 +17,11 @@ import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.WalletStatus;
 import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.feed.FeedPage;
+import org.offpay.ledger.api.query.ListDeniedAllowances;
 import org.offpay.ledger.api.query.PendingCredits;
 import org.offpay.ledger.api.query.ReadPendingCredits;
 import org.offpay.ledger.api.query.ReadShard;
+import org.offpay.ledger.api.query.ReadSyncState;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledger.api.query.ScanStatement;
 import org.offpay.ledger.api.query.ShardState;
@@ -74,14 +76,17 @@ record LoopbackNode(WalletKey walletKey) implements ShardHandler {
       return new PendingCredits(
           shard, Collections.nCopies(shard % 2, new PendingCredits.Credit(1, 1)), 1);
     }
+    WalletProfile profile =
+        new WalletProfile("warm-up", "warm-up", walletKey.toBytes(), 1, WalletStatus.ACTIVE);
+    if (request instanceof ReadSyncState) {
+      return new ReadSyncState.Result(
+          profile, null, List.of(new ReadSyncState.Usage(0, 1, 1)), 0, SHARD_COUNT, 0);
+    }
+    if (request instanceof ListDeniedAllowances) {
+      return new ListDeniedAllowances.Result(0, List.of(), List.of());
+    }
     if (request instanceof ReadWallet) {
-      return new WalletState(
-          new WalletProfile("warm-up", "warm-up", walletKey.toBytes(), 1, WalletStatus.ACTIVE),
-          0,
-          0,
-          0,
-          new long[SHARD_COUNT],
-          0);
+      return new WalletState(profile, 0, 0, 0, new long[SHARD_COUNT], 0);
     }
     if (request instanceof ReadShard) {
       return new ShardState(shard, SHARD_COUNT, 0, 0, 0, 0, 0, 0, 0, 0, 0);

@@ -1,5 +1,7 @@
 package org.offpay.gateway.warmup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -9,20 +11,32 @@ import io.netty.handler.codec.http.HttpVersion;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
+import javax.crypto.Cipher;
 import org.offpay.api.ApiJson;
 import org.offpay.api.Endpoint;
 import org.offpay.api.PublicEndpoints;
 import org.offpay.api.wallet.AllowanceRequest;
+import org.offpay.api.wallet.BankInfo;
 import org.offpay.crypto.SyntheticPacketFactory;
 import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.gateway.http.ServerResponse;
 import org.offpay.protocol.BankId;
 import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.WalletId;
+import org.offpay.protocol.WalletKey;
+import org.offpay.protocol.crypto.AesGcm;
 import org.offpay.protocol.crypto.SigningKey;
 import org.offpay.protocol.request.HttpCall;
 import org.offpay.protocol.request.WalletAuthorization;
+import org.offpay.protocol.sync.DatagramToken;
+import org.offpay.protocol.sync.SyncHoldings;
+import org.offpay.protocol.sync.SyncRequest;
+import org.offpay.protocol.sync.SyncSection;
+import org.offpay.protocol.sync.SyncSection.BalanceRead;
+import org.offpay.protocol.sync.WalletVersions;
 import org.offpay.protocol.upload.UploadCodec;
 
 /**
@@ -35,6 +49,7 @@ final class SyntheticRequests {
 
   private static final WalletId WALLET = WalletId.of(0, 1);
   private static final int MAX_PACKETS_PER_UPLOAD = 12;
+  private static final int PACKETS_PER_DATAGRAM = 3;
   private static final int HPKE_PACKET_INTERVAL = 20;
   private static final int DAMAGED_PACKET_INTERVAL = 25;
   private static final int SERIAL_COUNT = 20;
@@ -47,12 +62,36 @@ final class SyntheticRequests {
   private final List<byte[]> packets;
   private final FullHttpRequest balanceRead;
   private final List<FullHttpRequest> rareRequests;
+  private final DatagramToken token;
+  private final Cipher cipher = AesGcm.createCipher();
+  private final List<SyncSection> datagramSections;
+  private final SyncHoldings holdings;
+  private final SyncSection httpsSection;
   private int nextPacketIndex;
 
-  SyntheticRequests(OnlineKeys keys, SigningKey walletKey) {
+  SyntheticRequests(OnlineKeys keys, BankInfo bank, SigningKey walletKey) {
     this.walletKey = walletKey;
     bankId = keys.getBankId();
     packets = createPackets(keys);
+    token = keys.getTokenKeys().issueToken(random);
+    SyncSection status = createClaims(true, BalanceRead.NONE).sign(bankId, walletKey, token, null);
+    datagramSections =
+        List.of(
+            status,
+            status,
+            createClaims(false, BalanceRead.STRONG).sign(bankId, walletKey, token, null));
+    holdings =
+        new SyncHoldings(
+            requireNonNull(bank.version()),
+            new WalletVersions(
+                0,
+                0,
+                WalletVersions.digestAllowances(
+                    new TreeMap<>(Map.of(0L, keys.getSigner().keyId()))),
+                WalletVersions.UNKNOWN),
+            1,
+            "0-0");
+    httpsSection = createClaims(true, BalanceRead.NONE).sign(bankId, walletKey, null, holdings);
     balanceRead = signRequest(PublicEndpoints.GET_BALANCE, "", new byte[0]);
     byte[] terms = ApiJson.write(new AllowanceRequest(1, SERIAL_COUNT, null, null, null));
     rareRequests =
@@ -64,10 +103,39 @@ final class SyntheticRequests {
 
   /** Returns the requests of one connection. */
   List<FullHttpRequest> createSynchronization() {
+    if (random.nextBoolean()) {
+      byte[] body = new SyncRequest(takePackets(), 1, holdings, httpsSection).encode();
+      return List.of(createRequest(new HttpCall("POST", PublicEndpoints.SYNC_PATH, body)));
+    }
     FullHttpRequest call =
         random.nextInt(3) > 0 ? balanceRead : rareRequests.get(random.nextInt(rareRequests.size()));
     boolean isJunk = random.nextInt(JUNK_UPLOAD_INTERVAL) == 0;
     return List.of(createUpload(isJunk ? createJunk() : takePackets()), call.retainedDuplicate());
+  }
+
+  /** Returns the datagrams of one phone, and now and then a damaged one. */
+  List<byte[]> createDatagrams() {
+    List<byte[]> taken = takePackets();
+    List<byte[]> datagrams = new ArrayList<>();
+    for (int start = 0; start < taken.size(); start += PACKETS_PER_DATAGRAM) {
+      SyncSection section =
+          start == 0 ? datagramSections.get(random.nextInt(datagramSections.size())) : null;
+      SyncRequest request =
+          new SyncRequest(
+              taken.subList(start, Math.min(start + PACKETS_PER_DATAGRAM, taken.size())),
+              section == null ? 0 : 1,
+              null,
+              section);
+      datagrams.add(token.encryptRequest(cipher, random, request.encode()));
+    }
+    if (random.nextInt(JUNK_UPLOAD_INTERVAL) == 0) {
+      datagrams.get(0)[random.nextInt(DatagramToken.REQUEST_OVERHEAD)] ^= 2;
+    }
+    return datagrams;
+  }
+
+  private SyncSection.Claims createClaims(boolean readsStatus, BalanceRead balance) {
+    return new SyncSection.Claims(WALLET, WalletKey.of(walletKey), 0, readsStatus, balance);
   }
 
   /** Consecutive uploads overlap, which makes copies. */

@@ -8,14 +8,22 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import javax.net.ssl.SSLException;
 import org.offpay.cluster.config.Address;
 import org.offpay.gateway.http.EventLoops;
+import org.offpay.protocol.sync.DatagramToken;
 
-/** Sends {@link SyntheticRequests} in a closed loop, each few on a new connection. */
+/**
+ * Sends {@link SyntheticRequests} in a closed loop, each few on a new connection and with some
+ * datagrams beside them.
+ */
 final class WarmUpClient implements AutoCloseable {
   /** Many, because each mostly waits for the shard client's paced dispatches. */
   private static final int CONCURRENT_SYNCHRONIZATIONS = 128;
@@ -25,12 +33,18 @@ final class WarmUpClient implements AutoCloseable {
   private final Address address;
   private final SyntheticRequests requests;
   private final SslContext tls;
+  private final DatagramChannel datagrams;
+  private final ByteBuffer answer = ByteBuffer.allocateDirect(DatagramToken.MAX_DATAGRAM_LENGTH);
+  private volatile boolean hasAnswer;
   private final AtomicInteger connectionCount = new AtomicInteger();
 
-  WarmUpClient(Address address, SyntheticRequests requests) throws SSLException {
+  WarmUpClient(Address address, Address datagramAddress, SyntheticRequests requests)
+      throws IOException {
     this.address = address;
     this.requests = requests;
     tls = createTlsContext();
+    datagrams = DatagramChannel.open().connect(datagramAddress.resolve());
+    datagrams.configureBlocking(false);
   }
 
   /**
@@ -45,12 +59,16 @@ final class WarmUpClient implements AutoCloseable {
       loops[index] = completion;
     }
     CompletableFuture.allOf(loops).join();
+    if (connectionCount.get() > 2 * CONCURRENT_SYNCHRONIZATIONS && !hasAnswer) {
+      throw new IllegalStateException("no synthetic datagram was answered");
+    }
     return connectionCount.get();
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     eventLoops.close();
+    datagrams.close();
     ReferenceCountUtil.release(tls);
   }
 
@@ -62,12 +80,27 @@ final class WarmUpClient implements AutoCloseable {
     }
     connectionCount.incrementAndGet();
     ScriptedConnection.sendRequests(eventLoop, address, tls, requests.createSynchronization())
+        .thenRun(this::exchangeDatagrams)
         .thenRun(() -> repeatSynchronization(continueCondition, completion))
         .exceptionally(
             error -> {
               completion.completeExceptionally(error);
               return null;
             });
+  }
+
+  /** Reads the answers to earlier datagrams, and waits for none. */
+  private void exchangeDatagrams() {
+    try {
+      while (datagrams.read(answer.clear()) > 0) {
+        hasAnswer = true;
+      }
+      for (byte[] datagram : requests.createDatagrams()) {
+        datagrams.write(ByteBuffer.wrap(datagram));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** The peer is this process and the packets are worthless, so its certificate is not checked. */

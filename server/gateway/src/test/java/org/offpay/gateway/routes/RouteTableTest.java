@@ -57,7 +57,9 @@ class RouteTableTest {
     PublicRoutes.addRoutes(routes, uncalled, null);
     BankRoutes.addRoutes(routes, uncalled);
     routes.addDocumentRoute(Runnable::run);
-    List<String> mounted = new ArrayList<>(List.of("POST " + PublicEndpoints.PACKETS_PATH));
+    List<String> mounted =
+        new ArrayList<>(
+            List.of("POST " + PublicEndpoints.PACKETS_PATH, "POST " + PublicEndpoints.SYNC_PATH));
     routes.listRoutes().forEach(route -> mounted.add(route.toString()));
 
     List<String> documented = new ArrayList<>(List.of("GET " + PublicEndpoints.OPENAPI_PATH));

@@ -178,8 +178,11 @@ class EveryEndpointTest {
     // The list in docs/concepts/security.md.
     assertThat(isPublicById.keySet())
         .filteredOn(isPublicById::get)
-        .containsExactlyInAnyOrder("uploadPackets", "getKeys", "getDenyList", "enrol", "fileClaim");
+        .containsExactlyInAnyOrder(
+            "uploadPackets", "synchronize", "getKeys", "getDenyList", "enrol", "fileClaim");
     isPublicById.remove("uploadPackets");
+    // SyncMessageTest checks its signed section.
+    isPublicById.remove("synchronize");
     assertThat(isPublicById).containsOnlyKeys(listEndpoints().map(Endpoint::operationId).toList());
   }
 

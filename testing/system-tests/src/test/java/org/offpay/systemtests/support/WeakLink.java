@@ -8,6 +8,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A TCP proxy on loopback that cuts each connection after a number of bytes in either direction.
@@ -15,6 +16,7 @@ import java.util.concurrent.Executors;
 public final class WeakLink implements Closeable {
   private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
   private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final AtomicInteger connectionCount = new AtomicInteger();
   private final URI target;
   private final int maxByteCount;
 
@@ -28,6 +30,10 @@ public final class WeakLink implements Closeable {
     return URI.create("https://" + target.getHost() + ":" + listener.getLocalPort());
   }
 
+  public int getConnectionCount() {
+    return connectionCount.get();
+  }
+
   @Override
   public void close() throws IOException {
     listener.close();
@@ -37,6 +43,7 @@ public final class WeakLink implements Closeable {
   private void serveConnection() {
     try {
       Socket client = listener.accept();
+      connectionCount.incrementAndGet();
       threads.execute(this::serveConnection);
       Socket server = new Socket(InetAddress.getLoopbackAddress(), target.getPort());
       threads.execute(() -> copyBytes(server, client));

@@ -1,0 +1,258 @@
+package org.offpay.client;
+
+import static java.util.stream.Collectors.toList;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import javax.crypto.Cipher;
+import org.jspecify.annotations.Nullable;
+import org.offpay.protocol.PacketHeader;
+import org.offpay.protocol.encoding.MalformedMessageException;
+import org.offpay.protocol.sync.DatagramToken;
+import org.offpay.protocol.sync.SyncRequest;
+import org.offpay.protocol.sync.SyncResponse;
+import org.offpay.protocol.sync.SyncSection;
+import org.offpay.protocol.upload.UploadResult.Undecided;
+
+/**
+ * The datagrams of one synchronization, with the window and the retransmissions of RFC 8085. It has
+ * no socket, clock or thread, so blocking and asynchronous clients can share it. Not thread-safe.
+ */
+public final class DatagramExchange {
+  public static final int PACKETS_PER_DATAGRAM = 3;
+  public static final int MAX_UNANSWERED_COUNT = 10;
+
+  /** A longer upload goes over HTTPS, which has congestion control for it. */
+  public static final int MAX_PACKET_COUNT = 4 * MAX_UNANSWERED_COUNT * PACKETS_PER_DATAGRAM;
+
+  /** The timeout before a round trip is measured, and the silence after which HTTPS starts. */
+  public static final long FIRST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Covers the spread of a busy gateway's response times. */
+  private static final long MIN_TIMEOUT_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private static final int MAX_ATTEMPT_COUNT = 4;
+
+  /** A datagram to send now. */
+  public record Transmission(int gatewayIndex, byte[] datagram) {}
+
+  /**
+   * A response to the request whose packets start at {@code firstPacketIndex}. If packets are still
+   * in progress, the request is repeated and another response follows.
+   *
+   * @param newTokens those of the response that the phone may keep
+   */
+  public record Answer(
+      int firstPacketIndex, SyncResponse response, List<DatagramToken> newTokens) {}
+
+  private static final class Slot {
+    final int firstPacketIndex;
+    final SyncRequest request;
+    final byte[] datagram;
+    int attemptCount;
+    int gatewayIndex;
+    long sentAtNanos;
+    boolean hasAnswer;
+
+    /** Set while the gateway has answered the last transmission with packets in progress. */
+    boolean isInProgress;
+
+    Slot(int firstPacketIndex, SyncRequest request, byte[] datagram) {
+      this.firstPacketIndex = firstPacketIndex;
+      this.request = request;
+      this.datagram = datagram;
+    }
+  }
+
+  private final Cipher cipher;
+  private final DatagramToken token;
+  private final int gatewayCount;
+
+  /** In order of first transmission, so the first {@link #window} may be in flight. */
+  private final List<Slot> unanswered = new ArrayList<>();
+
+  private final BitSet unreachableGateways = new BitSet();
+  private int gatewayIndex;
+  private int window = MAX_UNANSWERED_COUNT;
+  private long windowReducedAtNanos = Long.MIN_VALUE;
+  private long roundTripNanos;
+  private boolean hasAnswer;
+  private boolean isStopped;
+
+  /**
+   * Encrypts {@code whole} in parts. The first has its section and its request for tokens.
+   *
+   * @param allowanceCount how many allowances the phone expects in the status
+   */
+  public DatagramExchange(
+      Cipher cipher,
+      Random random,
+      DatagramToken token,
+      SyncRequest whole,
+      int allowanceCount,
+      int gatewayCount,
+      int firstGatewayIndex) {
+    if (!fitsDatagrams(whole.packets(), whole.section())) {
+      throw new IllegalArgumentException("the request does not fit in datagrams");
+    }
+    this.cipher = cipher;
+    this.token = token;
+    this.gatewayCount = gatewayCount;
+    gatewayIndex = firstGatewayIndex;
+    List<byte[]> packets = whole.packets();
+    for (int start = 0; start == 0 || start < packets.size(); start += PACKETS_PER_DATAGRAM) {
+      SyncRequest part =
+          new SyncRequest(
+              packets.subList(start, Math.min(start + PACKETS_PER_DATAGRAM, packets.size())),
+              start == 0 ? whole.tokenCount() : 0,
+              null,
+              start == 0 ? whole.section() : null);
+      int datagramLength =
+          Math.min(
+              DatagramToken.MAX_DATAGRAM_LENGTH,
+              SyncResponse.computeMaxLength(part, allowanceCount)
+                  + DatagramToken.RESPONSE_OVERHEAD);
+      byte[] encoded = part.encodePadded(datagramLength - DatagramToken.REQUEST_OVERHEAD);
+      unanswered.add(new Slot(start, part, token.encryptRequest(cipher, random, encoded)));
+    }
+  }
+
+  /** A balance must share the only datagram, or it could be read before another's packets. */
+  public static boolean fitsDatagrams(List<byte[]> packets, @Nullable SyncSection section) {
+    boolean readsBalance =
+        section != null && section.claims().balanceRead() != SyncSection.BalanceRead.NONE;
+    return packets.size() <= (readsBalance ? PACKETS_PER_DATAGRAM : MAX_PACKET_COUNT)
+        && packets.stream().allMatch(packet -> packet.length <= PacketHeader.PACKET_LENGTH);
+  }
+
+  /** Returns the next datagram that is due, or null. A repetition has the same bytes. */
+  public @Nullable Transmission pollTransmission(long nowNanos) {
+    for (Slot slot : listInWindow()) {
+      if (!isStopped
+          && slot.attemptCount < MAX_ATTEMPT_COUNT
+          && getDelayNanos(slot, nowNanos) <= 0) {
+        if (slot.attemptCount > 0 && !slot.isInProgress) {
+          handleTimeout(slot, nowNanos);
+        }
+        slot.isInProgress = false;
+        slot.attemptCount++;
+        slot.gatewayIndex = gatewayIndex;
+        slot.sentAtNanos = nowNanos;
+        return new Transmission(gatewayIndex, slot.datagram);
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns the time until the next timeout, once {@link #pollTransmission} has returned null. It
+   * is 0 if the exchange is over: all is answered, or the rest has failed.
+   */
+  public long getWaitNanos(long nowNanos) {
+    long waitNanos = Long.MAX_VALUE;
+    for (Slot slot : listInWindow()) {
+      long delayNanos = getDelayNanos(slot, nowNanos);
+      if (delayNanos > 0) {
+        waitNanos = Math.min(waitNanos, delayNanos);
+      }
+    }
+    return waitNanos == Long.MAX_VALUE ? 0 : waitNanos;
+  }
+
+  /** Returns null unless {@code received} is an authentic answer to a datagram that awaits one. */
+  public @Nullable Answer acceptDatagram(byte[] received, int sourceIndex, long nowNanos) {
+    for (Slot slot : unanswered) {
+      byte[] plaintext = token.decryptResponse(cipher, slot.datagram, received);
+      if (plaintext != null) {
+        return acceptResponse(slot, plaintext, sourceIndex, nowNanos);
+      }
+    }
+    return null;
+  }
+
+  /** Records that a gateway's port is closed. Its datagrams go to the next gateway at once. */
+  public void markUnreachable(int index) {
+    unreachableGateways.set(index);
+    isStopped |= unreachableGateways.cardinality() == gatewayCount;
+    if (gatewayIndex == index) {
+      selectNextGateway();
+    }
+    for (Slot slot : unanswered) {
+      slot.attemptCount = slot.gatewayIndex == index ? 0 : slot.attemptCount;
+    }
+  }
+
+  /** Returns the gateway that answered last, or else the next to try. */
+  public int getGatewayIndex() {
+    return gatewayIndex;
+  }
+
+  /** Returns whether any datagram has been answered. */
+  public boolean hasAnswer() {
+    return hasAnswer;
+  }
+
+  private @Nullable Answer acceptResponse(
+      Slot slot, byte[] plaintext, int sourceIndex, long nowNanos) {
+    SyncResponse response;
+    try {
+      response = SyncResponse.decode(slot.request, plaintext);
+    } catch (MalformedMessageException e) {
+      return null;
+    }
+    // The answer to a repeated datagram may belong to any of its transmissions.
+    if (slot.attemptCount == 1) {
+      roundTripNanos = Math.max(roundTripNanos, nowNanos - slot.sentAtNanos);
+    }
+    // A datagram may be replayed, and the thief of one key must not follow the phone to the next.
+    List<DatagramToken> newTokens =
+        response.tokens().stream()
+            .filter(issued -> !slot.hasAnswer && issued.getKeyId() == token.getKeyId())
+            .collect(toList());
+    slot.hasAnswer = true;
+    slot.isInProgress =
+        response.retryAfterSeconds() == 0 && response.results().contains(Undecided.RETRY);
+    if (!slot.isInProgress || slot.attemptCount == MAX_ATTEMPT_COUNT) {
+      unanswered.remove(slot);
+    }
+    hasAnswer = true;
+    gatewayIndex = unreachableGateways.get(sourceIndex) ? gatewayIndex : sourceIndex;
+    isStopped |= response.retryAfterSeconds() > 0;
+    return new Answer(slot.firstPacketIndex, response, newTokens);
+  }
+
+  /** The datagrams that were in flight together reduce the window once. */
+  private void handleTimeout(Slot slot, long nowNanos) {
+    if (slot.sentAtNanos >= windowReducedAtNanos) {
+      windowReducedAtNanos = nowNanos;
+      window = Math.max(1, window / 2);
+    }
+    if (slot.gatewayIndex == gatewayIndex) {
+      selectNextGateway();
+    }
+  }
+
+  private void selectNextGateway() {
+    int nextIndex = unreachableGateways.nextClearBit(gatewayIndex + 1);
+    gatewayIndex =
+        nextIndex < gatewayCount ? nextIndex : unreachableGateways.nextClearBit(0) % gatewayCount;
+  }
+
+  private List<Slot> listInWindow() {
+    return unanswered.subList(0, Math.min(window, unanswered.size()));
+  }
+
+  private long getDelayNanos(Slot slot, long nowNanos) {
+    if (slot.attemptCount == 0 || slot.isInProgress) {
+      return 0;
+    }
+    long timeoutNanos =
+        roundTripNanos == 0
+            ? FIRST_TIMEOUT_NANOS
+            : roundTripNanos + Math.max(MIN_TIMEOUT_MARGIN_NANOS, roundTripNanos / 2);
+    return (timeoutNanos << (slot.attemptCount - 1)) - (nowNanos - slot.sentAtNanos);
+  }
+}

@@ -1,0 +1,97 @@
+package org.offpay.client;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+
+/**
+ * Sends a call to one gateway and, while that is silent, to further ones beside it. The first
+ * answer of any gateway ends it. A paused gateway thus costs about a second, and a slow link keeps
+ * its whole timeout.
+ */
+final class HedgedCall<R> {
+  private static final long DEADLINE_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final IntFunction<HttpAttempt<R>> createAttempt;
+  private final int maxAttemptCount;
+  private final CompletionService<R> completions =
+      new ExecutorCompletionService<>(BackgroundTasks.EXECUTOR);
+  private final List<HttpAttempt<R>> attempts = new ArrayList<>();
+  private final List<Future<R>> results = new ArrayList<>();
+  private int finishedIndex;
+
+  /** {@code createAttempt} gets the number of earlier attempts. */
+  HedgedCall(IntFunction<HttpAttempt<R>> createAttempt, int maxAttemptCount) {
+    this.createAttempt = createAttempt;
+    this.maxAttemptCount = maxAttemptCount;
+  }
+
+  /** Throws an {@link IOException} only once every attempt that it started has failed. */
+  R execute() throws IOException {
+    try {
+      startAttempt();
+      for (int failedCount = 1; ; failedCount++) {
+        Future<R> result = awaitCompletion();
+        finishedIndex = results.indexOf(result);
+        try {
+          return BackgroundTasks.awaitResult(result);
+        } catch (IOException e) {
+          if (failedCount == attempts.size()) {
+            throw e;
+          }
+        }
+      }
+    } catch (InterruptedException e) {
+      throw BackgroundTasks.reportInterruption();
+    } finally {
+      for (int index = 0; index < attempts.size(); index++) {
+        if (!results.get(index).isDone()) {
+          attempts.get(index).cancel();
+        }
+      }
+    }
+  }
+
+  int getAttemptCount() {
+    return attempts.size();
+  }
+
+  /** Returns the number of the attempt whose answer or failure ended the call. */
+  int getFinishedIndex() {
+    return finishedIndex;
+  }
+
+  private Future<R> awaitCompletion() throws InterruptedException {
+    while (true) {
+      long nowNanos = System.nanoTime();
+      long hedgeDelayNanos = attempts.size() == maxAttemptCount ? DEADLINE_CHECK_NANOS : 0;
+      for (int index = 0; index < attempts.size(); index++) {
+        HttpAttempt<R> attempt = attempts.get(index);
+        if (!results.get(index).isDone()) {
+          attempt.enforceDeadline(nowNanos);
+          hedgeDelayNanos =
+              Math.max(hedgeDelayNanos, attempt.getHedgeDelayNanos(attempts.size(), nowNanos));
+        }
+      }
+      Future<R> result =
+          completions.poll(Math.min(hedgeDelayNanos, DEADLINE_CHECK_NANOS), TimeUnit.NANOSECONDS);
+      if (result != null) {
+        return result;
+      }
+      if (hedgeDelayNanos == 0 && !results.stream().allMatch(Future::isDone)) {
+        startAttempt();
+      }
+    }
+  }
+
+  private void startAttempt() {
+    HttpAttempt<R> attempt = createAttempt.apply(attempts.size());
+    attempts.add(attempt);
+    results.add(completions.submit(attempt::send));
+  }
+}

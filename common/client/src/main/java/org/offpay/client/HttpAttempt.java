@@ -1,0 +1,135 @@
+package org.offpay.client;
+
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.security.cert.CertificateException;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import javax.net.ssl.SSLHandshakeException;
+import okhttp3.Call;
+import okhttp3.Connection;
+import okhttp3.EventListener;
+import okhttp3.Headers;
+import okhttp3.OkHttpClient;
+import okhttp3.Request;
+import okhttp3.RequestBody;
+import okhttp3.Response;
+import okio.Buffer;
+import org.offpay.api.ApiException;
+
+/** One call to one gateway. One thread runs it, while another watches its progress. */
+final class HttpAttempt<R> extends EventListener {
+  private static final Pattern DELAY_SECONDS = Pattern.compile("[0-9]{1,6}");
+  private static final long READ_LENGTH = 8192;
+
+  /** An attempt gets this much time for each byte, so a response may not trickle below 1 kB/s. */
+  private static final long NANOS_PER_BYTE = TimeUnit.MILLISECONDS.toNanos(1);
+
+  private final URI gateway;
+  private final ApiCall<R> call;
+  private final Call httpCall;
+  private final long startNanos = System.nanoTime();
+  private final long timeoutNanos;
+
+  private volatile long progressNanos = startNanos;
+  private volatile long receivedLength;
+  private volatile boolean isConnected;
+  private volatile boolean hasTimedOut;
+
+  /** {@code http} must take its event listener from the request's tag. */
+  HttpAttempt(OkHttpClient http, URI gateway, ApiCall<R> call) {
+    this.gateway = gateway;
+    this.call = call;
+    timeoutNanos =
+        TimeUnit.MILLISECONDS.toNanos(
+            (long) http.connectTimeoutMillis() + http.readTimeoutMillis());
+    httpCall =
+        http.newCall(
+            new Request.Builder()
+                .url(gateway.resolve(call.target()).toString())
+                .headers(Headers.of(call.headers()))
+                .method(
+                    call.method(),
+                    call.method().equals("GET") ? null : RequestBody.create(call.body()))
+                .tag(EventListener.class, this)
+                .build());
+  }
+
+  /** Blocks until the response is complete, or {@link #cancel} is called. */
+  R send() throws IOException {
+    try (Response response = executeCall()) {
+      Buffer body = new Buffer();
+      do {
+        receivedLength = body.size();
+        progressNanos = System.nanoTime();
+      } while (response.body().source().read(body, READ_LENGTH) != -1);
+      return parseResponse(response, body.readByteArray());
+    } catch (IOException e) {
+      throw describeFailure(
+          hasTimedOut ? new SocketTimeoutException("the response is too slow") : e);
+    }
+  }
+
+  void cancel() {
+    httpCall.cancel();
+  }
+
+  /** Cancels the attempt if its time is over. */
+  void enforceDeadline(long nowNanos) {
+    if (nowNanos - startNanos
+        > timeoutNanos + (call.body().length + receivedLength) * NANOS_PER_BYTE) {
+      hasTimedOut = true;
+      cancel();
+    }
+  }
+
+  /** Returns how much longer the gateway may stay silent before another is tried beside it. */
+  long getHedgeDelayNanos(int attemptCount, long nowNanos) {
+    long delayMillis = RetrySchedule.computeHedgeDelayMillis(call, isConnected, attemptCount);
+    return TimeUnit.MILLISECONDS.toNanos(delayMillis) - (nowNanos - progressNanos);
+  }
+
+  @Override
+  public void secureConnectStart(Call unused) {
+    progressNanos = System.nanoTime();
+  }
+
+  @Override
+  public void connectionAcquired(Call unused, Connection connection) {
+    progressNanos = System.nanoTime();
+    isConnected = true;
+  }
+
+  /** OkHttp throws unchecked exceptions on some malformed headers, such as a huge Retry-After. */
+  private Response executeCall() throws IOException {
+    try {
+      return httpCall.execute();
+    } catch (RuntimeException e) {
+      throw new IOException("malformed response: " + e, e);
+    }
+  }
+
+  private R parseResponse(Response response, byte[] body) throws IOException {
+    try {
+      return call.parseResponse(response.code(), body);
+    } catch (ApiException e) {
+      String seconds = response.header("Retry-After");
+      throw seconds != null && DELAY_SECONDS.matcher(seconds).matches()
+          ? new ApiException(e.getProblem(), Duration.ofSeconds(Long.parseLong(seconds)))
+          : e;
+    }
+  }
+
+  private IOException describeFailure(IOException cause) {
+    boolean isUntrusted =
+        cause instanceof SSLHandshakeException && cause.getCause() instanceof CertificateException;
+    return new IOException(
+        "gateway "
+            + gateway
+            + (isUntrusted ? " has an untrusted TLS certificate: " : ": ")
+            + cause.getMessage(),
+        cause);
+  }
+}

@@ -1,0 +1,252 @@
+package org.offpay.client;
+
+import static java.util.stream.Collectors.toList;
+
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.offpay.api.ApiException;
+import org.offpay.api.ErrorCode;
+import org.offpay.api.Problem;
+import org.offpay.client.SyncHandler.Need;
+import org.offpay.protocol.crypto.AesGcm;
+import org.offpay.protocol.sync.DatagramToken;
+import org.offpay.protocol.sync.SyncHoldings;
+import org.offpay.protocol.sync.SyncRequest;
+import org.offpay.protocol.sync.SyncResponse;
+import org.offpay.protocol.upload.UploadResult;
+import org.offpay.protocol.upload.UploadResult.Undecided;
+
+/** The state of one {@link SyncClient#synchronize} call. Not thread-safe. */
+final class SyncCall {
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  /** One window: a phone that needs HTTPS anyway spends at most a round trip on datagrams. */
+  private static final int MAX_PACKETS_BEFORE_UPDATES =
+      DatagramExchange.MAX_UNANSWERED_COUNT * DatagramExchange.PACKETS_PER_DATAGRAM;
+
+  enum DatagramOutcome {
+    /** HTTPS answered while the datagrams got nothing. */
+    BLOCKED,
+    OTHER
+  }
+
+  /** A request over HTTPS, with the indexes of its packets. */
+  private record HttpsRequest(int[] packetIndexes, SyncRequest request) {}
+
+  private final ApiClient gateways;
+  private final TokenStore tokens;
+  private final List<byte[]> packets;
+  private final SyncHandler handler;
+  private final long startNanos = System.nanoTime();
+
+  /** Null for a packet that is unanswered. */
+  private final @Nullable UploadResult[] results;
+
+  private Duration retryAfter = Duration.ZERO;
+
+  /** Set if the HTTPS request beside the datagrams has failed, and counts as the first batch. */
+  private @Nullable IOException fallbackFailure;
+
+  SyncCall(ApiClient gateways, TokenStore tokens, List<byte[]> packets, SyncHandler handler) {
+    this.gateways = gateways;
+    this.tokens = tokens;
+    this.packets = packets;
+    this.handler = handler;
+    results = new UploadResult[packets.size()];
+  }
+
+  boolean isComplete() {
+    return handler.getNeed() == Need.NONE && !Arrays.asList(results).contains(null);
+  }
+
+  SyncClient.Result getResult() {
+    return new SyncClient.Result(Arrays.asList(results), retryAfter);
+  }
+
+  boolean prefersDatagrams() {
+    if (handler.getNeed() == Need.UPDATES
+        && (packets.isEmpty() || packets.size() > MAX_PACKETS_BEFORE_UPDATES)) {
+      return false;
+    }
+    return !isComplete() && DatagramExchange.fitsDatagrams(packets, null);
+  }
+
+  /** Does nothing without a token. A phone that has no network keeps its tokens. */
+  DatagramOutcome exchangeDatagrams() throws IOException {
+    int gatewayCount = gateways.getGateways().size();
+    int firstIndex = gateways.getPreferredIndex();
+    try (DatagramSockets sockets = new DatagramSockets(gateways.getGateways())) {
+      Optional<DatagramToken> token =
+          sockets.tryConnect(firstIndex) ? tokens.takeToken() : Optional.empty();
+      if (!token.isPresent()) {
+        return DatagramOutcome.OTHER;
+      }
+      SyncRequest whole =
+          new SyncRequest(
+              packets,
+              tokens.countMissing(),
+              null,
+              handler.getNeed() == Need.SECTION ? handler.signSection(token.get(), null) : null);
+      return runExchange(
+          sockets,
+          new DatagramExchange(
+              AesGcm.createCipher(),
+              RANDOM,
+              token.get(),
+              whole,
+              handler.countAllowances(),
+              gatewayCount,
+              firstIndex));
+    }
+  }
+
+  /** Sends one request, and returns whether another is needed. */
+  boolean sendOverHttps(int maxItemCount) throws IOException {
+    IOException failure = fallbackFailure;
+    fallbackFailure = null;
+    if (failure != null) {
+      throw failure;
+    }
+    if (!retryAfter.isZero() && !gateways.waitForCapacity(retryAfter, startNanos)) {
+      throw new ApiException(
+          Problem.of(ErrorCode.OVERLOADED, "the gateway lacks capacity for the synchronization"),
+          retryAfter);
+    }
+    retryAfter = Duration.ZERO;
+    HttpsRequest next = createHttpsRequest(maxItemCount);
+    handleHttpsResponse(next, gateways.execute(PublicCalls.synchronize(next.request())));
+    return !isComplete();
+  }
+
+  private DatagramOutcome runExchange(DatagramSockets sockets, DatagramExchange exchange)
+      throws IOException {
+    if (!receiveUntilSilence(sockets, exchange) && !raceHttps(sockets, exchange)) {
+      return fallbackFailure == null ? DatagramOutcome.BLOCKED : DatagramOutcome.OTHER;
+    }
+    while (advanceExchange(sockets, exchange, Long.MAX_VALUE)) {
+      // Each step stores the answers that it received.
+    }
+    // As after status 429, the packets remain to be uploaded.
+    if (!retryAfter.isZero()
+        && Arrays.stream(results).allMatch(result -> result == null || result == Undecided.RETRY)) {
+      Arrays.fill(results, null);
+    }
+    return DatagramOutcome.OTHER;
+  }
+
+  /** Returns false if the exchange is still open and has had no answer in its first timeout. */
+  private boolean receiveUntilSilence(DatagramSockets sockets, DatagramExchange exchange)
+      throws IOException {
+    long deadlineNanos = System.nanoTime() + DatagramExchange.FIRST_TIMEOUT_NANOS;
+    for (long remainingNanos = DatagramExchange.FIRST_TIMEOUT_NANOS;
+        remainingNanos > 0;
+        remainingNanos = deadlineNanos - System.nanoTime()) {
+      if (!advanceExchange(sockets, exchange, remainingNanos) || exchange.hasAnswer()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Runs HTTPS beside the datagrams, and returns whether a datagram was answered first. */
+  private boolean raceHttps(DatagramSockets sockets, DatagramExchange exchange) throws IOException {
+    HttpsRequest fallback = createHttpsRequest(DatagramExchange.MAX_PACKET_COUNT);
+    FutureTask<SyncResponse> task =
+        new FutureTask<SyncResponse>(
+            () -> gateways.execute(PublicCalls.synchronize(fallback.request()))) {
+          @Override
+          protected void done() {
+            sockets.wakeUp();
+          }
+        };
+    BackgroundTasks.EXECUTOR.execute(task);
+    try {
+      boolean isOpen = true;
+      while (isOpen && !task.isDone() && !exchange.hasAnswer()) {
+        isOpen = advanceExchange(sockets, exchange, Long.MAX_VALUE);
+      }
+      if (!exchange.hasAnswer()) {
+        finishFallback(fallback, task);
+      }
+      return exchange.hasAnswer();
+    } finally {
+      task.cancel(/* mayInterruptIfRunning= */ true);
+    }
+  }
+
+  private void finishFallback(HttpsRequest fallback, FutureTask<SyncResponse> task)
+      throws IOException {
+    SyncResponse response;
+    try {
+      response = BackgroundTasks.awaitResult(task);
+    } catch (IOException e) {
+      fallbackFailure = e;
+      return;
+    }
+    handleHttpsResponse(fallback, response);
+  }
+
+  /** Sends what is due, waits once, and returns false if the exchange was over. */
+  private boolean advanceExchange(
+      DatagramSockets sockets, DatagramExchange exchange, long maxWaitNanos) throws IOException {
+    long nowNanos = System.nanoTime();
+    sockets.sendDueDatagrams(exchange, nowNanos);
+    long waitNanos = exchange.getWaitNanos(nowNanos);
+    if (waitNanos == 0) {
+      return false;
+    }
+    for (DatagramExchange.Answer answer :
+        sockets.receiveAnswers(exchange, Math.min(waitNanos, maxWaitNanos))) {
+      SyncResponse response = answer.response();
+      int firstIndex = answer.firstPacketIndex();
+      storeResults(
+          IntStream.range(firstIndex, firstIndex + response.results().size()).toArray(), response);
+      tokens.addTokens(answer.newTokens());
+      gateways.setPreferredIndex(exchange.getGatewayIndex());
+      handler.handleResponse(response, /* isDatagram= */ true);
+    }
+    return true;
+  }
+
+  /** The section goes with the last packets, so that its statement and balance follow them all. */
+  private HttpsRequest createHttpsRequest(int maxItemCount) {
+    int[] unansweredIndexes =
+        IntStream.range(0, results.length).filter(index -> results[index] == null).toArray();
+    int[] indexes =
+        Arrays.copyOf(unansweredIndexes, Math.min(unansweredIndexes.length, maxItemCount));
+    SyncHoldings holdings = handler.createHoldings(maxItemCount);
+    return new HttpsRequest(
+        indexes,
+        new SyncRequest(
+            Arrays.stream(indexes).mapToObj(packets::get).collect(toList()),
+            tokens.countMissing(),
+            holdings,
+            indexes.length == unansweredIndexes.length
+                ? handler.signSection(null, holdings)
+                : null));
+  }
+
+  private void handleHttpsResponse(HttpsRequest sent, SyncResponse response) throws IOException {
+    storeResults(sent.packetIndexes(), response);
+    tokens.addTokens(response.tokens());
+    handler.handleResponse(response, /* isDatagram= */ false);
+  }
+
+  private void storeResults(int[] indexes, SyncResponse response) {
+    for (int offset = 0; offset < indexes.length; offset++) {
+      if (!(results[indexes[offset]] instanceof UploadResult.Decided)) {
+        results[indexes[offset]] = response.results().get(offset);
+      }
+    }
+    if (response.retryAfterSeconds() > retryAfter.getSeconds()) {
+      retryAfter = Duration.ofSeconds(response.retryAfterSeconds());
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package org.offpay.client;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.offpay.api.ApiException;
+import org.offpay.protocol.upload.UploadResult;
+
+/**
+ * Sends sync messages: in datagrams where it can, and over HTTPS otherwise. Safe for concurrent
+ * use.
+ */
+public final class SyncClient {
+  /** A network that dropped datagrams probably still does, until the phone has moved. */
+  private static final long DATAGRAM_PAUSE_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+  private final ApiClient gateways;
+  private final TokenStore tokens;
+  private final BatchSizer batches = new BatchSizer();
+  private volatile long datagramsResumeAtNanos = System.nanoTime();
+
+  /**
+   * What a call achieved.
+   *
+   * @param results one for each packet, in order
+   * @param retryAfter how long to wait before uploading the packets that got {@code RETRY}
+   */
+  public record Result(List<UploadResult> results, Duration retryAfter) {}
+
+  public SyncClient(ApiClient gateways, TokenStore tokens) {
+    this.gateways = gateways;
+    this.tokens = tokens;
+  }
+
+  /**
+   * Uploads each of {@code packets} once, and asks until {@code handler} needs nothing more. It
+   * gets each response on arrival, so what was answered before a failure is kept.
+   *
+   * @throws ApiException as {@link ApiClient#execute} does
+   */
+  public Result synchronize(List<byte[]> packets, SyncHandler handler) throws IOException {
+    SyncCall call = new SyncCall(gateways, tokens, packets, handler);
+    if (System.nanoTime() - datagramsResumeAtNanos >= 0 && call.prefersDatagrams()) {
+      if (call.exchangeDatagrams() == SyncCall.DatagramOutcome.BLOCKED) {
+        datagramsResumeAtNanos = System.nanoTime() + DATAGRAM_PAUSE_NANOS;
+      }
+    }
+    if (!call.isComplete()) {
+      batches.runBatches(call::sendOverHttps);
+    }
+    return call.getResult();
+  }
+}

@@ -1,0 +1,219 @@
+package org.offpay.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import javax.crypto.Cipher;
+import org.junit.jupiter.api.Test;
+import org.offpay.client.DatagramExchange.Answer;
+import org.offpay.client.DatagramExchange.Transmission;
+import org.offpay.protocol.BankId;
+import org.offpay.protocol.PacketHeader;
+import org.offpay.protocol.Verdict;
+import org.offpay.protocol.crypto.AesGcm;
+import org.offpay.protocol.crypto.SecretBytes;
+import org.offpay.protocol.sync.DatagramToken;
+import org.offpay.protocol.sync.SyncRequest;
+import org.offpay.protocol.sync.SyncResponse;
+import org.offpay.protocol.sync.TokenKeys;
+import org.offpay.protocol.upload.UploadResult;
+import org.offpay.protocol.upload.UploadResult.Undecided;
+
+class DatagramExchangeTest {
+  private static final int GATEWAY_COUNT = 3;
+  private static final BankId BANK_ID = BankId.fromRootKey(new byte[32]);
+
+  private final Random random = new Random(1);
+  private final Cipher cipher = AesGcm.createCipher();
+  private final TokenKeys keys = new TokenKeys(BANK_ID, 1, SecretBytes.generate(random));
+  private final DatagramToken token = keys.issueToken(random);
+
+  private record Arrival(long nanos, int gatewayIndex, byte[] bytes) {}
+
+  @Test
+  void exchange_lostRepeatedReorderedAndTruncatedAnswers_givesEachPacketItsVerdictOnce() {
+    int completeCount = 0;
+    for (int run = 0; run < 300; run++) {
+      int packetCount = 1 + random.nextInt(DatagramExchange.MAX_PACKET_COUNT);
+      DatagramExchange exchange = createExchange(packetCount);
+      PriorityQueue<Arrival> network =
+          new PriorityQueue<>(Comparator.comparingLong(Arrival::nanos));
+      Set<Integer> sentIndexes = new HashSet<>();
+      List<Integer> answeredIndexes = new ArrayList<>();
+      for (long nowNanos = 0; ; ) {
+        for (Transmission sent : pollAll(exchange, nowNanos)) {
+          sentIndexes.add((int) decryptRequest(sent).packets().get(0)[0]);
+          for (int copy = random.nextInt(10) == 0 ? 0 : 1 + random.nextInt(2); copy > 0; copy--) {
+            byte[] answer = answerDatagram(sent, null, 0);
+            assertThat(answer.length).isLessThanOrEqualTo(sent.datagram().length);
+            network.add(
+                new Arrival(
+                    nowNanos + MILLISECONDS.toNanos(300 + random.nextInt(400)),
+                    sent.gatewayIndex(),
+                    random.nextInt(20) == 0
+                        ? Arrays.copyOf(answer, random.nextInt(answer.length))
+                        : answer));
+          }
+        }
+        assertThat(sentIndexes.stream().filter(index -> !answeredIndexes.contains(index)))
+            .hasSizeLessThanOrEqualTo(DatagramExchange.MAX_UNANSWERED_COUNT);
+        long waitNanos = exchange.getWaitNanos(nowNanos);
+        if (waitNanos == 0) {
+          break;
+        }
+        nowNanos += waitNanos;
+        if (!network.isEmpty() && network.peek().nanos() <= nowNanos) {
+          Arrival arrival = network.remove();
+          nowNanos = arrival.nanos();
+          Answer answer =
+              exchange.acceptDatagram(arrival.bytes(), arrival.gatewayIndex(), nowNanos);
+          for (int offset = 0;
+              answer != null && offset < answer.response().results().size();
+              offset++) {
+            byte[] verdict =
+                ((UploadResult.Decided) answer.response().results().get(offset)).encodedVerdict();
+            assertThat(verdict[0]).isEqualTo((byte) (answer.firstPacketIndex() + offset));
+            answeredIndexes.add((int) verdict[0]);
+          }
+        }
+      }
+      assertThat(answeredIndexes).doesNotHaveDuplicates();
+      completeCount += answeredIndexes.size() == packetCount ? 1 : 0;
+    }
+    // Four losses in a row leave a datagram to HTTPS.
+    assertThat(completeCount).isGreaterThan(290);
+  }
+
+  @Test
+  void pollTransmission_silence_repeatsToTheNextGatewayWithDoubledTimeoutsThenEnds() {
+    DatagramExchange exchange = createExchange(1);
+    List<Long> timesMillis = new ArrayList<>();
+    List<Transmission> sent = new ArrayList<>();
+    long nowNanos = 0;
+    for (long waitNanos = -1; waitNanos != 0; nowNanos += waitNanos) {
+      for (Transmission next : pollAll(exchange, nowNanos)) {
+        sent.add(next);
+        timesMillis.add(nowNanos / 1_000_000);
+      }
+      waitNanos = exchange.getWaitNanos(nowNanos);
+    }
+
+    assertThat(timesMillis).containsExactly(0L, 1_000L, 3_000L, 7_000L);
+    assertThat(sent).extracting(Transmission::gatewayIndex).containsExactly(0, 1, 2, 0);
+    assertThat(sent)
+        .allSatisfy(next -> assertThat(next.datagram()).isEqualTo(sent.get(0).datagram()));
+  }
+
+  @Test
+  void pollTransmission_wholeWindowLost_repeatsHalfOfIt() {
+    DatagramExchange exchange = createExchange(60);
+
+    assertThat(pollAll(exchange, 0)).hasSize(10);
+    assertThat(pollAll(exchange, DatagramExchange.FIRST_TIMEOUT_NANOS)).hasSize(5);
+  }
+
+  @Test
+  void acceptDatagram_retryAfter_sendsNothingMore() {
+    DatagramExchange exchange = createExchange(60);
+    Transmission first = pollAll(exchange, 0).get(0);
+
+    exchange.acceptDatagram(answerDatagram(first, Undecided.RETRY, 3), 0, 1);
+
+    assertThat(pollAll(exchange, 2)).isEmpty();
+    assertThat(pollAll(exchange, 10 * DatagramExchange.FIRST_TIMEOUT_NANOS)).isEmpty();
+  }
+
+  @Test
+  void acceptDatagram_packetsInProgress_asksTheSameGatewayAgainAndKeepsTokensOnce() {
+    DatagramExchange exchange = createExchange(1);
+    Transmission first = pollAll(exchange, 0).get(0);
+
+    assertThat(exchange.acceptDatagram(answerDatagram(first, Undecided.RETRY, 0), 0, 1).newTokens())
+        .hasSize(1);
+
+    assertThat(pollAll(exchange, 2)).extracting(Transmission::gatewayIndex).containsExactly(0);
+    assertThat(exchange.acceptDatagram(answerDatagram(first, null, 0), 0, 3).newTokens()).isEmpty();
+    assertThat(exchange.getWaitNanos(3)).isZero();
+  }
+
+  @Test
+  void acceptDatagram_tokenOfAnotherKey_isNotKept() {
+    DatagramExchange exchange = createExchange(1);
+    byte[] datagram = pollAll(exchange, 0).get(0).datagram();
+    DatagramToken foreign =
+        new TokenKeys(BANK_ID, 2, SecretBytes.generate(random)).issueToken(random);
+    byte[] response =
+        new SyncResponse(
+                0, 0, List.of(Undecided.PENDING), List.of(foreign), null, null, null, new byte[0])
+            .encode();
+
+    Answer answer =
+        exchange.acceptDatagram(token.encryptResponse(cipher, random, datagram, response), 0, 1);
+
+    assertThat(answer.newTokens()).isEmpty();
+  }
+
+  @Test
+  void markUnreachable_everyGatewayInTurn_endsWithoutATimeout() {
+    DatagramExchange exchange = createExchange(1);
+    for (int index = 0; index < GATEWAY_COUNT; index++) {
+      assertThat(pollAll(exchange, 0))
+          .extracting(Transmission::gatewayIndex)
+          .containsExactly(index);
+      exchange.markUnreachable(index);
+    }
+
+    assertThat(pollAll(exchange, 0)).isEmpty();
+    assertThat(exchange.getWaitNanos(0)).isZero();
+  }
+
+  /** The first byte of each packet is its index. */
+  private DatagramExchange createExchange(int packetCount) {
+    List<byte[]> packets =
+        IntStream.range(0, packetCount)
+            .mapToObj(index -> Arrays.copyOf(new byte[] {(byte) index}, PacketHeader.PACKET_LENGTH))
+            .toList();
+    return new DatagramExchange(
+        cipher, random, token, new SyncRequest(packets, 1, null, null), 0, GATEWAY_COUNT, 0);
+  }
+
+  /** A null {@code result} stands for verdicts that start with their packets' first bytes. */
+  private byte[] answerDatagram(Transmission sent, UploadResult result, int retryAfterSeconds) {
+    SyncRequest request = decryptRequest(sent);
+    List<UploadResult> results =
+        request.packets().stream()
+            .map(
+                packet ->
+                    result != null
+                        ? result
+                        : new UploadResult.Decided(Arrays.copyOf(packet, Verdict.LENGTH)))
+            .toList();
+    List<DatagramToken> tokens = Collections.nCopies(request.tokenCount(), keys.issueToken(random));
+    SyncResponse response =
+        new SyncResponse(0, retryAfterSeconds, results, tokens, null, null, null, new byte[0]);
+    return token.encryptResponse(cipher, random, sent.datagram(), response.encode());
+  }
+
+  private SyncRequest decryptRequest(Transmission sent) {
+    assertThat(sent.datagram().length).isLessThanOrEqualTo(DatagramToken.MAX_DATAGRAM_LENGTH);
+    return SyncRequest.decode(token.decryptRequest(cipher, sent.datagram()));
+  }
+
+  private static List<Transmission> pollAll(DatagramExchange exchange, long nowNanos) {
+    List<Transmission> due = new ArrayList<>();
+    for (Transmission next; (next = exchange.pollTransmission(nowNanos)) != null; ) {
+      due.add(next);
+    }
+    return due;
+  }
+}

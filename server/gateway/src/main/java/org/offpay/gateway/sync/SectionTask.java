@@ -1,0 +1,73 @@
+package org.offpay.gateway.sync;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.offpay.api.ErrorCode;
+import org.offpay.api.Problem;
+import org.offpay.api.history.StatementPage;
+import org.offpay.api.wallet.AllowancePage;
+import org.offpay.gateway.banking.SectionReader;
+import org.offpay.gateway.banking.SectionReader.StatusRead;
+import org.offpay.gateway.routes.ErrorMapping;
+import org.offpay.protocol.sync.SyncBalance;
+import org.offpay.protocol.sync.SyncHoldings;
+import org.offpay.transport.Futures;
+
+/** Orders the reads of one section: the status beside the packets, and the rest after them. */
+record SectionTask(
+    SectionReader reader, @Nullable SyncHoldings holdings, boolean mayReadStatement) {
+  /** How long verdicts wait for a section, which may need a slower shard than they do. */
+  private static final long MAX_VERDICT_DELAY_MILLIS = 1_000;
+
+  private static final SectionAnswer TIMEOUT =
+      SectionAnswer.refuse(
+          Problem.of(ErrorCode.UNAVAILABLE, "a shard did not answer the section in time"));
+
+  /** The result never fails. */
+  CompletableFuture<SectionAnswer> run(CompletableFuture<?> upload, boolean hasPackets) {
+    CompletableFuture<@Nullable StatusRead> status = Futures.captureError(reader::readStatus);
+    return upload.thenCompose(
+        unused -> {
+          CompletableFuture<@Nullable SyncBalance> balance =
+              Futures.captureError(reader::readBalance);
+          CompletableFuture<SectionAnswer> answer =
+              status
+                  .thenCompose(read -> balance.thenCompose(funds -> readUpdates(read, funds)))
+                  .exceptionally(error -> SectionAnswer.refuse(ErrorMapping.toProblem(error)));
+          return hasPackets
+              ? answer.completeOnTimeout(TIMEOUT, MAX_VERDICT_DELAY_MILLIS, TimeUnit.MILLISECONDS)
+              : answer;
+        });
+  }
+
+  private CompletableFuture<SectionAnswer> readUpdates(
+      @Nullable StatusRead read, @Nullable SyncBalance balance) {
+    if (read == null || holdings == null) {
+      return completedFuture(
+          new SectionAnswer(
+              read == null ? null : read.status(), balance, null, null, null, null, null));
+    }
+    SyncHoldings held = holdings;
+    CompletableFuture<@Nullable StatementPage> statement =
+        mayReadStatement
+            ? Futures.captureError(() -> reader.readStatementUpdate(read, held))
+            : completedFuture(null);
+    CompletableFuture<@Nullable AllowancePage> allowances = reader.readAllowanceUpdate(read, held);
+    // The statement needs every shard, and its failure must not withhold the other updates.
+    return allowances.thenCompose(
+        page ->
+            statement.handle(
+                (entries, error) ->
+                    new SectionAnswer(
+                        read.status(),
+                        balance,
+                        read.findDenyListUpdate(held),
+                        reader.findIdentityUpdate(read, held),
+                        page,
+                        entries,
+                        error == null ? null : ErrorMapping.toProblem(error))));
+  }
+}

@@ -1,0 +1,90 @@
+package org.offpay.gateway.sync;
+
+import org.offpay.api.ApiException;
+import org.offpay.api.ErrorCode;
+import org.offpay.api.Problem;
+import org.offpay.api.PublicEndpoints;
+import org.offpay.gateway.budget.WorkClass;
+import org.offpay.gateway.http.RequestHandler;
+import org.offpay.gateway.http.Route;
+import org.offpay.gateway.http.ServerRequest;
+import org.offpay.gateway.http.ServerResponse;
+import org.offpay.protocol.encoding.MalformedMessageException;
+import org.offpay.protocol.sync.SyncRequest;
+import org.offpay.protocol.sync.SyncResponse;
+import org.offpay.protocol.upload.UploadCodec;
+import org.offpay.protocol.upload.UploadResult;
+
+/** Serves {@code POST /v1/sync}. */
+final class SyncRequestHandler implements RequestHandler {
+  private static final Problem OVERLOAD =
+      Problem.of(ErrorCode.OVERLOADED, "none of the packets was taken");
+
+  private final SyncService service;
+
+  private SyncRequestHandler(SyncService service) {
+    this.service = service;
+  }
+
+  static Route createRoute(SyncService service) {
+    return new Route(
+        "POST",
+        PublicEndpoints.SYNC_PATH,
+        UploadCodec.MAX_REQUEST_LENGTH,
+        new SyncRequestHandler(service));
+  }
+
+  @Override
+  public WorkClass getWorkClass() {
+    return WorkClass.UPLOAD;
+  }
+
+  /** From here on the packets are delivered, whatever happens to the connection. */
+  @Override
+  public void handleRequest(ServerRequest http) {
+    SyncRequest request;
+    try {
+      request = SyncRequest.decode(http.takeBody());
+    } catch (MalformedMessageException e) {
+      throw new ApiException(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()));
+    }
+    service
+        .answerRequest(request, null, http::isConnected)
+        .thenAcceptAsync(
+            answer -> http.sendResponse(createResponse(request, answer)), http.getEventLoop());
+  }
+
+  @Override
+  public ServerResponse createRefusal(Problem problem) {
+    return problem.hasCode(ErrorCode.OVERLOADED)
+        ? createError(problem, service.scheduleRetry(UploadCodec.MAX_PACKET_COUNT))
+        : ServerResponse.ofProblem(problem);
+  }
+
+  /** A request that achieved nothing gets an error status, on which every client backs off. */
+  private ServerResponse createResponse(SyncRequest request, SyncService.Answer answer) {
+    Problem problem = answer.section().problem();
+    boolean isRefused = answer.retryAfterSeconds() > 0 || request.packets().isEmpty();
+    if (isRefused && answer.results().stream().allMatch(UploadResult.Undecided.RETRY::equals)) {
+      if (!request.packets().isEmpty()) {
+        return createError(OVERLOAD, answer.retryAfterSeconds());
+      }
+      if (problem != null
+          && new ApiException(problem).isRetryable()
+          && !hasUpdates(request, answer)) {
+        return ServerResponse.ofProblem(problem);
+      }
+    }
+    SyncResponse response = service.createResponse(request, null, answer);
+    return ServerResponse.ofContent(UploadCodec.CONTENT_TYPE, response.encode());
+  }
+
+  private boolean hasUpdates(SyncRequest request, SyncService.Answer answer) {
+    return answer.section().status() != null || service.lacksBankInfo(request);
+  }
+
+  private static ServerResponse createError(Problem problem, long retryAfterSeconds) {
+    return ServerResponse.ofProblem(problem)
+        .withHeader(ServerResponse.RETRY_AFTER, Long.toString(retryAfterSeconds));
+  }
+}

@@ -1,0 +1,200 @@
+package org.offpay.gateway.sync;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.offpay.api.ErrorCode;
+import org.offpay.api.Problem;
+import org.offpay.api.wallet.BankInfo;
+import org.offpay.api.wallet.SyncUpdates;
+import org.offpay.crypto.keyring.OnlineKeys;
+import org.offpay.gateway.banking.BankOperations;
+import org.offpay.gateway.banking.SectionReader;
+import org.offpay.gateway.http.UploadHandler;
+import org.offpay.gateway.packets.PacketPipeline;
+import org.offpay.gateway.packets.RequestVerifier;
+import org.offpay.protocol.crypto.SignatureWithHint;
+import org.offpay.protocol.sync.DatagramToken;
+import org.offpay.protocol.sync.SyncHoldings;
+import org.offpay.protocol.sync.SyncRefusal;
+import org.offpay.protocol.sync.SyncRequest;
+import org.offpay.protocol.sync.SyncResponse;
+import org.offpay.protocol.sync.SyncSection;
+import org.offpay.protocol.sync.TokenKeys;
+import org.offpay.protocol.upload.UploadResult;
+
+/** Decides a sync request's packets, answers its section, and issues tokens. Thread-safe. */
+public final class SyncService {
+  /** Below a phone's first retransmission timeout, so a slow shard starts no TLS handshakes. */
+  private static final long DATAGRAM_TIMEOUT_MILLIS = 700;
+
+  private final BankOperations bank;
+  private final PacketPipeline pipeline;
+  private final RequestVerifier verifier;
+  private final Timer latency;
+  private final SecureRandom random = new SecureRandom();
+
+  /** The response before its encoding, which is left to the transport's thread. */
+  record Answer(List<UploadResult> results, long retryAfterSeconds, SectionAnswer section) {}
+
+  private record Upload(List<UploadResult> results, long retryAfterSeconds) {
+    static final Upload EMPTY = new Upload(List.of(), 0);
+  }
+
+  public SyncService(
+      BankOperations bank,
+      PacketPipeline pipeline,
+      RequestVerifier verifier,
+      MeterRegistry registry) {
+    latency = UploadHandler.registerLatency(registry);
+    this.bank = bank;
+    this.pipeline = pipeline;
+    this.verifier = verifier;
+  }
+
+  OnlineKeys getKeys() {
+    return bank.context().getKeys();
+  }
+
+  /**
+   * Starts the work, which nothing cancels. The result never fails.
+   *
+   * @param token that of the request's datagram, or null over HTTPS
+   */
+  CompletableFuture<Answer> answerRequest(
+      SyncRequest request, @Nullable DatagramToken token, BooleanSupplier isConnected) {
+    CompletableFuture<Upload> upload = submitPackets(request.packets(), token != null, isConnected);
+    SyncSection section = request.section();
+    if (section == null) {
+      return upload.thenApply(done -> createAnswer(done, SectionAnswer.NONE));
+    }
+    SyncHoldings holdings = request.holdings();
+    CompletableFuture<Boolean> signatureCheck =
+        verifier.verifySignature(
+            section.claims().key().toBytes(),
+            section.claims().bindMessage(getKeys().getBankId(), token, holdings),
+            new SignatureWithHint(section.signature().toBytes(), section.hint()));
+    // A phone that lacks a restore epoch has a statement cursor of the lost ledger.
+    boolean mayReadStatement = !lacksBankInfo(request);
+    SectionTask task =
+        new SectionTask(
+            new SectionReader(bank, section, signatureCheck), holdings, mayReadStatement);
+    return upload.thenCombine(task.run(upload, !request.packets().isEmpty()), this::createAnswer);
+  }
+
+  /** Answers a request for which the byte budget has no room. */
+  Answer refuseRequest(SyncRequest request) {
+    int packetCount = request.packets().size();
+    return new Answer(
+        Collections.nCopies(packetCount, UploadResult.Undecided.RETRY),
+        scheduleRetry(packetCount),
+        request.section() == null
+            ? SectionAnswer.NONE
+            : SectionAnswer.refuse(Problem.of(ErrorCode.OVERLOADED, "the gateway lacks capacity")));
+  }
+
+  /**
+   * Returns the seconds after which a phone may return with {@code packetCount} refused packets.
+   */
+  long scheduleRetry(int packetCount) {
+    return pipeline.refuseUpload(packetCount);
+  }
+
+  SyncResponse createResponse(SyncRequest request, @Nullable DatagramToken token, Answer answer) {
+    BankInfo info = getBankInfo();
+    SectionAnswer section = answer.section();
+    SyncRefusal refusal = section.createRefusal();
+    boolean isOverloaded = refusal != null && refusal.reason() == SyncRefusal.Reason.OVERLOADED;
+    byte[] updates =
+        token != null
+            ? new byte[0]
+            : new SyncUpdates(
+                    lacksBankInfo(request, info) ? info : null,
+                    section.denyList(),
+                    section.identity(),
+                    section.allowances(),
+                    section.statement(),
+                    section.problem())
+                .encode();
+    return new SyncResponse(
+        requireNonNull(info.version()),
+        (int) Math.max(answer.retryAfterSeconds(), isOverloaded ? 1 : 0),
+        answer.results(),
+        issueTokens(request.tokenCount(), token),
+        refusal,
+        section.status(),
+        section.balance(),
+        updates);
+  }
+
+  boolean lacksBankInfo(SyncRequest request) {
+    return lacksBankInfo(request, getBankInfo());
+  }
+
+  private Answer createAnswer(Upload upload, SectionAnswer section) {
+    return new Answer(upload.results(), upload.retryAfterSeconds(), section);
+  }
+
+  private CompletableFuture<Upload> submitPackets(
+      List<byte[]> packets, boolean isDatagram, BooleanSupplier isConnected) {
+    if (packets.isEmpty()) {
+      return completedFuture(Upload.EMPTY);
+    }
+    long startNanos = System.nanoTime();
+    CompletableFuture<Upload> upload = new CompletableFuture<>();
+    pipeline.submitUpload(
+        packets,
+        new PacketPipeline.Sender() {
+          @Override
+          public void handleResults(List<UploadResult> results, long retryAfterSeconds) {
+            latency.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+            upload.complete(new Upload(results, retryAfterSeconds));
+          }
+
+          @Override
+          public boolean isConnected() {
+            return isConnected.getAsBoolean();
+          }
+
+          @Override
+          public long getTimeoutMillis() {
+            return isDatagram
+                ? DATAGRAM_TIMEOUT_MILLIS
+                : PacketPipeline.Sender.super.getTimeoutMillis();
+          }
+        });
+    return upload;
+  }
+
+  /** A datagram under an earlier key gets none, because that key may have been stolen. */
+  private List<DatagramToken> issueTokens(int count, @Nullable DatagramToken used) {
+    TokenKeys keys = getKeys().getTokenKeys();
+    if (count == 0 || (used != null && used.getKeyId() != keys.getSealingKeyId())) {
+      return List.of();
+    }
+    List<DatagramToken> tokens = new ArrayList<>(count);
+    while (tokens.size() < count) {
+      tokens.add(keys.issueToken(random));
+    }
+    return tokens;
+  }
+
+  private BankInfo getBankInfo() {
+    return bank.policies().getBankInfo();
+  }
+
+  private static boolean lacksBankInfo(SyncRequest request, BankInfo info) {
+    SyncHoldings holdings = request.holdings();
+    return holdings != null && holdings.bankVersion() != requireNonNull(info.version());
+  }
+}

@@ -1,0 +1,325 @@
+package org.offpay.systemtests.banking;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.SocketTimeoutException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.offpay.admin.provision.ClusterProvisioner;
+import org.offpay.api.bank.Registration;
+import org.offpay.api.bank.TransactionRequest;
+import org.offpay.api.wallet.AllowanceRequest;
+import org.offpay.api.wallet.Consistency;
+import org.offpay.api.wallet.SyncUpdates;
+import org.offpay.client.ApiClient;
+import org.offpay.client.BankCalls;
+import org.offpay.client.PublicCalls;
+import org.offpay.localcluster.sample.SamplePayer;
+import org.offpay.localcluster.sample.SampleWallet;
+import org.offpay.protocol.BankId;
+import org.offpay.protocol.WalletId;
+import org.offpay.protocol.WalletKey;
+import org.offpay.protocol.crypto.AesGcm;
+import org.offpay.protocol.crypto.SigningKey;
+import org.offpay.protocol.sync.DatagramToken;
+import org.offpay.protocol.sync.SyncHoldings;
+import org.offpay.protocol.sync.SyncRefusal;
+import org.offpay.protocol.sync.SyncRequest;
+import org.offpay.protocol.sync.SyncResponse;
+import org.offpay.protocol.sync.SyncSection;
+import org.offpay.protocol.sync.SyncSection.BalanceRead;
+import org.offpay.protocol.sync.WalletVersions;
+import org.offpay.protocol.upload.UploadResult;
+import org.offpay.sdk.OffpayPhone;
+import org.offpay.systemtests.support.LossyLink;
+import org.offpay.systemtests.support.TestCluster;
+import org.offpay.wallet.PaymentRecord;
+import org.offpay.wallet.PaymentState;
+
+/** The sync message on both transports, against a real cluster. */
+class SyncMessageTest {
+  @RegisterExtension
+  static final SharedCluster cluster =
+      SharedCluster.createWithRoles(ClusterProvisioner::createCluster, 2, List.of(2));
+
+  private static final long DEPOSIT_AMOUNT = 100_000;
+  private static final int SILENCE_MILLIS = 1_500;
+  private static final SyncHoldings NO_HOLDINGS =
+      new SyncHoldings(-1, new WalletVersions(0, 0, 0, -1), 10, "");
+
+  @TempDir static Path directory;
+
+  private final Random random = new SecureRandom();
+
+  @AfterAll
+  static void auditLedger() throws IOException {
+    cluster.runOffpay("audit --full").requireSuccess();
+  }
+
+  @Test
+  void synchronize_faultyDatagramsAndJunk_settlesEachPaymentOnce() throws IOException {
+    try (LossyLink link = new LossyLink(cluster.gateways.listPublicUris().get(0));
+        ApiClient client = new ApiClient(List.of(link.getUri()), cluster.gateways.publicTls());
+        DatagramSocket stranger = connectSocket()) {
+      OffpayPhone seller = enrolPhone(cluster.publicApi);
+      OffpayPhone buyer = enrolPhone(client);
+      buyer.getOnlineWallet().loadAllowance(AllowanceRequest.of(1_000));
+      link.setFaultProbability(0.1);
+
+      for (int round = 0; round < 5; round++) {
+        for (int sale = 0; sale < 20; sale++) {
+          seller.acceptPayment(buyer.getWallet().payRequest(seller.getWallet().requestPayment(3)));
+        }
+        sendJunk(stranger, link.listRequests());
+        synchronizeFully(buyer);
+        for (byte[] replayed : link.listRequests()) {
+          stranger.send(new DatagramPacket(replayed, replayed.length));
+        }
+      }
+      synchronizeFully(seller);
+
+      assertThat(link.getAnswerCount()).isPositive();
+      assertThat(link.getLongerAnswerCount()).isZero();
+      assertThat(seller.getOnlineWallet().getBalance(Consistency.STRONG).balance())
+          .isEqualTo(DEPOSIT_AMOUNT + 300);
+      assertThat(buyer.getOnlineWallet().getBalance(Consistency.STRONG).escrow()).isEqualTo(700);
+      assertThat(listReceipts(buyer)).hasSize(100).isEqualTo(listReceipts(seller));
+    }
+  }
+
+  @Test
+  void synchronize_udpIsBlocked_settlesOverOneConnection() throws IOException {
+    try (LossyLink link = new LossyLink(cluster.gateways.listPublicUris().get(0));
+        ApiClient client = new ApiClient(List.of(link.getUri()), cluster.gateways.publicTls())) {
+      OffpayPhone seller = enrolPhone(cluster.publicApi);
+      OffpayPhone buyer = enrolPhone(client);
+      buyer.getOnlineWallet().loadAllowance(AllowanceRequest.of(1_000));
+      seller.acceptPayment(buyer.getWallet().payRequest(seller.getWallet().requestPayment(3)));
+      link.setFaultProbability(1);
+
+      synchronizeFully(buyer);
+
+      assertThat(link.listRequests()).isNotEmpty();
+      assertThat(link.getConnectionCount()).isOne();
+      assertThat(buyer.getWallet().getSummary().sent().settled()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void status_loadsPaymentsAndUnloads_keepTheStatementVersionUntilARefund() throws IOException {
+    SamplePayer payer = cluster.test.createPayer(0);
+    SampleWallet payee = cluster.test.createWallet(1);
+    long initialVersion = readStatementVersion(payer.wallet());
+    var sale = payer.createPayment(0, payee, 100);
+    cluster.test.settlePayment(sale);
+    cluster.test.settlePayment(payer.createPayment(1, payer.wallet(), 500));
+    assertThat(readStatementVersion(payer.wallet())).isNotNegative().isEqualTo(initialVersion);
+    cluster.test.getBank().createPayer(payer.wallet(), 10, AllowanceRequest.of(510));
+    assertThat(readStatementVersion(payer.wallet())).isEqualTo(initialVersion);
+    TestCluster.waitUntilAsserted(() -> assertThat(readStatementVersion(payee)).isEqualTo(100));
+
+    cluster.refundPayment(payee, SharedCluster.createRefund(sale.body(), 100));
+
+    assertThat(readStatementVersion(payee)).isEqualTo(200);
+    TestCluster.waitUntilAsserted(
+        () -> assertThat(readStatementVersion(payer.wallet())).isEqualTo(initialVersion + 100));
+  }
+
+  @Test
+  void section_notSignedByTheWalletForThisChannel_revealsNothingButKeepsTheVerdicts()
+      throws IOException {
+    SamplePayer payer = cluster.test.createPayer(0);
+    SampleWallet wallet = payer.wallet();
+    byte[] packet = payer.createPayment(0, cluster.test.createWallet(1), 100).packet();
+    cluster.test.getBank().uploadUntilDecided(0, List.of(packet));
+    SigningKey otherKey = SharedCluster.generateKey();
+    List<SyncSection> sections =
+        List.of(
+            createClaims(wallet.id(), wallet.key()).sign(getBankId(), otherKey, null, NO_HOLDINGS),
+            createClaims(wallet.id(), otherKey).sign(getBankId(), otherKey, null, NO_HOLDINGS),
+            createClaims(WalletId.of(0, 1L << 40), otherKey)
+                .sign(getBankId(), otherKey, null, NO_HOLDINGS),
+            createClaims(wallet.id(), wallet.key())
+                .sign(getBankId(), wallet.key(), fetchToken(), null),
+            createClaims(wallet.id(), wallet.key()).sign(getBankId(), wallet.key(), null, null));
+
+    for (SyncSection section : sections) {
+      SyncResponse response =
+          sendOverHttps(new SyncRequest(List.of(packet), 0, NO_HOLDINGS, section));
+
+      SyncUpdates updates = SyncUpdates.decode(response.updates());
+      assertThat(response.refusal())
+          .isEqualTo(new SyncRefusal(SyncRefusal.Reason.UNAUTHENTICATED, 0));
+      assertThat(
+              Arrays.asList(
+                  response.status(),
+                  response.balance(),
+                  updates.identity(),
+                  updates.allowances(),
+                  updates.statement()))
+          .containsOnlyNulls();
+      assertThat(response.results()).singleElement().isInstanceOf(UploadResult.Decided.class);
+    }
+  }
+
+  @Test
+  void datagram_shorterThanItsAnswer_losesTokensThenTheSectionOrIsDropped() throws IOException {
+    SampleWallet wallet = cluster.test.createPayer(0).wallet();
+    for (int count = 0; count < 5; count++) {
+      cluster.test.getBank().createPayer(wallet, 10, AllowanceRequest.of(10));
+    }
+    DatagramToken token = fetchToken();
+    SyncRequest request =
+        new SyncRequest(
+            List.of(),
+            SyncRequest.MAX_TOKEN_COUNT,
+            null,
+            createClaims(wallet.id(), wallet.key()).sign(getBankId(), wallet.key(), token, null));
+
+    SyncResponse padded = sendInDatagram(token, request, 400);
+
+    assertThat(padded.status().allowances()).hasSize(6);
+    assertThat(padded.tokens()).hasSizeBetween(1, SyncRequest.MAX_TOKEN_COUNT - 1);
+    assertThat(sendInDatagram(token, request, 0).refusal().reason())
+        .isEqualTo(SyncRefusal.Reason.REQUEST_TOO_LARGE);
+    assertNoAnswer(encryptRequest(token, new SyncRequest(List.of(new byte[0]), 0, null, null), 0));
+    assertNoAnswer(encryptRequest(token, new SyncRequest(List.of(), 0, NO_HOLDINGS, null), 0));
+    assertNoAnswer(encryptRequest(token, request, DatagramToken.MAX_DATAGRAM_LENGTH));
+  }
+
+  @Test
+  void token_sealingKeyRotatedThenRevoked_getsNoSuccessorThenNoAnswer() throws IOException {
+    OffpayPhone phone = enrolPhone(cluster.publicApi);
+    phone.getOnlineWallet().loadAllowance(AllowanceRequest.of(1_000));
+    DatagramToken token = fetchToken();
+    SyncRequest request = new SyncRequest(List.of(), 1, null, null);
+    assertThat(sendInDatagram(token, request, 200).tokens()).hasSize(1);
+
+    cluster.runOffpay("keys rotate sealing").requireSuccess();
+    TestCluster.waitUntilAsserted(
+        () -> assertThat(sendInDatagram(token, request, 200).tokens()).isEmpty());
+    cluster.runOffpay("keys revoke sealing", token.getKeyId()).requireSuccess();
+
+    assertNoAnswer(encryptRequest(token, request, 200));
+    assertThat(phone.getOnlineWallet().getBalance(Consistency.STRONG).escrow()).isEqualTo(1_000);
+  }
+
+  /** Sends random bytes, and damaged copies of {@code genuine} datagrams. */
+  private void sendJunk(DatagramSocket socket, List<byte[]> genuine) throws IOException {
+    for (int count = 0; count < 2_000; count++) {
+      byte[] junk = new byte[random.nextInt(1_400)];
+      random.nextBytes(junk);
+      if (count % 2 == 0 && !genuine.isEmpty()) {
+        junk = genuine.get(random.nextInt(genuine.size())).clone();
+        junk[random.nextInt(junk.length)] ^= 1;
+      }
+      socket.send(new DatagramPacket(junk, junk.length));
+    }
+  }
+
+  private byte[] encryptRequest(DatagramToken token, SyncRequest request, int minLength) {
+    return token.encryptRequest(AesGcm.createCipher(), random, request.encodePadded(minLength));
+  }
+
+  /** Repeats the datagram until it gets an answer. */
+  private SyncResponse sendInDatagram(DatagramToken token, SyncRequest request, int minLength) {
+    byte[] datagram = encryptRequest(token, request, minLength);
+    List<byte[]> answers = new ArrayList<>();
+    TestCluster.waitUntilAsserted(() -> answers.add(exchangeDatagram(datagram)));
+    assertThat(answers.get(0).length).isLessThanOrEqualTo(datagram.length);
+    return SyncResponse.decode(
+        request, token.decryptResponse(AesGcm.createCipher(), datagram, answers.get(0)));
+  }
+
+  private static void assertNoAnswer(byte[] datagram) {
+    assertThatThrownBy(() -> exchangeDatagram(datagram)).isInstanceOf(SocketTimeoutException.class);
+  }
+
+  private static byte[] exchangeDatagram(byte[] datagram) throws IOException {
+    try (DatagramSocket socket = connectSocket()) {
+      socket.send(new DatagramPacket(datagram, datagram.length));
+      DatagramPacket answer = new DatagramPacket(new byte[65_536], 65_536);
+      socket.receive(answer);
+      return Arrays.copyOf(answer.getData(), answer.getLength());
+    }
+  }
+
+  private static DatagramSocket connectSocket() throws IOException {
+    DatagramSocket socket = new DatagramSocket();
+    socket.setSoTimeout(SILENCE_MILLIS);
+    socket.connect(
+        InetAddress.getLoopbackAddress(), cluster.gateways.listPublicUris().get(0).getPort());
+    return socket;
+  }
+
+  private static DatagramToken fetchToken() throws IOException {
+    return sendOverHttps(new SyncRequest(List.of(), 1, null, null)).tokens().get(0);
+  }
+
+  private static long readStatementVersion(SampleWallet wallet) throws IOException {
+    SyncSection section =
+        createClaims(wallet.id(), wallet.key()).sign(getBankId(), wallet.key(), null, null);
+    return sendOverHttps(new SyncRequest(List.of(), 0, null, section))
+        .status()
+        .versions()
+        .statement();
+  }
+
+  private static SyncResponse sendOverHttps(SyncRequest request) throws IOException {
+    return cluster.publicApi.execute(PublicCalls.synchronize(request));
+  }
+
+  private static SyncSection.Claims createClaims(WalletId wallet, SigningKey key) {
+    return new SyncSection.Claims(
+        wallet, WalletKey.of(key), System.currentTimeMillis() + 300_000, true, BalanceRead.STRONG);
+  }
+
+  private static BankId getBankId() {
+    return cluster.gateways.bankId();
+  }
+
+  private static List<String> listReceipts(OffpayPhone phone) {
+    List<PaymentRecord> records = phone.getWallet().listPayments(Long.MAX_VALUE, 1_000);
+    assertThat(records).extracting(PaymentRecord::state).containsOnly(PaymentState.SETTLED);
+    return records.stream().map(record -> Arrays.toString(record.verdict().encode())).toList();
+  }
+
+  private static void synchronizeFully(OffpayPhone phone) {
+    TestCluster.waitUntilAsserted(
+        () -> {
+          phone.synchronize();
+          assertThat(phone.hasUndecidedPackets()).isFalse();
+        });
+  }
+
+  private static OffpayPhone enrolPhone(ApiClient client) throws IOException {
+    WalletId wallet =
+        cluster
+            .callBank(
+                BankCalls.registerWallet(
+                    new Registration(UUID.randomUUID().toString(), "Phone", null)))
+            .wallet();
+    cluster.callBank(
+        BankCalls.depositFunds(TransactionRequest.of(wallet, DEPOSIT_AMOUNT, "funding")));
+    return MinifiedApp.enrolPhone(
+        Files.createTempDirectory(directory, "phone"),
+        client.withRetryTimeout(TestCluster.TIMEOUT),
+        getBankId(),
+        cluster.callBank(BankCalls.createEnrolmentCode(wallet, null, null)).code());
+  }
+}
