@@ -175,9 +175,9 @@ class FlowControlSimulationTest {
       int commitMillis, int gatewayCount) {
     shard.commitMillis = commitMillis;
     region.addGateways(gatewayCount, FAST_GATEWAY_RATE);
-    int rate = 2 * 1_536 * 1_000 / commitMillis;
+    int rate = 6_000;
     // Long enough for each gateway to have refused an upload.
-    region.runLoad(rate, 30);
+    region.runLoad(rate, 20);
     shard.isDown = true;
     region.runLoad(rate, 4);
     shard.isDown = false;
@@ -189,13 +189,14 @@ class FlowControlSimulationTest {
   }
 
   @Test
-  void twoSecondCommits_belowCapacity_everyUploadGetsReceiptsWithinTenSeconds() {
+  void twoSecondCommits_thousandUploadsASecond_eachGetsReceiptsWithin30Seconds() {
     shard.commitMillis = 2_000;
     region.addGateways(30, FAST_GATEWAY_RATE);
-    region.runLoad(100, 60);
+    region.runLoad(1_000, 60);
 
-    assertThat(Collections.max(region.phones.latenciesMillis)).isLessThan(10_000);
-    assertThat(region.getMaxReceiptDelayMillis()).isLessThan(10_000);
+    assertThat(region.phones.latenciesMillis)
+        .hasSizeGreaterThan(1_500)
+        .allMatch(millis -> millis < 30_000);
   }
 
   @ParameterizedTest

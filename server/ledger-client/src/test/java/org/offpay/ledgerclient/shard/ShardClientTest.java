@@ -69,7 +69,6 @@ class ShardClientTest {
 
   @Test
   void submitPayments_backlog_sharesBatchesAndSendsOldestFirst() {
-    long oldestNanos = System.nanoTime();
     CompletableFuture<Void> resume = network.pauseTransport(transport);
     List<CompletableFuture<long[]>> results =
         IntStream.range(0, 5_000).mapToObj(serial -> submit(0, serial)).toList();
