@@ -1,6 +1,6 @@
 """Checks a restored cluster against what clients saw before, by docs/operation/backup.md."""
 
-from client import Client, Request, generate_attempts
+from client import RETRYABLE_STATUSES, Client, Request, generate_attempts
 from cluster import Cluster
 from operations import AnsweredWrite, Copy, Operations, format_answer
 from recorder import log_progress
@@ -47,19 +47,19 @@ class RestoreCheck:
         log_progress(f"restored {len(copies)} receipts and {len(writes)} answers, all identical")
 
     def verify_recovery(self, expected_totals: dict[str, int]) -> None:
-        """Repeats what the backup lacks, after which every wallet must have its former total."""
+        """Repeats what the backup lacks, debits first. Every wallet must get its former total."""
         operations = self._operations
         later_copies = self._list_settled_copies(is_saved=False)
+        self._repeat_writes("withdrawal")
         for wallet in operations.wallets:
             wallet_id = self._client.register_wallet(wallet.reference, wallet.key).wallet_id
             require_equal(f"the id of wallet {wallet.reference}", wallet_id, wallet.wallet_id)
+        self._repeat_writes("refund")
         self._repeat_writes("deposit")
         run_parallel(self._settle_or_claim, split_batches(later_copies))
         # The command pays one claim at a time, so it gets only a sample.
         run_parallel(self._pay_claim, self._claimed_copies[100:])
         self._cluster.run_command("bank", "claims", "pay", "--all")
-        self._repeat_writes("refund")
-        self._repeat_writes("withdrawal")
         for wallet_id, total in read_totals(self._client, operations).items():
             require_equal(f"the total of wallet {wallet_id}", total, expected_totals[wallet_id])
         self._cluster.run_command("audit", "--full")
@@ -104,7 +104,7 @@ class RestoreCheck:
             "payment_id": payment_id,
             "cover_shortfall": False,
         }
-        self._client.execute_request(Request("POST", "/v1/bank/claim-payouts", body))
+        self._send_write(Request("POST", "/v1/bank/claim-payouts", body), "insufficient_funds")
 
     def _repeat_writes(self, kind: str) -> None:
         requests = (
@@ -112,4 +112,13 @@ class RestoreCheck:
             for request, record in self._operations.repeatable_writes
             if record.applied and record.kind == kind and record.end_us >= self._saved_until_us
         )
-        run_parallel(self._client.execute_request, requests)
+        run_parallel(lambda request: self._send_write(request, "write_open"), requests)
+
+    def _send_write(self, request: Request, open_code: str) -> None:
+        """An error with open_code leaves the write to 'bank claims pay'."""
+        for gateway in generate_attempts(request):
+            status, response = self._client.send_request(gateway, request)
+            if status == 200 or (isinstance(response, dict) and response["code"] == open_code):
+                return
+            if status not in RETRYABLE_STATUSES:
+                raise RuntimeError(f"{request} got status {status}: {response}")

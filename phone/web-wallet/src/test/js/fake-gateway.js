@@ -53,6 +53,7 @@ export class FakeGateway {
   #sequences = new Map();
   /** @type {Map<string, Promise<unknown>>} by wallet id and sequence, or by refund id */
   #answers = new Map();
+  rejectionCount = 0;
 
   static async create() {
     const gateway = new FakeGateway();
@@ -190,8 +191,12 @@ export class FakeGateway {
     return this.#issueAllowance(caller, claims.requestSequence, (await request.json()).ceiling);
   }
 
-  /** @param {{ signed_payment: string, receipt?: string, allowance?: string }} request */
-  async #fileClaim({ signed_payment, receipt, allowance }) {
+  /** @param {{ signed_payment: string, receipt?: string, allowance?: string, rejection?: string }} request */
+  async #fileClaim({ signed_payment, receipt, allowance, rejection }) {
+    if (rejection) {
+      this.rejectionCount++;
+      return { standing: "rejected" };
+    }
     if (!receipt === !allowance) throw new Refusal(400, "invalid_request");
     const payment = decodeValue(messages.PAYMENT, decodeHex(signed_payment));
     this.ledger.openClaims.set(await computePaymentId(payment), payment);

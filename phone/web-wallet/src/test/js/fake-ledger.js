@@ -205,9 +205,15 @@ export class FakeLedger {
    * @param {Payment} payment
    * @param {Omit<StatementEntry, "time_millis">} entry
    */
-  #addEntry({ payer, payee, requestId }, entry) {
+  #addEntry({ payer, payee, requestId, serial }, entry) {
     for (const account of new Set([this.getAccount(payer), this.getAccount(payee)])) {
-      account.statement.push({ ...entry, request_id: requestId, time_millis: this.nowMillis });
+      const isRefunder = entry.type === "refund" && account === this.getAccount(payee);
+      account.statement.push({
+        ...entry,
+        ...(isRefunder && { balance_change: -entry.amount, counterparty: payer, serial }),
+        request_id: requestId,
+        time_millis: this.nowMillis,
+      });
     }
   }
 }

@@ -211,3 +211,25 @@ test("requestSync_duringRetryAfter_sendsNothing", async (context) => {
 
   assert.equal(failed.getStatus(), "outdated");
 });
+
+test("synchronizeWallet_restoreLosesRefundOfTillsClaim_ownerRepeatsItWithoutTheTill", async () => {
+  const simulation = await Simulation.start();
+  const [payer, owner] = [await simulation.enrolPhone(), await simulation.enrolPhone()];
+  const { walletId } = await owner.requireSetting("account");
+  const till = await simulation.enrolPhone({
+    walletId,
+    device: { name: "Till", may_refund: true },
+  });
+  const restoreBackup = simulation.gateway.createBackup();
+  await loadMoney(payer, 1000);
+  const { paymentId } = await runSale(payer, till, 350);
+  await queueRefund(till, paymentId, 50);
+  for (const phone of [till, owner, payer]) await synchronizeWallet(phone);
+
+  await restoreBackup();
+  for (const phone of [owner, payer]) await synchronizeWallet(phone);
+  simulation.ledger.payClaims();
+  await synchronizeWallet(owner);
+
+  assert.equal((await simulation.getBankAccount(owner)).balance, OPENING_BALANCE + 300);
+});

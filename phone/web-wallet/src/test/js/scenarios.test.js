@@ -61,6 +61,7 @@ const BANK_STEPS = {
     restores.push(simulation.gateway.createBackup());
   },
   restore: ({ restores }) => requireValue(restores.at(-1))(),
+  expect: async ({ simulation }) => ({ rejections: simulation.gateway.rejectionCount }),
   pay_claims: async ({ simulation }) => simulation.ledger.payClaims(),
   async deliver({ simulation, payments, verdicts, argument }) {
     verdicts[argument] = await simulation.gateway.decidePacket(

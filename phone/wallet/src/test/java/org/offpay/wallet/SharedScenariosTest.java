@@ -122,6 +122,7 @@ class SharedScenariosTest {
           verdicts.put(step.argument(), bank.decidePacket(payments.get(step.argument()).packet()));
       case "backup" -> bank.createBackup();
       case "restore" -> bank.restoreBackup();
+      case "expect" -> step.assertOption("rejections", bank.ledger.rejectionCount);
       case "pay_claims" -> bank.ledger.payClaims();
       case "advance" -> bank.advanceTime(TimeUnit.HOURS.toMillis(step.getNumber()));
       case "currency" ->

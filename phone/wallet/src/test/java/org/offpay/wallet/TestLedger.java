@@ -31,6 +31,7 @@ import org.offpay.protocol.WalletId;
 
 /** The money of {@link TestBank}: a list of events, from which every figure is computed. */
 final class TestLedger {
+  volatile int rejectionCount;
   private final LongSupplier clock;
   private final List<LedgerEvent> events = new ArrayList<>();
   private final Map<AllowanceId, Allowance> allowances = new LinkedHashMap<>();
@@ -57,6 +58,9 @@ final class TestLedger {
   synchronized Claim fileClaim(ClaimRequest request) {
     Payment payment = request.signedPayment().payment();
     PaymentId id = payment.computeId();
+    if (request.rejection() != null) {
+      rejectionCount++;
+    }
     if (allowances.containsKey(payment.allowanceId())) {
       throw new ApiException(ErrorCode.PAYMENT_NOT_ELIGIBLE, id.toString());
     }

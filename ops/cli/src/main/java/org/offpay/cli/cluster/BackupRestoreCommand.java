@@ -70,13 +70,19 @@ final class BackupRestoreCommand implements Callable<Integer> {
           "The old cluster's shard count, if neither BACKUP nor OFFLINE is recent enough to have it.")
   private int minShardCount = RestoreOptions.DEFAULT.minShardCount();
 
+  @Option(
+      names = "--rehearsal",
+      description = "Allow the old cluster to keep running. No phone may reach the new one.")
+  private boolean isRehearsal;
+
   @Override
   public Integer call() throws IOException {
     RestoreOptions options =
         new RestoreOptions(
             until == null ? Long.MAX_VALUE : until.toInstant().toEpochMilli(),
             Duration.ofMillis(gracePeriodMillis),
-            minShardCount);
+            minShardCount,
+            isRehearsal);
     ClusterDirectory directory = directoryOption.getDirectory();
     BackupContent content =
         new BackupRestorer(
@@ -104,10 +110,11 @@ final class BackupRestoreCommand implements Callable<Integer> {
 
         %s
         Each node's data is in node-N/data; move it if you use --data-directory.
-        Stop the old cluster first: both would settle the same payments.
+        The old cluster must never run again: both would settle the same payments.
         The root key was copied to %s, which replaces %s: move it to offline storage.
         The ledger feed continues at cursor %s.
-        As phones synchronize, see 'offpay bank claims list'."""
+        Admit phones, and have the bank's systems repeat their applied requests since that time,
+        in any order. Run 'offpay bank claims pay --all' until nothing is open."""
         .formatted(
             BackupCommand.describeLedger(
                 content.totals(),

@@ -108,6 +108,31 @@ class FinalAnswersTest {
         });
   }
 
+  @Test
+  void refund_retiredPaymentThatTheArchiveRetains_isRefused() throws IOException {
+    cluster.changePolicy(
+        policy -> policy.withAllowanceLimits(AllowanceLimits.UNRESTRICTED).withRetentionMillis(0));
+    SampleWallet payee = cluster.test.createWallet(1);
+    // Its allowance keeps the later records of shard 2.
+    cluster.test.createPayer(2);
+    SamplePayer payer =
+        cluster
+            .test
+            .getBank()
+            .createPayer(
+                cluster.test.createWallet(2),
+                100,
+                new AllowanceRequest(100, null, 10_000L, 0L, null));
+    SamplePayment payment = payer.createPayment(0, payee, 100);
+    cluster.test.settlePayment(payment);
+    TestCluster.waitUntilAsserted(
+        () -> assertThat(cluster.test.uploadPayment(payment).outcome()).isEqualTo(Outcome.RETIRED));
+
+    assertRefused(
+        ErrorCode.PAYMENT_NOT_ELIGIBLE,
+        () -> cluster.refundPayment(payee, createRefund(payment.body(), 10)));
+  }
+
   private static void checkRefundAcrossRetirement(boolean hasId) throws IOException {
     SampleWallet payee = cluster.test.createWallet(1);
     // Only this test uses shard 0, so no other allowance retains its archive.

@@ -48,6 +48,17 @@ class BackupFollowerTest {
       receipt = test.settlePayment(first);
       assertThat(test.tryCommand("backup", "follow", backup.toString()).requireFailure())
           .contains("another follower is writing");
+      assertThat(
+              CommandResult.runOffpay(
+                      "backup",
+                      "restore",
+                      backup.toString(),
+                      "--offline-keys=" + test.getCluster().getDirectory().getOfflineDirectory(),
+                      "--directory=" + root.resolve("early"),
+                      "--nodes=127.0.0.1",
+                      "--gateways=127.0.0.1")
+                  .requireFailure())
+          .contains("the old cluster is running");
       test.settlePayment(payer.createPayment(1, payee, 20));
       follower.waitUntilSaved();
     }

@@ -3,9 +3,12 @@ package org.offpay.admin.backup.restore;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.offpay.admin.ClusterDirectory;
@@ -34,6 +37,12 @@ public record BackupRestorer(
     Path offlineDirectory,
     RestoreOptions options,
     ReplicaInstaller installer) {
+  /**
+   * A running shard commits an entry every second, and a follower saves it within a fraction of
+   * one.
+   */
+  private static final Duration GROWTH_INTERVAL = Duration.ofSeconds(3);
+
   /** Installs a shard's files as a stopped node's replica. */
   public interface ReplicaInstaller {
     void restoreReplica(Path nodeDirectory, Path dataDirectory, int shardId, Path filesDirectory)
@@ -54,6 +63,9 @@ public record BackupRestorer(
     if (!Files.isWritable(offlineDirectory)) {
       throw new IOException(
           offlineDirectory + " must be writable: a restore records its new keys there");
+    }
+    if (!options.isRehearsal()) {
+      requireStoppedCluster();
     }
     base.verifyFiles();
     Path parentDirectory =
@@ -84,6 +96,28 @@ public record BackupRestorer(
         throw e;
       }
       return content;
+    }
+  }
+
+  /**
+   * Two running clusters would sign as the same bank. Only a follower can show that the old one
+   * runs.
+   */
+  private void requireStoppedCluster() throws IOException {
+    Optional<List<Long>> indexes = backup.findProgress().map(BackupDirectory.Progress::lastIndexes);
+    if (indexes.isEmpty()) {
+      return;
+    }
+    try {
+      Thread.sleep(GROWTH_INTERVAL.toMillis());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while watching " + backup.path());
+    }
+    if (!backup.findProgress().map(BackupDirectory.Progress::lastIndexes).equals(indexes)) {
+      throw new IllegalStateException(
+          backup.path()
+              + " is still growing, so the old cluster is running: stop it for good, or pass --rehearsal for a cluster that no phone can reach");
     }
   }
 

@@ -9,10 +9,12 @@ import org.offpay.ledger.api.Limits;
  * @param untilMillis log entries with a later time are discarded
  * @param gracePeriod how long nothing expires, from the restore on
  * @param minShardCount for shards that neither the backup nor the offline directory knows
+ * @param isRehearsal whether the old cluster may be running
  */
-public record RestoreOptions(long untilMillis, Duration gracePeriod, int minShardCount) {
+public record RestoreOptions(
+    long untilMillis, Duration gracePeriod, int minShardCount, boolean isRehearsal) {
   public static final RestoreOptions DEFAULT =
-      new RestoreOptions(Long.MAX_VALUE, Duration.ofDays(7), 1);
+      new RestoreOptions(Long.MAX_VALUE, Duration.ofDays(7), 1, false);
 
   public RestoreOptions {
     Limits.requireRange(

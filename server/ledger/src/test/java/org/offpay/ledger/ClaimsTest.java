@@ -1,0 +1,194 @@
+package org.offpay.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.offpay.ledger.api.ClaimState;
+import org.offpay.ledger.api.ClaimState.Standing;
+import org.offpay.ledger.api.Evidence;
+import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.WalletStatus;
+import org.offpay.ledger.api.command.ExcludePayment;
+import org.offpay.ledger.api.command.FileClaim;
+import org.offpay.ledger.api.command.PayClaim;
+import org.offpay.ledger.api.query.ListEvidence;
+import org.offpay.protocol.Outcome;
+import org.offpay.protocol.PaymentId;
+import org.offpay.protocol.PaymentLayout;
+
+class ClaimsTest {
+  private final RestoredShard restored = new RestoredShard();
+  private final TestShard shard = restored.shard;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fileClaim_twoOnOneSerial_onlyTheReceiptIsPayableAndThePayerIsBlocked(
+      boolean isReceiptFirst) {
+    TestPayment genuine = restored.createPayment(restored.lost, 0, 60);
+    TestPayment doubleSpend = restored.createPayment(restored.lost, 0, 30);
+    if (isReceiptFirst) {
+      fileClaim(genuine, Outcome.SETTLED);
+    }
+    fileClaim(doubleSpend, null);
+    fileClaim(genuine, Outcome.SETTLED);
+
+    shard.assertRefused(createPayout(doubleSpend, true, true), RefusalCode.PAYMENT_NOT_ELIGIBLE);
+    shard.call(createPayout(genuine, false, false));
+    assertThat(restored.readBalance(restored.payee)).isEqualTo(60);
+    assertFraud(Outcome.SERIAL_CONFLICT);
+    shard.assertRefused(createExclusion(genuine), RefusalCode.PAYMENT_NOT_ELIGIBLE);
+    assertThat(shard.call(createExclusion(doubleSpend))).isTrue();
+  }
+
+  @Test
+  void fileClaim_receiptExceedsTheRemainingCeiling_rejectsTheLatestClaimWithout() {
+    TestPayment early = restored.createPayment(restored.lost, 2, 30);
+    TestPayment late = restored.createPayment(restored.lost, 1, 40);
+    fileClaim(early, null);
+    shard.advanceTo(shard.timeMillis + 1);
+    fileClaim(late, null);
+
+    fileClaim(restored.createPayment(restored.lost, 0, 50), Outcome.SETTLED);
+
+    assertThat(fileClaim(early, null).standing()).isEqualTo(Standing.PAYABLE);
+    assertThat(fileClaim(late, null).standing()).isEqualTo(Standing.REJECTED);
+    assertFraud(Outcome.OVERSPEND);
+  }
+
+  @Test
+  void payClaim_withoutReceipt_waitsForTheGracePeriodOrItsReceipt() {
+    TestPayment first = restored.createPayment(restored.lost, 0, 10);
+    TestPayment second = restored.createPayment(restored.lost, 1, 20);
+    fileClaim(first, null);
+    fileClaim(second, null);
+    shard.assertRefused(createPayout(first, true, false), RefusalCode.PAYMENT_NOT_ELIGIBLE);
+
+    fileClaim(first, Outcome.SETTLED);
+    shard.call(createPayout(first, false, false));
+    shard.advanceTo(shard.timeMillis + RestoredShard.GRACE_PERIOD.toMillis());
+    shard.call(createPayout(second, false, false));
+
+    assertThat(restored.readBalance(restored.payee)).isEqualTo(30);
+  }
+
+  @Test
+  void payClaim_receiptAfterAnEarlyPayout_takesOnlyTheCeilingFromThePayer() {
+    TestPayment doubleSpend = restored.createPayment(restored.lost, 0, 70);
+    TestPayment genuine = restored.createPayment(restored.lost, 0, 80);
+    fileClaim(doubleSpend, null);
+    shard.call(createPayout(doubleSpend, false, true));
+    fileClaim(genuine, Outcome.SETTLED);
+
+    shard.assertRefused(createPayout(genuine, false, false), RefusalCode.INSUFFICIENT_FUNDS);
+    assertThat(shard.call(createPayout(genuine, true, false)).claim().coveredAmount())
+        .isEqualTo(50);
+    assertThat(restored.readBalance(restored.payer)).isEqualTo(800);
+    assertThat(restored.listOpenWrites()).isEmpty();
+    assertFraud(Outcome.SERIAL_CONFLICT);
+  }
+
+  @Test
+  void payClaim_expiredUnderSurvivingAllowance_countsItsSettledPayments() {
+    shard.settle(restored.createPayment(restored.surviving, 1, 90));
+    shard.advanceTo(shard.timeMillis + RestoredShard.GRACE_PERIOD.toMillis());
+    TestPayment expired = restored.createPayment(restored.surviving, 0, 40);
+    fileClaim(expired, Outcome.SETTLED);
+
+    assertThat(shard.call(createPayout(expired, true, false)).claim().coveredAmount())
+        .isEqualTo(30);
+    assertThat(restored.readBalance(restored.payer)).isEqualTo(900);
+  }
+
+  @Test
+  void fileClaim_survivingAllowance_settlesThePaymentOnce() {
+    TestPayment payment = restored.createPayment(restored.surviving, 0, 40);
+    shard.assertRefused(
+        new FileClaim(encodePayment(payment), null, restored.surviving, false, 1),
+        RefusalCode.WRITE_OPEN);
+
+    assertThat(fileClaim(payment, Outcome.SETTLED).standing()).isEqualTo(Standing.SETTLED);
+    assertThat(shard.settle(payment).outcome()).isEqualTo(Outcome.SETTLED);
+    assertThat(restored.readBalance(restored.payee)).isEqualTo(40);
+  }
+
+  @Test
+  void fileClaim_receiptWhoseSerialWasSpentAgain_isOwedByTheBankAndNotCompensated() {
+    TestPayment genuine = restored.createPayment(restored.surviving, 0, 40);
+    shard.settle(restored.createPayment(restored.surviving, 0, 5));
+
+    assertThat(fileClaim(genuine, Outcome.SETTLED).standing()).isEqualTo(Standing.DISPLACED);
+    shard.assertRefused(createExclusion(genuine), RefusalCode.PAYMENT_NOT_ELIGIBLE);
+    assertThat(shard.call(createPayout(genuine, true, false)).claim().coveredAmount())
+        .isEqualTo(40);
+    assertFraud(Outcome.SERIAL_CONFLICT);
+  }
+
+  @Test
+  void payClaim_receiptFiledAfterCompensation_isRefused() {
+    TestPayment genuine = restored.createPayment(restored.surviving, 0, 40);
+    shard.settle(restored.createPayment(restored.surviving, 0, 5));
+    shard.call(createExclusion(genuine));
+
+    fileClaim(genuine, Outcome.SETTLED);
+
+    shard.assertRefused(createPayout(genuine, true, true), RefusalCode.PAYMENT_NOT_ELIGIBLE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SERIAL_CONFLICT, 0", "OVERSPEND, 1"})
+  void fileClaim_rejectionBeforeThePaymentThatCausedIt_staysOpenAndNeverSettles(
+      Outcome outcome, int serialIndex) {
+    TestPayment rejected = restored.createPayment(restored.surviving, serialIndex, 70);
+    shard.assertRefused(
+        new FileClaim(encodePayment(rejected), outcome, null, true, 1), RefusalCode.WRITE_OPEN);
+    shard.assertRefused(createExclusion(rejected), RefusalCode.PAYMENT_NOT_ELIGIBLE);
+    assertThat(shard.readWallet(restored.payer).profile().status()).isEqualTo(WalletStatus.BLOCKED);
+
+    assertThat(shard.settle(restored.createPayment(restored.surviving, 0, 60)).outcome())
+        .isEqualTo(Outcome.SETTLED);
+    shard.call(createExclusion(rejected));
+
+    assertThat(restored.listOpenWrites()).isEmpty();
+    assertThat(restored.readBalance(restored.payee)).isEqualTo(60);
+    assertFraud(outcome);
+  }
+
+  private ClaimState fileClaim(TestPayment payment, Outcome formerOutcome) {
+    return shard.call(
+        new FileClaim(
+            encodePayment(payment),
+            formerOutcome,
+            formerOutcome == null ? restored.lost : null,
+            true,
+            1));
+  }
+
+  private PayClaim createPayout(
+      TestPayment payment, boolean coversShortfall, boolean overridesHold) {
+    return new PayClaim(
+        restored.payer,
+        payment.getField(PaymentLayout.SERIAL_OFFSET),
+        PaymentId.compute(payment.bytes(), 0).toBytes(),
+        coversShortfall,
+        overridesHold);
+  }
+
+  private static ExcludePayment createExclusion(TestPayment payment) {
+    return new ExcludePayment(encodePayment(payment), 1);
+  }
+
+  private static byte[] encodePayment(TestPayment payment) {
+    return Arrays.copyOf(payment.bytes(), PaymentLayout.SIGNED_LENGTH);
+  }
+
+  private void assertFraud(Outcome expected) {
+    assertThat(shard.call(new ListEvidence(restored.payer, 0, 10)).evidence())
+        .extracting(Evidence::outcome)
+        .containsOnly(expected);
+    assertThat(shard.readWallet(restored.payer).profile().status()).isEqualTo(WalletStatus.BLOCKED);
+  }
+}

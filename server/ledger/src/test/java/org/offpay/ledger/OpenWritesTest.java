@@ -1,0 +1,123 @@
+package org.offpay.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.offpay.ledger.api.ExternalTransaction;
+import org.offpay.ledger.api.Limits;
+import org.offpay.ledger.api.OpenWrite;
+import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.Reply;
+import org.offpay.ledger.api.command.CloseOpenWrite;
+import org.offpay.ledger.api.command.Deposit;
+import org.offpay.ledger.api.command.RecordRefusal;
+import org.offpay.ledger.api.command.RefundById;
+import org.offpay.ledger.api.command.RefundInstruction;
+import org.offpay.ledger.api.command.ReplaceKey;
+import org.offpay.ledger.api.command.Withdraw;
+import org.offpay.protocol.RequestId;
+import org.offpay.protocol.WalletId;
+
+class OpenWritesTest {
+  private static final Reply.Refusal NO_FUNDS =
+      new Reply.Refusal(RefusalCode.INSUFFICIENT_FUNDS, "no funds");
+
+  private final RestoredShard restored = new RestoredShard();
+  private final TestShard shard = restored.shard;
+  private final WalletId payee = restored.payee;
+  private final byte[] key = TestShard.createBytes(Limits.PUBLIC_KEY_LENGTH, 1);
+
+  @Test
+  void refuse_duringRecovery_staysOpenBeyondItUntilAnAttemptSucceeds() {
+    shard.assertRefused(refuseWithdrawal("repeated"), RefusalCode.WRITE_OPEN);
+    endRecovery();
+    shard.assertRefused(refuseWithdrawal("repeated"), RefusalCode.WRITE_OPEN);
+    shard.assertRefused(refuseWithdrawal("new"), RefusalCode.INSUFFICIENT_FUNDS);
+    assertThat(restored.listOpenWrites())
+        .extracting(OpenWrite::reference)
+        .containsExactly("repeated");
+
+    shard.call(new Deposit(payee, 100, "late"));
+    shard.call(new Withdraw(payee, 50, "repeated"));
+
+    shard.assertRefused(new Withdraw(payee, 50, "new"), RefusalCode.INSUFFICIENT_FUNDS);
+    assertThat(restored.listOpenWrites()).isEmpty();
+  }
+
+  @Test
+  void cancel_openWithdrawal_refusesEveryLaterAttempt() {
+    shard.assertRefused(refuseWithdrawal("typo"), RefusalCode.WRITE_OPEN);
+
+    assertThat(shard.call(new CloseOpenWrite(restored.listOpenWrites().get(0).computeId(), true)))
+        .isTrue();
+    shard.call(new Deposit(payee, 100, "late"));
+
+    shard.assertRefused(new Withdraw(payee, 50, "typo"), RefusalCode.INSUFFICIENT_FUNDS);
+    shard.assertRefused(refuseWithdrawal("typo"), RefusalCode.INSUFFICIENT_FUNDS);
+    assertThat(restored.listOpenWrites()).isEmpty();
+  }
+
+  @Test
+  void refuse_repeatedRefundAfterRecovery_staysOpenAndOutlivesItsSignature() {
+    shard.call(new ReplaceKey(payee, 0, key));
+    endRecovery();
+    RefundInstruction repeated = createRefund(1, 0);
+    shard.assertRefused(
+        new RecordRefusal.OfRepeatedRefund(new RecordRefusal.OfRefundById(repeated, NO_FUNDS)),
+        RefusalCode.WRITE_OPEN);
+    shard.assertRefused(
+        new RecordRefusal.OfRefundById(createRefund(2, 0), NO_FUNDS),
+        RefusalCode.INSUFFICIENT_FUNDS);
+
+    shard.advanceTo(repeated.expiresAtMillis() + 1);
+    shard.call(new Deposit(payee, 100, "late"));
+
+    assertThat(
+            shard.call(new RefundById(repeated, 10, new byte[RequestId.LENGTH], 0)).refundedTotal())
+        .isEqualTo(10);
+    assertThat(restored.listOpenWrites()).isEmpty();
+  }
+
+  @Test
+  void refuse_refundUnderAllowanceFromAfterTheRestore_isFinal() {
+    shard.call(new ReplaceKey(payee, 0, key));
+    long serial = shard.issueAllowance(restored.payer, 10).firstSerial();
+
+    shard.assertRefused(
+        new RecordRefusal.OfRefundById(createRefund(1, serial), NO_FUNDS),
+        RefusalCode.INSUFFICIENT_FUNDS);
+  }
+
+  @Test
+  void replaceKey_repeatedInReverseOrder_leavesTheLatestKey() {
+    shard.call(new ReplaceKey(payee, 1, key));
+    shard.assertRefused(
+        new ReplaceKey(payee, 0, TestShard.createBytes(Limits.PUBLIC_KEY_LENGTH, 2)),
+        RefusalCode.STALE_KEY_VERSION);
+
+    assertThat(shard.readWallet(payee).profile().publicKey()).isEqualTo(key);
+    assertThat(shard.readWallet(payee).profile().keyVersion()).isEqualTo(2);
+  }
+
+  private RecordRefusal.OfTransaction refuseWithdrawal(String reference) {
+    return new RecordRefusal.OfTransaction(
+        payee, reference, ExternalTransaction.Kind.WITHDRAWAL, 50, NO_FUNDS);
+  }
+
+  private RefundInstruction createRefund(int seed, long serial) {
+    return new RefundInstruction(
+        payee,
+        key,
+        shard.timeMillis + 100,
+        TestShard.createBytes(Limits.REFUND_ID_LENGTH, seed),
+        restored.payer,
+        serial,
+        new byte[Limits.DIGEST_LENGTH],
+        10);
+  }
+
+  private void endRecovery() {
+    shard.advanceTo(shard.timeMillis + Duration.ofDays(7).toMillis());
+  }
+}
