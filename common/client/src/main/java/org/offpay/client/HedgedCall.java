@@ -1,7 +1,10 @@
 package org.offpay.client;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutorCompletionService;
@@ -23,6 +26,7 @@ final class HedgedCall<R> {
       new ExecutorCompletionService<>(BackgroundTasks.EXECUTOR);
   private final List<HttpAttempt<R>> attempts = new ArrayList<>();
   private final List<Future<R>> results = new ArrayList<>();
+  private final IdentityHashMap<Future<R>, Integer> indexesByResult = new IdentityHashMap<>();
   private int finishedIndex;
 
   /** {@code createAttempt} gets the number of earlier attempts. */
@@ -37,7 +41,7 @@ final class HedgedCall<R> {
       startAttempt();
       for (int failedCount = 1; ; failedCount++) {
         Future<R> result = awaitCompletion();
-        finishedIndex = results.indexOf(result);
+        finishedIndex = requireNonNull(indexesByResult.get(result));
         try {
           return BackgroundTasks.awaitResult(result);
         } catch (IOException e) {
@@ -92,6 +96,8 @@ final class HedgedCall<R> {
   private void startAttempt() {
     HttpAttempt<R> attempt = createAttempt.apply(attempts.size());
     attempts.add(attempt);
-    results.add(completions.submit(attempt::send));
+    Future<R> result = completions.submit(attempt::send);
+    indexesByResult.put(result, results.size());
+    results.add(result);
   }
 }

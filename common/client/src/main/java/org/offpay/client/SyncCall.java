@@ -245,7 +245,7 @@ final class SyncCall {
         results[indexes[offset]] = response.results().get(offset);
       }
     }
-    if (response.retryAfterSeconds() > retryAfter.getSeconds()) {
+    if (Duration.ofSeconds(response.retryAfterSeconds()).compareTo(retryAfter) > 0) {
       retryAfter = Duration.ofSeconds(response.retryAfterSeconds());
     }
   }
