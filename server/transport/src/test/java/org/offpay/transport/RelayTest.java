@@ -78,6 +78,16 @@ class RelayTest {
   }
 
   @Test
+  void callWithFallback_firstCallToTheNode_findsTheRelay() {
+    enableRelay(1, Map.of());
+    callUntilAnswered(1, Service.STATUS, new byte[0]);
+
+    assertThat(awaitResult(links.callWithFallback(0, Service.STATUS, new byte[0], TIMEOUT_MILLIS)))
+        .asString(UTF_8)
+        .startsWith("node-0");
+  }
+
+  @Test
   void call_largePayloadThroughRelay_returnsSameBytes() {
     enableRelay(1, Map.of());
     byte[] payload = new byte[8 << 20];
