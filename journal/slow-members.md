@@ -54,6 +54,11 @@ A vote takes three syncs in a row: the candidate's, then the voter's term and vo
 - The voter restarts its timer *before* it syncs the vote, so it had timed out by the time it answered. It now waits for the candidate.
 - Late responses to votes and appends were discarded.
 
+That was not enough. With 2 s per fsync, one of the first two real failovers took three terms and 22 s. The rule that lets the higher of two
+pre-voting nodes wait ran when a request *arrived*, but the answer waited seconds for a log flush, and by then the wait was over. And a node's own
+pre-vote result was checked before it queued behind the vote that should have cancelled it. Both now run in order on the message thread, and a candidate grants no pre-vote.
+Of 48 in-process failovers, 9 took three terms before this, and none after.
+
 A longer election timeout would have been simpler, but the library uses the same value to refuse pre-votes, so one slow follower would delay every failover.
 Writing term and vote in one sync would save a third. It needs the vote on disk before the library has compared the logs, and after a crash that vote
 would be granted to a stale candidate.

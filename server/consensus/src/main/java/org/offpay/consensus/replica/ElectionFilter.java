@@ -1,5 +1,6 @@
 package org.offpay.consensus.replica;
 
+import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import java.util.concurrent.TimeUnit;
 import org.offpay.consensus.format.EntryId;
@@ -33,7 +34,10 @@ final class ElectionFilter {
     deferUntilNanos = System.nanoTime() + timeoutNanos + 2 * DEFERRAL_NANOS;
   }
 
-  /** Returns whether this replica may send its own {@code request}, or count a response to it. */
+  /**
+   * Returns whether this replica may send its own {@code request}, or count a response to it. For a
+   * response, call it on the message thread, where it is ordered with the votes that were granted.
+   */
   boolean allowsCandidacy(RequestVoteRequest request) {
     boolean isDeferred = request.getPreVote() && System.nanoTime() - deferUntilNanos < 0;
     return reachesFloor(request) && !isDeferred;
@@ -41,19 +45,19 @@ final class ElectionFilter {
 
   /** Returns whether the library may consider another candidate's {@code request}. */
   boolean allowsVote(RequestVoteRequest request) {
-    // The library's leader grants a pre-vote when its slowest live follower is late.
-    return reachesFloor(request) && !(request.getPreVote() && node.isLeader(false));
+    // The library's leader grants a pre-vote when its slowest live follower is late, and its
+    // candidate grants one while its own election is still waiting for the disks.
+    State state = node.getNodeState();
+    boolean isBusy = state == State.STATE_LEADER || state == State.STATE_CANDIDATE;
+    return reachesFloor(request) && !(request.getPreVote() && isBusy);
   }
 
   /**
    * Avoids a split vote between two followers that time out together: the higher node id waits. It
    * does so once per term, because the other may be unable to receive the response.
    */
-  void recordPreVote(int candidateId, RequestVoteRequest request, EntryId localTail) {
-    if (candidateId < localNodeId
-        && node.findLeaderId().isEmpty()
-        && !getCandidateTail(request).isBehind(localTail)
-        && request.getTerm() > lastDeferredTerm) {
+  void recordGrantedPreVote(int candidateId, RequestVoteRequest request) {
+    if (candidateId < localNodeId && request.getTerm() > lastDeferredTerm) {
       lastDeferredTerm = request.getTerm();
       deferUntilNanos =
           System.nanoTime()

@@ -52,10 +52,10 @@ final class InboundMessages {
       case APPEND_ENTRIES -> handleAppend(body, reply);
       case REQUEST_VOTE -> {
         RequestVoteRequest request = RequestVoteRequest.parseFrom(body.nioBuffer());
-        if (request.getPreVote()) {
-          electionFilter.recordPreVote(header.senderId(), request, storage.getDurableTail());
-        }
-        context.messageThread().execute(() -> reply.runHandler(() -> handleVote(request)));
+
+        context
+            .messageThread()
+            .execute(() -> reply.runHandler(() -> handleVote(header.senderId(), request)));
       }
       case TIMEOUT_NOW -> {
         TimeoutNowRequest request = TimeoutNowRequest.parseFrom(body.nioBuffer());
@@ -106,18 +106,24 @@ final class InboundMessages {
             });
   }
 
-  private Message handleVote(RequestVoteRequest request) {
+  private Message handleVote(int candidateId, RequestVoteRequest request) {
     if (!electionFilter.allowsVote(request)) {
       long term = storage.getVotes().getTerm();
       return RequestVoteResponse.newBuilder().setTerm(term).setGranted(false).build();
     }
-    if (!request.getPreVote()) {
-      Message response = node.handleRequestVoteRequest(request);
-      if (response instanceof RequestVoteResponse vote && vote.getGranted()) {
+    Message response =
+        request.getPreVote() ? handlePreVote(request) : node.handleRequestVoteRequest(request);
+    if (response instanceof RequestVoteResponse vote && vote.getGranted()) {
+      if (request.getPreVote()) {
+        electionFilter.recordGrantedPreVote(candidateId, request);
+      } else {
         electionFilter.recordGrantedVote();
       }
-      return response;
     }
+    return response;
+  }
+
+  private Message handlePreVote(RequestVoteRequest request) {
     // The library refuses a pre-vote from a node outside its own configuration. A follower that
     // missed a membership change would then block the only candidate that can win.
     List<PeerId> knownPeers = node.getCurrentConf().getPeers();

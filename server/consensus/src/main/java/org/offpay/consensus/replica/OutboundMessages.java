@@ -51,10 +51,21 @@ final class OutboundMessages implements MessageSender {
               if (hasReturned.get() && isRoutineAcknowledgement(request, response)) {
                 callback.complete(response, null);
               } else {
-                context.messageThread().execute(() -> callback.complete(response, error));
+                context
+                    .messageThread()
+                    .execute(() -> deliverResponse(request, response, error, callback));
               }
             });
     hasReturned.set(true);
+  }
+
+  private void deliverResponse(
+      Message request, Message response, @Nullable Throwable error, InvokeCallback callback) {
+    if (request instanceof RequestVoteRequest vote && !electionFilter.allowsCandidacy(vote)) {
+      callback.complete(null, createSuppressionError(request));
+    } else {
+      callback.complete(response, error);
+    }
   }
 
   /** The library handles these without disk access, so they need not leave the network thread. */
@@ -96,9 +107,7 @@ final class OutboundMessages implements MessageSender {
   }
 
   private Message inspectResponse(int peerId, Message request, RaftResponse response) {
-    if (request instanceof RequestVoteRequest vote && !electionFilter.allowsCandidacy(vote)) {
-      throw createSuppressionError(request);
-    }
+
     if (request instanceof AppendEntriesRequest append
         && response.message() instanceof AppendEntriesResponse result
         && result.getSuccess()) {
