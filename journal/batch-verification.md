@@ -204,6 +204,28 @@ A profile of a gateway at 100,000 first copies/s on two gateways, while the host
 Every part is 1.5 times slower, including the library's signature, which needs almost no memory. So the cause is the sibling thread of crypto-providers.md, and not
 cache misses. Compilation took 0.3 us and collection 0.1.
 
+## Many forgeries
+
+One run each on the dedicated machine, at 50,000 uploads/s for 10 s. Microseconds of gateways and nodes for each upload:
+
+| | 0.4.0 | Now |
+|---|--:|--:|
+| The default mix | 169 + 37 | 51 + 20 |
+| 2% forged | | 80 + 24 |
+| 95% forged | 161 + 25 | 107 + 17 |
+| HPKE alone | 169 + 37 | 156 + 24 |
+
+At 2% the gain was just under twofold. Nearly every group of 16 blocks then fails, so its evaluation is wasted. A batch that follows one with two failed blocks now starts
+with groups of four. Medians at 2% forged on a busy shared machine, in us a signature, side by side:
+
+| | 0.5.0 | Groups of 16 blocks (AVX2) or 8 | Of 4 (kept) | Of 1 |
+|---|--:|--:|--:|--:|
+| AVX2 | 63 | 37 | 27 | 27 |
+| AVX-512 | 17 | 24 | 24 | 23 |
+
+With AVX-512 this load is slower than in 0.5.0, as are batches of 16 (20 against 16 us), because of the five valid signatures of a failed block and the longer chain of
+doublings. Verifying a failed block only up to its first forgery, and batching the rest again, should save 2 us at 2% and nothing at 0.1%. It was not built.
+
 ## Requests in the packets' batches
 
 A gateway gets 300 to 1,000 signed requests a second, or 10 to 50 for each dispatch. Alone they cost 15 to 40 us each, and in a batch of packets 11.

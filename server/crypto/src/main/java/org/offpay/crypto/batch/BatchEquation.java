@@ -20,9 +20,17 @@ class BatchEquation {
   /** An evaluation has a fixed cost of about five library verifications. */
   static final int MIN_SIZE = 6;
 
+  /**
+   * After this many failed blocks, the next batch starts with small groups: large ones would fail.
+   */
+  private static final int FREQUENT_FAILURE_COUNT = 2;
+
+  private static final int BLOCKS_PER_SMALL_GROUP = 4;
+
   private final BatchPoints points;
   private final BatchScalars scalars;
   private final GroupEvaluator evaluator;
+  private int lastFailedBlockCount;
 
   /** {@code random} supplies the coefficients, and must be unpredictable. */
   BatchEquation(Blinding blinding, Random random) {
@@ -50,13 +58,22 @@ class BatchEquation {
     if (indexes.length >= MIN_SIZE
         && scalars.loadSignatures(signatures, indexes)
         && points.buildTables(indexes)) {
-      searchBlocks(0, Blocks.countBlocks(indexes.length), validBlocks);
+      searchBatch(Blocks.countBlocks(indexes.length), validBlocks);
     }
     BitSet validIndexes = new BitSet(signatures.size());
     for (int slot = 0; slot < indexes.length; slot++) {
       validIndexes.set(indexes[slot], validBlocks.get(slot / Blocks.SIZE));
     }
     return validIndexes;
+  }
+
+  private void searchBatch(int blockCount, BitSet validBlocks) {
+    int rangeLength =
+        lastFailedBlockCount < FREQUENT_FAILURE_COUNT ? blockCount : LANES * BLOCKS_PER_SMALL_GROUP;
+    for (int start = 0; start < blockCount; start += rangeLength) {
+      searchBlocks(start, Math.min(start + rangeLength, blockCount), validBlocks);
+    }
+    lastFailedBlockCount = blockCount - validBlocks.cardinality();
   }
 
   /** Evaluates a range of blocks as a group in each lane, and likewise each group that fails. */

@@ -63,6 +63,8 @@ class SignatureBatchTest {
       signatures.set(index, forgeMessage(signatures.get(index)));
     }
     assertVerdicts(signatures, 378, 384 - 5 * Blocks.SIZE);
+    // This batch starts with small groups, and ends with an incomplete range of them.
+    assertVerdicts(signatures.subList(0, 303), 298, 300 - 3 * Blocks.SIZE);
   }
 
   /** The last block of 13 signatures repeats the last one in five spare slots. */
