@@ -4,12 +4,24 @@ export interface BankInfo {
   key_set: string;
   currency: { code: string; minor_unit_digits: number };
   allowance_limits: { max_ceiling: number; max_payment_amount: number; max_escrow?: number };
-  refund_ids?: boolean;
   sealing_tickets?: boolean;
+  version?: number;
 }
 
-export interface DenyListUpdate {
+export interface Problem {
+  status?: number;
+  code?: string;
+  detail?: string;
+  bank_time_millis?: number;
+}
+
+export interface SyncUpdates {
+  bank?: BankInfo;
   deny_list?: string;
+  identity?: PayeeIdentity;
+  allowances?: AllowancePage;
+  statement?: StatementPage;
+  problem?: Problem;
 }
 
 export interface PayeeIdentity {
@@ -18,27 +30,13 @@ export interface PayeeIdentity {
   device?: { name: string; may_refund: boolean };
 }
 
-export interface Balance {
-  balance: number;
-  lower_bound: boolean;
-  request_sequence: number;
-  bank_time_millis: number;
-  escrow: number;
-  may_unload?: boolean;
-}
-
 export interface IssuedAllowance {
   signed_allowance: string;
   ticket_book?: string;
 }
 
 export interface AllowancePage {
-  allowances: {
-    allowance: IssuedAllowance;
-    spent: number;
-    decided_count: number;
-    released: boolean;
-  }[];
+  allowances: { allowance: IssuedAllowance; released: boolean }[];
   next_serial?: number;
 }
 
@@ -51,6 +49,7 @@ export interface StatementEntry {
   serial?: number;
   balance_change?: number;
   counterparty?: string;
+  device_id?: string;
   device_name?: string;
   signed_payment?: string;
 }

@@ -1,4 +1,4 @@
-/** Version 2 of the stored records. A change needs a new schema version and a migration. */
+/** Version 2 of the stored records. Any change but a new optional field needs a new version. */
 
 import type { DBSchema } from "idb";
 import type { BankKeys } from "../resources/web-wallet/protocol/bank-keys.js";
@@ -16,9 +16,9 @@ export interface Settings {
     maxCeiling: number;
     maxPaymentAmount: number;
     maxEscrow?: number;
-    /** Whether the gateway has refund ids, and signed payments in statements. */
-    hasRefundIds?: boolean;
     hasSealingTickets?: boolean;
+    /** The `bank_version` of these keys and terms. */
+    version?: number;
   };
   denyList: messages.DenyList;
   walletKey: { privateKey: CryptoKey; publicKey: string };
@@ -34,7 +34,6 @@ export interface Settings {
     device?: { name: string; mayRefund: boolean };
     /** Whether the bank has refused `walletKey`. */
     isLockedOut?: boolean;
-    mayUnload?: boolean;
     requestSequence: number;
     /** The latest load, until the user dismisses its outcome. */
     load?: Load;
@@ -43,6 +42,10 @@ export interface Settings {
     payerLimit?: number;
     currentRequestId?: string;
     statementCursor?: string;
+    /** The bank's version of the statement, once its last page is stored. */
+    statementVersion?: string;
+    /** By device id. The wallet's primary key has no name. */
+    deviceNames?: Record<string, string | undefined>;
   };
 }
 

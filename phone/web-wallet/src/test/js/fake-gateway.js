@@ -5,20 +5,23 @@ import {
   decodeHex,
   encodeBase64Url,
   encodeHex,
+  encodeUtf8,
   generateBytes,
 } from "#web-wallet/protocol/bytes.js";
-import { decodeValue } from "#web-wallet/protocol/codec.js";
+import { decodeValue, I64 } from "#web-wallet/protocol/codec.js";
 import { derivePublicKey, openCiphertext } from "#web-wallet/protocol/hpke.js";
 import * as messages from "#web-wallet/protocol/messages.js";
-import { computeDeviceId } from "#web-wallet/protocol/request-id.js";
+import { computeDeviceId, getDeviceId } from "#web-wallet/protocol/request-id.js";
 import { EPOCH_KEY_ID_OFFSET } from "#web-wallet/protocol/restore-epoch.js";
 import { computePaymentId, decodePacketHeader } from "#web-wallet/protocol/sealing.js";
 import { computeDigest, encodeDomain } from "#web-wallet/protocol/signatures.js";
+import * as sync from "#web-wallet/protocol/sync.js";
 import { TICKET_FLAG } from "#web-wallet/protocol/tickets.js";
 import { FakeLedger, MAX_PAYMENT_AMOUNT, Refusal } from "./fake-ledger.js";
 import { issueTicketBook, openTicketPacket } from "./fake-tickets.js";
-import { createSecret, KEYS, NOW_MILLIS, signAsBank } from "./fixtures.js";
+import { createSecret, KEYS, NOW_MILLIS, requireValue, signAsBank } from "./fixtures.js";
 
+/** @import { SyncUpdates } from "../../main/types/api.js" */
 /** @import { Bytes } from "#web-wallet/protocol/bytes.js" */
 /** @import { SignedCodec } from "#web-wallet/protocol/codec.js" */
 /** @import { KeyCertificate, KeyRevocation } from "#web-wallet/protocol/messages.js" */
@@ -30,6 +33,11 @@ import { createSecret, KEYS, NOW_MILLIS, signAsBank } from "./fixtures.js";
 
 const SEALING_SECRET = createSecret(3);
 
+/** @param {Enrolment} enrolment */
+function describePayee({ walletId, publicKey, displayName }) {
+  return { address: walletId.padEnd(52, "0"), payeeKey: publicKey, displayName };
+}
+
 export class FakeGateway {
   ledger = new FakeLedger(NOW_MILLIS);
   currency = { code: "EUR", minor_unit_digits: 2 };
@@ -37,6 +45,8 @@ export class FakeGateway {
   maxEscrow;
   issuesTickets = true;
   opensTickets = true;
+  /** @type {"section" | "statement" | undefined} what fails for lack of a shard */
+  unavailablePart;
   /** @type {Bytes | undefined} */
   denyList;
   /** @type {KeyCertificate[]} */
@@ -148,10 +158,7 @@ export class FakeGateway {
       return answer instanceof Response ? answer : Response.json(answer);
     } catch (error) {
       if (!(error instanceof Refusal)) throw error;
-      return Response.json(
-        { code: error.message, detail: error.message },
-        { status: error.status },
-      );
+      return Response.json(this.#describeProblem(error), { status: error.status });
     }
   }
 
@@ -160,10 +167,7 @@ export class FakeGateway {
     const url = new URL(request.url);
     const route = `${request.method} ${url.pathname.split("/").at(-1)}`;
     if (route === "GET keys") return this.#describeBank();
-    if (route === "GET deny-list")
-      return { deny_list: this.denyList && encodeBase64Url(this.denyList) };
-    if (route === "POST packets")
-      return this.#uploadPackets(new Uint8Array(await request.arrayBuffer()));
+    if (route === "POST sync") return this.#answerSync(new Uint8Array(await request.arrayBuffer()));
     if (route === "POST claims") return this.#fileClaim(await request.json());
     if (route === "POST enrolments") return this.#enrolKey(await request.json());
     const token = request.headers.get("Authorization")?.replace("Offpay ", "") ?? "";
@@ -171,24 +175,30 @@ export class FakeGateway {
       messages.REQUEST_CLAIMS,
       Uint8Array.from(Buffer.from(token, "base64url")),
     );
-    if (Math.abs(claims.expiresAtMillis - this.ledger.nowMillis) > 15 * 60_000) {
-      return Response.json(
-        { code: "request_expired", bank_time_millis: this.ledger.nowMillis },
-        { status: 401 },
-      );
-    }
-    const caller = this.#enrolments.find(({ publicKey }) => publicKey === claims.walletKey);
-    if (!caller) throw new Refusal(401, "unauthenticated");
-    if (route === "GET balance") return this.#readBalance(caller);
-    if (route === "GET payee-certificate") return this.#certifyPayee(caller);
-    if (route === "GET allowances") return this.#listAllowances(caller);
-    if (route === "GET statement") return this.#readStatement(caller, url.searchParams);
+    const caller = this.#authenticateCaller(claims);
+    if (route === "GET statement") return this.#readNamedStatement(caller, url.searchParams);
     if (route === "POST refunds") return this.#refundPayment(caller, await request.json());
     const escrow = this.ledger
       .getAccount(caller.walletId)
       .escrows.find(({ terms }) => route === `GET ${terms.firstSerial}`);
     if (escrow) return this.#signWithTickets(escrow.terms);
     return this.#issueAllowance(caller, claims.requestSequence, (await request.json()).ceiling);
+  }
+
+  /** @param {Refusal} refusal */
+  #describeProblem({ status, message: code }) {
+    const bank_time_millis = code === "request_expired" ? this.ledger.nowMillis : undefined;
+    return { status, code, detail: code, bank_time_millis };
+  }
+
+  /** @param {{ walletKey: string, expiresAtMillis: number }} claims */
+  #authenticateCaller({ walletKey, expiresAtMillis }) {
+    if (Math.abs(expiresAtMillis - this.ledger.nowMillis) > 15 * 60_000) {
+      throw new Refusal(401, "request_expired");
+    }
+    const caller = this.#enrolments.find(({ publicKey }) => publicKey === walletKey);
+    if (!caller) throw new Refusal(401, "unauthenticated");
+    return caller;
   }
 
   /** @param {{ signed_payment: string, receipt?: string, allowance?: string, rejection?: string }} request */
@@ -203,9 +213,9 @@ export class FakeGateway {
     return {};
   }
 
-  #describeBank() {
+  async #describeBank() {
     const { certificates, revocations } = this;
-    return {
+    const terms = {
       key_set: encodeHex(
         messages.KEY_SET.encode({ rootKey: KEYS.rootKey, certificates, revocations }),
       ),
@@ -215,18 +225,95 @@ export class FakeGateway {
         max_payment_amount: MAX_PAYMENT_AMOUNT,
         max_escrow: this.maxEscrow,
       },
-      refund_ids: true,
       sealing_tickets: this.issuesTickets,
     };
+    const digest = await computeDigest(encodeUtf8(JSON.stringify(terms)));
+    return { ...terms, version: parseInt(digest.slice(0, 12), 16) };
   }
 
   /** @param {Bytes} body */
-  async #uploadPackets(body) {
+  async #answerSync(body) {
+    const request = decodeValue(sync.SYNC_REQUEST, body);
+    const holdings = requireValue(request.holdings);
+    const bank = await this.#describeBank();
+    /** @type {SyncUpdates} */
+    const updates = holdings.bankVersion === bank.version ? {} : { bank };
     const results = [];
-    for (const packet of decodeValue(messages.UPLOAD_REQUEST, body).packets) {
-      results.push(await this.decidePacket(packet));
+    for (const packet of request.packets) results.push(await this.decidePacket(packet));
+    let status, balance, refusal;
+    try {
+      if (request.section) {
+        if (this.unavailablePart === "section") throw new Refusal(503, "unavailable");
+        const caller = this.#authenticateCaller(request.section.claims);
+        status = await this.#readStatus(caller);
+        balance = this.#readBalance(caller);
+        await this.#addUpdates(updates, caller, holdings, status);
+      }
+    } catch (error) {
+      if (!(error instanceof Refusal)) throw error;
+      updates.problem = this.#describeProblem(error);
+      const code = /** @type {NonNullable<sync.SyncResponse["refusal"]>["code"]} */ (error.message);
+      refusal = { code, bankTimeMillis: updates.problem.bank_time_millis ?? 0 };
     }
-    return new Response(messages.UPLOAD_RESPONSE.encode({ results }));
+    return new Response(
+      sync.SYNC_RESPONSE.encode({
+        bankVersion: bank.version,
+        retryAfterSeconds: 0,
+        results,
+        tokens: [],
+        refusal,
+        status,
+        balance,
+        updates: encodeUtf8(Object.keys(updates).length > 0 ? JSON.stringify(updates) : ""),
+      }),
+    );
+  }
+
+  /** @param {Enrolment} caller */
+  async #readStatus(caller) {
+    const escrows = this.#listEscrows(caller).filter(({ isReleased }) => !isReleased);
+    const signingKeyId = this.#keyIds.signing;
+    const fingerprints = this.denyList
+      ? decodeValue(messages.DENY_LIST, this.denyList).fingerprints
+      : [];
+    const versions = {
+      denyList: Number(fingerprints.reduce((sum, hex) => sum ^ BigInt(`0x${hex}`), 0n)),
+      identity: await sync.computeIdentityVersion({ ...describePayee(caller), signingKeyId }),
+      allowances: await sync.computeAllowancesVersion(
+        escrows.map(({ terms }) => ({ ...terms, signingKeyId })),
+      ),
+      statement: encodeHex(I64.encode(this.ledger.getAccount(caller.walletId).transferCount)),
+    };
+    const usages = escrows.map(({ terms, spentAmount, decidedSerials }) => ({
+      firstSerial: terms.firstSerial,
+      unspentAmount: terms.ceiling - spentAmount,
+      decidedCount: decidedSerials.size,
+    }));
+    return { bankTimeMillis: this.ledger.nowMillis, versions, usages };
+  }
+
+  /**
+   * @param {SyncUpdates} updates
+   * @param {Enrolment} caller
+   * @param {sync.Holdings} holdings
+   * @param {sync.SyncStatus} status
+   */
+  async #addUpdates(
+    updates,
+    caller,
+    { versions: held, statementCursor, statementLimit },
+    { versions },
+  ) {
+    if (this.denyList && held.denyList !== versions.denyList) {
+      updates.deny_list = encodeBase64Url(this.denyList);
+    }
+    if (held.identity !== versions.identity) updates.identity = await this.#certifyPayee(caller);
+    if (held.allowances !== versions.allowances) {
+      updates.allowances = await this.#listAllowances(caller);
+    }
+    if (held.statement === versions.statement || updates.bank) return;
+    if (this.unavailablePart === "statement") throw new Refusal(503, "unavailable");
+    updates.statement = this.#readStatement(caller, Number(statementCursor), statementLimit);
   }
 
   /** @param {{ code: string, public_key: string }} request */
@@ -242,58 +329,66 @@ export class FakeGateway {
   }
 
   /** @param {Enrolment} caller */
-  async #certifyPayee({ walletId, publicKey, displayName, device }) {
-    const body = { address: walletId.padEnd(52, "0"), payeeKey: publicKey, displayName };
-    return {
-      wallet: walletId,
-      certificate: await this.#signAsHex(messages.PAYEE_CERTIFICATE, body),
-      device,
-    };
+  async #certifyPayee(caller) {
+    const certificate = await this.#signAsHex(messages.PAYEE_CERTIFICATE, describePayee(caller));
+    return { wallet: caller.walletId, certificate, device: caller.device };
   }
 
   /** @param {Enrolment} caller */
   #readBalance({ walletId }) {
     return {
-      balance: this.ledger.getAccount(walletId).balance,
+      bankTimeMillis: this.ledger.nowMillis,
+      amount: this.ledger.getAccount(walletId).balance,
       escrow: this.ledger.getEscrow(walletId),
-      lower_bound: false,
-      may_unload: true,
-      request_sequence: this.#sequences.get(walletId) ?? 0,
-      bank_time_millis: this.ledger.nowMillis,
+      requestSequence: this.#sequences.get(walletId) ?? 0,
+      isLowerBound: false,
     };
   }
 
   /** @param {Enrolment} caller */
-  async #listAllowances({ walletId, device }) {
-    const allowances = (device ? [] : this.ledger.getAccount(walletId).escrows).map(
-      async (escrow) => ({
-        allowance: { signed_allowance: await this.#signAsHex(messages.ALLOWANCE, escrow.terms) },
-        spent: escrow.spentAmount,
-        decided_count: escrow.decidedSerials.size,
-        released: escrow.isReleased,
-      }),
-    );
+  #listEscrows({ walletId, device }) {
+    return device ? [] : this.ledger.getAccount(walletId).escrows;
+  }
+
+  /** @param {Enrolment} caller */
+  async #listAllowances(caller) {
+    const allowances = this.#listEscrows(caller).map(async ({ terms, isReleased }) => ({
+      allowance: { signed_allowance: await this.#signAsHex(messages.ALLOWANCE, terms) },
+      released: isReleased,
+    }));
     return { allowances: await Promise.all(allowances) };
+  }
+
+  /**
+   * @param {Enrolment} caller
+   * @param {number} startIndex
+   * @param {number} limit
+   */
+  #readStatement(caller, startIndex, limit) {
+    const { statement } = this.ledger.getAccount(caller.walletId);
+    const endIndex = Math.min(statement.length, startIndex + limit);
+    const entries = statement
+      .slice(startIndex, endIndex)
+      .filter((entry) => !caller.device || entry.request_id.startsWith(caller.deviceId));
+    return { entries, next_cursor: `${endIndex}`, has_more: endIndex < statement.length };
   }
 
   /**
    * @param {Enrolment} caller
    * @param {URLSearchParams} query
    */
-  #readStatement(caller, query) {
-    const { statement } = this.ledger.getAccount(caller.walletId);
+  #readNamedStatement(caller, query) {
+    const page = this.#readStatement(
+      caller,
+      Number(query.get("cursor")),
+      Number(query.get("limit")),
+    );
     const devices = this.#enrolments.filter(({ walletId }) => walletId === caller.walletId);
-    const startIndex = Number(query.get("cursor"));
-    const endIndex = Math.min(statement.length, startIndex + Number(query.get("limit")));
-    const entries = statement
-      .slice(startIndex, endIndex)
-      .filter((entry) => !caller.device || entry.request_id.startsWith(caller.deviceId))
-      .map((entry) => ({
-        ...entry,
-        device_name: devices.find(({ deviceId }) => entry.request_id.startsWith(deviceId))?.device
-          ?.name,
-      }));
-    return { entries, next_cursor: `${endIndex}`, has_more: endIndex < statement.length };
+    const entries = page.entries.map((entry) => {
+      const seller = devices.find(({ deviceId }) => deviceId === getDeviceId(entry.request_id));
+      return { ...entry, device_id: seller?.deviceId, device_name: seller?.device?.name };
+    });
+    return { ...page, entries };
   }
 
   /**

@@ -9,7 +9,7 @@ import { PAYMENT } from "#web-wallet/protocol/messages.js";
 /**
  * @typedef {Omit<Allowance, "signature" | "signingKeyId">} Terms
  * @typedef {{ terms: Terms, spentAmount: number, decidedSerials: Set<number>, isReleased: boolean }} Escrow
- * @typedef {{ balance: number, escrows: Escrow[], statement: (StatementEntry & { request_id: string })[] }} Account
+ * @typedef {{ balance: number, transferCount: number, escrows: Escrow[], statement: (StatementEntry & { request_id: string })[] }} Account
  * @typedef {{ payment: Payment, outcome: Verdict["outcome"], decidedAtMillis: number, isPaid: boolean, refundedAmount: number }} Decision
  */
 
@@ -17,6 +17,14 @@ export const HOUR_MILLIS = 3_600_000;
 export const OPENING_BALANCE = 1_000_000;
 export const MAX_PAYMENT_AMOUNT = 5000;
 const SERIAL_COUNT = 200;
+
+/** @type {() => Account} */
+const createAccount = () => ({
+  balance: OPENING_BALANCE,
+  transferCount: 0,
+  escrows: [],
+  statement: [],
+});
 
 /** An error document of the API. */
 export class Refusal extends Error {
@@ -46,7 +54,7 @@ export class FakeLedger {
 
   openAccount() {
     const walletId = (this.accounts.size + 1).toString(16).padStart(16, "0");
-    this.accounts.set(walletId, { balance: OPENING_BALANCE, escrows: [], statement: [] });
+    this.accounts.set(walletId, createAccount());
     return walletId;
   }
 
@@ -174,10 +182,7 @@ export class FakeLedger {
       this.decisions = decisions;
       this.openClaims.clear();
       for (const id of this.accounts.keys()) {
-        this.accounts.set(
-          id,
-          accounts.get(id) ?? { balance: OPENING_BALANCE, escrows: [], statement: [] },
-        );
+        this.accounts.set(id, accounts.get(id) ?? createAccount());
       }
     };
   }
@@ -214,6 +219,8 @@ export class FakeLedger {
         request_id: requestId,
         time_millis: this.nowMillis,
       });
+      // As at the bank, a wallet's own payment leaves the version of its statement unchanged.
+      if (entry.type !== "payment" || account !== this.getAccount(payer)) account.transferCount++;
     }
   }
 }

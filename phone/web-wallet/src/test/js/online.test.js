@@ -9,21 +9,15 @@ import { SyncScheduler } from "#web-wallet/wallet/sync-scheduler.js";
 import { HOUR_MILLIS, OPENING_BALANCE } from "./fake-ledger.js";
 import {
   computeTotals,
+  createModifyingNetwork,
   forgetSpending,
   getSpendableAmount,
   loadMoney,
   RELIABLE_NETWORK,
   runSale,
   Simulation,
+  startMarket,
 } from "./simulation.js";
-
-/** Returns a seller, and a payer who has loaded 1000. */
-async function startMarket() {
-  const simulation = await Simulation.start();
-  const [payer, payee] = [await simulation.enrolPhone(), await simulation.enrolPhone()];
-  await loadMoney(payer, 1000);
-  return { simulation, payer, payee };
-}
 
 test("synchronizeWallet_indefiniteAnswersToALoad_issuesOneAllowance", async () => {
   const simulation = await Simulation.start();
@@ -37,8 +31,8 @@ test("synchronizeWallet_indefiniteAnswersToALoad_issuesOneAllowance", async () =
   ];
 
   for (const [failure, message] of failures) {
-    simulation.network = (_, { method }, forward) =>
-      forward().then((response) => (method === "POST" ? failure : response));
+    simulation.network = (target, _options, forward) =>
+      forward().then((response) => (target.endsWith("/allowances") ? failure : response));
     await assert.rejects(loadMoney(payer, 10_000), message);
   }
   simulation.network = RELIABLE_NETWORK;
@@ -52,7 +46,7 @@ test("synchronizeWallet_loginPageInPlaceOfVerdicts_keepsThePackets", async () =>
   const { simulation, payer, payee } = await startMarket();
   await runSale(payer, payee, 100);
   simulation.network = async (target, _, forward) =>
-    target === "/v1/packets" ? new Response("<html>Sign in</html>") : forward();
+    target === "/v1/sync" ? new Response("<html>Sign in</html>") : forward();
   await assert.rejects(synchronizeWallet(payee), /sign in/);
   assert.equal((await listPackets(payee)).length, 1);
 });
@@ -101,7 +95,9 @@ test("synchronizeWallet_bankHasSeenMorePayments_stopsSpending", async () => {
 
 test("synchronizeWallet_anotherRootKey_throws", async () => {
   const { simulation, payer } = await startMarket();
-  simulation.network = async () => Response.json({ key_set: `01${"07".repeat(32)}00000000` });
+  simulation.network = createModifyingNetwork((_response, updates) => {
+    Object.assign(updates, { bank: { key_set: `01${"07".repeat(32)}00000000` } });
+  });
   await assert.rejects(synchronizeWallet(payer), /another bank/);
 });
 
@@ -112,10 +108,9 @@ test("synchronizeWallet_statementReadAgainInReverse_changesNothing", async () =>
   await synchronizeWallet(payee);
   const expected = await payee.database.getAll("payments");
   await payee.updateSetting("account", { statementCursor: undefined });
-  simulation.network = async (_target, _options, forward) => {
-    const answer = await (await forward()).json();
-    return Response.json({ ...answer, entries: answer.entries?.toReversed() });
-  };
+  simulation.network = createModifyingNetwork((_response, { statement }) =>
+    statement?.entries.reverse(),
+  );
 
   await synchronizeWallet(payee);
 

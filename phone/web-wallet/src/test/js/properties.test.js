@@ -12,6 +12,7 @@ import { decodeValue } from "#web-wallet/protocol/codec.js";
 import { derivePublicKey, openCiphertext, sealPlaintext } from "#web-wallet/protocol/hpke.js";
 import * as messages from "#web-wallet/protocol/messages.js";
 import { parseMessage } from "#web-wallet/protocol/peer-text.js";
+import { SYNC_REQUEST, SYNC_RESPONSE } from "#web-wallet/protocol/sync.js";
 import { formatAmount, parseAmount } from "#web-wallet/wallet/money.js";
 import { WalletError } from "#web-wallet/wallet/wallet-error.js";
 import { createSecret, EURO, getVectorBytes, PROPERTY_OPTIONS } from "./fixtures.js";
@@ -62,7 +63,9 @@ const CODECS_BY_VECTOR = {
   payment: messages.PAYMENT,
   payment_request: messages.PAYMENT_REQUEST,
   relay_bundle: messages.RELAY_BUNDLE,
-  upload_response: messages.UPLOAD_RESPONSE,
+  sync_request: SYNC_REQUEST,
+  sync_response: SYNC_RESPONSE,
+  sync_refusal: SYNC_RESPONSE,
 };
 
 for (const [name, codec] of Object.entries(CODECS_BY_VECTOR)) {

@@ -1,8 +1,10 @@
 /** Phones and a fake gateway, with a simulated clock and network. One phone acts at a time. */
 
 import { randomUUID } from "node:crypto";
-import { generateBytes } from "#web-wallet/protocol/bytes.js";
+import { encodeUtf8, generateBytes } from "#web-wallet/protocol/bytes.js";
+import { decodeValue } from "#web-wallet/protocol/codec.js";
 import { openReply, sealReply } from "#web-wallet/protocol/sealing.js";
+import { SYNC_RESPONSE } from "#web-wallet/protocol/sync.js";
 import { isUsable, sumUnspentAmounts } from "#web-wallet/wallet/allowances.js";
 import { enrolWallet } from "#web-wallet/wallet/enrolment.js";
 import { discardLoad, queueLoad } from "#web-wallet/wallet/loads.js";
@@ -16,6 +18,8 @@ import { Store } from "#web-wallet/wallet/store.js";
 import { FakeGateway } from "./fake-gateway.js";
 import { KEYS, requireValue } from "./fixtures.js";
 
+/** @import { SyncUpdates } from "../../main/types/api.js" */
+/** @import { SyncResponse } from "#web-wallet/protocol/sync.js" */
 /** @import { PaymentReply, PaymentRequest } from "#web-wallet/protocol/messages.js" */
 
 /** @typedef {(target: string, options: RequestInit, forward: () => Promise<Response>) => Promise<Response>} Network */
@@ -32,6 +36,24 @@ export const LOST_WRITE_ANSWERS = async (target, { method }, forward) => {
   if (method === "POST" && target.includes("/wallets/")) throw new TypeError("connection reset");
   return response;
 };
+
+/**
+ * Returns a network that replaces fields of each sync response, and of its updates.
+ * @param {(response: SyncResponse, updates: SyncUpdates) => void} modifyResponse
+ * @returns {Network}
+ */
+export function createModifyingNetwork(modifyResponse) {
+  return async (target, _options, forward) => {
+    if (target !== "/v1/sync") return forward();
+    const body = new Uint8Array(await (await forward()).arrayBuffer());
+    const response = decodeValue(SYNC_RESPONSE, body);
+    const updates = JSON.parse(new TextDecoder().decode(response.updates) || "{}");
+    modifyResponse(response, updates);
+    return new Response(
+      SYNC_RESPONSE.encode({ ...response, updates: encodeUtf8(JSON.stringify(updates)) }),
+    );
+  };
+}
 
 export class Simulation {
   network = RELIABLE_NETWORK;
@@ -75,6 +97,14 @@ export class Simulation {
   async getBankAccount(store) {
     return this.ledger.getAccount((await store.requireSetting("account")).walletId);
   }
+}
+
+/** Returns a seller, and a payer who has loaded 1000. */
+export async function startMarket() {
+  const simulation = await Simulation.start();
+  const [payer, payee] = [await simulation.enrolPhone(), await simulation.enrolPhone()];
+  await loadMoney(payer, 1000);
+  return { simulation, payer, payee };
 }
 
 /**

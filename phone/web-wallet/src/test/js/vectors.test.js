@@ -1,14 +1,29 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { findCurrentSealingKey, verifyBankSignature } from "#web-wallet/protocol/bank-keys.js";
-import { encodeHex } from "#web-wallet/protocol/bytes.js";
-import { decodeValue } from "#web-wallet/protocol/codec.js";
+import { encodeHex, encodeUtf8 } from "#web-wallet/protocol/bytes.js";
+import { decodeValue, I64 } from "#web-wallet/protocol/codec.js";
 import * as messages from "#web-wallet/protocol/messages.js";
 import { formatMessage, parseMessage } from "#web-wallet/protocol/peer-text.js";
 import { openReply, sealPacket, sealReply } from "#web-wallet/protocol/sealing.js";
-import { createWalletVerifier, verifyMessage } from "#web-wallet/protocol/signatures.js";
+import {
+  computeMessageHint,
+  createWalletVerifier,
+  verifyMessage,
+} from "#web-wallet/protocol/signatures.js";
+import * as sync from "#web-wallet/protocol/sync.js";
 import { encodeRequestSuffix } from "#web-wallet/wallet/gateway.js";
-import { createSecret, decodeVector, getVector, KEYS, PAYEE_KEY, PAYER_KEY } from "./fixtures.js";
+import {
+  createSecret,
+  decodeVector,
+  getVector,
+  getVectorBytes,
+  KEYS,
+  NOW_MILLIS,
+  PAYEE_KEY,
+  PAYER_KEY,
+  requireValue,
+} from "./fixtures.js";
 
 const { ACKNOWLEDGEMENT, PAYMENT, PAYMENT_REPLY, PAYMENT_REQUEST, REQUEST_CLAIMS, VERDICT } =
   messages;
@@ -59,16 +74,72 @@ test("encodeRequestSuffix_vectorRequest_verifiesTheToken", async () => {
   assert.ok(await verifyMessage(payer, REQUEST_CLAIMS, claims, suffix));
 });
 
-test("uploadAndBundle_vectors_holdThePacketAndReceipt", () => {
+test("relayBundle_vector_holdsThePacketAndReceipt", () => {
   const { packets, verdicts } = decodeVector(messages.RELAY_BUNDLE, "relay_bundle");
-  const upload = messages.UPLOAD_REQUEST.encode({ packets: [...packets, new Uint8Array()] });
-  assert.equal(encodeHex(upload), getVector("upload_request"));
-  assert.deepEqual(verdicts, [receipt]);
-  assert.deepEqual(decodeVector(messages.UPLOAD_RESPONSE, "upload_response").results, [
-    receipt,
-    "pending",
-    "retry",
-  ]);
+  assert.deepEqual([packets, verdicts], [[getVectorBytes("packet")], [receipt]]);
+});
+
+const { fingerprints } = decodeVector(messages.DENY_LIST, "deny_list");
+const versions = {
+  denyList: Number(fingerprints.reduce((sum, hex) => sum ^ BigInt(`0x${hex}`), 0n)),
+  identity: await sync.computeIdentityVersion(request.payee),
+  allowances: await sync.computeAllowancesVersion([proof.allowance]),
+  statement: encodeHex(I64.encode(1250)),
+};
+
+test("syncRequest_vectorInputs_reproduceItAndVerifyItsSignature", async () => {
+  const holdings = { bankVersion: 7, versions, statementLimit: 256, statementCursor: "120-0-87" };
+  /** @type {sync.SyncClaims} */
+  const claims = {
+    walletId: proof.payment.payer,
+    walletKey: PAYER_KEY.publicKey,
+    expiresAtMillis: NOW_MILLIS + 30_000,
+    readsStatus: true,
+    balanceRead: "strong",
+  };
+  const { signature } = requireValue(decodeVector(sync.SYNC_REQUEST, "sync_request").section);
+  const signed = { holdings, claims, signature };
+  const hint = await computeMessageHint({ ...claims, ...KEYS }, sync.SIGNED_SECTION, signed);
+
+  const encoded = sync.SYNC_REQUEST.encode({
+    packets: [getVectorBytes("packet")],
+    tokenCount: 1,
+    holdings,
+    section: { claims, signature, hint },
+    padding: new Uint8Array(),
+  });
+
+  assert.equal(encodeHex(encoded), getVector("sync_request"));
+  assert.ok(await verifyMessage(payer, sync.SIGNED_SECTION, signed));
+});
+
+test("syncResponse_vectors_holdTheirInputs", () => {
+  const { tokens, ...response } = decodeVector(sync.SYNC_RESPONSE, "sync_response");
+  const bankTimeMillis = NOW_MILLIS;
+  assert.equal(tokens.length, 1);
+  assert.deepEqual(response, {
+    bankVersion: 7,
+    retryAfterSeconds: 0,
+    results: [receipt],
+    refusal: undefined,
+    status: {
+      bankTimeMillis,
+      versions,
+      usages: [{ firstSerial: 400, unspentAmount: 8750, decidedCount: 1 }],
+    },
+    balance: { bankTimeMillis, amount: 500, escrow: 8750, requestSequence: 7, isLowerBound: false },
+    updates: new Uint8Array(),
+  });
+  assert.deepEqual(decodeVector(sync.SYNC_RESPONSE, "sync_refusal"), {
+    bankVersion: 7,
+    retryAfterSeconds: 2,
+    results: ["retry"],
+    tokens: [],
+    refusal: { code: "request_expired", bankTimeMillis },
+    status: undefined,
+    balance: undefined,
+    updates: encodeUtf8("{}"),
+  });
 });
 
 test("parseMessage_anyCaseAndWhitespace_equalsTheVector", () => {

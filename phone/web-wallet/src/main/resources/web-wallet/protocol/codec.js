@@ -94,11 +94,15 @@ export const U16 = defineInteger(2);
 export const U32 = defineInteger(4);
 export const I64 = defineInteger(8);
 
-/** @type {Codec<Bytes>} */
-export const LENGTH_PREFIXED_BYTES = {
-  read: (takeBytes) => takeBytes(U16.read(takeBytes)),
-  encode: (value) => concatBytes(U16.encode(value.length), value),
-};
+export const BOOLEAN = mapCodec(restrictRange(U8, 0, 1), Boolean, Number);
+
+/** @type {(length: Codec<number>) => Codec<Bytes>} */
+export const definePrefixedBytes = (length) => ({
+  read: (takeBytes) => takeBytes(length.read(takeBytes)),
+  encode: (value) => concatBytes(length.encode(value.length), value),
+});
+
+export const LENGTH_PREFIXED_BYTES = definePrefixedBytes(U16);
 
 export const TEXT = mapCodec(LENGTH_PREFIXED_BYTES, decodeUtf8, encodeUtf8);
 
@@ -123,6 +127,19 @@ export function defineEnum(firstCode, names) {
     (code) => /** @type {T} */ (names[code - firstCode]),
     (name) => firstCode + names.indexOf(name),
   );
+}
+
+/**
+ * @template T
+ * @param {Codec<T>} codec
+ * @returns {Codec<T | undefined>}
+ */
+export function defineOptional(codec) {
+  return {
+    read: (takeBytes) => (BOOLEAN.read(takeBytes) ? codec.read(takeBytes) : undefined),
+    encode: (value) =>
+      value === undefined ? concatBytes([0]) : concatBytes([1], codec.encode(value)),
+  };
 }
 
 /**

@@ -8,7 +8,6 @@ import {
   defineMessage,
   defineSigned,
   I64,
-  LENGTH_PREFIXED_BYTES,
   restrictCodec,
   restrictRange,
   TEXT,
@@ -38,7 +37,7 @@ import { concatBytes, encodeUtf8 } from "./bytes.js";
 export const MAX_BUNDLE_ITEM_COUNT = 1024;
 export const PACKET_HEADER_LENGTH = 39;
 
-const WALLET_ID = defineHex(8);
+export const WALLET_ID = defineHex(8);
 const RANDOM_ID = defineHex(16);
 const ADDRESS = defineHex(26);
 const DIGEST = defineHex(32);
@@ -46,7 +45,7 @@ const KEY = defineBytes(32);
 const AMOUNT = restrictRange(I64, 1, Number.MAX_SAFE_INTEGER);
 const SERIAL = restrictRange(I64, 0, Number.MAX_SAFE_INTEGER);
 const PURPOSE = defineEnum(1, ["signing", "sealing"]);
-const WALLET_KEY = restrictCodec(defineHex(65), "an uncompressed key", (key) =>
+export const WALLET_KEY = restrictCodec(defineHex(65), "an uncompressed key", (key) =>
   key.startsWith("04"),
 );
 const DISPLAY_NAME = restrictCodec(
@@ -238,28 +237,6 @@ export const RELAY_BUNDLE = defineMessage([VERSION, 4], {
   verdicts: defineList(VERDICT, MAX_BUNDLE_ITEM_COUNT),
   certificates: defineList(KEY_CERTIFICATE, MAX_BUNDLE_ITEM_COUNT),
   revocations: defineList(KEY_REVOCATION, MAX_BUNDLE_ITEM_COUNT),
-});
-
-export const UPLOAD_REQUEST = defineMessage([VERSION], {
-  packets: defineList(LENGTH_PREFIXED_BYTES, 1024),
-});
-
-const RESULT_TAG = defineEnum(0, ["decided", "pending", "retry"]);
-
-/** @type {Codec<Verdict | "pending" | "retry">} */
-const UPLOAD_RESULT = {
-  read(takeBytes) {
-    const tag = RESULT_TAG.read(takeBytes);
-    return tag === "decided" ? VERDICT.read(takeBytes) : tag;
-  },
-  encode: (result) =>
-    typeof result === "string"
-      ? RESULT_TAG.encode(result)
-      : concatBytes(RESULT_TAG.encode("decided"), VERDICT.encode(result)),
-};
-
-export const UPLOAD_RESPONSE = defineMessage([VERSION], {
-  results: defineList(UPLOAD_RESULT, 1024),
 });
 
 export const REQUEST_CLAIMS = defineSigned(

@@ -30,6 +30,11 @@ export async function matchesCurrency({ requestId, payee }, currency) {
   );
 }
 
+/** @param {string} requestId */
+export function getDeviceId(requestId) {
+  return requestId.slice(0, 2 * DEVICE_ID_LENGTH);
+}
+
 /** @param {string} publicKey */
 export async function computeDeviceId(publicKey) {
   return (await computeDigest(decodeHex(publicKey))).slice(0, 2 * DEVICE_ID_LENGTH);

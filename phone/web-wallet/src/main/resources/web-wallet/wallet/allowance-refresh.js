@@ -1,4 +1,4 @@
-/** Reconciles the stored allowances with the bank's list. */
+/** Reconciles the stored allowances with the bank's. */
 
 import { ALLOWANCE } from "../protocol/messages.js";
 import { decodeFromBank } from "./bank.js";
@@ -9,61 +9,78 @@ import { deleteCounter } from "./serial-counter.js";
 /** @import { AllowanceRecord } from "../../../types/schema.js" */
 /** @import { Store } from "./store.js" */
 
-/** @param {Store} store */
-export async function refreshAllowances(store) {
-  const listed = await fetchUnreleasedAllowances(store);
+/**
+ * Replaces the signatures, adds the allowances of other phones, and deletes the released and lost.
+ * @param {Store} store
+ * @param {api.AllowancePage} firstPage
+ */
+export async function storeAllowanceList(store, firstPage) {
+  const listed = await readUnreleasedAllowances(store, firstPage);
   await store.runExclusive(async () => {
-    const records = await Promise.all(
-      listed.map(async (record) =>
-        reconcileAllowance(
-          record,
-          await store.database.get("allowances", record.allowance.allowanceId),
-        ),
-      ),
-    );
-    const listedIds = listed.map((record) => record.allowance.allowanceId);
-    (await store.database.getAll("allowances"))
-      .filter((record) => !listedIds.includes(record.allowance.allowanceId))
-      .forEach(deleteCounter);
-    await store.commitChanges({}, (transaction) => [
+    const account = await store.requireSetting("account");
+    const stored = await store.database.getAll("allowances");
+    const records = listed.flatMap((allowance) => {
+      const known = stored.find((record) => record.allowance.allowanceId === allowance.allowanceId);
+      if (known) return { ...known, allowance };
+      // It may be the answer to this phone's load, which has yet to arrive.
+      if (account.load?.state === "sent") return [];
+      return { allowance, usedSerialCount: 0, spentAmount: 0, isSpendable: false };
+    });
+    const listedIds = listed.map((allowance) => allowance.allowanceId);
+    const removed = stored.filter((record) => !listedIds.includes(record.allowance.allowanceId));
+    removed.forEach(deleteCounter);
+    // Only the statement tells which payments of a released allowance have settled.
+    const settings =
+      removed.length > 0 ? { account: { ...account, statementVersion: undefined } } : {};
+    await store.commitChanges(settings, (transaction) => [
       transaction.objectStore("allowances").clear(),
       ...records.map((record) => transaction.objectStore("allowances").add(record)),
     ]);
   });
 }
 
-/** @param {Store} store */
-async function fetchUnreleasedAllowances(store) {
-  /** @type {AllowanceRecord[]} */
-  const records = [];
-  /** @type {number | undefined} */
-  let serial = 0;
-  while (serial !== undefined) {
-    const page = /** @type {api.AllowancePage} */ (
-      await callWallet(store, `allowances?from_serial=${serial}`)
-    );
-    for (const usage of page.allowances.filter(({ released }) => !released)) {
-      records.push({
-        allowance: await decodeFromBank(store, ALLOWANCE, usage.allowance.signed_allowance),
-        usedSerialCount: usage.decided_count,
-        spentAmount: usage.spent,
+/**
+ * If the bank has seen more than this phone has spent, the database is a restored copy.
+ * @param {Store} store
+ * @param {import("../protocol/sync.js").SyncStatus["usages"]} usages
+ */
+export function storeUsages(store, usages) {
+  return store.runExclusive(async () => {
+    /** @type {AllowanceRecord[]} */
+    const outdated = [];
+    for (const { allowance, ...held } of await store.database.getAll("allowances")) {
+      const usage = usages.find(({ firstSerial }) => firstSerial === allowance.firstSerial);
+      if (!usage) continue;
+      const spentAmount = allowance.ceiling - usage.unspentAmount;
+      if (usage.decidedCount <= held.usedSerialCount && spentAmount <= held.spentAmount) continue;
+      outdated.push({
+        allowance,
+        usedSerialCount: usage.decidedCount,
+        spentAmount,
         isSpendable: false,
       });
     }
-    serial = page.next_serial;
-  }
-  return records;
+    if (outdated.length === 0) return;
+    await store.commitChanges({}, (transaction) =>
+      outdated.map((record) => transaction.objectStore("allowances").put(record)),
+    );
+  });
 }
 
 /**
- * If the bank has seen more than this phone has spent, the database is a restored copy.
- * @param {AllowanceRecord} listed the bank's view
- * @param {AllowanceRecord | undefined} stored
+ * @param {Store} store
+ * @param {api.AllowancePage} page
+ * @returns {Promise<AllowanceRecord["allowance"][]>} those of `page` and of the following pages
  */
-function reconcileAllowance(listed, stored) {
-  const isCurrent =
-    stored &&
-    stored.usedSerialCount >= listed.usedSerialCount &&
-    stored.spentAmount >= listed.spentAmount;
-  return isCurrent ? { ...stored, allowance: listed.allowance } : listed;
+async function readUnreleasedAllowances(store, { allowances, next_serial: nextSerial }) {
+  const decoded = await Promise.all(
+    allowances
+      .filter(({ released }) => !released)
+      .map(({ allowance }) => decodeFromBank(store, ALLOWANCE, allowance.signed_allowance)),
+  );
+  if (nextSerial === undefined) return decoded;
+  const nextPage = /** @type {api.AllowancePage} */ (
+    await callWallet(store, `allowances?from_serial=${nextSerial}`)
+  );
+  return [...decoded, ...(await readUnreleasedAllowances(store, nextPage))];
 }

@@ -1,17 +1,10 @@
-/** What the phone knows from the bank: its keys, policy and time, and the wallet's balance. */
+/** What the phone knows from the bank: its keys and terms, and the wallet's identity. */
 
-import {
-  decodeBankKeys,
-  findSigningKey,
-  mergeKeys,
-  verifyBankSignature,
-} from "../protocol/bank-keys.js";
+import { decodeBankKeys, mergeKeys, verifyBankSignature } from "../protocol/bank-keys.js";
 import { decodeHex } from "../protocol/bytes.js";
 import { decodeValue } from "../protocol/codec.js";
 import { PAYEE_CERTIFICATE } from "../protocol/messages.js";
-import { listEpochs } from "../protocol/restore-epoch.js";
 import { applyNewEpochs } from "./epoch-rollback.js";
-import { callJson, callWallet, correctClock } from "./gateway.js";
 import { isSameCurrency } from "./money.js";
 import { discardRevokedVerdicts } from "./payments.js";
 import { findOpenRequest } from "./requests.js";
@@ -34,9 +27,9 @@ export async function runOnline(store, action) {
 /**
  * The first call pins the bank's id.
  * @param {Store} store
+ * @param {api.BankInfo} info
  */
-export async function refreshBank(store) {
-  const info = /** @type {api.BankInfo} */ (await callJson("/v1/keys"));
+export async function storeBankInfo(store, info) {
   const fetchedKeys = await decodeBankKeys(decodeHex(info.key_set));
   await store.runExclusive(async () => {
     const known = await store.getSetting("bank");
@@ -50,7 +43,6 @@ export async function refreshBank(store) {
       maxCeiling: info.allowance_limits.max_ceiling,
       maxPaymentAmount: info.allowance_limits.max_payment_amount,
       maxEscrow: info.allowance_limits.max_escrow,
-      hasRefundIds: info.refund_ids,
       hasSealingTickets: info.sealing_tickets,
     };
     if (!known || isSameCurrency(known.currency, bank.currency))
@@ -58,6 +50,8 @@ export async function refreshBank(store) {
     else await changeCurrency(store, known.currency, bank);
     await applyNewEpochs(store, bank);
     await discardRevokedVerdicts(store, bank);
+    // Last, so that the bank sends the keys again after a crash.
+    await store.commitChanges({ bank: { ...bank, version: info.version } });
   });
 }
 
@@ -79,37 +73,6 @@ async function changeCurrency(store, oldCurrency, bank) {
       ? [transaction.objectStore("requests").put({ ...openRequest, isCancelled: true })]
       : [],
   );
-}
-
-/** @param {Store} store */
-export async function refreshBalance(store) {
-  const answer = /** @type {api.Balance} */ (
-    await callWallet(store, "balance?consistency=available")
-  );
-  await correctClock(store, answer.bank_time_millis);
-  await store.updateSetting("account", {
-    isLockedOut: false,
-    mayUnload: answer.may_unload,
-    balance: {
-      amount: answer.balance,
-      isLowerBound: answer.lower_bound,
-      readAtMillis: answer.bank_time_millis,
-    },
-  });
-  return answer;
-}
-
-/** @param {Store} store */
-export async function refreshCertificate(store) {
-  const { account, bank } = await store.readContext();
-  const { signingKeyId } = account.certificate;
-  // A restore may have lost the key of its address.
-  const predatesRestore = listEpochs(bank.keys).some(
-    (epoch) => signingKeyId < epoch.firstSigningKeyId,
-  );
-  if (findSigningKey(bank.keys, signingKeyId) && !predatesRestore) return;
-  const identity = /** @type {api.PayeeIdentity} */ (await callWallet(store, "payee-certificate"));
-  await store.updateSetting("account", await decodeIdentity(store, identity));
 }
 
 /**

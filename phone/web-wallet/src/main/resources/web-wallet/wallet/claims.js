@@ -36,9 +36,8 @@ export async function fileClaims(store) {
   ];
   for (const record of refused) {
     const isDue = getClaimState(record) === "unfiled";
-    const claimAnswer =
-      isDue || record.hasUnfiledRejection ? await sendClaim(store, record) : undefined;
-    if (!claimAnswer) continue;
+    if (!isDue && !record.hasUnfiledRejection) continue;
+    const claimAnswer = await sendClaim(store, record);
     await store.runExclusive(async () => {
       const current = await store.database.get("payments", record.paymentId);
       if (current)
@@ -80,8 +79,6 @@ async function sendClaim(store, record) {
   } catch (error) {
     const code = error instanceof GatewayError ? error.problem.code : undefined;
     if (code === "payment_not_eligible") return "refused";
-    // A gateway of release 0.5.0 takes no rejections.
-    if (code === "invalid_request" && rejection) return undefined;
     throw error;
   }
 }

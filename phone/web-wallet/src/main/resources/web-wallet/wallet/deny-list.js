@@ -5,22 +5,24 @@ import { concatBytes, decodeBase64Url, decodeHex } from "../protocol/bytes.js";
 import { decodeValue } from "../protocol/codec.js";
 import { DENY_LIST } from "../protocol/messages.js";
 import { computeDigest, encodeDomain } from "../protocol/signatures.js";
-import { callJson, ignoreNotFound } from "./gateway.js";
 
-/** @import * as api from "../../../types/api.js" */
 /** @import { Store } from "./store.js" */
 
 const FINGERPRINT_DIGIT_COUNT = 10;
 
 /** @param {Store} store */
-export async function refreshDenyList(store) {
+export async function getDenyListChecksum(store) {
+  const fingerprints = (await findDenyList(store))?.fingerprints ?? [];
+  return Number(fingerprints.reduce((sum, hex) => sum ^ BigInt(`0x${hex}`), 0n));
+}
+
+/**
+ * @param {Store} store
+ * @param {string} encoded in base64url
+ */
+export async function storeDenyList(store, encoded) {
   const known = await findDenyList(store);
-  const checksum = (known?.fingerprints ?? []).reduce((sum, hex) => sum ^ BigInt(`0x${hex}`), 0n);
-  const update = /** @type {api.DenyListUpdate | undefined} */ (
-    await callJson(`/v1/deny-list?known_checksum=${checksum}`).catch(ignoreNotFound)
-  );
-  if (!update?.deny_list) return;
-  const denyList = decodeValue(DENY_LIST, decodeBase64Url(update.deny_list));
+  const denyList = decodeValue(DENY_LIST, decodeBase64Url(encoded));
   const { keys } = await store.requireSetting("bank");
   const isNewer = !known || denyList.issuedAtMillis > known.issuedAtMillis;
   if (isNewer && (await verifyBankSignature(keys, DENY_LIST, denyList))) {

@@ -2,7 +2,7 @@
 
 import { encodeHex } from "../protocol/bytes.js";
 import { generateWalletKey } from "../protocol/signatures.js";
-import { decodeIdentity, refreshBank, runOnline } from "./bank.js";
+import { decodeIdentity, runOnline, storeBankInfo } from "./bank.js";
 import { callJson } from "./gateway.js";
 import { listPendingPayments } from "./payments.js";
 import { WalletError } from "./wallet-error.js";
@@ -34,7 +34,7 @@ export function enrolWallet(store, code) {
     if (walletId && walletId !== parseCodeWalletId(code)) {
       throw new WalletError("This browser has another wallet already.");
     }
-    await refreshBank(store);
+    await storeBankInfo(store, /** @type {api.BankInfo} */ (await callJson("/v1/keys")));
     // The key is stored first, so that the call can be repeated after a lost answer.
     const walletKey = (await store.getSetting("enrolmentKey")) ?? (await generateWalletKey());
     await store.commitChanges({ enrolmentKey: walletKey });

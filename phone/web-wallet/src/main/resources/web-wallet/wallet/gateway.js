@@ -2,18 +2,20 @@
 
 import { concatBytes, decodeHex, encodeBase64Url, encodeUtf8 } from "../protocol/bytes.js";
 import { decodeValue, TEXT } from "../protocol/codec.js";
-import { REQUEST_CLAIMS, UPLOAD_REQUEST, UPLOAD_RESPONSE } from "../protocol/messages.js";
+import { REQUEST_CLAIMS } from "../protocol/messages.js";
 import { computeDigest, computeMessageHint, signMessage } from "../protocol/signatures.js";
+import { SYNC_REQUEST, SYNC_RESPONSE } from "../protocol/sync.js";
 import { createClock } from "./clock.js";
+import { fetchHedged } from "./hedged-fetch.js";
 import { WalletError } from "./wallet-error.js";
 
+/** @import { Problem, SyncUpdates } from "../../../types/api.js" */
 /** @import { Bytes } from "../protocol/bytes.js" */
 /** @import { Store } from "./store.js" */
 
-/** @typedef {{ code?: string, detail?: string, bank_time_millis?: number }} Problem */
+export const SIGNATURE_LIFETIME_MILLIS = 5 * 60_000;
 
 const RESPONSE_TIMEOUT_MILLIS = 30_000;
-const SIGNATURE_LIFETIME_MILLIS = 5 * 60_000;
 const NETWORK_AUTHENTICATION_REQUIRED = 511;
 
 /** Stands for a response that is not the gateway's, such as a captive portal's page. */
@@ -68,7 +70,7 @@ export function callJson(target, body, headers = {}) {
     body === undefined
       ? { headers }
       : { method: "POST", body, headers: { ...headers, "Content-Type": "application/json" } },
-    (response) => JSON.parse(new TextDecoder().decode(response)),
+    parseJson,
   );
 }
 
@@ -126,26 +128,42 @@ export function correctClock(store, bankTimeMillis) {
   return store.updateSetting("bank", createClock(bankTimeMillis));
 }
 
-/**
- * Returns the unverified verdicts of the packets that the bank has decided.
- * @param {Bytes[]} packets
- */
-export async function uploadPackets(packets) {
+/** @param {import("../protocol/sync.js").SyncRequest} request */
+export async function sendSyncRequest(request) {
   const options = {
     method: "POST",
     headers: { "Content-Type": "application/octet-stream" },
-    body: UPLOAD_REQUEST.encode({ packets }),
+    body: SYNC_REQUEST.encode(request),
   };
-  const { results } = await sendRequest("/v1/packets", options, (response) =>
-    decodeValue(UPLOAD_RESPONSE, response),
-  );
-  return results.filter((result) => typeof result !== "string");
+  try {
+    return await sendRequest("/v1/sync", options, (body) => {
+      const response = decodeValue(SYNC_RESPONSE, body);
+      const updates = response.updates.length > 0 ? parseJson(response.updates) : {};
+      return { response, updates: /** @type {SyncUpdates} */ (updates) };
+    });
+  } catch (error) {
+    // During a rolling upgrade, a gateway of release 0.5.0 may answer an app that is already new.
+    throw isNotFound(error) ? new GatewayError(503, { code: "unavailable" }) : error;
+  }
+}
+
+/** @param {unknown} error */
+export function isNotFound(error) {
+  return error instanceof GatewayError && error.problem.code === "not_found";
+}
+
+/**
+ * @param {Bytes} body
+ * @returns {unknown}
+ */
+function parseJson(body) {
+  return JSON.parse(new TextDecoder().decode(body));
 }
 
 /**
  * @template T
  * @param {string} target
- * @param {RequestInit} options
+ * @param {RequestInit & { body?: string | Bytes }} options
  * @param {(body: Bytes) => T} parseBody
  */
 async function sendRequest(target, options, parseBody) {
@@ -153,7 +171,7 @@ async function sendRequest(target, options, parseBody) {
     throw new GatewayError(0, {});
   };
   const signal = AbortSignal.timeout(RESPONSE_TIMEOUT_MILLIS);
-  const response = await fetch(target, {
+  const response = await fetchHedged(target, {
     ...options,
     cache: "no-store",
     redirect: "manual",
@@ -173,13 +191,4 @@ async function sendRequest(target, options, parseBody) {
   } catch {
     throw new GatewayError(0, { code: INTERCEPTED });
   }
-}
-
-/**
- * Handles the rejection of an optional call, which a gateway of an earlier release does not have.
- * @param {unknown} error
- */
-export function ignoreNotFound(error) {
-  if (error instanceof GatewayError && error.status === 404) return undefined;
-  throw error;
 }

@@ -1,20 +1,20 @@
 /** Moving money from the bank balance to an allowance on this phone. */
 
 import { ALLOWANCE } from "../protocol/messages.js";
-import { refreshAllowances } from "./allowance-refresh.js";
 import { isUsable, sumUnspentAmounts } from "./allowances.js";
-import { decodeFromBank, refreshBalance } from "./bank.js";
+import { decodeFromBank } from "./bank.js";
 import { callWallet, GatewayError } from "./gateway.js";
 import { formatAmount } from "./money.js";
 import { writeCounter } from "./serial-counter.js";
 import { commitSpendings } from "./spending.js";
 import { replaceTicketBook } from "./ticket-books.js";
 import { canUnload, listPendingUnloads, signUnloads } from "./unloading.js";
-import { uploadAllPackets } from "./upload.js";
 import { WalletError } from "./wallet-error.js";
 
 /** @import * as api from "../../../types/api.js" */
 /** @import { AllowanceRecord, Load } from "../../../types/schema.js" */
+/** @import { SyncBalance } from "../protocol/sync.js" */
+/** @import { SyncSession } from "./sync-session.js" */
 /** @import { Context, Store } from "./store.js" */
 
 const RETRY_WINDOW_MILLIS = 60 * 60_000;
@@ -74,43 +74,45 @@ export function discardLoad(store, expectedState) {
 /**
  * Sends the unfinished load, if there is one.
  * @param {Store} store
+ * @param {SyncSession} session has read the balance and the allowances
  */
-export async function finishLoad(store) {
-  if ((await store.requireSetting("account")).load?.state === "queued") await prepareLoad(store);
+export async function finishLoad(store, session) {
+  const isResumed = (await store.requireSetting("account")).load?.state === "sent";
+  await prepareLoad(store, session.requireFunds());
   const { load } = await store.requireSetting("account");
   if (load?.state !== "sent") return;
-  if ((await listPendingUnloads(store)).length > 0) {
-    await uploadAllPackets(store);
-    // The balance may not cover the ceiling until the unloads have settled.
-    if ((await listPendingUnloads(store)).length > 0) return;
-  }
+  await session.uploadNewPackets();
+  // The balance may not cover the ceiling until the unloads have settled.
+  if ((await listPendingUnloads(store)).length > 0) return;
+  const isInBalance = session.requireFunds().requestSequence >= load.requestSequence;
   const { amount, ceiling, requestSequence } = load;
   try {
     const body = JSON.stringify({ ceiling });
     const issued = await callWallet(store, "allowances", { body, requestSequence });
-    await storeAllowance(store, load, /** @type {api.IssuedAllowance} */ (issued));
+    await storeAllowance(store, load, /** @type {api.IssuedAllowance} */ (issued), isInBalance);
   } catch (error) {
     if (!(error instanceof GatewayError && error.isDefinite)) throw error;
     await store.updateSetting("account", {
       load: { state: "refused", amount, reason: error.message },
     });
   }
+  // A copy of this database may have received the same answer earlier, and used the allowance.
+  await (isResumed ? session.exchangeMessages() : session.uploadNewPackets());
 }
 
 /**
- * Fixes the request. One payment draws on one allowance, so the new one absorbs the remainders of
+ * Fixes a queued load. One payment draws on one allowance, so the new one absorbs the remainders of
  * the usable ones. Those stay spendable until it arrives, unless the bank needs their escrow for it.
  * @param {Store} store
+ * @param {SyncBalance} funds
  */
-async function prepareLoad(store) {
-  const { balance, escrow, request_sequence } = await refreshBalance(store);
-  await refreshAllowances(store);
+async function prepareLoad(store, funds) {
   await store.runExclusive(async () => {
     const context = await store.readContext();
     const { account, bank, nowMillis } = context;
     if (account.load?.state !== "queued") return;
     const { amount } = account.load;
-    const availableAmount = Math.min(balance, (bank.maxEscrow ?? Infinity) - escrow);
+    const availableAmount = Math.min(funds.amount, (bank.maxEscrow ?? Infinity) - funds.escrow);
     const candidates = (await store.database.getAll("allowances")).filter(
       (record) => isUsable(record, bank, nowMillis) && canUnload(context, record),
     );
@@ -118,7 +120,7 @@ async function prepareLoad(store) {
       amount <= availableAmount && amount + sumUnspentAmounts(candidates) <= bank.maxCeiling;
     const merged = canMerge ? candidates : [];
     const ceiling = amount + sumUnspentAmounts(merged);
-    const requestSequence = Math.max(request_sequence, account.requestSequence) + 1;
+    const requestSequence = Math.max(funds.requestSequence, account.requestSequence) + 1;
     const mergedIds = merged.map((record) => record.allowance.allowanceId);
     /** @type {Load} */
     const load = { state: "sent", amount, ceiling, requestSequence, mergedIds };
@@ -131,8 +133,9 @@ async function prepareLoad(store) {
  * @param {Store} store
  * @param {Load & { state: "sent" }} sentLoad
  * @param {api.IssuedAllowance} issued
+ * @param {boolean} isInBalance whether the stored balance was read after the bank applied the load
  */
-async function storeAllowance(store, { amount, mergedIds }, issued) {
+async function storeAllowance(store, { amount, ceiling, mergedIds }, issued, isInBalance) {
   const allowance = await decodeFromBank(store, ALLOWANCE, issued.signed_allowance);
   const unused = { allowance, usedSerialCount: 0, spentAmount: 0, isSpendable: true };
   const record = await replaceTicketBook(store, unused, issued);
@@ -144,6 +147,10 @@ async function storeAllowance(store, { amount, mergedIds }, issued) {
     /** @type {Load} */
     const load = { state: "loaded", amount, loadedAtMillis: context.nowMillis };
     const settings = { account: { ...context.account, load } };
+    const { balance } = context.account;
+    if (balance && !isInBalance) {
+      settings.account.balance = { ...balance, amount: Math.max(0, balance.amount - ceiling) };
+    }
     writeCounter(record);
     await commitSpendings(store, await signUnloads(context, merged), settings, (transaction) => [
       transaction.objectStore("allowances").put(record),

@@ -1,18 +1,15 @@
 /** Synchronization with the bank. */
 
-import { refreshAllowances } from "./allowance-refresh.js";
-import { refreshBalance, refreshBank, refreshCertificate, runOnline } from "./bank.js";
-import { refreshDenyList } from "./deny-list.js";
+import { runOnline } from "./bank.js";
 import { fileClaims } from "./claims.js";
 import { stopSpendingLostAllowances } from "./epoch-rollback.js";
 import { GatewayError } from "./gateway.js";
 import { finishLoad, isLoadUnfinished } from "./loads.js";
 import { queueDueRefunds, sendQueuedRefunds } from "./refunds.js";
 import { commitSpendings } from "./spending.js";
-import { reconcileStatement } from "./statement.js";
+import { SyncSession } from "./sync-session.js";
 import { refreshTicketBooks } from "./ticket-books.js";
-import { listPendingUnloads, signUnloads } from "./unloading.js";
-import { uploadAllPackets } from "./upload.js";
+import { signUnloads } from "./unloading.js";
 import { WalletError } from "./wallet-error.js";
 
 /** @import { Store } from "./store.js" */
@@ -25,12 +22,13 @@ import { WalletError } from "./wallet-error.js";
  */
 export function synchronizeWallet(store, onProgress = () => {}) {
   return runOnline(store, async () => {
-    await refreshBank(store);
-    await uploadAllPackets(store, onProgress);
+    const session = new SyncSession(store, onProgress);
+    await session.exchangeMessages();
     if (!(await store.getSetting("account"))) return;
+    // Before a refusal is thrown, because a claim needs no credential.
     await fileClaims(store);
     try {
-      await synchronizeAccount(store, onProgress);
+      await synchronizeAccount(store, session);
     } catch (error) {
       if (error instanceof GatewayError && error.problem.code === "unauthenticated") {
         await store.updateSetting("account", { isLockedOut: true });
@@ -49,9 +47,9 @@ export function synchronizeWallet(store, onProgress = () => {}) {
  */
 export function unloadAllowances(store) {
   return runOnline(store, async () => {
-    await refreshBank(store);
-    await refreshBalance(store);
-    await refreshAllowances(store);
+    const session = new SyncSession(store);
+    await session.exchangeMessages();
+    session.requireFunds();
     await store.runExclusive(async () => {
       const context = await store.readContext();
       if (isLoadUnfinished(context.account.load)) {
@@ -67,22 +65,14 @@ export function unloadAllowances(store) {
 
 /**
  * @param {Store} store
- * @param {() => void} onProgress
+ * @param {SyncSession} session
  */
-async function synchronizeAccount(store, onProgress) {
-  await finishLoad(store);
-  if ((await listPendingUnloads(store)).length > 0) await uploadAllPackets(store, onProgress);
-  await refreshAllowances(store);
+async function synchronizeAccount(store, session) {
+  // These need only the wallet's own shard, so they precede the rest of the statement.
+  await finishLoad(store, session);
   await refreshTicketBooks(store);
-  await refreshCertificate(store);
-  await refreshDenyList(store);
-  try {
-    if (!(await store.requireSetting("bank")).hasRefundIds) return;
-    await reconcileStatement(store, onProgress);
-    await queueDueRefunds(store);
-    await sendQueuedRefunds(store);
-  } finally {
-    // The statement needs every shard, and the balance only the wallet's own.
-    await refreshBalance(store);
-  }
+  await session.finishStatement();
+  await queueDueRefunds(store);
+  // A refund changes the balance.
+  if (await sendQueuedRefunds(store)) await session.exchangeMessages();
 }

@@ -10,6 +10,7 @@ import { ACKNOWLEDGEMENT, ALLOWANCE, PAYMENT } from "../protocol/messages.js";
 import { computePaymentId, openReply } from "../protocol/sealing.js";
 import { createWalletVerifier, signMessage, verifyMessage } from "../protocol/signatures.js";
 import { encodeAllowanceCertificate, verifyTicket } from "../protocol/tickets.js";
+import { computeBalanceChanges } from "./balance.js";
 import { CLOCK_TOLERANCE_MILLIS } from "./clock.js";
 import { isDenied } from "./deny-list.js";
 import { sumPayments } from "./money.js";
@@ -274,7 +275,8 @@ async function storeDecision(store, { bank, nowMillis }, proof, unscanned, statu
   // The payer uploads too, so the verdict can arrive before the reply.
   const carried = await store.database.get("verdicts", ["payment", decided.paymentId]);
   const record = carried ? applyVerdict(decided, carried.verdict) : decided;
-  await store.commitChanges({ bank }, (transaction) => [
+  const settings = { bank, ...(await computeBalanceChanges(store, [record])) };
+  await store.commitChanges(settings, (transaction) => [
     transaction.objectStore("payments").put(record),
   ]);
   return record;

@@ -78,37 +78,37 @@ export function queueDueRefunds(store) {
   });
 }
 
-/** @param {Store} store */
+/**
+ * Returns whether the bank has paid any.
+ * @param {Store} store
+ */
 export async function sendQueuedRefunds(store) {
+  let hasPaid = false;
   for (const refund of await store.database.getAllFromIndex("refunds", "state", "queued")) {
-    const record = await store.database.get("payments", refund.paymentId);
-    if (refund.paidAtMillis !== undefined) {
-      await repeatRefund(store, record, refund);
-    } else if (record?.state === "settled") {
-      await saveAnswer(store, await sendRefund(store, record.payment, refund));
-    } else if (record?.state === "rejected" && getClaimState(record) !== "filed") {
-      await saveAnswer(store, { ...refund, state: "refused", reason: "The sale did not settle." });
-    }
+    const answered = await decideRefund(store, refund);
+    if (answered) await saveAnswer(store, answered);
+    hasPaid ||= answered?.state === "paid";
   }
+  return hasPaid;
 }
 
 /**
- * Sends a refund that a restore has lost. A gateway of release 0.5.0 finds the mark invalid, and
- * refuses a refund for good before its payment has settled.
+ * Returns nothing if the refund must wait.
  * @param {Store} store
- * @param {PaymentRecord | undefined} record
  * @param {RefundRecord} refund
+ * @returns {Promise<RefundRecord | undefined>}
  */
-async function repeatRefund(store, record, refund) {
-  const source = record?.payment ?? refund.source;
-  if (!source) return;
-  try {
-    await saveAnswer(store, await sendRefund(store, source, refund, true));
-  } catch (error) {
-    if (!(error instanceof GatewayError && error.problem.code === "invalid_request")) throw error;
-    if (record && record.state !== "settled") return;
-    await saveAnswer(store, await sendRefund(store, source, refund));
+async function decideRefund(store, refund) {
+  const record = await store.database.get("payments", refund.paymentId);
+  if (refund.paidAtMillis !== undefined) {
+    // It was paid before a restore, which may have lost it.
+    const source = record?.payment ?? refund.source;
+    return source && sendRefund(store, source, refund, true);
   }
+  if (record?.state === "settled") return sendRefund(store, record.payment, refund);
+  return record?.state === "rejected" && getClaimState(record) !== "filed"
+    ? { ...refund, state: "refused", reason: "The sale did not settle." }
+    : undefined;
 }
 
 /**

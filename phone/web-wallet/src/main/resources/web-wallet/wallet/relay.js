@@ -6,6 +6,7 @@ import { MAX_BUNDLE_ITEM_COUNT, VERDICT } from "../protocol/messages.js";
 import { isInDoubt } from "../protocol/restore-epoch.js";
 import { DAY_MILLIS, decodePacketHeader } from "../protocol/sealing.js";
 import { computeDigest } from "../protocol/signatures.js";
+import { computeBalanceChanges } from "./balance.js";
 import { keepDoubtfulReceipts } from "./claims.js";
 import { estimateBankTime } from "./clock.js";
 import { applyNewEpochs, stopSpendingLostAllowances } from "./epoch-rollback.js";
@@ -28,8 +29,10 @@ export const EMPTY_BUNDLE = { packets: [], verdicts: [], certificates: [], revoc
  * Adds the keys, then the verdicts that verify, then the packets, and counts what was new.
  * @param {Store} store
  * @param {RelayBundle} bundle
+ * @param {{ isFromGateway?: boolean, isInBalance?: boolean }} source `isInBalance` if the stored
+ *   balance was read after the verdicts were decided
  */
-export function importBundle(store, bundle, { isFromGateway = false } = {}) {
+export function importBundle(store, bundle, { isFromGateway = false, isInBalance = false } = {}) {
   return store.runExclusive(async () => {
     const known = await store.requireSetting("bank");
     const keys = await mergeKeys(known.keys, bundle);
@@ -53,6 +56,7 @@ export function importBundle(store, bundle, { isFromGateway = false } = {}) {
       ...(await storeVerdicts(
         store,
         verdicts.filter((verdict) => !doubtful.includes(verdict)),
+        isInBalance,
       )),
       ...(await storePackets(store, bundle.packets, estimateBankTime(bank))),
     };
@@ -63,13 +67,21 @@ export function importBundle(store, bundle, { isFromGateway = false } = {}) {
  * Returns the packets that need a verdict: the wallet's own, then the carried ones.
  * @param {Store} store
  */
-export async function listPackets(store) {
+export async function readPacketsByDigest(store) {
   const records = [
     ...(await store.database.getAllFromIndex("payments", "upload")),
     ...(await store.database.getAll("packets")),
   ];
-  const packetsByDigest = new Map(records.map((record) => [record.packetDigest, record.packet]));
-  return [...packetsByDigest.values()].filter((packet) => packet !== undefined);
+  return new Map(
+    records.flatMap(({ packetDigest, packet }) =>
+      packetDigest && packet ? [[packetDigest, packet]] : [],
+    ),
+  );
+}
+
+/** @param {Store} store */
+export async function listPackets(store) {
+  return [...(await readPacketsByDigest(store)).values()];
 }
 
 /**
@@ -105,10 +117,10 @@ async function selectNewVerdicts({ database }, verdicts) {
 /**
  * @param {Store} store
  * @param {Verdict[]} verdicts verified
+ * @param {boolean} isInBalance
  */
-async function storeVerdicts(store, verdicts) {
-  if (verdicts.length === 0)
-    return { verdictCount: 0, settledCount: 0, rejectedCount: 0, resealedCount: 0 };
+async function storeVerdicts(store, verdicts, isInBalance) {
+  if (verdicts.length === 0) return { verdictCount: 0, settledCount: 0, rejectedCount: 0 };
   const { database } = store;
   const payments = await decidePayments(store, verdicts);
   const forged = payments.filter(({ verdict }) => verdict?.outcome === "forged");
@@ -125,7 +137,8 @@ async function storeVerdicts(store, verdicts) {
   const storedKeys = await database.getAllKeysFromIndex("verdicts", "storedAt");
   const excessCount = Math.max(0, storedKeys.length + newVerdicts.length - MAX_CARRIED_COUNT);
   const storedAtMillis = Date.now();
-  await store.commitChanges({}, (transaction) => [
+  const settings = isInBalance ? {} : await computeBalanceChanges(store, payments);
+  await store.commitChanges(settings, (transaction) => [
     ...payments.map((record) => transaction.objectStore("payments").put(record)),
     ...decidedPackets.map((record) =>
       transaction.objectStore("packets").delete(record.packetDigest),
@@ -141,7 +154,6 @@ async function storeVerdicts(store, verdicts) {
     verdictCount: newVerdicts.length,
     settledCount: payments.filter((record) => record.state === "settled").length,
     rejectedCount: payments.filter((record) => record.state === "rejected").length,
-    resealedCount: payments.filter((record) => !record.verdict).length,
   };
 }
 

@@ -3,7 +3,8 @@
 import { decodeHex } from "../protocol/bytes.js";
 import { decodeValue } from "../protocol/codec.js";
 import { PAYMENT } from "../protocol/messages.js";
-import { generateBatchSizes } from "./batch-sizes.js";
+import { computeDeviceId, getDeviceId } from "../protocol/request-id.js";
+import { UNKNOWN_VERSION } from "../protocol/sync.js";
 import { callWallet } from "./gateway.js";
 import { deriveRecord } from "./payment-record.js";
 import { createPaymentFacts } from "./payments.js";
@@ -15,35 +16,116 @@ import { deleteOldRequests } from "./requests.js";
 /** @import { Store } from "./store.js" */
 
 /**
- * Reads the statement from the stored cursor. Reading an entry again changes nothing.
- * @param {Store} store
- * @param {() => void} onProgress
+ * Identifies the statement that a request continues. A restore starts another.
+ * @typedef {{ cursor: string, epochCount: number }} StatementPosition
  */
-export async function reconcileStatement(store, onProgress) {
-  for (const limit of generateBatchSizes()) {
-    const { statementCursor: cursor } = await store.requireSetting("account");
-    const query = new URLSearchParams({
-      signed_payments: "true",
-      limit: `${limit}`,
-      ...(cursor && { cursor }),
-    });
-    const page = /** @type {StatementPage} */ (await callWallet(store, `statement?${query}`));
-    if (page.next_cursor !== cursor) await store.runExclusive(() => storePage(store, page));
-    if (!page.has_more) break;
-    onProgress();
+
+/** @typedef {Record<string, string | undefined>} DeviceNames by device id */
+
+/**
+ * @param {Store} store
+ * @returns {Promise<StatementPosition>}
+ */
+export async function getStatementPosition(store) {
+  // In this order, an epoch that is applied between the two reads invalidates the position.
+  const epochCount = (await store.getSetting("appliedEpochs"))?.length ?? 0;
+  return { cursor: (await store.getSetting("account"))?.statementCursor ?? "", epochCount };
+}
+
+/**
+ * The bank's version follows only money from other wallets that has reached the home shard. A phone
+ * that sells, or whose own payment may have settled unknown to it, always reads the statement.
+ * @param {Store} store
+ */
+export async function getStatementVersion(store) {
+  const { database } = store;
+  const { statementCursor, statementVersion } = await store.requireSetting("account");
+  if (!statementCursor || !statementVersion || (await database.count("requests")) > 0) {
+    return UNKNOWN_VERSION;
   }
-  await deleteOldRequests(store);
+  const unreleasedIds = await database.getAllKeys("allowances");
+  const maySettle = [
+    ...(await database.getAllFromIndex("payments", "state", "declined")),
+    ...(await database.getAllFromIndex("payments", "state", "unresolved")),
+  ].some(({ payment }) => unreleasedIds.includes(payment.allowanceId));
+  return maySettle ? UNKNOWN_VERSION : statementVersion;
+}
+
+/**
+ * Stores the page of a sync response, and returns whether more of the statement is left to read.
+ * Storing an entry again changes nothing.
+ * @param {Store} store
+ * @param {StatementPage} unnamedPage
+ * @param {StatementPosition} position that of the request
+ * @param {string} version the bank's, which it read before the page
+ */
+export async function storeStatementPage(store, unnamedPage, position, version) {
+  const { account, publicKey } = await store.readContext();
+  const deviceNames = {
+    ...account.deviceNames,
+    [await computeDeviceId(publicKey)]: account.device?.name,
+  };
+  const page = (await hasSaleOfUnknownDevice(store, unnamedPage, deviceNames))
+    ? await fetchNamedPage(store, position.cursor, unnamedPage.entries.length)
+    : unnamedPage;
+  for (const { device_id, device_name } of page.entries) {
+    if (device_id && device_name !== undefined) deviceNames[device_id] = device_name;
+  }
+  const hasMore = await store.runExclusive(async () => {
+    if ((await getStatementPosition(store)).epochCount !== position.epochCount) return true;
+    await applyPage(store, page, page.has_more ? undefined : version, deviceNames);
+    return page.has_more;
+  });
+  if (!hasMore) await deleteOldRequests(store);
+  return hasMore;
+}
+
+/**
+ * A sync response has no names, and only its name proves that a device belongs to the wallet.
+ * @param {Store} store
+ * @param {StatementPage} page
+ * @param {DeviceNames} deviceNames
+ */
+async function hasSaleOfUnknownDevice(store, { entries }, deviceNames) {
+  for (const entry of entries) {
+    const requestId = (await decodeSale(store, entry))?.requestId;
+    if (!requestId || getDeviceId(requestId) in deviceNames) continue;
+    if ((await store.database.count("requests", requestId)) === 0) return true;
+  }
+  return false;
+}
+
+/**
+ * @param {Store} store
+ * @param {string} cursor
+ * @param {number} limit
+ */
+async function fetchNamedPage(store, cursor, limit) {
+  const query = new URLSearchParams({
+    signed_payments: "true",
+    limit: `${limit}`,
+    ...(cursor && { cursor }),
+  });
+  return /** @type {StatementPage} */ (await callWallet(store, `statement?${query}`));
 }
 
 /**
  * @param {Store} store
  * @param {StatementPage} page
+ * @param {string | undefined} statementVersion
+ * @param {DeviceNames} deviceNames
  */
-async function storePage(store, { entries, next_cursor: statementCursor }) {
+async function applyPage(
+  store,
+  { entries, next_cursor: statementCursor },
+  statementVersion,
+  deviceNames,
+) {
   const refunds = await Promise.all(
     entries.filter(({ type }) => type === "refund").map((entry) => convertRefund(store, entry)),
   );
-  const account = { ...(await store.requireSetting("account")), statementCursor };
+  const stored = await store.requireSetting("account");
+  const account = { ...stored, statementCursor, statementVersion, deviceNames };
   /** @type {Map<string, PaymentRecord>} */
   const records = new Map();
   for (const entry of entries.filter(({ type }) =>
@@ -52,7 +134,7 @@ async function storePage(store, { entries, next_cursor: statementCursor }) {
     const facts =
       records.get(entry.reference) ??
       (await store.database.get("payments", entry.reference)) ??
-      (await adoptPayment(store, entry));
+      (await adoptPayment(store, entry, deviceNames));
     if (!facts) continue;
     // Only a claim is paid from the balance of the payment's own payer.
     const source = (entry.balance_change ?? 0) < 0 ? account.walletId : entry.counterparty;
@@ -98,25 +180,33 @@ async function convertRefund(store, entry) {
 }
 
 /**
+ * Returns the entry's payment if another wallet made it.
+ * @param {Store} store
+ * @param {StatementEntry} entry
+ */
+async function decodeSale(store, { type, signed_payment }) {
+  if (type !== "payment" || !signed_payment) return undefined;
+  const payment = decodeValue(PAYMENT, decodeHex(signed_payment));
+  return payment.payer === (await store.requireSetting("account")).walletId ? undefined : payment;
+}
+
+/**
  * Returns the facts of an unknown payment if it is a sale of this phone or of an added device.
  * @param {Store} store
  * @param {StatementEntry} entry
+ * @param {DeviceNames} deviceNames
  * @returns {Promise<PaymentFacts | undefined>}
  */
-async function adoptPayment(store, entry) {
-  if (entry.type !== "payment" || !entry.signed_payment) return undefined;
-  const payment = decodeValue(PAYMENT, decodeHex(entry.signed_payment));
-  const { walletId } = await store.requireSetting("account");
-  if (payment.payer === walletId) return undefined;
+async function adoptPayment(store, entry, deviceNames) {
+  const payment = await decodeSale(store, entry);
+  if (!payment) return undefined;
   const stored = await store.database.get("requests", payment.requestId);
   if (!stored) {
-    if (entry.device_name === undefined) return undefined;
+    const deviceName = deviceNames[getDeviceId(payment.requestId)];
+    if (deviceName === undefined) return undefined;
     // The payer chooses createdAtMillis, but no sale is later than its settlement.
     const soldAtMillis = Math.min(Math.max(0, payment.createdAtMillis), entry.time_millis);
-    return {
-      ...(await createPaymentFacts("received", payment, soldAtMillis)),
-      deviceName: entry.device_name,
-    };
+    return { ...(await createPaymentFacts("received", payment, soldAtMillis)), deviceName };
   }
   const facts = await createPaymentFacts("received", payment, stored.storedAtMillis);
   if (payment.amount !== stored.request.amount) {

@@ -4,7 +4,7 @@ import { findCurrentSealingKey, findSigningKey, isRevoked } from "../protocol/ba
 import { decodeBase64Url } from "../protocol/bytes.js";
 import { decodeTicketBook } from "../protocol/tickets.js";
 import { isUsable } from "./allowances.js";
-import { callWallet, ignoreNotFound } from "./gateway.js";
+import { callWallet, isNotFound } from "./gateway.js";
 
 /** @import * as api from "../../../types/api.js" */
 /** @import { AllowanceRecord } from "../../../types/schema.js" */
@@ -51,7 +51,10 @@ export async function refreshTicketBooks(store) {
     if (!bank.hasSealingTickets || !isUsable(record, bank, nowMillis)) {
       if (record.ticketBook) await storeTicketBook(store, allowanceId);
     } else if ((findUsableBook(bank.keys, record)?.book.sealingKeyId ?? -1) < currentKeyId) {
-      const issued = await callWallet(store, `allowances/${firstSerial}`).catch(ignoreNotFound);
+      const issued = await callWallet(store, `allowances/${firstSerial}`).catch((error) => {
+        // The allowance is for another key, or a restore has lost it.
+        if (!isNotFound(error)) throw error;
+      });
       if (issued)
         await storeTicketBook(store, allowanceId, /** @type {api.IssuedAllowance} */ (issued));
     }

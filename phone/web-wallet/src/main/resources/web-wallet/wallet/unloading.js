@@ -14,10 +14,9 @@ import { signPayment } from "./spending.js";
  * @param {Context} context
  * @param {AllowanceRecord} record
  */
-export function canUnload({ account, bank, nowMillis }, record) {
+export function canUnload({ bank, nowMillis }, record) {
   const { serialCount, uploadDeadlineMillis, signingKeyId } = record.allowance;
   return (
-    account.mayUnload === true &&
     record.isSpendable &&
     getUnspentAmount(record) > 0 &&
     record.usedSerialCount < serialCount &&

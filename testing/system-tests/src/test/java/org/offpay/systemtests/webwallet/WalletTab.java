@@ -96,14 +96,16 @@ record WalletTab(Page page) {
   void setBankTimeLag(Duration lag) {
     page.evaluate(
         """
-        lagMillis => {
+        async lagMillis => {
+          const { decodeValue } = await import("/wallet/protocol/codec.js");
+          const { SYNC_RESPONSE } = await import("/wallet/protocol/sync.js");
           const fetchOriginal = fetch;
           window.fetch = async (...parameters) => {
             const response = await fetchOriginal(...parameters);
-            if (!response.ok || !response.url.includes("/balance")) return response;
-            const balance = await response.json();
-            balance.bank_time_millis -= lagMillis;
-            return Response.json(balance);
+            if (!response.ok || !response.url.endsWith("/v1/sync")) return response;
+            const answer = decodeValue(SYNC_RESPONSE, new Uint8Array(await response.arrayBuffer()));
+            if (answer.balance) answer.balance.bankTimeMillis -= lagMillis;
+            return new Response(SYNC_RESPONSE.encode(answer));
           };
         }
         """,
