@@ -156,8 +156,9 @@ for (const arrival of ["beforeTheScan", "afterTheScan", "duringARequest"]) {
   test(`importBundle_receipt_${arrival}_makesTheBalanceALowerBound`, async () => {
     const { simulation, payer, payee } = await startMarket();
     await synchronizeWallet(payee);
+    const request = await requestPayment(payee, 100);
     const sell = async () => {
-      const { reply, packet } = await payRequest(payer, await requestPayment(payee, 100));
+      const { reply, packet } = await payRequest(payer, request);
       const verdicts = [await simulation.gateway.decidePacket(requireValue(packet))];
       await importBundle(payer, { ...EMPTY_BUNDLE, verdicts });
       if (arrival === "beforeTheScan") await relayVerdicts(payer, payee);

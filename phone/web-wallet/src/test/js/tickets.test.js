@@ -18,8 +18,8 @@ import {
   TICKET_PROOF,
   verifyTicket,
 } from "#web-wallet/protocol/tickets.js";
-import { refreshBank } from "#web-wallet/wallet/bank.js";
 import { synchronizeWallet } from "#web-wallet/wallet/online.js";
+import { EMPTY_BUNDLE, importBundle } from "#web-wallet/wallet/relay.js";
 import { issueTicketBook } from "./fake-tickets.js";
 import { createSecret, decodeVector, getVector, KEYS, requireValue } from "./fixtures.js";
 import { computeTotals, loadMoney, runSale, Simulation } from "./simulation.js";
@@ -109,7 +109,8 @@ test("synchronizeWallet_policyOffThenOn_dropsThenFetchesTickets", async () => {
 test("payRequest_sealingKeyRevoked_usesHpkeUntilSynchronization", async () => {
   const { gateway, payer, payAndGetKeyId } = await startPhones();
   await gateway.revokeKey("sealing");
-  await refreshBank(payer);
+  const { certificates, revocations } = gateway;
+  await importBundle(payer, { ...EMPTY_BUNDLE, certificates, revocations });
   assert.equal(await payAndGetKeyId(), 2);
   await synchronizeWallet(payer);
   assert.equal(await payAndGetKeyId(), TICKET_FLAG | 2);

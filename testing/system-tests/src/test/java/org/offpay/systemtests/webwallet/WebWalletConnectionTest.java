@@ -2,6 +2,7 @@ package org.offpay.systemtests.webwallet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.microsoft.playwright.BrowserContext.RouteOptions;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Route;
 import com.microsoft.playwright.Route.FulfillOptions;
@@ -25,6 +26,31 @@ class WebWalletConnectionTest {
         databases.add(this);
         return transaction.apply(this, parameters);
       };
+      """;
+
+  /**
+   * Runs a synchronization beside the app's, which stays offline, and returns the paths it
+   * requested.
+   */
+  private static final String LIST_SYNC_REQUESTS =
+      """
+      async loadAmount => {
+        const { Store } = await import("/wallet/wallet/store.js");
+        const { queueLoad } = await import("/wallet/wallet/loads.js");
+        const { synchronizeWallet } = await import("/wallet/wallet/online.js");
+        const store = await Store.open("offpay-wallet", () => {});
+        const fetchOriginal = fetch;
+        const requests = new Map();
+        // A repeat beside a slow attempt has the same body object.
+        window.fetch = (target, options) => {
+          requests.set(options.body ?? target, target.split("/").at(-1));
+          return fetchOriginal(target, options);
+        };
+        if (loadAmount) await queueLoad(store, loadAmount);
+        await synchronizeWallet(store);
+        window.fetch = fetchOriginal;
+        return [...requests.values()];
+      }
       """;
 
   @RegisterExtension static final ClassScopedCluster cluster = new ClassScopedCluster();
@@ -69,6 +95,41 @@ class WebWalletConnectionTest {
 
     seller.submitCode(reply, "Accepted €2.00");
     assertThat(customer.page().evaluate("databases.size")).isEqualTo(2);
+  }
+
+  @Test
+  void synchronize_loadAndSale_takeTwoRequestsAndOne() throws IOException {
+    WalletTab customer = phones.enrolWallet("Counted customer", 100_00);
+    WalletTab seller = phones.enrolWallet("Counted seller", 0);
+    for (WalletTab tab : List.of(customer, seller)) {
+      tab.page().addInitScript("Object.defineProperty(navigator, 'onLine', { value: false })");
+      tab.page().reload();
+    }
+
+    assertThat(customer.page().evaluate(LIST_SYNC_REQUESTS, 30_00))
+        .isEqualTo(List.of("sync", "allowances"));
+    seller.submitCode(customer.payRequest(seller.createRequest("2"), "€2.00"), "Accepted €2.00");
+    for (WalletTab tab : List.of(seller, customer)) {
+      assertThat(tab.page().evaluate(LIST_SYNC_REQUESTS, 0)).isEqualTo(List.of("sync"));
+      tab.page().reload();
+      tab.assertShows("Today €2.00 Pending €0.00");
+      tab.tapButtons("Wallet");
+    }
+    seller.assertShows("Bank balance €2.00");
+    customer.assertShows("Bank balance €70.00");
+  }
+
+  @Test
+  void synchronize_firstAttemptUnanswered_finishesWithoutATimeout() throws IOException {
+    WalletTab tab = phones.enrolWallet("Paused gateway", 0);
+    tab.page().addInitScript("AbortSignal.timeout = () => new AbortController().signal");
+    List<Route> unanswered = new ArrayList<>();
+    tab.page().context().route("**/v1/sync", unanswered::add, new RouteOptions().setTimes(1));
+
+    tab.page().reload();
+
+    tab.assertShows("Online");
+    assertThat(unanswered).hasSize(1);
   }
 
   @Test
