@@ -92,6 +92,6 @@ class TrafficCountersTest {
                 "",
                 paymentCount,
                 0,
-                0)));
+                0)), 0);
   }
 }

@@ -1,5 +1,7 @@
 package org.offpay.node;
 
+import java.time.temporal.ChronoUnit;
+import java.time.Instant;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.OptionalInt;
@@ -44,7 +46,7 @@ final class ReplicaRouter implements ShardHandler {
   @Override
   public CompletableFuture<NodeStatus> getStatus() {
     return CompletableFuture.completedFuture(
-        new NodeStatus(nodeId, topologyVersion.getAsLong(), replicas.listStatuses()));
+        new NodeStatus(nodeId, topologyVersion.getAsLong(), replicas.listStatuses(), ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now())));
   }
 
   private ShardReplica getReplica(int shard) {

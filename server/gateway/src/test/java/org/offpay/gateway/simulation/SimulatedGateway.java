@@ -1,5 +1,7 @@
 package org.offpay.gateway.simulation;
 
+import org.offpay.ledgerclient.shard.NodeStatus;
+import org.offpay.ledger.api.Cbor;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -149,6 +151,9 @@ final class SimulatedGateway implements Cluster, NodeCaller, Scheduler {
   @Override
   public CompletableFuture<byte[]> call(
       int nodeId, Service service, ByteBuf request, long timeoutMillis) {
+    if (service == Service.STATUS) {
+      return CompletableFuture.completedFuture(Cbor.encode(new NodeStatus(nodeId, 0, List.of(), 0)));
+    }
     CompletableFuture<byte[]> response = new CompletableFuture<>();
     boolean isSilent = silentShards.contains(nodeId);
     scheduleTask(

@@ -1,5 +1,7 @@
 package org.offpay.ledgerclient.shard;
 
+import java.util.Comparator;
+import java.util.Collections;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
@@ -23,6 +25,7 @@ final class Dispatcher {
   private final Collection<ShardRoute> routes;
   private final IntFunction<CompletableFuture<NodeStatus>> statusReader;
   private final WritePacer pacer;
+  private final ReferenceClock referenceClock;
   private final StageTimers stageTimers = new StageTimers();
   private final AtomicBoolean isDispatchRequested = new AtomicBoolean();
   private boolean isCheckScheduled;
@@ -36,6 +39,7 @@ final class Dispatcher {
     this.routes = routes;
     this.statusReader = statusReader;
     pacer = new WritePacer(scheduler.getNowNanos());
+    referenceClock = new ReferenceClock(scheduler, this::readFirstLeaderStatus);
   }
 
   long getNowNanos() {
@@ -64,10 +68,18 @@ final class Dispatcher {
       return;
     }
     isDispatchRequested.set(false);
-    long wallClockNanos = ChronoUnit.NANOS.between(Instant.EPOCH, scheduler.getWallClockTime());
-    // Read second, so that the next dispatch is never just before its multiple of the period.
-    pacer.recordDispatch(getNowNanos(), wallClockNanos, sendQueuedWork());
+    pacer.recordDispatch(getNowNanos(), referenceClock.getNowNanos(), sendQueuedWork());
     scheduleCheck();
+    if (pacer.isAligned()) {
+      // Late in the period, when neither side is busy with a burst.
+      referenceClock.probeIfDue(pacer.getDelayNanos(getNowNanos()) * 3 / 4);
+    }
+  }
+
+  /** Every client knows shard 0, and agrees on its leader. */
+  private CompletableFuture<NodeStatus> readFirstLeaderStatus() {
+    ShardRoute first = Collections.min(routes, Comparator.comparingInt(ShardRoute::getShard));
+    return statusReader.apply(first.getLeader().getTargetId());
   }
 
   private WritePacer.Dispatch sendQueuedWork() {

@@ -35,6 +35,10 @@ final class ShardRoute {
     queues.values().forEach(queue -> queue.getCredit().setClientCount(clientCount));
   }
 
+  int getShard() {
+    return shard;
+  }
+
   LeaderTracker getLeader() {
     return leader;
   }

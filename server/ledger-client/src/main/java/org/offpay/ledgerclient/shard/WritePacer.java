@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  * accumulates between dispatches. The limit falls as the load rises: a quiet client gets low
  * latency and a busy one large frames.
  *
- * <p>A busy client dispatches at multiples of its period on the wall clock. The frames of all
+ * <p>A busy client dispatches at multiples of its period on the {@link ReferenceClock}. The frames of all
  * gateways then reach a leader together and share one entry. A wrong clock costs only that saving.
  */
 final class WritePacer {
@@ -30,13 +30,14 @@ final class WritePacer {
   private static final long LOAD_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  /** Longer periods are this one times a power of two, so their multiples coincide. */
-  private static final long MIN_ALIGNED_PERIOD_NANOS = TimeUnit.MICROSECONDS.toNanos(12_500);
+  /** Short periods are this one times a power of two, so their multiples coincide. */
+  private static final long MIN_ALIGNED_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
-  private static final long MAX_PERIOD_NANOS = 8 * MIN_ALIGNED_PERIOD_NANOS;
+  private static final long MAX_SHORT_PERIOD_NANOS = 4 * MIN_ALIGNED_PERIOD_NANOS;
+  private static final long LONG_PERIOD_NANOS = 6 * MIN_ALIGNED_PERIOD_NANOS;
 
   /**
-   * Between these rates a period may be the longest, and otherwise half of it. Below them, the load
+   * Between these rates the period may be long. Below them, the load
    * is mostly requests. Above them, the fixed cost of a dispatch is a small part of the CPU, and
    * the bursts themselves take a large part of the latency.
    */
@@ -68,6 +69,10 @@ final class WritePacer {
     return Math.max(0, nextDispatchNanos - nowNanos);
   }
 
+  boolean isAligned() {
+    return alignedPeriodNanos > 0;
+  }
+
   /** See {@link ShardClient#getBatchingDelayNanos}. Thread-safe. */
   long getBatchingDelayNanos(long leadNanos, long nowNanos) {
     long periodNanos = alignedPeriodNanos;
@@ -75,13 +80,15 @@ final class WritePacer {
     return isBusy ? Math.floorMod(nextDispatchNanos - leadNanos - nowNanos, periodNanos) : 0;
   }
 
-  void recordDispatch(long nowNanos, long wallClockNanos, Dispatch dispatch) {
+  void recordDispatch(long nowNanos, long referenceNanos, Dispatch dispatch) {
     updateLoad(nowNanos, dispatch);
     long periodNanos = computePeriodNanos(dispatch.nodeCount());
     long delayNanos = periodNanos - Math.min(BURST_NANOS, nowNanos - nextDispatchNanos);
     boolean isAligned = delayNanos > 0 && periodNanos >= MIN_ALIGNED_PERIOD_NANOS;
     if (isAligned) {
-      delayNanos = periodNanos - Math.floorMod(wallClockNanos, periodNanos);
+      // After a correction of the clock, this dispatch may be slightly before its multiple.
+      long marginNanos = periodNanos / 8;
+      delayNanos = periodNanos + marginNanos - Math.floorMod(referenceNanos + marginNanos, periodNanos);
     }
     nextDispatchNanos = nowNanos + delayNanos;
     alignedPeriodNanos = isAligned ? periodNanos : 0;
@@ -98,12 +105,15 @@ final class WritePacer {
   }
 
   private long computePeriodNanos(int nodeCount) {
-    boolean allowsLongestPeriod =
+    boolean allowsLongPeriod =
         nodeCount > MAX_SHORT_PERIOD_NODE_COUNT
             || (paymentsPerSecond >= MIN_LONG_PERIOD_PAYMENTS_PER_SECOND
                 && paymentsPerSecond <= MAX_LONG_PERIOD_PAYMENTS_PER_SECOND);
-    long capNanos = allowsLongestPeriod ? MAX_PERIOD_NANOS : MAX_PERIOD_NANOS / 2;
-    long periodNanos = Math.min(capNanos, nodeCount * computeWriteIntervalNanos());
+    long periodNanos = nodeCount * computeWriteIntervalNanos();
+    if (allowsLongPeriod && 2 * periodNanos > MAX_SHORT_PERIOD_NANOS + LONG_PERIOD_NANOS) {
+      return LONG_PERIOD_NANOS;
+    }
+    periodNanos = Math.min(MAX_SHORT_PERIOD_NANOS, periodNanos);
     // The factor makes this round to the nearest power of two.
     long multiple =
         Long.highestOneBit((long) (Math.sqrt(2) * periodNanos / MIN_ALIGNED_PERIOD_NANOS));

@@ -30,16 +30,16 @@ class WritePacerTest {
   @ParameterizedTest
   @CsvSource({
     "3,250,0,8",
-    "3,1500,0,50",
-    "3,3000,300,100",
-    "1,30000,0,25",
-    "3,30000,0,50",
-    "3,0,30000,25",
+    "3,1500,0,60",
+    "3,3000,300,90",
+    "1,30000,0,30",
+    "3,30000,0,60",
+    "3,0,30000,30",
     "3,1024000,0,3",
-    "12,0,8000,50",
-    "12,2000,0,100",
-    "12,20000,0,50",
-    "48,60000,0,100"
+    "12,0,8000,60",
+    "12,2000,0,90",
+    "12,20000,0,60",
+    "48,60000,0,90"
   })
   void getDelayNanos_saturated_growsWithLoadAndNodeCountUpToCap(
       int nodeCount, long paymentsPerSecond, long requestsPerSecond, long expectedMillis) {
@@ -57,7 +57,7 @@ class WritePacerTest {
 
     long nowNanos = runDispatches(pacer, wallClockOffsetNanos, 3, 30_000, 0);
 
-    assertThat((wallClockOffsetNanos + nowNanos + pacer.getDelayNanos(nowNanos)) % 50_000_000)
+    assertThat((wallClockOffsetNanos + nowNanos + pacer.getDelayNanos(nowNanos)) % 60_000_000)
         .isZero();
   }
 
@@ -72,7 +72,18 @@ class WritePacerTest {
           nowNanos, nowNanos, new WritePacer.Dispatch(12, countArrivals(16_000, 0, delayNanos), 0));
     }
 
-    assertThat(pacer.getDelayNanos(nowNanos)).isEqualTo(TimeUnit.MILLISECONDS.toNanos(50));
+    assertThat(pacer.getDelayNanos(nowNanos)).isEqualTo(TimeUnit.MILLISECONDS.toNanos(60));
+  }
+
+  @Test
+  void getDelayNanos_referenceClockIsCorrectedBackward_makesNoExtraDispatch() {
+    WritePacer pacer = new WritePacer(0);
+    long nowNanos = runDispatches(pacer, 0, 3, 30_000, 0);
+    nowNanos += pacer.getDelayNanos(nowNanos);
+
+    pacer.recordDispatch(nowNanos, nowNanos - 1_000_000, new WritePacer.Dispatch(3, 1_800, 0));
+
+    assertThat(pacer.getDelayNanos(nowNanos)).isEqualTo(TimeUnit.MILLISECONDS.toNanos(61));
   }
 
   /** Dispatches whenever {@code pacer} allows it, and returns the time of the last dispatch. */

@@ -27,7 +27,7 @@ final class LingerPolicy {
   private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
   /** Somewhat longer than the period of busy gateways. */
-  private static final long MAX_BURST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(115);
+  private static final long MAX_BURST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(105);
 
   /** The queued work of clients. Requests are reads and all commands but the steps of transfers. */
   record Backlog(int paymentCount, int requestCount) {

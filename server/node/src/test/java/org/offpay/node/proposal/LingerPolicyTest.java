@@ -41,7 +41,7 @@ class LingerPolicyTest {
     policy.recordEntry(100, 100, 0);
 
     assertThat(policy.getDelayNanos(ONLY_TRANSFERS, MILLISECONDS.toNanos(30)))
-        .isEqualTo(MILLISECONDS.toNanos(85));
+        .isEqualTo(MILLISECONDS.toNanos(75));
     assertThat(addPayments(1, 55)).isEqualTo(MILLISECONDS.toNanos(5));
   }
 
