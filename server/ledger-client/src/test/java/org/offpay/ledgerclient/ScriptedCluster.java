@@ -135,7 +135,8 @@ public final class ScriptedCluster {
           new NodeStatus(
               id,
               0,
-              IntStream.range(0, leaders.length()).mapToObj(this::getReplicaStatus).toList(), 0));
+              IntStream.range(0, leaders.length()).mapToObj(this::getReplicaStatus).toList(),
+              0));
     }
 
     private ReplicaStatus getReplicaStatus(int shard) {

@@ -1,8 +1,8 @@
 package org.offpay.node;
 
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
 import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -46,7 +46,11 @@ final class ReplicaRouter implements ShardHandler {
   @Override
   public CompletableFuture<NodeStatus> getStatus() {
     return CompletableFuture.completedFuture(
-        new NodeStatus(nodeId, topologyVersion.getAsLong(), replicas.listStatuses(), ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now())));
+        new NodeStatus(
+            nodeId,
+            topologyVersion.getAsLong(),
+            replicas.listStatuses(),
+            ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now())));
   }
 
   private ShardReplica getReplica(int shard) {

@@ -1,7 +1,5 @@
 package org.offpay.gateway.simulation;
 
-import org.offpay.ledgerclient.shard.NodeStatus;
-import org.offpay.ledger.api.Cbor;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -26,6 +24,8 @@ import org.offpay.gateway.packets.Cluster;
 import org.offpay.gateway.packets.PacketPipeline;
 import org.offpay.gateway.packets.ShardFrames;
 import org.offpay.gateway.spool.Spool;
+import org.offpay.ledger.api.Cbor;
+import org.offpay.ledgerclient.shard.NodeStatus;
 import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.upload.UploadResult;
@@ -152,7 +152,8 @@ final class SimulatedGateway implements Cluster, NodeCaller, Scheduler {
   public CompletableFuture<byte[]> call(
       int nodeId, Service service, ByteBuf request, long timeoutMillis) {
     if (service == Service.STATUS) {
-      return CompletableFuture.completedFuture(Cbor.encode(new NodeStatus(nodeId, 0, List.of(), 0)));
+      return CompletableFuture.completedFuture(
+          Cbor.encode(new NodeStatus(nodeId, 0, List.of(), 0)));
     }
     CompletableFuture<byte[]> response = new CompletableFuture<>();
     boolean isSilent = silentShards.contains(nodeId);

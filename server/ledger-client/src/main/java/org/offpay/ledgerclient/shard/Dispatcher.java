@@ -1,10 +1,8 @@
 package org.offpay.ledgerclient.shard;
 
-import java.util.Comparator;
-import java.util.Collections;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

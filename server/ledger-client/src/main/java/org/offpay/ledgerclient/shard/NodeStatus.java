@@ -9,7 +9,8 @@ import java.util.Optional;
  * @param topologyVersion the version of the topology document that the node has adopted
  * @param wallClockNanos when the node answered, since 1970; 0 from release 0.5.0
  */
-public record NodeStatus(int nodeId, long topologyVersion, List<ReplicaStatus> replicas, long wallClockNanos) {
+public record NodeStatus(
+    int nodeId, long topologyVersion, List<ReplicaStatus> replicas, long wallClockNanos) {
   public Optional<ReplicaStatus> findReplica(int shard) {
     return replicas.stream().filter(replica -> replica.shard() == shard).findFirst();
   }

@@ -8,8 +8,9 @@ import java.util.concurrent.TimeUnit;
  * accumulates between dispatches. The limit falls as the load rises: a quiet client gets low
  * latency and a busy one large frames.
  *
- * <p>A busy client dispatches at multiples of its period on the {@link ReferenceClock}. The frames of all
- * gateways then reach a leader together and share one entry. A wrong clock costs only that saving.
+ * <p>A busy client dispatches at multiples of its period on the {@link ReferenceClock}. The frames
+ * of all gateways then reach a leader together and share one entry. A wrong clock costs only that
+ * saving.
  */
 final class WritePacer {
   private static final long MIN_WRITE_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
@@ -37,9 +38,9 @@ final class WritePacer {
   private static final long LONG_PERIOD_NANOS = 6 * MIN_ALIGNED_PERIOD_NANOS;
 
   /**
-   * Between these rates the period may be long. Below them, the load
-   * is mostly requests. Above them, the fixed cost of a dispatch is a small part of the CPU, and
-   * the bursts themselves take a large part of the latency.
+   * Between these rates the period may be long. Below them, the load is mostly requests. Above
+   * them, the fixed cost of a dispatch is a small part of the CPU, and the bursts themselves take a
+   * large part of the latency.
    */
   private static final double MIN_LONG_PERIOD_PAYMENTS_PER_SECOND = 500;
 
@@ -88,7 +89,8 @@ final class WritePacer {
     if (isAligned) {
       // After a correction of the clock, this dispatch may be slightly before its multiple.
       long marginNanos = periodNanos / 8;
-      delayNanos = periodNanos + marginNanos - Math.floorMod(referenceNanos + marginNanos, periodNanos);
+      delayNanos =
+          periodNanos + marginNanos - Math.floorMod(referenceNanos + marginNanos, periodNanos);
     }
     nextDispatchNanos = nowNanos + delayNanos;
     alignedPeriodNanos = isAligned ? periodNanos : 0;

@@ -17,10 +17,13 @@ import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.command.SealOutbox;
 import org.offpay.ledger.api.query.ReadPendingCredits;
 import org.offpay.ledger.api.query.ReadSnapshotSummary;
+import org.offpay.ledger.api.query.ReadSyncState;
 import org.offpay.ledger.api.query.ReadWallet;
+import org.offpay.ledger.api.query.ScanStatement;
 import org.offpay.node.replica.ShardReplica;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PaymentLayout;
+import org.offpay.protocol.WalletId;
 import org.offpay.transport.Futures;
 
 /** Sends a shard's leader each kind of call that a storm contains, and checks the answers. */
@@ -46,12 +49,20 @@ record SyntheticTraffic(ShardReplica leader) {
             Stream.of(new SealOutbox(0)),
             payers.stream()
                 .map(SyntheticPayer::wallet)
-                .<ShardRequest<?>>flatMap(
-                    wallet -> Stream.of(new ReadWallet(wallet), new ReadPendingCredits(wallet)))));
+                .<ShardRequest<?>>flatMap(SyntheticTraffic::createReads)));
     if ((round + 1) % ROUNDS_PER_CUT == 0) {
       sendRequests(Stream.of(new CutSnapshot(round)));
       sendRequests(Stream.of(new ReadSnapshotSummary(round)));
     }
+  }
+
+  @SuppressWarnings("NullAway") // javac 17 does not expose array annotations from class files.
+  private static Stream<ShardRequest<?>> createReads(WalletId wallet) {
+    return Stream.of(
+        new ReadSyncState(wallet, new byte[Limits.PUBLIC_KEY_LENGTH]),
+        new ReadWallet(wallet),
+        new ReadPendingCredits(wallet),
+        new ScanStatement(wallet, 0, Long.MAX_VALUE, 0, Long.MAX_VALUE, null, null, false, 4));
   }
 
   private List<SyntheticPayer> createPayers(int round) {
