@@ -15,6 +15,18 @@
 The guess that a slow leader disk hurts most was wrong: two followers commit without it. Slow disks hurt elections.
 The "after" run also had other changes of 0.6.0, which explain its lower ordinary latency.
 
+At 60,000 uploads/s on a dedicated 32-core machine (600,000 wallets, faults of 7 s, three runs), no upload waited over 1.0 s and no read over 0.82 s:
+
+| Fault | p99 of the first second, ms | Second | Third | Worst later second |
+|---|---|---|---|---|
+| `isolate` | 702 to 736 | 96 to 106 | 139 to 150 | 72 |
+| `delay` | 668 to 711 | 564 to 695 | 69 to 73 | 77 |
+| `slow_disk` | 99 to 100 | 145 to 150 | 68 to 71 | 74 |
+| `stutter` | 387 to 396 | 385 to 395 | 67 to 68 | 70 |
+
+A node that shared one core with 100 busy loops handed over after 1.7 s, and p99 fell from 900 to 80 ms. With 16 loops it stayed, at a p99 of
+about 220 ms. Delay on the links to the gateways alone is not measured, and moves nothing.
+
 ## Reaching a leader through a replica
 
 | Option | Verdict |

@@ -115,13 +115,18 @@ class Cluster:
         return result.stdout
 
     def start_server(self, server: str) -> None:
-        agent = next(self.distribution.glob("lib/offpay-local-cluster-*.jar"))
-        option = f"-javaagent:{agent}={self._get_sync_delay_file(server)}"
-        self.start_process(
-            server,
-            *(server.split("-")[0], "--directory", self.directory / server),
-            java_option=option if self._has_slow_disks else "",
+        option = self._create_agent_option(server) if self._has_slow_disks else ""
+        role = server.split("-")[0]
+        self.start_process(server, role, "--directory", self.directory / server, java_option=option)
+
+    def _create_agent_option(self, server: str) -> str:
+        """The distribution is either an installed release or a source checkout."""
+        agent = next(
+            jar
+            for home in (self.distribution, self.distribution / "ops/cli/target/offpay")
+            for jar in home.glob("lib/offpay-local-cluster-*.jar")
         )
+        return f"-javaagent:{agent}={self._get_sync_delay_file(server)}"
 
     def set_sync_delay(self, server: str, delay_ms: int) -> None:
         """SlowDiskAgent reads the delay from the length of its control file."""
