@@ -50,7 +50,13 @@ def generate_scenario(seed: int) -> Scenario:
             ["forged", "tampered", "expired", "overspend", "serial_conflict", "garbage"], 0.02
         ),
         "history": {"settled_payments": 5000, "replay_fraction": 0.1},
-        "uplink": {"slow_fraction": 0.02, "slow_bytes_per_s": 16000, "hangup_fraction": 0.05},
+        "datagram_fraction": 0.5,
+        "uplink": {
+            "slow_fraction": 0.02,
+            "slow_bytes_per_s": 16000,
+            "hangup_fraction": 0.05,
+            "datagram_loss_fraction": 0.05,
+        },
         "faults": generate_faults(generator, "node", node_count)
         + generate_faults(generator, "gateway", GATEWAY_COUNT),
     }

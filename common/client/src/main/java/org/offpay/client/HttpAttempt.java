@@ -87,7 +87,10 @@ final class HttpAttempt<R> extends EventListener {
 
   /** Returns how much longer the gateway may stay silent before another is tried beside it. */
   long getHedgeDelayNanos(int attemptCount, long nowNanos) {
-    long delayMillis = RetrySchedule.computeHedgeDelayMillis(call, isConnected, attemptCount);
+    long delayMillis =
+        isConnected
+            ? RetrySchedule.computeHedgeDelayMillis(call, attemptCount)
+            : RetrySchedule.computeHedgeDelayMillis(attemptCount);
     return TimeUnit.MILLISECONDS.toNanos(delayMillis) - (nowNanos - progressNanos);
   }
 

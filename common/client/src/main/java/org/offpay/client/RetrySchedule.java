@@ -34,18 +34,21 @@ public final class RetrySchedule {
   }
 
   /**
-   * Returns how long an attempt may make no progress before the next starts beside it. A bank's
-   * call may be slow and expensive, so it is repeated only while it has no connection.
+   * Returns how long an attempt that has not completed its TLS handshake may make no progress
+   * before the next starts beside it.
    *
-   * @param isConnected whether the attempt has completed its TLS handshake
    * @param attemptCount the attempts that have started together, at least 1
    */
-  public static long computeHedgeDelayMillis(
-      ApiCall<?> call, boolean isConnected, int attemptCount) {
-    long delayMillis = FIRST_HEDGE_DELAY_MILLIS << Math.min(attemptCount - 1, MAX_HEDGE_DOUBLINGS);
-    if (!isConnected) {
-      return delayMillis;
-    }
+  public static long computeHedgeDelayMillis(int attemptCount) {
+    return FIRST_HEDGE_DELAY_MILLIS << Math.min(attemptCount - 1, MAX_HEDGE_DOUBLINGS);
+  }
+
+  /**
+   * Returns that delay for an attempt that is sending {@code call}. A bank's call may be slow and
+   * expensive, so it is not repeated then.
+   */
+  public static long computeHedgeDelayMillis(ApiCall<?> call, int attemptCount) {
+    long delayMillis = computeHedgeDelayMillis(attemptCount);
     return call.target().startsWith("/v1/bank/")
         ? Integer.MAX_VALUE
         : delayMillis + Math.max(0, call.body().length - SMALL_BODY_LENGTH) / SLOW_BYTES_PER_MILLI;

@@ -33,7 +33,8 @@ class BenchmarkTest {
             "history": {"settled_payments": 300, "replay_fraction": 0.1},
             "expiring_allowances": {"fraction": 0.3, "at_s": 1},
             "uplink": {"slow_fraction": 0.1, "slow_bytes_per_s": 20000, "hangup_fraction": 0.2,
-                       "abandoned_fraction": 0.5},
+                       "abandoned_fraction": 0.5, "datagram_loss_fraction": 0.1},
+            "datagram_fraction": 0.8,
             "junk_connections": 1,
             "faults": [{"at_s": 2, "action": "kill", "target": "node", "duration_s": 1}]
             """);
@@ -47,6 +48,8 @@ class BenchmarkTest {
         .isPositive()
         .isEqualTo(report.get("new_payment_count").asLong());
     assertThat(report.at("/faults/0/recovered_after_s").asDouble()).isPositive();
+    assertThat(report.get("datagram_share").asDouble()).isStrictlyBetween(0.0, 1.0);
+    assertThat(report.at("/datagrams/read_count").asLong()).isPositive();
     assertThat(report.get("junk_verdict_count").asLong()).isPositive();
     assertThat(Files.readString(directory.resolve("history")))
         .contains("\"outcome\":\"overspend\"", "\"outcome\":\"expired\"", "\"outcome\":null");

@@ -1,5 +1,6 @@
 package org.offpay.protocol.sync;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Random;
 import javax.crypto.Cipher;
@@ -19,7 +20,7 @@ public final class DatagramToken {
 
   static final int ID_LENGTH = 16;
   static final int ID_OFFSET = 1 + Short.BYTES;
-  static final int LENGTH = Short.BYTES + ID_LENGTH + 2 * AesGcm.KEY_LENGTH;
+  public static final int LENGTH = Short.BYTES + ID_LENGTH + 2 * AesGcm.KEY_LENGTH;
 
   private static final int NONCE_OFFSET = ID_OFFSET + ID_LENGTH;
   private static final int HEADER_LENGTH = NONCE_OFFSET + AesGcm.NONCE_LENGTH;
@@ -62,6 +63,17 @@ public final class DatagramToken {
             || datagram[0] != Protocol.VERSION
         ? -1
         : ((datagram[1] & 0xff) << Byte.SIZE) | (datagram[2] & 0xff);
+  }
+
+  /**
+   * Returns the value by which a socket that phones share finds {@code datagram} from its answer.
+   */
+  public static int getRequestEcho(byte[] datagram) {
+    return getAnswerEcho(copyEcho(datagram));
+  }
+
+  public static int getAnswerEcho(byte[] answer) {
+    return ByteBuffer.wrap(answer).getInt();
   }
 
   /** Returns the id of the sealing key from which the keys derive. */

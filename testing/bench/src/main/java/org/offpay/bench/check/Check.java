@@ -8,7 +8,8 @@ public enum Check {
   ESCROW(4),
   READ(5),
   SNAPSHOT(6),
-  FINAL_LEDGER(7);
+  FINAL_LEDGER(7),
+  ANSWER_LENGTH(8);
 
   final int number;
 

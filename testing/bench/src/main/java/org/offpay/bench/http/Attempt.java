@@ -2,9 +2,10 @@ package org.offpay.bench.http;
 
 import org.jspecify.annotations.Nullable;
 import org.offpay.bench.history.HistoryClock;
+import org.offpay.client.ApiCall;
 
 /**
- * One request on one gateway.
+ * One request on one gateway, or an exchange of datagrams, which has no {@code response}.
  *
  * @param sentMicros when the whole request had been written to the socket, or NEVER
  * @param failure why there is no response; empty if there is one
@@ -17,8 +18,8 @@ public record Attempt(
     @Nullable Response response,
     String failure) {
 
-  /** An HTTP response; {@code retryAfterSeconds} is 0 if that header is absent. */
-  public record Response(int status, byte[] body, int retryAfterSeconds) {}
+  /** The HTTP response to {@code call}; {@code retryAfterSeconds} is 0 if that header is absent. */
+  public record Response(ApiCall<?> call, int status, byte[] body, int retryAfterSeconds) {}
 
   boolean isSent() {
     return sentMicros != HistoryClock.NEVER;

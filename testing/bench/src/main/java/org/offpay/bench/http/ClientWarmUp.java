@@ -1,8 +1,14 @@
 package org.offpay.bench.http;
 
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.util.Objects.requireNonNull;
+
 import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.ThreadLocalRandom;
+import javax.crypto.Cipher;
 import org.offpay.bench.history.History;
-import org.offpay.bench.history.HistoryClock;
 import org.offpay.bench.history.UploadLog;
 import org.offpay.bench.http.Attempt.Response;
 import org.offpay.bench.plan.Plan;
@@ -10,10 +16,16 @@ import org.offpay.bench.plan.Planner;
 import org.offpay.bench.plan.UploadSchedule;
 import org.offpay.bench.workload.Workload;
 import org.offpay.bench.workload.WorkloadParser;
+import org.offpay.client.DatagramExchange;
+import org.offpay.client.DatagramExchange.Transmission;
 import org.offpay.client.PublicCalls;
+import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.Verdict;
-import org.offpay.protocol.upload.UploadCodec;
+import org.offpay.protocol.encoding.ByteReader;
+import org.offpay.protocol.sync.DatagramToken;
+import org.offpay.protocol.sync.SyncRequest;
+import org.offpay.protocol.sync.SyncResponse;
 import org.offpay.protocol.upload.UploadResult;
 
 /** Keeps the generator's own cold start out of the first seconds. No gateway sees a packet. */
@@ -32,6 +44,9 @@ public final class ClientWarmUp {
   /** Longer, so that calls need no handshake when uploads overload the gateways. */
   private static final double EXPECTED_CALL_LATENCY_SECONDS = 0.5;
 
+  /** A token is replaced by its answer, so the reserve must outlast the longest delay of those. */
+  private static final double TOKEN_RESERVE_SECONDS = 10;
+
   private ClientWarmUp() {}
 
   /** Gets the upload code compiled, on a scratch history and synthetic responses. */
@@ -43,32 +58,79 @@ public final class ClientWarmUp {
     }
     UploadSchedule schedule = plan.timedUploads();
     UploadLog log = history.addUploadLog(schedule);
-    UploadResult result = new UploadResult.Decided(new byte[Verdict.LENGTH]);
+    Cipher cipher = NativeCryptoProvider.INSTANCE.createAesGcmCipher();
     for (int request = 0; request < schedule.getRequestCount(); request++) {
-      int packetCount = schedule.getEndUpload(request) - schedule.getFirstUpload(request);
-      byte[] body = UploadCodec.encodeResponse(Collections.nCopies(packetCount, result));
-      long micros = HistoryClock.getMicros();
       UploadOperation operation = new UploadOperation(history, log, request);
-      operation.createCall();
-      operation.handleAttempt(
-          new Attempt(0, micros, micros, micros, new Response(200, body, 0), ""));
+      if (request % 2 == 0) {
+        simulateDatagrams(operation, cipher);
+      } else {
+        SyncRequest sent = operation.createRequest(null, 0);
+        Response response =
+            new Response(PublicCalls.synchronize(sent), HTTP_OK, createResponse(sent), 0);
+        operation.handleAttempt(new Attempt(0, 0, 0, 0, response, ""));
+      }
     }
   }
 
-  /** Fetches the bank's keys, as phones do, and opens connections if the workload keeps them. */
+  /** Fetches the bank's keys and tokens, and opens connections if the workload keeps them. */
   public static void prepareConnections(GatewayClient client, Workload workload)
       throws InterruptedException {
+    Workload.Range sizes = workload.packetsPerRequest();
+    double requestsPerUpload = 2.0 / (sizes.min() + sizes.max());
     if (workload.requestsPerConnection() == 0) {
-      Workload.Range sizes = workload.packetsPerRequest();
+      double httpsShare = 1 - workload.datagramFraction();
       double uploadsPerSecond =
-          workload.phases().get(0).uploadsPerSecond() * 2 / (sizes.min() + sizes.max());
+          workload.phases().get(0).uploadsPerSecond() * requestsPerUpload * httpsShare;
       double callsPerSecond =
-          workload.balanceReadsPerSecond() + workload.allowanceIssuesPerSecond();
+          workload.balanceReadsPerSecond() * httpsShare + workload.allowanceIssuesPerSecond();
       client.openConnections(
           Math.min(MAX_CONNECTION_COUNT, uploadsPerSecond * EXPECTED_LATENCY_SECONDS),
           Math.min(MAX_CONNECTION_COUNT, callsPerSecond * EXPECTED_CALL_LATENCY_SECONDS));
     }
     ClosedLoop.runTasks(
         KEY_FETCH_COUNT, KEY_FETCHES_IN_FLIGHT, call -> client.sendCall(PublicCalls::getKeys));
+    double peakUploadsPerSecond =
+        workload.phases().stream().mapToDouble(Workload.Phase::uploadsPerSecond).max().orElse(0);
+    fetchTokens(
+        client,
+        (peakUploadsPerSecond * requestsPerUpload + workload.balanceReadsPerSecond())
+            * workload.datagramFraction()
+            * Math.min(TOKEN_RESERVE_SECONDS, workload.getDurationSeconds()));
+  }
+
+  private static void fetchTokens(GatewayClient client, double tokenCount)
+      throws InterruptedException {
+    SyncRequest request = new SyncRequest(List.of(), SyncRequest.MAX_TOKEN_COUNT, null, null);
+    ClosedLoop.runTasks(
+        (int) Math.ceil(tokenCount / SyncRequest.MAX_TOKEN_COUNT),
+        KEY_FETCHES_IN_FLIGHT,
+        call ->
+            client
+                .sendCall(() -> PublicCalls.synchronize(request))
+                .thenAccept(reply -> client.addTokens(reply.value().tokens())));
+  }
+
+  private static void simulateDatagrams(UploadOperation operation, Cipher cipher) {
+    Random random = ThreadLocalRandom.current();
+    DatagramToken token =
+        ByteReader.parseMessage("token", new byte[DatagramToken.LENGTH], DatagramToken::readFrom);
+    DatagramExchange exchange =
+        new DatagramExchange(cipher, random, token, operation.createRequest(token, 1), 0, 1, 0);
+    Attempt attempt = new Attempt(0, 0, 0, 0, null, "");
+    for (Transmission sent = exchange.pollTransmission(0);
+        sent != null;
+        sent = exchange.pollTransmission(0)) {
+      byte[] datagram = sent.datagram();
+      SyncRequest part = SyncRequest.decode(requireNonNull(token.decryptRequest(cipher, datagram)));
+      byte[] answer = token.encryptResponse(cipher, random, datagram, createResponse(part));
+      operation.handleAnswer(requireNonNull(exchange.acceptDatagram(answer, 0, 0)), attempt);
+    }
+    operation.finishDatagrams(attempt);
+  }
+
+  private static byte[] createResponse(SyncRequest request) {
+    UploadResult result = new UploadResult.Decided(new byte[Verdict.LENGTH]);
+    List<UploadResult> results = Collections.nCopies(request.packets().size(), result);
+    return new SyncResponse(0, 0, results, List.of(), null, null, null, new byte[0]).encode();
   }
 }

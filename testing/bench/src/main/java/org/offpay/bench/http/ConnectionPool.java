@@ -76,12 +76,11 @@ final class ConnectionPool {
       return;
     }
     waitingExchanges.add(exchange);
-    exchange.setTimer(
-        eventLoop,
+    exchange.setTimeout(
         computeTimeoutMicros(0),
-        () -> {
+        failure -> {
           waitingExchanges.remove(exchange);
-          exchange.finish(null, "timeout while waiting for a connection");
+          exchange.finish(null, failure + " while waiting for a connection");
         });
     openMissingConnections();
   }
@@ -128,7 +127,7 @@ final class ConnectionPool {
 
   /** Closes or abandons {@code channel} after its last response. */
   void retireChannel(Channel channel) {
-    if (ThreadLocalRandom.current().nextDouble() < profile.uplink().abandonedFraction()) {
+    if (ThreadLocalRandom.current().nextDouble() < profile.computeAbandonedShare(isSlow)) {
       abandoned.addChannel(channel);
     } else {
       // A reset avoids TIME_WAIT, which would exhaust the ports of the one client address.

@@ -1,47 +1,88 @@
 package org.offpay.bench.http;
 
+import static java.util.Objects.requireNonNull;
+import static org.offpay.bench.history.HistoryClock.MICROS_PER_MILLI;
+
 import io.netty.channel.EventLoop;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.offpay.bench.history.HistoryClock;
 import org.offpay.bench.http.Attempt.Response;
+import org.offpay.client.ApiCall;
+import org.offpay.client.RetrySchedule;
 
-/** An attempt in progress. It ends exactly once. Confined to one event loop. */
+/** An attempt over HTTPS in progress. It ends exactly once. Confined to one event loop. */
 final class Exchange {
-  final RetriedRequest operation;
+  /** Whether the connection is closed as soon as the request is written. */
+  final boolean isHangup;
+
+  private final Supplier<ApiCall<?>> callFactory;
   private final int gateway;
-  private final Consumer<Attempt> listener;
+  private final BiConsumer<Exchange, Attempt> listener;
+  private final LoopTimer timer;
   private final long startMicros = HistoryClock.getMicros();
-  private @Nullable Future<?> timer;
+  private Consumer<String> aborter = failure -> finish(null, failure);
+
+  /** Null until the exchange has a connection. */
+  private @Nullable ApiCall<?> call;
+
+  private long progressMicros = startMicros;
   private long sentMicros = HistoryClock.NEVER;
 
-  Exchange(RetriedRequest operation, int gateway, Consumer<Attempt> listener) {
-    this.operation = operation;
+  Exchange(
+      EventLoop eventLoop,
+      Supplier<ApiCall<?>> callFactory,
+      boolean isHangup,
+      int gateway,
+      BiConsumer<Exchange, Attempt> listener) {
+    this.callFactory = callFactory;
+    this.isHangup = isHangup;
     this.gateway = gateway;
     this.listener = listener;
+    timer = new LoopTimer(eventLoop);
   }
 
-  /** Replaces the timer with one that fires {@code timeoutMicros} from now. */
-  void setTimer(EventLoop eventLoop, long timeoutMicros, Runnable onTimeout) {
-    cancelTimer();
-    timer = eventLoop.schedule(onTimeout, timeoutMicros, TimeUnit.MICROSECONDS);
+  /** Restarts the timeout. {@code newAborter} must finish the exchange with the given failure. */
+  void setTimeout(long timeoutMicros, Consumer<String> newAborter) {
+    aborter = newAborter;
+    timer.schedule(timeoutMicros, TimeUnit.MICROSECONDS, () -> abort("timeout"));
+  }
+
+  void abort(String failure) {
+    aborter.accept(failure);
+  }
+
+  /** Builds the request, once a connection is ready for it. */
+  ApiCall<?> createCall() {
+    progressMicros = HistoryClock.getMicros();
+    call = callFactory.get();
+    return call;
   }
 
   void markSent() {
     sentMicros = HistoryClock.getMicros();
   }
 
-  void finish(@Nullable Response response, String failure) {
-    cancelTimer();
-    long endMicros = HistoryClock.getMicros();
-    listener.accept(new Attempt(gateway, startMicros, sentMicros, endMicros, response, failure));
+  /** Returns when this attempt will have been silent long enough for another to start beside it. */
+  long computeHedgeMicros(int attemptCount) {
+    long delayMillis =
+        call == null
+            ? RetrySchedule.computeHedgeDelayMillis(attemptCount)
+            : RetrySchedule.computeHedgeDelayMillis(call, attemptCount);
+    return progressMicros + delayMillis * MICROS_PER_MILLI;
   }
 
-  private void cancelTimer() {
-    if (timer != null) {
-      timer.cancel(false);
-    }
+  void finishWithResponse(int status, byte[] body, int retryAfterSeconds) {
+    finish(new Response(requireNonNull(call), status, body, retryAfterSeconds), "");
+  }
+
+  void finish(@Nullable Response response, String failure) {
+    timer.cancel();
+    long endMicros = HistoryClock.getMicros();
+    listener.accept(
+        this, new Attempt(gateway, startMicros, sentMicros, endMicros, response, failure));
   }
 }

@@ -5,34 +5,51 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.offpay.bench.http.Attempt.Response;
 import org.offpay.client.RetrySchedule;
 
 /** The retries of one phone: its own order of the gateways, and the shipped client's delays. */
 final class Failover {
-  private final List<Integer> gateways;
+  private final int gatewayCount;
   private final RetrySchedule schedule;
-  private int index;
 
-  Failover(int gatewayCount, int failedGateway) {
-    gateways =
-        IntStream.range(0, gatewayCount).boxed().collect(Collectors.toCollection(ArrayList::new));
-    Collections.shuffle(gateways, ThreadLocalRandom.current());
-    index = gateways.indexOf(failedGateway);
+  /** Empty until the first retry. */
+  private final List<Integer> gateways = new ArrayList<>();
+
+  private int gateway;
+
+  Failover(int gatewayCount, int firstGateway) {
+    this.gatewayCount = gatewayCount;
+    gateway = firstGateway;
     schedule = new RetrySchedule(gatewayCount, ThreadLocalRandom.current());
   }
 
-  int takeNextGateway() {
-    return gateways.get(++index % gateways.size());
+  int getGateway() {
+    return gateway;
   }
 
-  long drawDelayMillis(Attempt failedAttempt) {
-    Response response = failedAttempt.response();
-    return response == null
-        ? schedule.drawDelayMillis(RetrySchedule.NO_RESPONSE, 0)
-        : schedule.drawDelayMillis(
-            response.status(), TimeUnit.SECONDS.toMillis(response.retryAfterSeconds()));
+  void setGateway(int preferredGateway) {
+    gateway = preferredGateway;
+  }
+
+  int takeNextGateway() {
+    if (gateways.isEmpty()) {
+      IntStream.range(0, gatewayCount).forEach(gateways::add);
+      Collections.shuffle(gateways, ThreadLocalRandom.current());
+    }
+    gateway = gateways.get((gateways.indexOf(gateway) + 1) % gatewayCount);
+    return gateway;
+  }
+
+  int countUntriedGateways() {
+    return schedule.countUntriedGateways();
+  }
+
+  /**
+   * Records a failed round of {@code hedgeCount + 1} attempts, and returns the next one's delay.
+   */
+  long drawDelayMillis(int status, int retryAfterSeconds, int hedgeCount) {
+    schedule.recordHedges(hedgeCount);
+    return schedule.drawDelayMillis(status, TimeUnit.SECONDS.toMillis(retryAfterSeconds));
   }
 }

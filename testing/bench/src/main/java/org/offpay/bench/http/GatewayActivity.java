@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.offpay.bench.history.HistoryClock;
+import org.offpay.bench.report.DatagramCounts;
 
 /** What one client has observed of each gateway: its traffic and its failures. Thread-safe. */
 public final class GatewayActivity {
@@ -17,6 +18,12 @@ public final class GatewayActivity {
   private long retryCount;
   private long forcedCloseCount;
   private long lastProgressMicros;
+  private long datagramUploadCount;
+  private long datagramReadCount;
+  private long datagramCount;
+  private long repeatedDatagramCount;
+  private long fallbackCount;
+  private long oversizedAnswerCount;
 
   GatewayActivity(int gatewayCount, Duration stallTimeout) {
     stallTimeoutMicros = stallTimeout.toSeconds() * MICROS_PER_SECOND;
@@ -44,6 +51,38 @@ public final class GatewayActivity {
 
   synchronized void recordAbandonment() {
     inFlightCount--;
+  }
+
+  synchronized void recordDatagrams(int count, int repeatedCount) {
+    datagramCount += count;
+    repeatedDatagramCount += repeatedCount;
+  }
+
+  synchronized void recordDatagramResults(int verdictCount, int balanceCount) {
+    datagramUploadCount += verdictCount;
+    datagramReadCount += balanceCount;
+  }
+
+  synchronized void recordFallback() {
+    fallbackCount++;
+  }
+
+  synchronized void recordOversizedAnswer() {
+    oversizedAnswerCount++;
+  }
+
+  public synchronized DatagramCounts getDatagramCounts() {
+    return new DatagramCounts(
+        datagramUploadCount,
+        datagramReadCount,
+        datagramCount,
+        repeatedDatagramCount,
+        fallbackCount);
+  }
+
+  /** Returns how many answers were longer than their datagram. */
+  public synchronized long getOversizedAnswerCount() {
+    return oversizedAnswerCount;
   }
 
   synchronized void recordForcedClose() {

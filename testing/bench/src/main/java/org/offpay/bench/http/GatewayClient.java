@@ -10,14 +10,21 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.offpay.bench.http.ConnectionPool.Target;
 import org.offpay.client.ApiCall;
 import org.offpay.cluster.config.Address;
+import org.offpay.protocol.sync.DatagramToken;
+import org.offpay.protocol.sync.SyncBalance;
+import org.offpay.protocol.sync.SyncSection;
 
 /** Sends operations to one listener of a cluster's gateways without blocking. Thread-safe. */
 public final class GatewayClient implements AutoCloseable {
@@ -33,6 +40,7 @@ public final class GatewayClient implements AutoCloseable {
   private final EventLoopGroup eventLoops;
   private final List<RetryLoop> retryLoops;
   private final GatewayActivity activity;
+  private final Queue<DatagramToken> tokens = new ConcurrentLinkedQueue<>();
 
   public GatewayClient(List<Address> gateways, SslContext sslContext, ConnectionProfile profile) {
     int threadCount =
@@ -62,7 +70,13 @@ public final class GatewayClient implements AutoCloseable {
         Stream.generate(
                 () ->
                     new RetryLoop(
-                        eventLoops.next(), targets, profile, activity, limit, (int) abandonedLimit))
+                        eventLoops.next(),
+                        targets,
+                        profile,
+                        activity,
+                        tokens,
+                        limit,
+                        (int) abandonedLimit))
             .limit(threadCount)
             .toList();
   }
@@ -84,6 +98,19 @@ public final class GatewayClient implements AutoCloseable {
     CallOperation<R> operation = new CallOperation<>(callFactory);
     submit(operation);
     return operation.reply;
+  }
+
+  /** Reads a balance in a sync message. {@code sectionSigner} gets a datagram's token, or null. */
+  public CompletableFuture<Reply<SyncBalance>> readBalance(
+      Function<@Nullable DatagramToken, SyncSection> sectionSigner) {
+    BalanceOperation operation = new BalanceOperation(sectionSigner);
+    submit(operation);
+    return operation.reply;
+  }
+
+  /** Adds tokens for the phones that send datagrams. */
+  void addTokens(List<DatagramToken> issued) {
+    tokens.addAll(issued);
   }
 
   /** Starts to open about this many fast connections, spread like the traffic. */

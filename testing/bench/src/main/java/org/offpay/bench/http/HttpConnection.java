@@ -15,7 +15,6 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
-import org.offpay.bench.http.Attempt.Response;
 import org.offpay.client.ApiCall;
 
 /** One HTTP/1.1 connection, which carries one exchange at a time. */
@@ -35,11 +34,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse>
   void sendRequest(Exchange next) {
     exchange = next;
     requestCount++;
-    ApiCall<?> call = next.operation.createCall();
-    next.setTimer(
-        channel.eventLoop(),
-        pool.computeTimeoutMicros(call.body().length),
-        () -> close("response timeout"));
+    ApiCall<?> call = next.createCall();
+    next.setTimeout(pool.computeTimeoutMicros(call.body().length), this::close);
     channel.writeAndFlush(createRequest(call)).addListener(write -> handleWrite(next, write));
   }
 
@@ -85,12 +81,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse>
       return;
     }
     exchange = null;
-    answered.finish(
-        new Response(
-            response.status().code(),
-            ByteBufUtil.getBytes(response.content()),
-            response.headers().getInt(HttpHeaderNames.RETRY_AFTER, 0)),
-        "");
+    answered.finishWithResponse(
+        response.status().code(),
+        ByteBufUtil.getBytes(response.content()),
+        response.headers().getInt(HttpHeaderNames.RETRY_AFTER, 0));
     if (HttpUtil.isKeepAlive(response) && pool.canReuse(requestCount)) {
       pool.handleIdle(this);
     } else {
@@ -116,7 +110,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpResponse>
       return;
     }
     written.markSent();
-    if (written.operation.isHangup()) {
+    if (written.isHangup) {
       close("hang-up");
     }
   }

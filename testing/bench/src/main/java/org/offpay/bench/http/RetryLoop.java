@@ -3,22 +3,23 @@ package org.offpay.bench.http;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.BiConsumer;
 import org.offpay.bench.http.ConnectionPool.Target;
 import org.offpay.bench.plan.WeightedSampler;
+import org.offpay.protocol.sync.DatagramToken;
 
-/**
- * Runs operations on one event loop: chooses their gateway, and retries as the shipped client does.
- */
+/** Runs operations on one event loop, and holds its connections and sockets. */
 final class RetryLoop {
   private static final long RECONNECT_DELAY_MILLIS = 100;
 
-  private final EventLoop eventLoop;
+  final EventLoop eventLoop;
+  final ConnectionProfile profile;
+  final GatewayActivity activity;
+  final DatagramLink link;
   private final List<Target> targets;
-  private final GatewayActivity activity;
   private final AbandonedConnections abandoned;
   private final WeightedSampler gatewaySampler;
   private final SplittableRandom random = new SplittableRandom();
@@ -32,11 +33,14 @@ final class RetryLoop {
       List<Target> targets,
       ConnectionProfile profile,
       GatewayActivity activity,
+      Queue<DatagramToken> tokens,
       int maxConnectionCount,
       int maxAbandonedCount) {
     this.eventLoop = eventLoop;
     this.targets = targets;
+    this.profile = profile;
     this.activity = activity;
+    link = new DatagramLink(eventLoop, targets, profile, tokens);
     abandoned = new AbandonedConnections(maxAbandonedCount, activity);
     gatewaySampler = WeightedSampler.createZipf(targets.size(), profile.gatewayZipfExponent());
     for (int gateway = 0; gateway < targets.size(); gateway++) {
@@ -54,7 +58,15 @@ final class RetryLoop {
 
   void submit(RetriedRequest operation) {
     eventLoop.execute(
-        () -> startAttempt(operation, gatewaySampler.drawIndex(random), operation.isSlow(), null));
+        () -> {
+          boolean usesDatagrams =
+              !operation.isSlow()
+                  && !operation.isHangup()
+                  && random.nextDouble() < profile.computeDatagramShare();
+          Failover failover = new Failover(targets.size(), gatewaySampler.drawIndex(random));
+          new OperationRun(this, operation, usesDatagrams, failover)
+              .startSynchronization(operation.isSlow());
+        });
   }
 
   void repeatOperation(RetriedRequest operation) {
@@ -72,32 +84,9 @@ final class RetryLoop {
         });
   }
 
-  private void startAttempt(
-      RetriedRequest operation, int gateway, boolean isSlow, @Nullable Failover failover) {
-    Exchange exchange =
-        new Exchange(operation, gateway, attempt -> handleAttempt(operation, attempt, failover));
-    List<ConnectionPool> pools = operation.isUpload() ? fastPools : callPools;
-    (isSlow ? slowPools : pools).get(gateway).startExchange(exchange);
-  }
-
-  private void handleAttempt(
-      RetriedRequest operation, Attempt attempt, @Nullable Failover failover) {
-    boolean isComplete = operation.handleAttempt(attempt);
-    activity.recordAttempt(attempt, isComplete);
-    if (isComplete) {
-      return;
-    }
-    if (activity.isStalled()) {
-      operation.abandon(attempt);
-      activity.recordAbandonment();
-    } else if (!eventLoop.isShuttingDown()) {
-      Failover next = failover != null ? failover : new Failover(targets.size(), attempt.gateway());
-      // A retry is never slow, or a request that outlasts the gateway's timeout would never end.
-      eventLoop.schedule(
-          () -> startAttempt(operation, next.takeNextGateway(), false, next),
-          next.drawDelayMillis(attempt),
-          TimeUnit.MILLISECONDS);
-    }
+  ConnectionPool getPool(int gateway, boolean isUpload, boolean isSlow) {
+    List<ConnectionPool> pools = isUpload ? fastPools : callPools;
+    return (isSlow ? slowPools : pools).get(gateway);
   }
 
   private void connectAndRepeat(RetriedRequest operation) {
@@ -110,8 +99,8 @@ final class RetryLoop {
   }
 
   private void repeatAttempt(RetriedRequest operation, int gateway, ConnectionPool pool) {
-    Consumer<Attempt> listener =
-        attempt -> {
+    BiConsumer<Exchange, Attempt> listener =
+        (exchange, attempt) -> {
           operation.handleAttempt(attempt);
           if (eventLoop.isShuttingDown()) {
             return;
@@ -123,6 +112,7 @@ final class RetryLoop {
                 () -> connectAndRepeat(operation), RECONNECT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
           }
         };
-    pool.startExchange(new Exchange(operation, gateway, listener));
+    pool.startExchange(
+        new Exchange(eventLoop, operation::createCall, /* isHangup= */ false, gateway, listener));
   }
 }

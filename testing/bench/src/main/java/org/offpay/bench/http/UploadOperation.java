@@ -3,24 +3,24 @@ package org.offpay.bench.http;
 import static org.offpay.bench.history.HistoryClock.NEVER;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.offpay.api.ApiException;
 import org.offpay.bench.BenchmarkException;
 import org.offpay.bench.history.History;
 import org.offpay.bench.history.HistoryClock;
 import org.offpay.bench.history.UploadLog;
-import org.offpay.bench.http.Attempt.Response;
 import org.offpay.bench.plan.UploadSchedule;
-import org.offpay.client.ApiCall;
-import org.offpay.client.PublicCalls;
+import org.offpay.client.DatagramExchange;
+import org.offpay.protocol.sync.DatagramToken;
+import org.offpay.protocol.sync.SyncRequest;
+import org.offpay.protocol.sync.SyncResponse;
 import org.offpay.protocol.upload.UploadResult;
 
 /** One upload request. Each retry carries the packets that still have no verdict. */
-public final class UploadOperation implements RetriedRequest {
+public final class UploadOperation implements SyncOperation {
   private static final int MAX_UNTIMED_REQUESTS_IN_FLIGHT = 32;
 
   private final CompletableFuture<Void> completion = new CompletableFuture<>();
@@ -29,7 +29,6 @@ public final class UploadOperation implements RetriedRequest {
   private final UploadSchedule schedule;
   private final int request;
   private final IntArrayList unansweredUploads;
-  private @Nullable ApiCall<List<UploadResult>> call;
 
   UploadOperation(History history, UploadLog log, int request) {
     this.history = history;
@@ -77,29 +76,36 @@ public final class UploadOperation implements RetriedRequest {
   }
 
   @Override
-  public ApiCall<?> createCall() {
-    call =
-        PublicCalls.uploadPackets(
-            unansweredUploads
-                .intStream()
-                .map(upload -> history.plan().getPacket(schedule, upload))
-                .mapToObj(history.packets()::getPacket)
-                .toList());
-    return call;
+  public SyncRequest createRequest(@Nullable DatagramToken token, int tokenCount) {
+    List<byte[]> packets =
+        unansweredUploads
+            .intStream()
+            .map(upload -> history.plan().getPacket(schedule, upload))
+            .mapToObj(history.packets()::getPacket)
+            .toList();
+    return new SyncRequest(packets, tokenCount, null, null);
   }
 
   @Override
   public boolean handleAttempt(Attempt attempt) {
-    List<UploadResult> results = parseResults(attempt.response());
-    // A request that waits for its retry must not hold its body.
-    call = null;
-    recordDelivery(attempt, results);
-    recordResults(attempt, results);
-    boolean isComplete = unansweredUploads.isEmpty() || (isHangup() && attempt.isSent());
-    if (isComplete) {
-      completion.complete(null);
-    }
-    return isComplete;
+    SyncResponse response = SyncOperation.parseResponse(attempt);
+    List<UploadResult> results =
+        response == null
+            ? Collections.nCopies(unansweredUploads.size(), UploadResult.Undecided.RETRY)
+            : response.results();
+    recordResults(0, results, attempt);
+    return finishAttempt(
+        attempt, attempt.response() != null && results.contains(UploadResult.Undecided.RETRY));
+  }
+
+  @Override
+  public int handleAnswer(DatagramExchange.Answer answer, Attempt attempt) {
+    return recordResults(answer.firstPacketIndex(), answer.response().results(), attempt);
+  }
+
+  @Override
+  public boolean finishDatagrams(Attempt attempt) {
+    return finishAttempt(attempt, /* isRefused= */ false);
   }
 
   @Override
@@ -109,37 +115,33 @@ public final class UploadOperation implements RetriedRequest {
             "an upload got no verdict, last on " + lastAttempt.describeResult()));
   }
 
-  /** Returns one result for each packet, or none if the attempt failed as a whole. */
-  private List<UploadResult> parseResults(@Nullable Response response) {
-    if (response == null || call == null) {
-      return List.of();
-    }
-    try {
-      return call.parseResponse(response.status(), response.body());
-    } catch (IOException | ApiException refusedOrMalformed) {
-      return List.of();
-    }
-  }
-
   /** A request is delivered by the first attempt that was sent whole and not refused. */
-  private void recordDelivery(Attempt attempt, List<UploadResult> results) {
-    boolean isRefused =
-        attempt.response() != null
-            && (results.isEmpty() || results.contains(UploadResult.Undecided.RETRY));
+  private boolean finishAttempt(Attempt attempt, boolean isRefused) {
     if (attempt.isSent() && !isRefused && log.getDeliveryMicros(request) == NEVER) {
       log.recordDelivery(request, attempt.sentMicros());
     }
+    unansweredUploads.removeIf(log::isAnswered);
+    boolean isComplete = unansweredUploads.isEmpty() || (isHangup() && attempt.isSent());
+    if (isComplete) {
+      completion.complete(null);
+    }
+    return isComplete;
   }
 
-  private void recordResults(Attempt attempt, List<UploadResult> results) {
-    for (int index = 0; index < unansweredUploads.size(); index++) {
-      byte[] verdict =
-          !results.isEmpty() && results.get(index) instanceof UploadResult.Decided decided
-              ? decided.encodedVerdict()
-              : null;
-      log.recordEnd(
-          unansweredUploads.getInt(index), attempt.gateway(), attempt.endMicros(), verdict);
+  /** Returns the number of new verdicts. A repeated datagram also repeats earlier ones. */
+  private int recordResults(int firstIndex, List<UploadResult> results, Attempt attempt) {
+    int verdictCount = 0;
+    for (int offset = 0; offset < results.size(); offset++) {
+      int upload = unansweredUploads.getInt(firstIndex + offset);
+      if (!log.isAnswered(upload)) {
+        byte[] verdict =
+            results.get(offset) instanceof UploadResult.Decided decided
+                ? decided.encodedVerdict()
+                : null;
+        log.recordEnd(upload, attempt.gateway(), attempt.endMicros(), verdict);
+        verdictCount += verdict == null ? 0 : 1;
+      }
     }
-    unansweredUploads.removeIf(log::isAnswered);
+    return verdictCount;
   }
 }

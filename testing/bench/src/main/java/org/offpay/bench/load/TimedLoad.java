@@ -179,7 +179,7 @@ final class TimedLoad {
   private CompletableFuture<Void> sendRead(int index, long scheduledMicros) {
     ReadLog log = history.timedReads();
     return wallets
-        .readBalance(client, log.getWallet(index))
+        .synchronizeBalance(client, log.getWallet(index))
         .thenAccept(
             read -> {
               log.recordRead(index, read);
@@ -219,6 +219,12 @@ final class TimedLoad {
 
   private void summarizeUploads() {
     statistics.countRetries(client.getActivity().getRetryCount());
+    statistics.countDatagrams(client.getActivity().getDatagramCounts());
+    long oversizedCount = client.getActivity().getOversizedAnswerCount();
+    if (oversizedCount > 0) {
+      violations.add(
+          Check.ANSWER_LENGTH, oversizedCount + " answers were longer than their datagrams");
+    }
     uploadLog.forEachUpload(
         (request, upload) -> {
           long sendMicros = schedule.getSendMicros(request);

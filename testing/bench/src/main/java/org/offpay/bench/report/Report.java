@@ -100,6 +100,7 @@ public record Report(
           uploads       %,d (%,.0f/s), %s
           new payments  %,d (%,.0f/s)
           sealed with   tickets %.1f%%, HPKE %.1f%%
+          sent in       datagrams %.1f%%, HTTPS %.1f%% (%,d datagrams repeated, %,d fallbacks)
           reads         %,d, %s
           allowances    %,d, %s
           CPU per new payment: gateways %.1f us, nodes %.1f us (crypto roofline %.1f us)
@@ -112,6 +113,10 @@ public record Report(
         traffic.newPaymentsPerSecond(),
         100 * traffic.ticketShare(),
         100 * traffic.hpkeShare(),
+        100 * traffic.datagramShare(),
+        100 * traffic.httpsShare(),
+        traffic.datagrams().repeatedCount(),
+        traffic.datagrams().fallbackCount(),
         traffic.readLatencyMs().count(),
         formatLatency(traffic.readLatencyMs()),
         traffic.allowanceLatencyMs().count(),

@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param windowSeconds from the first scheduled send to the last verdict on a fast link
  * @param ticketShare the share of the uploads that a ticket sealed
+ * @param datagramShare the share of the uploads whose verdict came in a datagram
  * @param generatorLagMs how late the generator started requests; it is part of their latency
  */
 public record TrafficFigures(
@@ -19,6 +20,9 @@ public record TrafficFigures(
     long retryCount,
     double ticketShare,
     double hpkeShare,
+    double datagramShare,
+    double httpsShare,
+    DatagramCounts datagrams,
     Percentiles uploadLatencyMs,
     Percentiles readLatencyMs,
     Percentiles allowanceLatencyMs,

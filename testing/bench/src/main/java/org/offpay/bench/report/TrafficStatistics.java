@@ -28,6 +28,7 @@ public final class TrafficStatistics {
   private long ticketUploadCount;
   private long hpkeUploadCount;
   private long retryCount;
+  private DatagramCounts datagrams = new DatagramCounts(0, 0, 0, 0, 0);
   private long firstSendMicros = HistoryClock.NEVER;
   private long lastVerdictMicros;
 
@@ -84,6 +85,10 @@ public final class TrafficStatistics {
     retryCount += count;
   }
 
+  public synchronized void countDatagrams(DatagramCounts counts) {
+    datagrams = datagrams.add(counts);
+  }
+
   /** Adds the statistics of another generator of the same run. */
   public synchronized void add(TrafficStatistics other) {
     readLatencies.add(other.readLatencies);
@@ -97,6 +102,7 @@ public final class TrafficStatistics {
     ticketUploadCount += other.ticketUploadCount;
     hpkeUploadCount += other.hpkeUploadCount;
     retryCount += other.retryCount;
+    countDatagrams(other.datagrams);
     firstSendMicros = Math.min(firstSendMicros, other.firstSendMicros);
     lastVerdictMicros = Math.max(lastVerdictMicros, other.lastVerdictMicros);
   }
@@ -118,6 +124,9 @@ public final class TrafficStatistics {
         retryCount,
         (double) ticketUploadCount / Math.max(1, uploadCount),
         (double) hpkeUploadCount / Math.max(1, uploadCount),
+        (double) datagrams.uploadCount() / Math.max(1, uploadCount),
+        (double) (uploadCount - datagrams.uploadCount()) / Math.max(1, uploadCount),
+        datagrams,
         computePercentiles(uploadLatencies),
         computePercentiles(readLatencies),
         computePercentiles(allowanceLatencies),

@@ -48,6 +48,8 @@ public final class SettlementBenchmark {
           "packets_per_request",
           "requests_per_connection",
           "gateway_zipf_exponent",
+          "datagram_fraction",
+          "uplink.datagram_loss_fraction",
           "balance_reads_per_s",
           "hot_payee_read_fraction",
           "allowance_issues_per_s",

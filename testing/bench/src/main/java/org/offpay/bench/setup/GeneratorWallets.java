@@ -8,6 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.offpay.api.PublicEndpoints;
 import org.offpay.api.bank.RegisteredWallet;
 import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.Transaction;
@@ -35,6 +37,8 @@ import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.crypto.Sha256;
 import org.offpay.protocol.crypto.SignatureWithHint;
 import org.offpay.protocol.crypto.SigningKey;
+import org.offpay.protocol.sync.DatagramToken;
+import org.offpay.protocol.sync.SyncSection;
 
 /**
  * The wallets of one generator, by index. Only active wallets get a key. External references and
@@ -154,18 +158,39 @@ public final class GeneratorWallets {
         connection.getBankId(), new WalletId(ids[wallet]), key, getBankTimeMillis());
   }
 
-  public CompletableFuture<BalanceRead> readBalance(GatewayClient client, int wallet) {
+  /** Reads a balance as a phone does, in a sync message. */
+  public CompletableFuture<BalanceRead> synchronizeBalance(GatewayClient client, int wallet) {
+    return client
+        .readBalance(token -> signBalanceSection(wallet, token))
+        .thenApply(
+            reply ->
+                createRead(
+                    wallet, reply.attempt(), reply.value().balance(), reply.value().escrow()));
+  }
+
+  private SyncSection signBalanceSection(int wallet, @Nullable DatagramToken token) {
+    WalletCalls calls = createCalls(wallet);
+    return new SyncSection.Claims(
+            calls.wallet(),
+            getPublicKey(wallet),
+            calls.bankTimeMillis() + PublicEndpoints.MAX_REQUEST_LIFETIME_MILLIS / 2,
+            /* readsStatus= */ false,
+            SyncSection.BalanceRead.STRONG)
+        .sign(calls.bankId(), calls.key(), token, null);
+  }
+
+  private CompletableFuture<BalanceRead> readBalance(GatewayClient client, int wallet) {
     return client
         .sendCall(() -> createCalls(wallet).getBalance(Consistency.STRONG))
         .thenApply(
             reply ->
-                new BalanceRead(
-                    wallet,
-                    reply.attempt().gateway(),
-                    reply.attempt().startMicros(),
-                    reply.attempt().endMicros(),
-                    reply.value().balance(),
-                    reply.value().escrow()));
+                createRead(
+                    wallet, reply.attempt(), reply.value().balance(), reply.value().escrow()));
+  }
+
+  private static BalanceRead createRead(int wallet, Attempt attempt, long balance, long escrow) {
+    return new BalanceRead(
+        wallet, attempt.gateway(), attempt.startMicros(), attempt.endMicros(), balance, escrow);
   }
 
   /** Reads {@code wallets} in a closed loop, into a log that is indexed by wallet. */

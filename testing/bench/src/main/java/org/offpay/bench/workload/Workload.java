@@ -31,6 +31,7 @@ public record Workload(
     Range packetsPerRequest,
     int requestsPerConnection,
     double gatewayZipfExponent,
+    double datagramFraction,
     List<Phase> phases,
     @JsonProperty("balance_reads_per_s") double balanceReadsPerSecond,
     double hotPayeeReadFraction,
@@ -111,12 +112,13 @@ public record Workload(
     }
   }
 
-  /** Slow connections, requests that are closed unread, and connections that are never closed. */
+  /** Slow, hung-up and abandoned connections, and lost datagrams. */
   public record Uplink(
       double slowFraction,
       @JsonProperty("slow_bytes_per_s") int slowBytesPerSecond,
       double hangupFraction,
-      double abandonedFraction) {
+      double abandonedFraction,
+      double datagramLossFraction) {
     public Uplink {
       checkFraction("uplink.slow_fraction", slowFraction);
       checkRange(
@@ -126,6 +128,7 @@ public record Workload(
           Integer.MAX_VALUE);
       checkFraction("uplink.hangup_fraction", hangupFraction);
       checkFraction("uplink.abandoned_fraction", abandonedFraction);
+      checkFraction("uplink.datagram_loss_fraction", datagramLossFraction);
     }
   }
 
@@ -146,6 +149,7 @@ public record Workload(
     packetsPerRequest.checkBounds("packets_per_request", MAX_PACKETS_PER_REQUEST);
     checkRange("requests_per_connection", requestsPerConnection, 0, Integer.MAX_VALUE);
     checkRange("gateway_zipf_exponent", gatewayZipfExponent, 0, MAX_ZIPF_EXPONENT);
+    checkFraction("datagram_fraction", datagramFraction);
     checkFraction("hot_payee_read_fraction", hotPayeeReadFraction);
     checkRange("junk_connections", junkConnections, 0, MAX_JUNK_CONNECTIONS);
     checkInvalidFractions(invalidFractions);

@@ -12,15 +12,21 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import javax.crypto.Cipher;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,12 +39,17 @@ import org.offpay.bench.SimulatedRun;
 import org.offpay.bench.history.History;
 import org.offpay.bench.history.HistoryClock;
 import org.offpay.bench.history.UploadLog;
+import org.offpay.bench.report.DatagramCounts;
 import org.offpay.bench.workload.Workload;
 import org.offpay.client.PublicCalls;
 import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.FileNames;
 import org.offpay.protocol.Verdict;
-import org.offpay.protocol.upload.UploadCodec;
+import org.offpay.protocol.crypto.AesGcm;
+import org.offpay.protocol.encoding.ByteReader;
+import org.offpay.protocol.sync.DatagramToken;
+import org.offpay.protocol.sync.SyncRequest;
+import org.offpay.protocol.sync.SyncResponse;
 import org.offpay.protocol.upload.UploadResult;
 
 /** Uploads requests of 4 packets to two fake gateways on loopback. */
@@ -46,13 +57,22 @@ class GatewayClientTest {
   private static final String HOST = "127.0.0.1";
   private static final UploadResult DECIDED = new UploadResult.Decided(new byte[Verdict.LENGTH]);
 
+  private static final DatagramToken TOKEN =
+      ByteReader.parseMessage("token", new byte[DatagramToken.LENGTH], DatagramToken::readFrom);
+  private static final String DATAGRAMS = "'gateway_zipf_exponent': 30, 'datagram_fraction': 1";
+
   private record ReceivedRequest(int gateway, int clientPort, int packetCount) {}
 
   private final List<HttpsServer> servers = new ArrayList<>();
   private final List<Address> addresses = new ArrayList<>();
   private final BlockingQueue<ReceivedRequest> received = new LinkedBlockingQueue<>();
   private volatile IntFunction<UploadResult> resultOfPacket = index -> DECIDED;
+  private volatile int silentGateway = -1;
+  private final List<DatagramSocket> datagramSockets = new ArrayList<>();
+  private final AtomicInteger datagramCount = new AtomicInteger();
   private SslContext clientTls;
+  private GatewayActivity activity;
+  private int tokenCount = 1;
 
   @BeforeEach
   void startGateways(@TempDir Path path) throws IOException {
@@ -78,6 +98,7 @@ class GatewayClientTest {
   @AfterEach
   void stopGateways() {
     servers.forEach(server -> server.stop(0));
+    datagramSockets.forEach(DatagramSocket::close);
   }
 
   @Test
@@ -150,10 +171,109 @@ class GatewayClientTest {
             List.of(new Address(HOST, server.getAddress().getPort())),
             clientTls,
             ConnectionProfile.UNTIMED)) {
-      client.sendCall(() -> PublicCalls.uploadPackets(List.of(new byte[1]))).join();
+      client
+          .sendCall(() -> PublicCalls.synchronize(new SyncRequest(List.of(), 0, null, null)))
+          .join();
 
       assertThat(client.getActivity().getRetryCount()).isZero();
     }
+  }
+
+  @Test
+  void sendRequest_silentGateway_isHedgedBeforeTheTimeout() {
+    silentGateway = 0;
+
+    UploadLog log = sendRequests("'gateway_zipf_exponent': 30", 1);
+
+    assertThat(log.getGateway(0)).isEqualTo(1);
+    assertThat(log.getEndMicros(0) - log.getStartMicros(0)).isBetween(1_000_000L, 4_999_999L);
+  }
+
+  @Test
+  void sendRequest_datagrams_takeTheirNextTokenFromTheAnswer() throws IOException {
+    serveDatagrams(0, /* paddingLength= */ 0);
+
+    UploadLog log = sendRequests(DATAGRAMS, 3);
+
+    assertThat(IntStream.range(0, 12)).allMatch(log::isAnswered);
+    assertThat(log.getDeliveryMicros(2)).isLessThan(HistoryClock.NEVER);
+    assertThat(activity.getDatagramCounts().uploadCount()).isEqualTo(12);
+    assertThat(activity.getOversizedAnswerCount()).isZero();
+  }
+
+  @Test
+  void sendRequest_answerLongerThanItsDatagram_isCounted() throws IOException {
+    serveDatagrams(0, /* paddingLength= */ 700);
+
+    sendRequests(DATAGRAMS, 1);
+
+    assertThat(activity.getOversizedAnswerCount()).isPositive();
+  }
+
+  @Test
+  void sendRequest_closedDatagramPort_triesTheNextGateway() throws IOException {
+    serveDatagrams(1, /* paddingLength= */ 0);
+
+    assertThat(sendRequests(DATAGRAMS, 1).getGateway(0)).isEqualTo(1);
+    assertThat(activity.getDatagramCounts().uploadCount()).isEqualTo(4);
+  }
+
+  @Test
+  void sendRequest_everyDatagramLost_fallsBackToHttps() throws IOException {
+    serveDatagrams(0, /* paddingLength= */ 0);
+
+    UploadLog log = sendRequests(DATAGRAMS + ", 'uplink': {'datagram_loss_fraction': 1}", 1);
+
+    assertThat(log.isAnswered(3)).isTrue();
+    assertThat(datagramCount).hasValue(0);
+    assertThat(activity.getDatagramCounts().repeatedCount()).isPositive();
+    assertThat(activity.getDatagramCounts().fallbackCount()).isOne();
+  }
+
+  @Test
+  void sendRequest_noToken_usesHttps() {
+    tokenCount = 0;
+
+    assertThat(sendRequests(DATAGRAMS, 1).isAnswered(0)).isTrue();
+    assertThat(activity.getDatagramCounts()).isEqualTo(new DatagramCounts(0, 0, 0, 0, 1));
+  }
+
+  private void serveDatagrams(int gateway, int paddingLength) throws IOException {
+    DatagramSocket socket = new DatagramSocket(addresses.get(gateway).resolve());
+    datagramSockets.add(socket);
+    new Thread(
+            () -> {
+              try {
+                while (true) {
+                  answerDatagram(socket, paddingLength);
+                }
+              } catch (IOException expected) {
+                // The test has closed the socket.
+              }
+            })
+        .start();
+  }
+
+  private void answerDatagram(DatagramSocket socket, int paddingLength) throws IOException {
+    byte[] buffer = new byte[DatagramToken.MAX_DATAGRAM_LENGTH];
+    DatagramPacket packet = new DatagramPacket(buffer, buffer.length);
+    socket.receive(packet);
+    datagramCount.incrementAndGet();
+    byte[] datagram = Arrays.copyOf(buffer, packet.getLength());
+    Cipher cipher = AesGcm.createCipher();
+    SyncRequest request = SyncRequest.decode(TOKEN.decryptRequest(cipher, datagram));
+    byte[] response =
+        createResponse(
+            request.packets().size(),
+            Collections.nCopies(request.tokenCount(), TOKEN),
+            new byte[paddingLength]);
+    packet.setData(TOKEN.encryptResponse(cipher, new Random(), datagram, response));
+    socket.send(packet);
+  }
+
+  private byte[] createResponse(int packetCount, List<DatagramToken> tokens, byte[] updates) {
+    List<UploadResult> results = IntStream.range(0, packetCount).mapToObj(resultOfPacket).toList();
+    return new SyncResponse(0, 0, results, tokens, null, null, null, updates).encode();
   }
 
   private UploadLog sendRequests(String members, int requestCount) {
@@ -162,6 +282,8 @@ class GatewayClientTest {
     UploadLog log = history.addUploadLog(history.plan().timedUploads());
     try (GatewayClient client =
         new GatewayClient(addresses, clientTls, ConnectionProfile.fromWorkload(workload))) {
+      activity = client.getActivity();
+      client.addTokens(Collections.nCopies(tokenCount, TOKEN));
       for (int request = 0; request < requestCount; request++) {
         UploadOperation.sendRequest(client, history, log, request, HistoryClock.getMicros()).join();
       }
@@ -170,15 +292,14 @@ class GatewayClientTest {
   }
 
   private void answerRequest(int gateway, HttpExchange exchange) throws IOException {
-    try (exchange) {
-      int packetCount = UploadCodec.decodeRequest(exchange.getRequestBody().readAllBytes()).size();
-      received.add(
-          new ReceivedRequest(gateway, exchange.getRemoteAddress().getPort(), packetCount));
-      byte[] body =
-          UploadCodec.encodeResponse(
-              IntStream.range(0, packetCount).mapToObj(resultOfPacket).toList());
-      exchange.sendResponseHeaders(200, body.length);
-      exchange.getResponseBody().write(body);
+    int packetCount = SyncRequest.decode(exchange.getRequestBody().readAllBytes()).packets().size();
+    received.add(new ReceivedRequest(gateway, exchange.getRemoteAddress().getPort(), packetCount));
+    if (silentGateway == gateway) {
+      return;
     }
+    byte[] body = createResponse(packetCount, List.of(), new byte[0]);
+    exchange.sendResponseHeaders(200, body.length);
+    exchange.getResponseBody().write(body);
+    exchange.close();
   }
 }

@@ -18,6 +18,7 @@ public final class CheckedLoad {
       """
       {"wallet_count": 2000, "payer_count": 1000, "payee_count": 50, "copies": {"min": 1, "max": 5},
        "balance_reads_per_s": 50, "allowance_issues_per_s": 5,
+       "datagram_fraction": 0.5, "uplink": {"datagram_loss_fraction": 0.02},
        "phases": [{"duration_s": DURATION, "uploads_per_s": 500}]}
       """;
 

@@ -1,0 +1,196 @@
+package org.offpay.bench.http;
+
+import static java.net.HttpURLConnection.HTTP_OK;
+
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.offpay.bench.http.Attempt.Response;
+import org.offpay.client.ApiCall;
+import org.offpay.client.DatagramExchange;
+import org.offpay.client.PublicCalls;
+import org.offpay.client.RetrySchedule;
+import org.offpay.protocol.sync.DatagramToken;
+import org.offpay.protocol.sync.SyncRequest;
+import org.offpay.protocol.sync.SyncResponse;
+import org.offpay.protocol.upload.UploadResult;
+
+/**
+ * One phone's operation from its first attempt to its end. It chooses the transport as the shipped
+ * client's {@code SyncCall} does. What a synchronization leaves undecided or refused is sent in a
+ * new one, with a new token. Confined to one event loop.
+ */
+final class OperationRun implements HedgedExchanges.Listener {
+  private final RetryLoop loop;
+  private final RetriedRequest operation;
+  private final boolean usesDatagrams;
+  private final Failover failover;
+  private final LoopTimer retryTimer;
+  private @Nullable HedgedExchanges https;
+  private @Nullable DatagramSync datagrams;
+  private int missingTokenCount;
+
+  OperationRun(RetryLoop loop, RetriedRequest operation, boolean usesDatagrams, Failover failover) {
+    this.loop = loop;
+    this.operation = operation;
+    this.usesDatagrams = usesDatagrams;
+    this.failover = failover;
+    retryTimer = new LoopTimer(loop.eventLoop);
+  }
+
+  void startSynchronization(boolean isSlow) {
+    if (usesDatagrams && operation instanceof SyncOperation sync) {
+      startDatagrams(sync);
+    } else {
+      startHttps(isSlow);
+    }
+  }
+
+  @Override
+  public void handleLostAttempt(Attempt attempt, boolean hasFailed) {
+    operation.handleAttempt(attempt);
+    if (hasFailed) {
+      loop.activity.recordAttempt(attempt, /* isComplete= */ false);
+    }
+  }
+
+  @Override
+  public void handleLastAttempt(Attempt attempt, int hedgeCount) {
+    https = null;
+    Response response = attempt.response();
+    int status = response == null ? RetrySchedule.NO_RESPONSE : response.status();
+    stopDatagrams();
+    SyncResponse answer = missingTokenCount > 0 ? SyncOperation.parseResponse(attempt) : null;
+    if (answer != null) {
+      storeTokens(answer.tokens());
+    }
+    if (finishOrContinue(attempt, operation.handleAttempt(attempt))) {
+      int retryAfterSeconds = response == null ? 0 : findRetryAfterSeconds(attempt, response);
+      long delayMillis = failover.drawDelayMillis(status, retryAfterSeconds, hedgeCount);
+      failover.takeNextGateway();
+      // A retry is never slow, or a request that outlasts the gateway's timeout would never end.
+      retryTimer.schedule(
+          delayMillis,
+          TimeUnit.MILLISECONDS,
+          delayMillis == 0 ? () -> startHttps(false) : () -> startSynchronization(false));
+    }
+  }
+
+  private void startDatagrams(SyncOperation sync) {
+    DatagramToken token = loop.link.tokens.poll();
+    if (token == null) {
+      missingTokenCount = SyncRequest.MAX_TOKEN_COUNT;
+      startFallback();
+      return;
+    }
+    SyncRequest request =
+        sync.createRequest(token, Math.min(missingTokenCount + 1, SyncRequest.MAX_TOKEN_COUNT));
+    if (!DatagramExchange.fitsDatagrams(request.packets(), request.section())) {
+      loop.link.tokens.add(token);
+      startHttps(/* isSlow= */ false);
+      return;
+    }
+    missingTokenCount = request.tokenCount();
+    DatagramExchange exchange = loop.link.createExchange(token, request, failover.getGateway());
+    datagrams =
+        new DatagramSync(
+            loop.eventLoop, loop.link, loop.activity, exchange, new DatagramListener(sync));
+    datagrams.advanceExchange();
+  }
+
+  private void startFallback() {
+    loop.activity.recordFallback();
+    startHttps(/* isSlow= */ false);
+  }
+
+  private void startHttps(boolean isSlow) {
+    https = new HedgedExchanges(loop, operation, this::createCall, failover, this);
+    https.startAttempt(failover.getGateway(), isSlow);
+  }
+
+  private ApiCall<?> createCall() {
+    return operation instanceof SyncOperation sync
+        ? PublicCalls.synchronize(sync.createRequest(null, missingTokenCount))
+        : operation.createCall();
+  }
+
+  /** Records an attempt, and returns whether another must follow. */
+  private boolean finishOrContinue(Attempt attempt, boolean isComplete) {
+    loop.activity.recordAttempt(attempt, isComplete);
+    if (!isComplete && loop.activity.isStalled()) {
+      operation.abandon(attempt);
+      loop.activity.recordAbandonment();
+      return false;
+    }
+    return !isComplete;
+  }
+
+  private int findRetryAfterSeconds(Attempt attempt, Response response) {
+    SyncResponse answer =
+        operation instanceof SyncOperation ? SyncOperation.parseResponse(attempt) : null;
+    return answer == null ? response.retryAfterSeconds() : answer.retryAfterSeconds();
+  }
+
+  private void storeTokens(List<DatagramToken> tokens) {
+    loop.link.tokens.addAll(tokens);
+    missingTokenCount = Math.max(0, missingTokenCount - tokens.size());
+  }
+
+  private void stopDatagrams() {
+    if (datagrams != null) {
+      datagrams.stop();
+      datagrams = null;
+    }
+  }
+
+  private final class DatagramListener implements DatagramSync.Listener {
+    private final SyncOperation sync;
+    private boolean isRacingHttps;
+    private boolean isSectionRefused;
+
+    DatagramListener(SyncOperation sync) {
+      this.sync = sync;
+    }
+
+    @Override
+    public void handleSilence() {
+      isRacingHttps = true;
+      startFallback();
+    }
+
+    @Override
+    public void handleAnswer(DatagramExchange.Answer answer, Attempt attempt) {
+      isRacingHttps = false;
+      if (https != null) {
+        https.cancel();
+        https = null;
+      }
+      SyncResponse response = answer.response();
+      if (!response.results().stream().allMatch(UploadResult.Decided.class::isInstance)) {
+        loop.activity.recordAttempt(attempt, /* isComplete= */ false);
+      }
+      isSectionRefused |= response.refusal() != null;
+      failover.setGateway(attempt.gateway());
+      storeTokens(answer.newTokens());
+      loop.activity.recordDatagramResults(
+          sync.handleAnswer(answer, attempt), response.balance() == null ? 0 : 1);
+    }
+
+    @Override
+    public void handleEnd(Attempt attempt, int retryAfterSeconds) {
+      datagrams = null;
+      if (isRacingHttps || !finishOrContinue(attempt, sync.finishDatagrams(attempt))) {
+        return;
+      }
+      if (retryAfterSeconds == 0 && (!attempt.isSent() || isSectionRefused)) {
+        startFallback();
+      } else {
+        failover.takeNextGateway();
+        retryTimer.schedule(
+            failover.drawDelayMillis(HTTP_OK, retryAfterSeconds, 0),
+            TimeUnit.MILLISECONDS,
+            () -> startSynchronization(false));
+      }
+    }
+  }
+}
