@@ -52,10 +52,14 @@ public final class DatagramExchange {
     final int firstPacketIndex;
     final SyncRequest request;
     final byte[] datagram;
+    final BitSet triedGateways = new BitSet();
     int attemptCount;
     int gatewayIndex;
     long sentAtNanos;
     boolean hasAnswer;
+
+    /** Whether an answer of {@code gatewayIndex} can only be one to the last transmission. */
+    boolean isUnambiguous;
 
     /** Set while the gateway has answered the last transmission with packets in progress. */
     boolean isInProgress;
@@ -79,7 +83,7 @@ public final class DatagramExchange {
   private int window = MAX_UNANSWERED_COUNT;
   private long windowReducedAtNanos = Long.MIN_VALUE;
   private long roundTripNanos;
-  private boolean hasAnswer;
+  private long answeredAtNanos = Long.MIN_VALUE;
   private boolean isStopped;
 
   /**
@@ -141,6 +145,8 @@ public final class DatagramExchange {
         slot.attemptCount++;
         slot.gatewayIndex = gatewayIndex;
         slot.sentAtNanos = nowNanos;
+        slot.isUnambiguous = !slot.triedGateways.get(gatewayIndex);
+        slot.triedGateways.set(gatewayIndex);
         return new Transmission(gatewayIndex, slot.datagram);
       }
     }
@@ -192,7 +198,7 @@ public final class DatagramExchange {
 
   /** Returns whether any datagram has been answered. */
   public boolean hasAnswer() {
-    return hasAnswer;
+    return answeredAtNanos != Long.MIN_VALUE;
   }
 
   private @Nullable Answer acceptResponse(
@@ -203,8 +209,7 @@ public final class DatagramExchange {
     } catch (MalformedMessageException e) {
       return null;
     }
-    // The answer to a repeated datagram may belong to any of its transmissions.
-    if (slot.attemptCount == 1) {
+    if (slot.isUnambiguous && slot.gatewayIndex == sourceIndex) {
       roundTripNanos = Math.max(roundTripNanos, nowNanos - slot.sentAtNanos);
     }
     // A datagram may be replayed, and the thief of one key must not follow the phone to the next.
@@ -218,7 +223,7 @@ public final class DatagramExchange {
     if (!slot.isInProgress || slot.attemptCount == MAX_ATTEMPT_COUNT) {
       unanswered.remove(slot);
     }
-    hasAnswer = true;
+    answeredAtNanos = nowNanos;
     gatewayIndex = unreachableGateways.get(sourceIndex) ? gatewayIndex : sourceIndex;
     isStopped |= response.retryAfterSeconds() > 0;
     return new Answer(slot.firstPacketIndex, response, newTokens);
@@ -230,7 +235,8 @@ public final class DatagramExchange {
       windowReducedAtNanos = nowNanos;
       window = Math.max(1, window / 2);
     }
-    if (slot.gatewayIndex == gatewayIndex) {
+    // A gateway that has answered since is working, and the next one may not be.
+    if (slot.gatewayIndex == gatewayIndex && answeredAtNanos <= slot.sentAtNanos) {
       selectNextGateway();
     }
   }

@@ -56,7 +56,7 @@ public final class RetrySchedule {
 
   /** Returns how many gateways may be tried before the next backoff. */
   public int countUntriedGateways() {
-    return gatewayCount - attemptCount % gatewayCount;
+    return gatewayCount - attemptCount;
   }
 
   /** Records attempts that ran beside the one whose failure is recorded next. */
@@ -74,12 +74,14 @@ public final class RetrySchedule {
    * @param retryAfterMillis the response's {@code Retry-After}, or 0
    */
   public long drawDelayMillis(int status, long retryAfterMillis) {
-    boolean hasUntriedGateway = ++attemptCount % gatewayCount != 0;
+    boolean hasUntriedGateway = ++attemptCount < gatewayCount;
     boolean mayBeLocal = status == NO_RESPONSE || (status >= FIRST_SERVER_ERROR && !wasRefused);
     wasRefused |= status != NO_RESPONSE;
     if (mayBeLocal && hasUntriedGateway) {
       return 0;
     }
+    // After a backoff every gateway counts as untried, so a silent one gets an attempt beside it.
+    attemptCount = 0;
     long jitteredMillis = (long) (backoffMillis * (1 + random.nextDouble()) / 2);
     backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
     return retryAfterMillis + jitteredMillis;

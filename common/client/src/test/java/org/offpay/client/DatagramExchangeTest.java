@@ -115,6 +115,19 @@ class DatagramExchangeTest {
   }
 
   @Test
+  void pollTransmission_lossAfterASilentGateway_repeatsSoonToTheOneThatAnswered() {
+    DatagramExchange exchange = createExchange(6);
+    pollAll(exchange, 0);
+    Transmission repeated = pollAll(exchange, MILLISECONDS.toNanos(1_000)).get(0);
+
+    exchange.acceptDatagram(answerDatagram(repeated, null, 0), 1, MILLISECONDS.toNanos(1_050));
+
+    assertThat(pollAll(exchange, MILLISECONDS.toNanos(1_600)))
+        .extracting(Transmission::gatewayIndex)
+        .containsExactly(1);
+  }
+
+  @Test
   void pollTransmission_wholeWindowLost_repeatsHalfOfIt() {
     DatagramExchange exchange = createExchange(60);
 
