@@ -9,7 +9,7 @@ import org.offpay.protocol.keys.KeyPurpose;
 import org.offpay.protocol.sync.DatagramToken;
 
 /** The datagram tokens in a wallet's store. Those of a revoked key are never used. */
-record WalletTokens(Device device) implements TokenStore {
+public record WalletTokens(Device device) implements TokenStore {
   @Override
   public <T> T updateTokens(Function<List<DatagramToken>, T> update) {
     return device

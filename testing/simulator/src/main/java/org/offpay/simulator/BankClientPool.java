@@ -6,11 +6,9 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.offpay.admin.GatewayClients;
 import org.offpay.client.ApiClient;
-import org.offpay.relay.upload.GatewayUplink;
-import org.offpay.relay.upload.Uplink;
 import org.offpay.simulator.concurrent.TaskPool;
 
-/** The HTTPS clients of a partition, and the threads that block on them. */
+/** The clients of a partition, and the threads that block on them. */
 final class BankClientPool implements AutoCloseable {
   private static final int THREADS_PER_CORE = 16;
 
@@ -48,11 +46,6 @@ final class BankClientPool implements AutoCloseable {
   /** Returns a client that retries, for the calls without which the run cannot continue. */
   ApiClient getWalletApi(int phone) {
     return getPublicApi(phone).withRetryTimeout(RETRY_TIMEOUT);
-  }
-
-  /** Returns an uplink that tries each gateway once; the relay library does the backoff. */
-  Uplink getUplink(int phone) {
-    return new GatewayUplink(getPublicApi(phone));
   }
 
   /** Returns a client that tries each gateway once. */

@@ -168,8 +168,11 @@ final class CrowdEnrolment {
             .execute(WalletCalls::getPayeeCertificate)
             .certificate();
     Wallet wallet = Wallet.create(device, context.keys(), context.currency(), certificate);
+    OnlineWallet online = new OnlineWallet(wallet, gateways);
     if (context.scenario().isVisitor(phone)) {
-      new OnlineWallet(wallet, gateways).loadAllowance(allowance);
+      online.loadAllowance(allowance);
+    } else {
+      online.synchronize();
     }
   }
 }

@@ -129,7 +129,7 @@ final class EventGraph implements AutoCloseable {
   }
 
   private void callBank(Phone phone) {
-    phone.uploadPackets(phone.createUploader(bank.getUplink(phone.getIndex())));
+    phone.uploadPackets(bank.getPublicApi(phone.getIndex()));
     if (phone.isDenyListDue()) {
       phone.refreshDenyList(bank.getPublicApi(phone.getIndex()));
     }

@@ -9,16 +9,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.offpay.protocol.upload.UploadResult;
-import org.offpay.relay.upload.Uploader;
+import org.offpay.relay.upload.UploadBackoff;
 import org.offpay.simulator.concurrent.FixedRatePacer;
 import org.offpay.simulator.concurrent.TaskWindow;
-import org.offpay.simulator.phone.ObservedUplink;
 import org.offpay.simulator.phone.Phone;
 import org.offpay.simulator.result.StormRecorder;
 import org.offpay.simulator.result.StormResult;
 
-/** Coverage returns: every phone uploads, with the relay's backoff, until it holds no packet. */
+/**
+ * Coverage returns: every phone synchronizes, with the relay's backoff, until it holds no packet.
+ */
 final class ReconnectStorm {
   private static final Duration PHONE_TIMEOUT = Duration.ofMinutes(5);
 
@@ -33,10 +33,9 @@ final class ReconnectStorm {
   }
 
   StormResult drainPhones(List<Phone> phones, ProgressLog progress) {
-    List<Phone> senders =
-        new ArrayList<>(phones.stream().filter(phone -> phone.getPacketCount() > 0).toList());
+    List<Phone> senders = new ArrayList<>(phones);
     Collections.shuffle(senders, new Random(phones.get(0).getIndex()));
-    TaskWindow window = new TaskWindow(Math.max(1, senders.size()));
+    TaskWindow window = new TaskWindow(senders.size());
     AtomicInteger finishedCount = new AtomicInteger();
     FixedRatePacer pacer = new FixedRatePacer(packetsPerSecond);
     long startedPacketCount = 0;
@@ -50,7 +49,7 @@ final class ReconnectStorm {
                   () -> {
                     int count = finishedCount.incrementAndGet();
                     progress.reportPeriodically(
-                        () -> count + " of " + senders.size() + " phones have uploaded");
+                        () -> count + " of " + senders.size() + " phones have synchronized");
                   }));
     }
     window.awaitTasks();
@@ -60,7 +59,7 @@ final class ReconnectStorm {
   /** The attempts of one phone. A latency includes all failed attempts since the last answer. */
   private final class PhoneUpload {
     private final Phone phone;
-    private final Uploader uploader;
+    private final UploadBackoff backoff;
     private long dueNanos;
     private long deadlineNanos;
     private boolean hasStarted;
@@ -68,36 +67,34 @@ final class ReconnectStorm {
     PhoneUpload(Phone phone, long dueNanos) {
       this.phone = phone;
       this.dueNanos = dueNanos;
-      uploader =
-          phone.createUploader(
-              new ObservedUplink(bank.getUplink(phone.getIndex()), this::recordAnswer));
+      backoff = new UploadBackoff(new Random(phone.getIndex()));
     }
 
     CompletableFuture<Void> startAttempt(Executor executor) {
-      return CompletableFuture.runAsync(this::uploadPackets, executor)
+      return CompletableFuture.supplyAsync(this::synchronizePhone, executor)
           .thenCompose(
-              unused ->
-                  phone.getPacketCount() == 0 || System.nanoTime() - deadlineNanos > 0
+              needsRetry ->
+                  !needsRetry || System.nanoTime() - deadlineNanos > 0
                       ? CompletableFuture.allOf()
                       : startAttempt(
                           CompletableFuture.delayedExecutor(
-                              uploader.drawRetryDelay().toMillis(),
+                              backoff.drawDelay().toMillis(),
                               TimeUnit.MILLISECONDS,
                               bank.getPool())));
     }
 
-    private void uploadPackets() {
+    private boolean synchronizePhone() {
       if (!hasStarted) {
         hasStarted = true;
         deadlineNanos = System.nanoTime() + PHONE_TIMEOUT.toNanos();
         // At a given rate the wait for a thread counts; without one, nothing was due earlier.
         dueNanos = Double.isInfinite(packetsPerSecond) ? System.nanoTime() : dueNanos;
       }
-      phone.uploadPackets(uploader);
+      return phone.synchronize(bank.getPublicApi(phone.getIndex()), backoff, this::recordAnswer);
     }
 
-    private void recordAnswer(List<UploadResult> results) {
-      recorder.recordAnswer(dueNanos, results.size());
+    private void recordAnswer(int packetCount) {
+      recorder.recordAnswer(dueNanos, packetCount);
       dueNanos = System.nanoTime();
     }
   }

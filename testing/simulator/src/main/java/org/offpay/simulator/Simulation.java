@@ -124,7 +124,7 @@ public final class Simulation {
 
   private StormResult runStorm(
       List<Phone> phones, BankClientPool bank, NeighborConnections network) {
-    phones.forEach(phone -> phone.advanceClock(schedule.getDurationSeconds()));
+    phones.forEach(Phone::enterRealTime);
     progress.reportPhase("the schedule has ended");
     long packetCount = phones.stream().mapToLong(Phone::getPacketCount).sum();
     long totalPacketCount = network.sumAtBarrier(packetCount);

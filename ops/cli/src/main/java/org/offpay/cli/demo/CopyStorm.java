@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
+import org.offpay.client.SyncClient;
 import org.offpay.localcluster.sample.SampleBank;
 import org.offpay.localcluster.sample.SamplePayment;
 import org.offpay.protocol.Verdict;
@@ -19,7 +20,7 @@ import org.offpay.protocol.Verdict;
 /** Uploads many copies of each payment, in random order, concurrently through every gateway. */
 final class CopyStorm {
   static final int COPIES_PER_PAYMENT = 40;
-  private static final int PACKETS_PER_REQUEST = 50;
+  private static final int PACKETS_PER_PHONE = 30;
   private static final int THREAD_COUNT = 16;
 
   /** Shuffling all copies at once would settle every payment long before the fault. */
@@ -42,18 +43,17 @@ final class CopyStorm {
   }
 
   /** Uploads every copy until it has a verdict, and returns the longest time that this took. */
-  Duration uploadCopies(int gatewayCount, Fault halfwayFault)
+  Duration uploadCopies(Fault halfwayFault)
       throws IOException, InterruptedException, ExecutionException {
     List<Integer> paymentIndexes = shuffleCopies();
     ExecutorService relays = Executors.newFixedThreadPool(THREAD_COUNT);
     try {
       List<Future<Long>> requests = new ArrayList<>();
-      for (int start = 0; start < paymentIndexes.size(); start += PACKETS_PER_REQUEST) {
+      for (int start = 0; start < paymentIndexes.size(); start += PACKETS_PER_PHONE) {
         List<Integer> batch =
             paymentIndexes.subList(
-                start, Math.min(start + PACKETS_PER_REQUEST, paymentIndexes.size()));
-        int gatewayId = requests.size() % gatewayCount;
-        requests.add(relays.submit(() -> uploadBatch(gatewayId, batch)));
+                start, Math.min(start + PACKETS_PER_PHONE, paymentIndexes.size()));
+        requests.add(relays.submit(() -> uploadBatch(batch)));
       }
       requests.get(requests.size() / 2).get();
       halfwayFault.inject();
@@ -85,11 +85,12 @@ final class CopyStorm {
     return paymentIndexes;
   }
 
-  private long uploadBatch(int gatewayId, List<Integer> paymentIndexes) throws IOException {
+  private long uploadBatch(List<Integer> paymentIndexes) throws IOException {
+    SyncClient phone = bank.createPhone();
     long startNanos = System.nanoTime();
     List<byte[]> packets =
         paymentIndexes.stream().map(payments::get).map(SamplePayment::packet).toList();
-    List<Verdict> verdicts = bank.uploadUntilDecided(gatewayId, packets);
+    List<Verdict> verdicts = bank.synchronizeUntilDecided(phone, packets);
     for (int index = 0; index < verdicts.size(); index++) {
       distinctVerdicts.get(paymentIndexes.get(index)).add(verdicts.get(index));
     }

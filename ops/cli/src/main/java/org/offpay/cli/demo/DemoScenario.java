@@ -16,6 +16,7 @@ import org.offpay.api.snapshot.Snapshot;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.Balance;
 import org.offpay.cli.common.TextTable;
+import org.offpay.client.SyncClient;
 import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.sample.SampleBank;
 import org.offpay.localcluster.sample.SamplePayer;
@@ -102,7 +103,6 @@ final class DemoScenario {
     CopyStorm storm = new CopyStorm(bank, payments);
     Duration maxLatency =
         storm.uploadCopies(
-            cluster.getDirectory().readTopology().gateways().size(),
             () -> {
               cluster.killServer(leader);
               printer.printFault(
@@ -140,8 +140,10 @@ final class DemoScenario {
     printer.printStep("Try to cheat");
     TextTable table = new TextTable("ATTEMPT", "VERDICT");
     boolean allRejected = true;
+    SyncClient relay = bank.createPhone();
     for (InvalidPacket attempt : createInvalidPackets()) {
-      Outcome outcome = bank.uploadUntilDecided(0, List.of(attempt.packet())).get(0).outcome();
+      Outcome outcome =
+          bank.synchronizeUntilDecided(relay, List.of(attempt.packet())).get(0).outcome();
       table.addRow(attempt.description(), formatOutcome(outcome));
       allRejected &= outcome == attempt.expectedOutcome();
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.offpay.admin.ClusterDirectory;
 import org.offpay.admin.GatewayClients;
 import org.offpay.admin.Polling;
@@ -24,6 +25,8 @@ import org.offpay.api.wallet.IssuedAllowance;
 import org.offpay.client.ApiClient;
 import org.offpay.client.BankCalls;
 import org.offpay.client.PublicCalls;
+import org.offpay.client.SyncClient;
+import org.offpay.client.TokenStore;
 import org.offpay.client.WalletClient;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.WalletKey;
@@ -35,6 +38,7 @@ import org.offpay.protocol.keys.BankKeys;
 import org.offpay.protocol.keys.KeyCertificate;
 import org.offpay.protocol.keys.KeyPurpose;
 import org.offpay.protocol.keys.PacketSealer;
+import org.offpay.protocol.sync.SyncRequest;
 import org.offpay.protocol.upload.UploadResult;
 import org.offpay.protocol.upload.UploadResult.Decided;
 
@@ -118,10 +122,36 @@ public final class SampleBank implements Closeable {
 
   /** Repeats the upload until every packet has a verdict, and verifies the bank's signatures. */
   public List<Verdict> uploadUntilDecided(int gatewayId, List<byte[]> packets) throws IOException {
+    return repeatUntilDecided(() -> uploadPackets(gatewayId, packets));
+  }
+
+  /**
+   * Returns a phone that has synchronized once, and so holds datagram tokens. It starts at a random
+   * gateway.
+   */
+  public SyncClient createPhone() throws IOException {
+    SyncRequest request = new SyncRequest(List.of(), SyncRequest.MAX_TOKEN_COUNT, null, null);
+    TokenStore tokens = TokenStore.createVolatile();
+    tokens.addTokens(publicApi.execute(PublicCalls.synchronize(request)).tokens());
+    return new SyncClient(publicApi.withRandomGateway(), tokens);
+  }
+
+  /** As {@link #uploadUntilDecided}, in synchronizations of {@code phone}. */
+  public List<Verdict> synchronizeUntilDecided(SyncClient phone, List<byte[]> packets)
+      throws IOException {
+    return repeatUntilDecided(
+        () -> {
+          try {
+            return phone.synchronize(packets, (response, isDatagram) -> {}).results();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+
+  private List<Verdict> repeatUntilDecided(Supplier<List<UploadResult>> upload) throws IOException {
     List<Verdict> verdicts =
-        Polling.waitForValue(
-                RETRY_TIMEOUT, () -> uploadPackets(gatewayId, packets), SampleBank::findUndecided)
-            .stream()
+        Polling.waitForValue(RETRY_TIMEOUT, upload, SampleBank::findUndecided).stream()
             .map(result -> ((Decided) result).decodeVerdict())
             .toList();
     for (Verdict verdict : verdicts) {

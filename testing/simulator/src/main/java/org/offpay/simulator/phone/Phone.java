@@ -11,19 +11,25 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
+import org.offpay.api.ErrorCode;
 import org.offpay.client.ApiClient;
 import org.offpay.protocol.DenyList;
+import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.crypto.SigningKey;
 import org.offpay.protocol.keys.BankKeys;
+import org.offpay.protocol.upload.UploadResult;
 import org.offpay.relay.Relay;
 import org.offpay.relay.RelayLimits;
 import org.offpay.relay.RelayOptions;
 import org.offpay.relay.store.RelayStore;
+import org.offpay.relay.upload.GatewayUplink;
 import org.offpay.relay.upload.Uplink;
+import org.offpay.relay.upload.UploadBackoff;
 import org.offpay.relay.upload.Uploader;
 import org.offpay.simulator.result.Counter;
 import org.offpay.simulator.schedule.Draw;
@@ -52,6 +58,7 @@ public final class Phone {
   private final @Nullable MisbehavingRelay misbehavingRelay;
   private Relay relay;
   private int timeSeconds = ENROLLING;
+  private boolean isInRealTime;
   private int denyListSlot = -1;
   private int purchaseCount;
   private long radioByteCount;
@@ -92,7 +99,7 @@ public final class Phone {
             new MemoryWalletStore(),
             key,
             relayOptions.crypto(),
-            relayOptions.clock(),
+            ((InstantSource) this::readWalletClock).withZone(ZoneOffset.UTC),
             relayOptions.random());
     if (context.scenario().isCloned(index)) {
       WalletStore copy = new MemoryWalletStore();
@@ -141,22 +148,62 @@ public final class Phone {
     }
   }
 
-  /** Returns an uploader for {@link #uploadPackets}, valid until the phone's next event. */
-  public Uploader createUploader(Uplink uplink) {
-    return new Uploader(
-        relay,
+  /**
+   * Uploads once, with the wallet's tokens. It has no signed section, whose answer would set the
+   * wallet's clock to real time. After a failure the packets stay on the phone.
+   */
+  public void uploadPackets(ApiClient gateways) {
+    Uplink uplink =
         new ObservedUplink(
-            uplink, results -> context.metrics().recordUpload(results, timeSeconds)));
-  }
-
-  /** Uploads once. After a failure the packets stay on the phone. */
-  public void uploadPackets(Uploader uploader) {
+            new GatewayUplink(gateways, apps.get(0).getTokens()),
+            results ->
+                context
+                    .metrics()
+                    .recordUpload(
+                        results.size(), UploadResult.decodeVerdicts(results), timeSeconds));
     try {
-      uploader.uploadPackets();
+      new Uploader(relay, uplink).uploadPackets();
     } catch (IOException e) {
       context.metrics().incrementCounter(Counter.FAILED_REQUESTS);
     }
     deliverVerdicts();
+  }
+
+  /** Ends the schedule: from now on the wallet's clock runs in real time, with its error. */
+  public void enterRealTime() {
+    advanceClock(context.scenario().schedule().getDurationSeconds());
+    isInRealTime = true;
+  }
+
+  /**
+   * Makes the shipped phone's whole synchronization once, and returns whether it must be repeated.
+   *
+   * @param answerListener takes the number of packets of each upload that got verdicts
+   */
+  public boolean synchronize(
+      ApiClient gateways, UploadBackoff backoff, IntConsumer answerListener) {
+    Wallet wallet = apps.get(0).getWallet();
+    RelayCarrier carrier =
+        new RelayCarrier(
+            relay,
+            wallet,
+            (packetCount, verdicts) -> {
+              context.metrics().recordUpload(packetCount, verdicts, timeSeconds);
+              answerListener.accept(packetCount);
+              deliverVerdicts();
+            });
+    try {
+      new OnlineWallet(wallet, gateways).synchronize(carrier);
+    } catch (IOException | ApiException e) {
+      // A revoked gate is refused, but still gets its verdicts.
+      if (!(e instanceof ApiException refusal && refusal.hasCode(ErrorCode.UNAUTHENTICATED))) {
+        context.metrics().incrementCounter(Counter.FAILED_REQUESTS);
+        backoff.recordFailure(e);
+        return true;
+      }
+    }
+    carrier.updateBackoff(backoff);
+    return getPacketCount() > 0;
   }
 
   /** Returns whether the phone, which is online, has not asked for the deny list in this slot. */
@@ -231,9 +278,13 @@ public final class Phone {
 
   private void applyVerdicts(Wallet wallet, BankKeys keys, List<Verdict> verdicts) {
     wallet.addKeys(keys.getCertificates(), keys.getRevocations());
-    for (PaymentRecord record : wallet.applyVerdicts(verdicts)) {
-      if (record.direction() == Direction.RECEIVED) {
-        context.metrics().recordSellerVerdict(record.computeId(), timeSeconds);
+    wallet.applyVerdicts(verdicts);
+    for (Verdict verdict : verdicts) {
+      if (verdict.subject() instanceof PaymentId paymentId) {
+        wallet
+            .findPayment(paymentId)
+            .filter(record -> record.direction() == Direction.RECEIVED && !record.awaitsVerdict())
+            .ifPresent(record -> context.metrics().recordSellerVerdict(paymentId, timeSeconds));
       }
     }
   }
@@ -243,6 +294,12 @@ public final class Phone {
     return timeSeconds == ENROLLING
         ? Instant.now()
         : Instant.ofEpochMilli(clockOffsetMillis + TimeUnit.SECONDS.toMillis(timeSeconds));
+  }
+
+  private Instant readWalletClock() {
+    return isInRealTime
+        ? Instant.now().plusMillis(clockOffsetMillis - context.startMillis())
+        : readClock();
   }
 
   private static void copyWrite(WalletStore target, byte[] key, byte @Nullable [] value) {

@@ -2,9 +2,11 @@ package org.offpay.simulator.phone;
 
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import org.offpay.client.TokenStore;
 import org.offpay.wallet.Device;
 import org.offpay.wallet.Wallet;
 import org.offpay.wallet.WalletException;
+import org.offpay.wallet.WalletTokens;
 import org.offpay.wallet.store.WalletStore;
 
 /** One installation of the wallet, on a store that survives when the app is killed. */
@@ -27,6 +29,10 @@ final class WalletApp {
 
   static Device replaceStore(Device device, WalletStore store) {
     return new Device(store, device.key(), device.crypto(), device.clock(), device.random());
+  }
+
+  TokenStore getTokens() {
+    return new WalletTokens(device);
   }
 
   Wallet getWallet() {

@@ -11,7 +11,6 @@ import java.util.concurrent.atomic.LongAdder;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.crypto.Sha256;
-import org.offpay.protocol.upload.UploadResult;
 import org.offpay.relay.wire.ItemIds;
 
 /** The counters and payment traces of a running partition. Thread-safe. */
@@ -63,10 +62,9 @@ public final class Metrics {
     mergeTrace(new PaymentTrace(computeKey(paymentId), NEVER, NEVER, timeSeconds, 0));
   }
 
-  public void recordUpload(List<UploadResult> results, int timeSeconds) {
-    List<Verdict> verdicts = UploadResult.decodeVerdicts(results);
-    addToCounter(Counter.UPLOADED_PACKETS, results.size());
-    addToCounter(Counter.UNDECIDED_UPLOADS, results.size() - verdicts.size());
+  public void recordUpload(int packetCount, List<Verdict> verdicts, int timeSeconds) {
+    addToCounter(Counter.UPLOADED_PACKETS, packetCount);
+    addToCounter(Counter.UNDECIDED_UPLOADS, packetCount - verdicts.size());
     for (Verdict verdict : verdicts) {
       if (verdict.subject() instanceof PaymentId paymentId) {
         mergeTrace(new PaymentTrace(computeKey(paymentId), NEVER, timeSeconds, NEVER, 1));
