@@ -161,12 +161,13 @@ final class PacketScheduler {
             });
     if (!batch.isEmpty()) {
       runningBatchCount++;
-      workers.queueWork(
-          costMicros,
+      Runnable work =
           () -> {
             processor.processBatch(batch);
             finishBatch();
-          });
+          };
+      workers.queueWork(
+          costMicros, isFlushing ? cluster.getShardClient().holdDispatchFor(work) : work);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.offpay.ledgerclient.shard;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -18,6 +19,7 @@ import org.offpay.transport.Scheduler;
  */
 final class Dispatcher {
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long HOLD_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private final Scheduler scheduler;
   private final Collection<ShardRoute> routes;
@@ -26,6 +28,7 @@ final class Dispatcher {
   private final ReferenceClock referenceClock;
   private final StageTimers stageTimers = new StageTimers();
   private final AtomicBoolean isDispatchRequested = new AtomicBoolean();
+  private final AtomicInteger holdCount = new AtomicInteger();
   private boolean isCheckScheduled;
   private boolean isRetryScheduled;
 
@@ -52,6 +55,18 @@ final class Dispatcher {
     return pacer.getBatchingDelayNanos(leadNanos, getNowNanos());
   }
 
+  /** See {@link ShardClient#holdDispatchFor}. Thread-safe. */
+  Runnable holdDispatchFor(Runnable work) {
+    holdCount.incrementAndGet();
+    return () -> {
+      try {
+        work.run();
+      } finally {
+        holdCount.decrementAndGet();
+      }
+    };
+  }
+
   /** Thread-safe. Wakes the scheduler at most once for each pass. */
   void requestDispatch() {
     if (!isDispatchRequested.get() && isDispatchRequested.compareAndSet(false, true)) {
@@ -61,8 +76,8 @@ final class Dispatcher {
 
   private void dispatch() {
     long delayNanos = pacer.getDelayNanos(getNowNanos());
-    if (delayNanos > 0) {
-      scheduler.scheduleTask(this::dispatch, delayNanos);
+    if (delayNanos > 0 || (holdCount.get() > 0 && pacer.allowsHold(getNowNanos()))) {
+      scheduler.scheduleTask(this::dispatch, delayNanos > 0 ? delayNanos : HOLD_POLL_NANOS);
       return;
     }
     isDispatchRequested.set(false);

@@ -90,6 +90,14 @@ public final class ShardClient implements AutoCloseable {
     return dispatcher.getBatchingDelayNanos(leadNanos);
   }
 
+  /**
+   * Returns {@code work}, which the caller must run once. Until it has, a dispatch that the next
+   * would follow only after a long period waits briefly for what it submits.
+   */
+  public Runnable holdDispatchFor(Runnable work) {
+    return dispatcher.holdDispatchFor(work);
+  }
+
   /** Returns the timers of this client's stages, to which its process adds the others. */
   public StageTimers getStageTimers() {
     return dispatcher.getStageTimers();

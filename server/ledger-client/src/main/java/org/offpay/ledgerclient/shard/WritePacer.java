@@ -70,6 +70,12 @@ final class WritePacer {
     return Math.max(0, nextDispatchNanos - nowNanos);
   }
 
+  /** Returns whether a due dispatch may still wait for work that would otherwise just miss it. */
+  boolean allowsHold(long nowNanos) {
+    return alignedPeriodNanos == LONG_PERIOD_NANOS
+        && nowNanos - nextDispatchNanos < LONG_PERIOD_NANOS / 2;
+  }
+
   boolean isAligned() {
     return alignedPeriodNanos > 0;
   }

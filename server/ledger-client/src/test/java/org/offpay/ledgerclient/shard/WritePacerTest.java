@@ -86,6 +86,18 @@ class WritePacerTest {
     assertThat(pacer.getDelayNanos(nowNanos)).isEqualTo(TimeUnit.MILLISECONDS.toNanos(61));
   }
 
+  @ParameterizedTest
+  @CsvSource({"3000,0,true", "3000,44,true", "3000,45,false", "30000,0,false"})
+  void allowsHold_dispatchIsDue_onlyForHalfOfALongPeriod(
+      long paymentsPerSecond, long lateMillis, boolean expected) {
+    WritePacer pacer = new WritePacer(0);
+    long nowNanos = runDispatches(pacer, 0, 3, paymentsPerSecond, 0);
+    long dueNanos = nowNanos + pacer.getDelayNanos(nowNanos);
+
+    assertThat(pacer.allowsHold(dueNanos + TimeUnit.MILLISECONDS.toNanos(lateMillis)))
+        .isEqualTo(expected);
+  }
+
   /** Dispatches whenever {@code pacer} allows it, and returns the time of the last dispatch. */
   private static long runDispatches(
       WritePacer pacer,
