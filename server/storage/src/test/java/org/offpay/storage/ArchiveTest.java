@@ -196,6 +196,22 @@ class ArchiveTest extends StoreFixture {
   }
 
   @Test
+  void listPostings_twoEntriesPerPositionAcrossGenerations_startsAtAnyPosition() {
+    Archive archive = store.getArchive();
+    archive.indexWallet(1, archive.append(createRecord(0)));
+    for (int position = 1; position < 1_050; position++) {
+      archive.append(createRecord(position));
+      archive.indexWallet(1, position);
+      archive.indexWallet(2, position);
+    }
+
+    for (long position = 1; position < 1_050; position++) {
+      assertThat(archive.listPostings(1, position, 1)).containsExactly(position);
+      assertThat(archive.listPostings(2, position, 1)).containsExactly(position);
+    }
+  }
+
+  @Test
   void read_corruptRecord_failsStore() throws IOException {
     appendRecords(0, 100);
     restoreSnapshot(saveSnapshot());

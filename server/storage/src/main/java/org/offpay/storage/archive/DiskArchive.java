@@ -178,13 +178,16 @@ public final class DiskArchive implements Archive {
             page.add(position);
           }
         };
-    storedPostings.scan(
-        IndexCodec.encodeKey(wallet, fromPosition),
-        IndexCodec.encodeKey(wallet, Long.MAX_VALUE),
-        (key, value) -> {
-          IndexCodec.decodePositions(value, collector);
-          return page.size() < limit;
-        });
+    // A phone's statement usually continues from a position that is still in memory.
+    if (!generations.get(generations.size() - 1).startsBefore(fromPosition)) {
+      storedPostings.scan(
+          IndexCodec.encodeKey(wallet, fromPosition),
+          IndexCodec.encodeKey(wallet, Long.MAX_VALUE),
+          (key, value) -> {
+            IndexCodec.decodePositions(value, collector);
+            return page.size() < limit;
+          });
+    }
     for (int index = generations.size() - 1; index >= 0 && page.size() < limit; index--) {
       generations.get(index).visitPositions(wallet, fromPosition, collector);
     }

@@ -26,6 +26,12 @@ final class PostingGeneration {
     entries.publishEntry();
   }
 
+  /** If so, no earlier generation holds {@code position} or a later one. */
+  boolean startsBefore(long position) {
+    EntryColumns.Prefix prefix = entries.getPrefix();
+    return prefix.count() > 0 && prefix.columns()[POSITION][0] < position;
+  }
+
   int getEntryCount() {
     return entries.getCount();
   }
