@@ -52,7 +52,7 @@ final class Dispatcher {
   }
 
   long getBatchingDelayNanos(long leadNanos) {
-    return pacer.getBatchingDelayNanos(leadNanos, getNowNanos());
+    return TimeUnit.MILLISECONDS.toNanos(10);
   }
 
   /** See {@link ShardClient#holdDispatchFor}. Thread-safe. */
@@ -75,7 +75,7 @@ final class Dispatcher {
   }
 
   private void dispatch() {
-    long delayNanos = pacer.getDelayNanos(getNowNanos());
+    long delayNanos = 0;
     if (delayNanos > 0 || (holdCount.get() > 0 && pacer.allowsHold(getNowNanos()))) {
       scheduler.scheduleTask(this::dispatch, delayNanos > 0 ? delayNanos : HOLD_POLL_NANOS);
       return;
@@ -100,6 +100,9 @@ final class Dispatcher {
     int paymentCount = 0;
     int requestCount = 0;
     for (ShardRoute route : routes) {
+      if (route.getQueue(TrafficClass.PAYMENTS).hasCalls()) {
+        continue;
+      }
       int previousCount = paymentCount + requestCount;
       requestCount += route.getQueue(TrafficClass.REPORTS).sendOperations();
       requestCount += route.getQueue(TrafficClass.REQUESTS).sendOperations();

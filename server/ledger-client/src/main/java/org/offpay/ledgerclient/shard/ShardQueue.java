@@ -107,6 +107,10 @@ final class ShardQueue {
     }
   }
 
+  boolean hasCalls() {
+    return !calls.isEmpty();
+  }
+
   boolean isEmpty() {
     return queuedBytes.get() == 0;
   }
@@ -215,9 +219,7 @@ final class ShardQueue {
     } else {
       handleFailure(call, RpcException.from(error));
     }
-    if (!unsent.isEmpty()) {
-      dispatcher.requestDispatch();
-    }
+    dispatcher.requestDispatch();
   }
 
   private void recordResponse(Call call, boolean isOldest) {
