@@ -1,6 +1,5 @@
 package org.offpay.ledgerclient.shard;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -9,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import org.offpay.cluster.monitoring.StageTimers;
 import org.offpay.transport.Scheduler;
@@ -52,7 +52,7 @@ final class Dispatcher {
   }
 
   long getBatchingDelayNanos(long leadNanos) {
-    return TimeUnit.MILLISECONDS.toNanos(10);
+    return pacer.getBatchingDelayNanos(leadNanos, getNowNanos());
   }
 
   /** See {@link ShardClient#holdDispatchFor}. Thread-safe. */
@@ -75,7 +75,7 @@ final class Dispatcher {
   }
 
   private void dispatch() {
-    long delayNanos = 0;
+    long delayNanos = pacer.getDelayNanos(getNowNanos());
     if (delayNanos > 0 || (holdCount.get() > 0 && pacer.allowsHold(getNowNanos()))) {
       scheduler.scheduleTask(this::dispatch, delayNanos > 0 ? delayNanos : HOLD_POLL_NANOS);
       return;
@@ -100,9 +100,6 @@ final class Dispatcher {
     int paymentCount = 0;
     int requestCount = 0;
     for (ShardRoute route : routes) {
-      if (route.getQueue(TrafficClass.PAYMENTS).hasCalls()) {
-        continue;
-      }
       int previousCount = paymentCount + requestCount;
       requestCount += route.getQueue(TrafficClass.REPORTS).sendOperations();
       requestCount += route.getQueue(TrafficClass.REQUESTS).sendOperations();

@@ -107,10 +107,6 @@ final class ShardQueue {
     }
   }
 
-  boolean hasCalls() {
-    return !calls.isEmpty();
-  }
-
   boolean isEmpty() {
     return queuedBytes.get() == 0;
   }
@@ -219,7 +215,9 @@ final class ShardQueue {
     } else {
       handleFailure(call, RpcException.from(error));
     }
-    dispatcher.requestDispatch();
+    if (!unsent.isEmpty()) {
+      dispatcher.requestDispatch();
+    }
   }
 
   private void recordResponse(Call call, boolean isOldest) {
