@@ -84,7 +84,7 @@ public final class ApiClient implements Closeable {
       HedgedCall<R> hedged =
           new HedgedCall<>(
               offset -> new HttpAttempt<>(http, gateways.get(wrapIndex(firstIndex + offset)), call),
-              schedule.countUntriedGateways());
+              gateways.size());
       try {
         R result = hedged.execute();
         preferredIndex = wrapIndex(firstIndex + hedged.getFinishedIndex());

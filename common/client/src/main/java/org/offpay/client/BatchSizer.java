@@ -3,11 +3,8 @@ package org.offpay.client;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.ConnectException;
-import java.net.NoRouteToHostException;
-import java.net.UnknownHostException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import javax.net.ssl.SSLHandshakeException;
 import org.offpay.api.ApiException;
 
 /**
@@ -78,11 +75,7 @@ public final class BatchSizer {
   }
 
   private static boolean mayDependOnSize(IOException error) {
-    return !hasCause(error, ConnectException.class)
-        && !hasCause(error, NoRouteToHostException.class)
-        && !hasCause(error, UnknownHostException.class)
-        && !hasCause(error, SSLHandshakeException.class)
-        && !hasCause(error, ApiException.class);
+    return !hasCause(error, ConnectException.class) && !hasCause(error, ApiException.class);
   }
 
   private static boolean hasCause(Throwable error, Class<? extends Throwable> type) {

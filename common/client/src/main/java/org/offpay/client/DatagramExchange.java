@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.encoding.MalformedMessageException;
 import org.offpay.protocol.sync.DatagramToken;
+import org.offpay.protocol.sync.SyncRefusal;
 import org.offpay.protocol.sync.SyncRequest;
 import org.offpay.protocol.sync.SyncResponse;
 import org.offpay.protocol.sync.SyncSection;
@@ -141,6 +142,10 @@ public final class DatagramExchange {
         if (slot.attemptCount > 0 && !slot.isInProgress) {
           handleTimeout(slot, nowNanos);
         }
+        // The gateway itself may be cut off from the shard.
+        if (slot.isInProgress && slot.attemptCount > 1 && slot.gatewayIndex == gatewayIndex) {
+          selectNextGateway();
+        }
         slot.isInProgress = false;
         slot.attemptCount++;
         slot.gatewayIndex = gatewayIndex;
@@ -220,7 +225,10 @@ public final class DatagramExchange {
     slot.hasAnswer = true;
     slot.isInProgress =
         response.retryAfterSeconds() == 0 && response.results().contains(Undecided.RETRY);
-    if (!slot.isInProgress || slot.attemptCount == MAX_ATTEMPT_COUNT) {
+    // A section that found no shard is repeated after its timeout, as if the answer were lost.
+    boolean isUnavailable =
+        response.refusal() != null && response.refusal().reason() == SyncRefusal.Reason.UNAVAILABLE;
+    if (!(slot.isInProgress || isUnavailable) || slot.attemptCount == MAX_ATTEMPT_COUNT) {
       unanswered.remove(slot);
     }
     answeredAtNanos = nowNanos;

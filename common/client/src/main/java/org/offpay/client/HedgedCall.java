@@ -7,15 +7,17 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import org.offpay.api.ApiException;
 
 /**
  * Sends a call to one gateway and, while that is silent, to further ones beside it. The first
- * answer of any gateway ends it. A paused gateway thus costs about a second, and a slow link keeps
- * its whole timeout.
+ * result or final refusal ends it. A paused gateway thus costs about a second, and a slow link
+ * keeps its whole timeout.
  */
 final class HedgedCall<R> {
   private static final long DEADLINE_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -48,6 +50,11 @@ final class HedgedCall<R> {
           if (failedCount == attempts.size()) {
             throw e;
           }
+        } catch (ApiException e) {
+          if (!e.isRetryable()) {
+            throw e;
+          }
+          return awaitAdmittedAttempt(e);
         }
       }
     } catch (InterruptedException e) {
@@ -68,6 +75,31 @@ final class HedgedCall<R> {
   /** Returns the number of the attempt whose answer or failure ended the call. */
   int getFinishedIndex() {
     return finishedIndex;
+  }
+
+  /** One gateway's lack of capacity must not discard the work that another has admitted. */
+  private R awaitAdmittedAttempt(ApiException refusal) throws InterruptedException {
+    while (true) {
+      long nowNanos = System.nanoTime();
+      boolean isExpected = false;
+      for (int index = 0; index < attempts.size(); index++) {
+        isExpected |= !results.get(index).isDone() && attempts.get(index).expectsResponse(nowNanos);
+      }
+      Future<R> result =
+          completions.poll(isExpected ? DEADLINE_CHECK_NANOS : 0, TimeUnit.NANOSECONDS);
+      if (result == null && !isExpected) {
+        throw refusal;
+      }
+      if (result != null) {
+        try {
+          R value = result.get();
+          finishedIndex = requireNonNull(indexesByResult.get(result));
+          return value;
+        } catch (ExecutionException alsoFailed) {
+          // The refusal stands, with its Retry-After.
+        }
+      }
+    }
   }
 
   private Future<R> awaitCompletion() throws InterruptedException {

@@ -1,6 +1,7 @@
 package org.offpay.client;
 
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.security.cert.CertificateException;
@@ -26,6 +27,9 @@ final class HttpAttempt<R> extends EventListener {
 
   /** An attempt gets this much time for each byte, so a response may not trickle below 1 kB/s. */
   private static final long NANOS_PER_BYTE = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** A working gateway answers an upload within this time. */
+  private static final long MAX_RESPONSE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final URI gateway;
   private final ApiCall<R> call;
@@ -85,6 +89,11 @@ final class HttpAttempt<R> extends EventListener {
     }
   }
 
+  /** Returns whether the gateway has the request, and its own time to answer has not passed. */
+  boolean expectsResponse(long nowNanos) {
+    return isConnected && nowNanos - progressNanos < MAX_RESPONSE_NANOS;
+  }
+
   /** Returns how much longer the gateway may stay silent before another is tried beside it. */
   long getHedgeDelayNanos(int attemptCount, long nowNanos) {
     long delayMillis =
@@ -125,14 +134,17 @@ final class HttpAttempt<R> extends EventListener {
     }
   }
 
+  /** Any failure before the request could be sent becomes a {@link ConnectException}. */
   private IOException describeFailure(IOException cause) {
     boolean isUntrusted =
         cause instanceof SSLHandshakeException && cause.getCause() instanceof CertificateException;
-    return new IOException(
+    String message =
         "gateway "
             + gateway
             + (isUntrusted ? " has an untrusted TLS certificate: " : ": ")
-            + cause.getMessage(),
-        cause);
+            + cause.getMessage();
+    IOException failure = isConnected ? new IOException(message) : new ConnectException(message);
+    failure.initCause(cause);
+    return failure;
   }
 }

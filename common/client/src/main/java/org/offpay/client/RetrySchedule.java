@@ -54,11 +54,6 @@ public final class RetrySchedule {
         : delayMillis + Math.max(0, call.body().length - SMALL_BODY_LENGTH) / SLOW_BYTES_PER_MILLI;
   }
 
-  /** Returns how many gateways may be tried before the next backoff. */
-  public int countUntriedGateways() {
-    return gatewayCount - attemptCount;
-  }
-
   /** Records attempts that ran beside the one whose failure is recorded next. */
   public void recordHedges(int hedgeCount) {
     attemptCount += hedgeCount;
@@ -80,7 +75,6 @@ public final class RetrySchedule {
     if (mayBeLocal && hasUntriedGateway) {
       return 0;
     }
-    // After a backoff every gateway counts as untried, so a silent one gets an attempt beside it.
     attemptCount = 0;
     long jitteredMillis = (long) (backoffMillis * (1 + random.nextDouble()) / 2);
     backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);

@@ -14,10 +14,12 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.Problem;
+import org.offpay.api.wallet.SyncUpdates;
 import org.offpay.client.SyncHandler.Need;
 import org.offpay.protocol.crypto.AesGcm;
 import org.offpay.protocol.sync.DatagramToken;
 import org.offpay.protocol.sync.SyncHoldings;
+import org.offpay.protocol.sync.SyncRefusal;
 import org.offpay.protocol.sync.SyncRequest;
 import org.offpay.protocol.sync.SyncResponse;
 import org.offpay.protocol.upload.UploadResult;
@@ -34,6 +36,8 @@ final class SyncCall {
   enum DatagramOutcome {
     /** HTTPS answered while the datagrams got nothing. */
     BLOCKED,
+    /** A gateway lacked capacity for a part, which must wait. */
+    REFUSED,
     OTHER
   }
 
@@ -50,9 +54,13 @@ final class SyncCall {
   private final @Nullable UploadResult[] results;
 
   private Duration retryAfter = Duration.ZERO;
+  private int unavailableCount;
 
   /** Set if the HTTPS request beside the datagrams has failed, and counts as the first batch. */
-  private @Nullable IOException fallbackFailure;
+  private @Nullable FutureTask<SyncResponse> failedFallback;
+
+  /** The indexes of the packets in the current exchange of datagrams. */
+  private int[] datagramIndexes = new int[0];
 
   SyncCall(ApiClient gateways, TokenStore tokens, List<byte[]> packets, SyncHandler handler) {
     this.gateways = gateways;
@@ -88,9 +96,10 @@ final class SyncCall {
       if (!token.isPresent()) {
         return DatagramOutcome.OTHER;
       }
+      datagramIndexes = listUnansweredIndexes();
       SyncRequest whole =
           new SyncRequest(
-              packets,
+              Arrays.stream(datagramIndexes).mapToObj(packets::get).collect(toList()),
               tokens.countMissing(),
               null,
               handler.getNeed() == Need.SECTION ? handler.signSection(token.get(), null) : null);
@@ -109,26 +118,32 @@ final class SyncCall {
 
   /** Sends one request, and returns whether another is needed. */
   boolean sendOverHttps(int maxItemCount) throws IOException {
-    IOException failure = fallbackFailure;
-    fallbackFailure = null;
-    if (failure != null) {
-      throw failure;
+    FutureTask<SyncResponse> failed = failedFallback;
+    failedFallback = null;
+    if (failed != null) {
+      BackgroundTasks.awaitResult(failed);
     }
+    awaitCapacity();
+    HttpsRequest next = createHttpsRequest(maxItemCount);
+    handleHttpsResponse(next, gateways.execute(PublicCalls.synchronize(next.request())));
+    return !isComplete();
+  }
+
+  /** Waits out the last response's delay, or throws if that would pass the retry timeout. */
+  void awaitCapacity() throws IOException {
     if (!retryAfter.isZero() && !gateways.waitForCapacity(retryAfter, startNanos)) {
       throw new ApiException(
           Problem.of(ErrorCode.OVERLOADED, "the gateway lacks capacity for the synchronization"),
           retryAfter);
     }
     retryAfter = Duration.ZERO;
-    HttpsRequest next = createHttpsRequest(maxItemCount);
-    handleHttpsResponse(next, gateways.execute(PublicCalls.synchronize(next.request())));
-    return !isComplete();
   }
 
   private DatagramOutcome runExchange(DatagramSockets sockets, DatagramExchange exchange)
       throws IOException {
-    if (!receiveUntilSilence(sockets, exchange) && !raceHttps(sockets, exchange)) {
-      return fallbackFailure == null ? DatagramOutcome.BLOCKED : DatagramOutcome.OTHER;
+    if (!awaitFirstAnswer(sockets, exchange, DatagramExchange.FIRST_TIMEOUT_NANOS)
+        && !raceHttps(sockets, exchange)) {
+      return failedFallback == null ? DatagramOutcome.BLOCKED : DatagramOutcome.OTHER;
     }
     while (advanceExchange(sockets, exchange, Long.MAX_VALUE)) {
       // Each step stores the answers that it received.
@@ -138,14 +153,14 @@ final class SyncCall {
         && Arrays.stream(results).allMatch(result -> result == null || result == Undecided.RETRY)) {
       Arrays.fill(results, null);
     }
-    return DatagramOutcome.OTHER;
+    return retryAfter.isZero() || isComplete() ? DatagramOutcome.OTHER : DatagramOutcome.REFUSED;
   }
 
-  /** Returns false if the exchange is still open and has had no answer in its first timeout. */
-  private boolean receiveUntilSilence(DatagramSockets sockets, DatagramExchange exchange)
-      throws IOException {
-    long deadlineNanos = System.nanoTime() + DatagramExchange.FIRST_TIMEOUT_NANOS;
-    for (long remainingNanos = DatagramExchange.FIRST_TIMEOUT_NANOS;
+  /** Returns false if the exchange is still open and has had no answer in {@code timeoutNanos}. */
+  private boolean awaitFirstAnswer(
+      DatagramSockets sockets, DatagramExchange exchange, long timeoutNanos) throws IOException {
+    long deadlineNanos = System.nanoTime() + timeoutNanos;
+    for (long remainingNanos = timeoutNanos;
         remainingNanos > 0;
         remainingNanos = deadlineNanos - System.nanoTime()) {
       if (!advanceExchange(sockets, exchange, remainingNanos) || exchange.hasAnswer()) {
@@ -172,8 +187,10 @@ final class SyncCall {
       while (isOpen && !task.isDone() && !exchange.hasAnswer()) {
         isOpen = advanceExchange(sockets, exchange, Long.MAX_VALUE);
       }
-      if (!exchange.hasAnswer()) {
-        finishFallback(fallback, task);
+      if (!exchange.hasAnswer() && !finishFallback(fallback, task)) {
+        // The first repetition is still under way.
+        awaitFirstAnswer(sockets, exchange, 2 * DatagramExchange.FIRST_TIMEOUT_NANOS);
+        failedFallback = exchange.hasAnswer() ? null : task;
       }
       return exchange.hasAnswer();
     } finally {
@@ -181,16 +198,17 @@ final class SyncCall {
     }
   }
 
-  private void finishFallback(HttpsRequest fallback, FutureTask<SyncResponse> task)
+  /** Returns false if the request failed. */
+  private boolean finishFallback(HttpsRequest fallback, FutureTask<SyncResponse> task)
       throws IOException {
     SyncResponse response;
     try {
       response = BackgroundTasks.awaitResult(task);
-    } catch (IOException e) {
-      fallbackFailure = e;
-      return;
+    } catch (IOException | ApiException e) {
+      return false;
     }
     handleHttpsResponse(fallback, response);
+    return true;
   }
 
   /** Sends what is due, waits once, and returns false if the exchange was over. */
@@ -207,7 +225,8 @@ final class SyncCall {
       SyncResponse response = answer.response();
       int firstIndex = answer.firstPacketIndex();
       storeResults(
-          IntStream.range(firstIndex, firstIndex + response.results().size()).toArray(), response);
+          Arrays.copyOfRange(datagramIndexes, firstIndex, firstIndex + response.results().size()),
+          response);
       tokens.addTokens(answer.newTokens());
       gateways.setPreferredIndex(exchange.getGatewayIndex());
       handler.handleResponse(response, /* isDatagram= */ true);
@@ -217,8 +236,7 @@ final class SyncCall {
 
   /** The section goes with the last packets, so that its statement and balance follow them all. */
   private HttpsRequest createHttpsRequest(int maxItemCount) {
-    int[] unansweredIndexes =
-        IntStream.range(0, results.length).filter(index -> results[index] == null).toArray();
+    int[] unansweredIndexes = listUnansweredIndexes();
     int[] indexes =
         Arrays.copyOf(unansweredIndexes, Math.min(unansweredIndexes.length, maxItemCount));
     SyncHoldings holdings = handler.createHoldings(maxItemCount);
@@ -233,10 +251,24 @@ final class SyncCall {
                 : null));
   }
 
+  private int[] listUnansweredIndexes() {
+    return IntStream.range(0, results.length).filter(index -> results[index] == null).toArray();
+  }
+
   private void handleHttpsResponse(HttpsRequest sent, SyncResponse response) throws IOException {
     storeResults(sent.packetIndexes(), response);
     tokens.addTokens(response.tokens());
     handler.handleResponse(response, /* isDatagram= */ false);
+    SyncRefusal refusal = response.refusal();
+    // The first repetition has no packets, so it gets the gateway's whole timeout.
+    if (refusal != null
+        && refusal.reason() == SyncRefusal.Reason.UNAVAILABLE
+        && ++unavailableCount > 1
+        && !gateways.waitForCapacity(Duration.ZERO, startNanos)) {
+      Problem problem = SyncUpdates.decode(response.updates()).problem();
+      throw new ApiException(
+          problem != null ? problem : Problem.of(ErrorCode.UNAVAILABLE, "a shard is unreachable"));
+    }
   }
 
   private void storeResults(int[] indexes, SyncResponse response) {

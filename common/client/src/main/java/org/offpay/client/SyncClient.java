@@ -41,10 +41,16 @@ public final class SyncClient {
    */
   public Result synchronize(List<byte[]> packets, SyncHandler handler) throws IOException {
     SyncCall call = new SyncCall(gateways, tokens, packets, handler);
-    if (System.nanoTime() - datagramsResumeAtNanos >= 0 && call.prefersDatagrams()) {
-      if (call.exchangeDatagrams() == SyncCall.DatagramOutcome.BLOCKED) {
+    while (System.nanoTime() - datagramsResumeAtNanos >= 0 && call.prefersDatagrams()) {
+      SyncCall.DatagramOutcome outcome = call.exchangeDatagrams();
+      if (outcome == SyncCall.DatagramOutcome.BLOCKED) {
         datagramsResumeAtNanos = System.nanoTime() + DATAGRAM_PAUSE_NANOS;
       }
+      if (outcome != SyncCall.DatagramOutcome.REFUSED) {
+        break;
+      }
+      // An overloaded gateway is the last that should get a TLS handshake instead.
+      call.awaitCapacity();
     }
     if (!call.isComplete()) {
       batches.runBatches(call::sendOverHttps);

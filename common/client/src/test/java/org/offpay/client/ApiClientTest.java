@@ -137,6 +137,24 @@ class ApiClientTest {
   }
 
   @Test
+  void execute_serverErrorThenLastGatewayNeverAnswers_returnsToTheFirst() throws IOException {
+    try (ServerSocket paused = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
+        ApiClient both =
+            new ApiClient(
+                    List.of(
+                        gateway.url("/").uri(),
+                        URI.create("http://127.0.0.1:" + paused.getLocalPort())),
+                    ClientTls.trustPlatform())
+                .withResponseTimeout(Duration.ofHours(1))) {
+      both.setPreferredIndex(0);
+      enqueueJson(gateway, 503, UNAVAILABLE);
+      enqueueJson(gateway, 200, new DenyListUpdate(null));
+
+      assertThat(both.execute(PublicCalls.getDenyList(0)).denyList()).isNull();
+    }
+  }
+
+  @Test
   void execute_slowBankCall_isNotRepeated() throws IOException {
     gateway.enqueue(
         new MockResponse.Builder()

@@ -28,11 +28,4 @@ class RetryScheduleTest {
     assertThat(schedule.drawDelayMillis(503, 1_000)).isZero();
     assertThat(schedule.drawDelayMillis(503, 1_000)).isGreaterThan(1_000);
   }
-
-  @Test
-  void countUntriedGateways_afterBackoff_includesEveryGateway() {
-    schedule.drawDelayMillis(429, 0);
-
-    assertThat(schedule.countUntriedGateways()).isEqualTo(3);
-  }
 }

@@ -163,6 +163,9 @@ public final class OffpayPhone {
     @Override
     public void storeVerdicts(List<Verdict> verdicts, Duration newRetryAfter) {
       retryAfter = newRetryAfter;
+      if (!verdicts.isEmpty()) {
+        relay.recordCoverage();
+      }
       copyKeysToRelay();
       verdictCount += relay.addVerdicts(verdicts);
       decidedPayments.addAll(updateWallet());

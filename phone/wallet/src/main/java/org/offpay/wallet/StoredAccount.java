@@ -3,6 +3,7 @@ package org.offpay.wallet;
 import static java.util.stream.Collectors.toList;
 
 import java.math.BigDecimal;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.offpay.protocol.AllowanceId;
 import org.offpay.protocol.BankId;
 import org.offpay.protocol.BankSigned;
 import org.offpay.protocol.PayeeCertificate;
+import org.offpay.protocol.Payment;
 import org.offpay.protocol.SignedAllowance;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.WalletKey;
@@ -119,16 +121,28 @@ record StoredAccount(Device device, StoreTransaction rows) {
             .withBankUsage(allowance, usage.spent(), usage.decidedCount()));
   }
 
-  /** Stops spending an allowance of which the bank has seen more than this store has signed. */
-  void storeUsage(List<SyncStatus.Usage> usages) {
+  /**
+   * Stops spending an allowance of which the bank has seen more than this store has signed.
+   *
+   * @param laterPayments settled after {@code usages} were read
+   */
+  void storeUsage(List<SyncStatus.Usage> usages, Collection<Payment> laterPayments) {
     Map<Long, SyncStatus.Usage> usagesBySerial = new HashMap<>();
     usages.forEach(usage -> usagesBySerial.put(usage.firstSerial(), usage));
     for (AllowanceRecord record : Schema.ALLOWANCES.scanAll(rows).collect(toList())) {
       SyncStatus.Usage usage = usagesBySerial.get(record.getTerms().firstSerial());
       if (usage != null) {
         long spentAmount = record.getTerms().ceiling() - usage.unspent();
-        putAllowance(
-            record.withBankUsage(record.signedAllowance(), spentAmount, usage.decidedCount()));
+        int decidedCount = usage.decidedCount();
+        for (Payment payment : laterPayments) {
+          if (payment.allowanceId().equals(record.getTerms().id())) {
+            spentAmount += payment.amount();
+            decidedCount++;
+          }
+        }
+        if (spentAmount > record.spentAmount() || decidedCount > record.usedSerialCount()) {
+          putAllowance(record.withBankUsage(record.signedAllowance(), spentAmount, decidedCount));
+        }
       }
     }
   }

@@ -22,6 +22,8 @@ record StoredVersions(Device device, StoreTransaction rows) {
   /** Bounds how long the thief of a token key can hide its revocation by answering datagrams. */
   private static final long MAX_HTTPS_INTERVAL_MILLIS = TimeUnit.DAYS.toMillis(30);
 
+  private static final int SHORT_DENY_LIST_ENTRY_COUNT = 100;
+
   private static final Cursor STATEMENT_START = new Cursor(List.of(0L));
 
   /** Identifies the statement that a request continues. A restore starts another. */
@@ -60,6 +62,17 @@ record StoredVersions(Device device, StoreTransaction rows) {
         RestoreEpoch.listEpochs(Schema.BANK_KEYS.get(rows)).size());
   }
 
+  /**
+   * Returns whether a changed deny list is worth a TLS handshake to a phone that only carries it. A
+   * long list changes all the time, and a few carriers spread it.
+   */
+  boolean drawDenyListRefresh() {
+    int entryCount =
+        new DenyListStore(device, rows).findList().map(DenyList::getEntryCount).orElse(0);
+    return entryCount <= SHORT_DENY_LIST_ENTRY_COUNT
+        || device.random().nextInt(entryCount) < SHORT_DENY_LIST_ENTRY_COUNT;
+  }
+
   /** Returns whether the next status must come over HTTPS, whatever the bank's versions are. */
   boolean requiresHttps() {
     long elapsedMillis = device.clock().millis() - Schema.HTTPS_STATUS_MILLIS.find(rows).orElse(0L);
@@ -72,7 +85,8 @@ record StoredVersions(Device device, StoreTransaction rows) {
    */
   void recordHttpsStatus(WalletVersions bank) {
     Schema.HTTPS_STATUS_MILLIS.put(rows, device.clock().millis());
-    if (!Schema.PAYMENT_COUNT.find(rows).isPresent()
+    if (bank.statement() == 0
+        && !Schema.PAYMENT_COUNT.find(rows).isPresent()
         && !Schema.STATEMENT_CURSOR.find(rows).isPresent()) {
       Schema.STATEMENT_CURSOR.put(rows, STATEMENT_START);
       Schema.STATEMENT_VERSION.put(rows, bank.statement());

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
@@ -17,6 +19,7 @@ import org.offpay.api.wallet.BankInfo;
 import org.offpay.api.wallet.SyncUpdates;
 import org.offpay.client.SyncClient;
 import org.offpay.client.SyncHandler;
+import org.offpay.protocol.Payment;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.sync.DatagramToken;
@@ -51,6 +54,9 @@ final class WalletSync implements SyncHandler {
     }
   }
 
+  /** A receipt that is dated later than this was decided earlier, under a clock since corrected. */
+  private static final long MAX_DECISION_DELAY_MILLIS = 10_000;
+
   private final Wallet wallet;
   private final Device device;
   private final AllowanceRefresher allowances;
@@ -64,7 +70,8 @@ final class WalletSync implements SyncHandler {
   /** Whether a datagram has shown that the bank has other keys or terms than the phone. */
   private boolean lacksBankInfo;
 
-  private boolean hasRepeatedSection;
+  private int expiryCount;
+  private @Nullable SyncStatus latestStatus;
   private StoredVersions.@Nullable StatementPosition requestedPosition;
   private @Nullable Balance balance;
   private @Nullable ApiException refusal;
@@ -92,6 +99,7 @@ final class WalletSync implements SyncHandler {
     } finally {
       // Without the new keys this is still safe: they reopen whatever they put in doubt.
       applyVerdicts();
+      addLaterPayments();
     }
   }
 
@@ -187,7 +195,12 @@ final class WalletSync implements SyncHandler {
       nextNeed = isCurrent ? Need.NONE : Need.UPDATES;
     }
     if (response.refusal() != null) {
-      nextNeed = shouldRepeat(response.refusal(), isDatagram) ? Need.UPDATES : Need.NONE;
+      // Any refusal but overload is repeated over HTTPS.
+      Need repetition =
+          response.refusal().reason() == SyncRefusal.Reason.OVERLOADED && need == Need.SECTION
+              ? need
+              : Need.UPDATES;
+      nextNeed = shouldRepeat(response.refusal(), isDatagram) ? repetition : Need.NONE;
       if (nextNeed == Need.NONE) {
         refusal = new ApiException(requireProblem(updates.problem()));
       }
@@ -212,7 +225,7 @@ final class WalletSync implements SyncHandler {
           storeStatus(stored.rows(), status);
           WalletVersions held = stored.getVersions();
           WalletVersions bank = status.versions();
-          return !held.lacksDenyList(bank)
+          return !(held.lacksDenyList(bank) && stored.drawDenyListRefresh())
               && !held.lacksIdentity(bank)
               && !held.lacksAllowances(bank)
               && !held.lacksStatement(bank);
@@ -255,7 +268,31 @@ final class WalletSync implements SyncHandler {
 
   private void storeStatus(StoreTransaction rows, SyncStatus status) {
     new BankClock(device.clock(), rows).setCurrentTime(status.bankTimeMillis());
-    new StoredAccount(device, rows).storeUsage(status.allowances());
+    new StoredAccount(device, rows).storeUsage(status.allowances(), List.of());
+    latestStatus = status;
+  }
+
+  /** The status may have been read before the call's own payments were decided. */
+  private void addLaterPayments() {
+    SyncStatus status = latestStatus;
+    if (status == null) {
+      return;
+    }
+    Set<Payment> laterPayments = new HashSet<>();
+    for (PaymentRecord record : changedPayments) {
+      Verdict verdict = record.verdict();
+      long delayMillis =
+          verdict != null && verdict.isReceipt()
+              ? verdict.decidedAtMillis() - status.bankTimeMillis()
+              : 0;
+      if (delayMillis > 0 && delayMillis < MAX_DECISION_DELAY_MILLIS) {
+        laterPayments.add(record.getPayment());
+      }
+    }
+    if (!laterPayments.isEmpty()) {
+      device.updateStore(
+          rows -> new StoredAccount(device, rows).storeUsage(status.allowances(), laterPayments));
+    }
   }
 
   private void storeBalance(SyncBalance read) {
@@ -277,14 +314,13 @@ final class WalletSync implements SyncHandler {
     if (reason == SyncRefusal.Reason.REQUEST_EXPIRED) {
       setBankTime(refused.bankTimeMillis());
     }
-    if (isDatagram || reason == SyncRefusal.Reason.OVERLOADED) {
+    // The client paces these two, and gives up.
+    if (isDatagram
+        || reason == SyncRefusal.Reason.OVERLOADED
+        || reason == SyncRefusal.Reason.UNAVAILABLE) {
       return true;
     }
-    boolean isTransient =
-        reason == SyncRefusal.Reason.REQUEST_EXPIRED || reason == SyncRefusal.Reason.UNAVAILABLE;
-    boolean isFirst = !hasRepeatedSection;
-    hasRepeatedSection = true;
-    return isTransient && isFirst;
+    return reason == SyncRefusal.Reason.REQUEST_EXPIRED && ++expiryCount == 1;
   }
 
   private void setBankTime(long timeMillis) {

@@ -36,6 +36,8 @@ final class TestSyncEndpoint {
   /** The tokens of all datagrams so far, in hexadecimal. */
   final List<String> datagramTokens = new ArrayList<>();
 
+  volatile long decisionDelayMillis;
+
   private final TestBank bank;
   private final Cipher cipher = AesGcm.createCipher();
   private final Random random = new Random(2);
@@ -59,6 +61,7 @@ final class TestSyncEndpoint {
   SyncResponse answerRequest(SyncRequest request) {
     SyncSection.Claims claims = request.section() == null ? null : request.section().claims();
     SyncStatus status = claims != null && claims.readsStatus() ? readStatus(claims) : null;
+    bank.advanceTime(decisionDelayMillis);
     List<UploadResult> results = bank.decidePackets(request.packets());
     TokenKeys keys = bank.createTokenKeys(bank.signer.keyId());
     return new SyncResponse(

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.offpay.api.wallet.Consistency;
+import org.offpay.protocol.AllowanceId;
 import org.offpay.protocol.keys.KeyPurpose;
 import org.offpay.protocol.peer.PaymentReply;
 import org.offpay.protocol.peer.PaymentRequest;
@@ -155,5 +157,40 @@ class WalletSyncTest {
     buyer.online.getBalance(Consistency.STRONG);
     assertThat(bank.takeHttpCalls()).containsExactly("POST sync");
     assertThat(new HashSet<>(bank.sync.datagramTokens)).hasSizeLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void synchronize_restoredCopyWhoseOwnPaymentExceedsItsCount_stopsSpendingAtOnce()
+      throws IOException {
+    buyer.payAmount(seller, 10);
+    buyer.payAmount(seller, 10);
+    bank.decidePacket(buyer.getLatestPayment().packet());
+    TestPhone copy = new TestPhone(bank, "Buyer");
+    copy.online.synchronize();
+    copy.device.updateStore(
+        rows ->
+            new StoredAccount(copy.device, rows)
+                .storeIssuedAllowance(
+                    buyer.wallet.getSummary().allowances().get(0).signedAllowance()));
+    copy.payAmount(new TestPhone(bank, "Other seller"), 10);
+    bank.sync.decisionDelayMillis = 50;
+
+    copy.online.synchronize();
+
+    assertThat(copy.wallet.getSummary().computeSpendableAmount()).isZero();
+  }
+
+  @Test
+  void synchronize_longDenyListKeepsChanging_fetchesItOnlyNowAndThen() throws IOException {
+    int requestCount = 0;
+    for (int round = 0; round < 50; round++) {
+      bank.advanceTime(1_000);
+      bank.deniedIds =
+          Stream.generate(() -> AllowanceId.generate(bank.random)).limit(1_000).toList();
+      buyer.online.synchronize();
+      requestCount += bank.takeHttpCalls().size();
+    }
+
+    assertThat(requestCount).isBetween(2, 15);
   }
 }

@@ -1,8 +1,11 @@
 package org.offpay.relay.upload;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.offpay.api.ApiException;
+import org.offpay.api.ErrorCode;
+import org.offpay.api.Problem;
 import org.offpay.api.wallet.BankInfo;
 import org.offpay.client.ApiClient;
 import org.offpay.client.PublicCalls;
@@ -18,6 +21,9 @@ public final class GatewayUplink implements Uplink {
   private final ApiClient gateways;
   private final SyncClient client;
 
+  /** The end of the delay that came with the last results. */
+  private volatile long resumeAtNanos = System.nanoTime();
+
   /** Keeps the tokens in memory. */
   public GatewayUplink(ApiClient gateways) {
     this(gateways, TokenStore.createVolatile());
@@ -31,7 +37,14 @@ public final class GatewayUplink implements Uplink {
   @Override
   public List<UploadResult> uploadPackets(List<byte[]> packets) throws IOException {
     try {
-      return client.synchronize(packets, (response, isDatagram) -> {}).results();
+      Duration remaining = Duration.ofNanos(resumeAtNanos - System.nanoTime());
+      if (remaining.compareTo(Duration.ZERO) > 0) {
+        throw new ApiException(
+            Problem.of(ErrorCode.OVERLOADED, "the gateway has asked for a delay"), remaining);
+      }
+      SyncClient.Result result = client.synchronize(packets, (response, isDatagram) -> {});
+      resumeAtNanos = System.nanoTime() + result.retryAfter().toNanos();
+      return result.results();
     } catch (ApiException e) {
       throw describeRefusal("the upload", e);
     }

@@ -32,8 +32,9 @@ import org.offpay.protocol.sync.SyncStatus;
 import org.offpay.protocol.sync.WalletVersions;
 
 /**
- * The ledger reads for the signed section of one sync request. They start before its signature is
- * verified, so that they share a dispatch with its packets, but no result is released before.
+ * The ledger reads for the signed section of one sync request. The status is read while its
+ * signature is verified, so that it shares a dispatch with its packets, but no result is released
+ * before.
  */
 public final class SectionReader {
   private static final HttpCall CALL = new HttpCall("POST", PublicEndpoints.SYNC_PATH, new byte[0]);
@@ -67,7 +68,7 @@ public final class SectionReader {
 
   /** Asks the home shard alone. The result is null if the section reads no status. */
   public CompletableFuture<@Nullable StatusRead> readStatus() {
-    if (!claims.readsStatus()) {
+    if (!claims.readsStatus() || isKnownInvalid()) {
       return releaseResult(completedFuture(null));
     }
     ReadSyncState query = new ReadSyncState(wallet, claims.key().toBytes());
@@ -84,17 +85,16 @@ public final class SectionReader {
     }
     Consistency consistency =
         claims.balanceRead() == BalanceRead.STRONG ? Consistency.STRONG : Consistency.AVAILABLE;
-    return releaseResult(
-        bank.wallets()
-            .readOwnBalance(request, consistency)
-            .thenApply(
-                read ->
-                    new SyncBalance(
-                        read.bankTimeMillis(),
-                        read.balance(),
-                        read.escrow(),
-                        read.requestSequence(),
-                        read.lowerBound())));
+    return releaseResult(completedFuture(request))
+        .thenCompose(verified -> bank.wallets().readOwnBalance(verified, consistency))
+        .thenApply(
+            read ->
+                new SyncBalance(
+                    read.bankTimeMillis(),
+                    read.balance(),
+                    read.escrow(),
+                    read.requestSequence(),
+                    read.lowerBound()));
   }
 
   public @Nullable PayeeIdentity findIdentityUpdate(StatusRead read, SyncHoldings holdings) {
@@ -147,17 +147,26 @@ public final class SectionReader {
     return new StatusRead(new SyncStatus(state.timeMillis(), versions, usages), state, denyList);
   }
 
-  /** Hides even the failure of {@code read} from a caller without a valid signature. */
+  private boolean isKnownInvalid() {
+    return signatureCheck.isCompletedExceptionally() || !signatureCheck.getNow(true);
+  }
+
+  /**
+   * Hides even the failure of {@code read} from a caller without a valid signature. It waits for
+   * the read in any case, so the request's share of the byte budget covers it.
+   */
   private <T extends @Nullable Object> CompletableFuture<T> releaseResult(
       CompletableFuture<T> read) {
-    return signatureCheck.thenCompose(
-        isValid -> {
-          if (!isValid) {
-            throw new ApiException(
-                ErrorCode.UNAUTHENTICATED, "the section's signature does not match its claims");
-          }
-          return read;
-        });
+    return read.handle((result, error) -> signatureCheck)
+        .thenCompose(check -> check)
+        .thenCompose(
+            isValid -> {
+              if (!isValid) {
+                throw new ApiException(
+                    ErrorCode.UNAUTHENTICATED, "the section's signature does not match its claims");
+              }
+              return read;
+            });
   }
 
   private static @Nullable Cursor parseCursor(String text) {

@@ -41,8 +41,8 @@ final class Failover {
     return gateway;
   }
 
-  int countUntriedGateways() {
-    return schedule.countUntriedGateways();
+  int getGatewayCount() {
+    return gatewayCount;
   }
 
   /**

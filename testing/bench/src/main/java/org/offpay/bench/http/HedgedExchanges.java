@@ -59,7 +59,7 @@ final class HedgedExchanges {
     if (loop.profile.isHedged()
         && !isSlow
         && !operation.isHangup()
-        && attemptCount < failover.countUntriedGateways()) {
+        && attemptCount < failover.getGatewayCount()) {
       scheduleHedge(exchange.computeHedgeMicros(attemptCount));
     }
     loop.getPool(gateway, operation.isUpload(), isSlow).startExchange(exchange);

@@ -1,0 +1,66 @@
+# One round trip for a phone
+
+## Problem
+
+`OffpayPhone.synchronize()` of 0.5.0 opened TCP and TLS and then made seven or more requests in turn. Four were signed, and two asked every
+shard. In a storm of real phones that cost 2,300 to 2,600 us of server CPU for each phone, and 0.6 s on a perfect link. The benchmark had hidden
+it, because its phone sent two uploads and perhaps a read.
+
+## Decisions
+
+**Who compares versions.** The first plan put the phone's versions in the signed section of every request. Three packets, a wallet id, a key and a
+signature leave 23 of a datagram's 1,200 bytes, so the section would have needed a datagram of its own. Instead every response has the bank's
+versions, and the phone compares. Only a request over HTTPS, which can return updates, has the phone's. A buyer with 15 packets sends 5 datagrams.
+
+**When a buyer needs her statement.** Her home shard must know, but a refund is recorded on the seller's shard and arrives as a netted credit.
+
+| Signal | Fault |
+|---|---|
+| The balance | A load or a deposit changes it, so every buyer who loads at home would need HTTPS at the festival. A refund and a withdrawal of one amount cancel. |
+| Balance, deposits and ceilings combined | A release cancels a full refund, and a till's refund cancels one that the owner receives. |
+| The wallet's last archive position | An index read for each synchronization, and it misses other shards' records. |
+| A count of credits | A merging load pays the wallet itself, so it would count. |
+| **A sum of transfers in the account row** | Chosen. Applying a credit rewrites that row anyway. An unload subtracts what it will add. |
+
+Two existing tests then failed: a buyer synchronized just after a refund, while its credit was still in the outbox. That was the accepted price of
+asking one shard, but it is cheap to remove. A refund now flushes its outbox before it is answered, for at most 2 s.
+
+A seller could skip her statement too, by comparing her receipts with the sum over all shards. But her receipts arrive beside that read, and at a
+stall with one price an unscanned payment would hide behind a sale that the read missed. Not built: sellers always read the statement.
+
+A receipt alone does not put a payment on the statement, which a later revocation relies on. So the release of an allowance makes one read due.
+
+**Token keys derive from the sealing key,** as tickets do. A new kind of key would have made the ring unreadable for 0.5.0 during an upgrade, and
+left datagrams off until an operator brought `offline/`. Sealing keys also have signed revocations, which reach a phone through relays.
+
+**A token is deleted before its use,** but only once the socket has a route, so that a phone without a network keeps its tokens. Reusing the last
+token would have kept a phone on datagrams through any number of failed attempts, and linked them. It holds 16 instead.
+
+**No fallback to gateways of 0.5.0.** Phones are upgraded last. That also removed the wallet's branches for 0.4.0.
+
+**Batch sizes.** 0.5.0 began with 16 items and doubled, for links that cut long requests: a statement of 2,000 entries took 11 requests. Starting
+at 256 and dividing by four within the same call takes 3, and still passes the test whose link cuts after 50 kB.
+
+**A silent gateway.** A shorter timeout would fail slow links. A second attempt beside the first does not, if it waits for progress rather than for
+completion, and gives a long body the time of a 4 kB/s link.
+
+**The prototype lost 14 to 17% of its datagrams** when it slept 3 ms. The likely cause is `net.core.rmem_max`, whose default holds about 180
+datagrams. A gateway therefore opens up to ten sockets on the port when it gets less than 4 MiB.
+
+## Review of the format
+
+A model-based reviewer who had not written the draft found no fault in replay, reflection, amplification or key separation, and these:
+
+| Finding | Change |
+|---|---|
+| An answer under a stolen key could hand out tokens of the next key, whose secrets the thief would read | Tokens only under the datagram's own key, enforced on both sides |
+| That thief could hide a revocation for ever | HTTPS at least every 30 days |
+| A response with a restore epoch could carry a statement page from the lost ledger's cursor | No page with new keys, and the phone checks its position |
+| Paging could stop after one page when only the allowances differed | The version is -1 until the last page |
+| A balance in one datagram could overtake packets in another | A balance only in a lone datagram |
+| A slow shard would start a TLS handshake on every phone | An answer within 0.8 s, a repeat to the same gateway, and a window that halves |
+
+Not adopted: confirming over HTTPS before a phone stops spending. A restored phone that went on paying would get its owner blocked for fraud,
+which is worse than what a key thief gains.
+
+The crash test found one more: the allowance list now arrives before a lost load is repeated, and stored that load as another phone's.
