@@ -233,6 +233,9 @@ So a batch of packets takes the requests that are waiting. But anyone can send a
 three for packets. Instead, a request that the equation does not accept suspends the joining for 250 ms, in which requests form their own batches as before.
 The first choice was a second. But a forged packet in the same block also causes a suspension, which at 0.1% forged and 25,000 packets a second would cover a sixth of the time.
 
+The first version verified every request before the next dispatch. Packets start 15 ms before it, so the requests of those 15 ms formed tiny batches, which went to the library
+and took 5% of a gateway in a storm of synchronizing phones. A request that waits for its own packets now waits for their batch.
+
 ## Giving up
 
 Without FMA, `Math.fma` computes in `BigDecimal`. The warm-up ran into its limit of 60 s of CPU, and the gateway's readiness waited for it. That flag is now checked, but a list

@@ -19,7 +19,7 @@ import org.offpay.transport.Scheduler;
  */
 final class PacketScheduler {
   /** A partial batch starts this long before the next dispatch. */
-  private static final long BATCH_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+  static final long BATCH_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
   private final Cluster cluster;
   private final Scheduler scheduler;

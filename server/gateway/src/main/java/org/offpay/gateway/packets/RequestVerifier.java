@@ -9,6 +9,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.crypto.batch.BatchVerifier;
 import org.offpay.crypto.batch.SignatureBatch;
@@ -45,23 +46,24 @@ public final class RequestVerifier implements AutoCloseable {
 
   private final CryptoProvider library = NativeCryptoProvider.INSTANCE;
   private final SignatureBatch ownBatch;
-  private final LongSupplier batchingDelayNanos;
+  private final LongUnaryOperator batchingDelayNanos;
   private final LongSupplier nanoClock;
   private final ScheduledExecutorService executor;
   private volatile long suspensionEndNanos;
 
   // Guarded by this.
   private List<Check> queuedChecks = new ArrayList<>();
+  private long queueDeadlineNanos;
 
   /**
    * Creates a verifier that runs its own batches, and completes queued checks, on the one thread of
    * {@code executor}.
    *
-   * @param batchingDelayNanos the time until the next dispatch, or 0 if nothing should wait
+   * @param batchingDelayNanos as {@link ShardClient#getBatchingDelayNanos}
    */
   RequestVerifier(
       BatchVerifier batchVerifier,
-      LongSupplier batchingDelayNanos,
+      LongUnaryOperator batchingDelayNanos,
       LongSupplier nanoClock,
       ScheduledExecutorService executor) {
     this.batchingDelayNanos = batchingDelayNanos;
@@ -77,7 +79,8 @@ public final class RequestVerifier implements AutoCloseable {
   public static RequestVerifier start(BatchVerifier batchVerifier, ShardClient shards) {
     return new RequestVerifier(
         batchVerifier,
-        () -> batchVerifier.getPreferredBatchSize() > 1 ? shards.getBatchingDelayNanos(0) : 0,
+        leadNanos ->
+            batchVerifier.getPreferredBatchSize() > 1 ? shards.getBatchingDelayNanos(leadNanos) : 0,
         System::nanoTime,
         new ScheduledThreadPoolExecutor(
             1,
@@ -88,12 +91,20 @@ public final class RequestVerifier implements AutoCloseable {
   /** Returns the result of {@link CryptoProvider#verifyP256}, whatever the hint is. */
   public CompletableFuture<Boolean> verifySignature(
       byte[] publicKey, byte[] message, SignatureWithHint signed) {
-    Check check = new Check(publicKey, message, signed, new CompletableFuture<>());
-    long delayNanos = batchingDelayNanos.getAsLong() - DISPATCH_LEAD_NANOS;
-    if (signed.hint() == ParityHint.UNKNOWN || delayNanos <= 0 || !queueCheck(check, delayNanos)) {
-      check.result().complete(library.verifyP256(publicKey, message, signed.signature()));
-    }
-    return check.result();
+    long delayNanos = batchingDelayNanos.applyAsLong(0) - DISPATCH_LEAD_NANOS;
+    return verifyWithin(publicKey, message, signed, delayNanos);
+  }
+
+  /**
+   * As {@link #verifySignature}, for a request that also waits for packets. It may miss a dispatch
+   * to join the next batch of packets, as they do.
+   */
+  public CompletableFuture<Boolean> verifySignatureWithPackets(
+      byte[] publicKey, byte[] message, SignatureWithHint signed) {
+    long batchDelayNanos = batchingDelayNanos.applyAsLong(PacketScheduler.BATCH_LEAD_NANOS);
+    long marginNanos = PacketScheduler.BATCH_LEAD_NANOS - DISPATCH_LEAD_NANOS;
+    return verifyWithin(
+        publicKey, message, signed, batchDelayNanos == 0 ? 0 : batchDelayNanos + marginNanos);
   }
 
   @Override
@@ -114,15 +125,28 @@ public final class RequestVerifier implements AutoCloseable {
     }
   }
 
+  private CompletableFuture<Boolean> verifyWithin(
+      byte[] publicKey, byte[] message, SignatureWithHint signed, long delayNanos) {
+    Check check = new Check(publicKey, message, signed, new CompletableFuture<>());
+    if (signed.hint() == ParityHint.UNKNOWN || delayNanos <= 0 || !queueCheck(check, delayNanos)) {
+      check.result().complete(library.verifyP256(publicKey, message, signed.signature()));
+    }
+    return check.result();
+  }
+
   private synchronized boolean queueCheck(Check check, long delayNanos) {
     if (queuedChecks.size() == MAX_QUEUED_COUNT) {
       return false;
     }
     queuedChecks.add(check);
-    if (queuedChecks.size() == 1) {
-      executor.schedule(this::verifyOwnBatch, delayNanos, TimeUnit.NANOSECONDS);
-    } else if (queuedChecks.size() == FULL_BATCH_SIZE) {
-      executor.execute(this::verifyOwnBatch);
+    long deadlineNanos = nanoClock.getAsLong() + delayNanos;
+    // Deadlines for the same dispatch differ slightly, and need only one timer.
+    if (queuedChecks.size() == 1 || queueDeadlineNanos - deadlineNanos > DISPATCH_LEAD_NANOS) {
+      queueDeadlineNanos = deadlineNanos;
+      executor.schedule(() -> verifyIfQueued(check), delayNanos, TimeUnit.NANOSECONDS);
+    }
+    if (queuedChecks.size() == FULL_BATCH_SIZE) {
+      executor.execute(() -> verifyIfQueued(check));
     }
     return true;
   }
@@ -137,9 +161,14 @@ public final class RequestVerifier implements AutoCloseable {
     return checks;
   }
 
-  private void verifyOwnBatch() {
+  /** If a batch of packets took {@code check}, the checks queued since have their own timer. */
+  private void verifyIfQueued(Check check) {
+    List<Check> checks;
+    synchronized (this) {
+      checks = queuedChecks.contains(check) ? takeQueuedChecks(MAX_QUEUED_COUNT) : List.of();
+    }
     ownBatch.clear();
-    verifyChecks(ownBatch, takeQueuedChecks(MAX_QUEUED_COUNT));
+    verifyChecks(ownBatch, checks);
   }
 
   private void verifyChecks(SignatureBatch batch, List<Check> checks) {

@@ -79,11 +79,13 @@ public final class SyncService {
       return upload.thenApply(done -> createAnswer(done, SectionAnswer.NONE));
     }
     SyncHoldings holdings = request.holdings();
+    byte[] key = section.claims().key().toBytes();
+    byte[] message = section.claims().bindMessage(getKeys().getBankId(), token, holdings);
+    var signed = new SignatureWithHint(section.signature().toBytes(), section.hint());
     CompletableFuture<Boolean> signatureCheck =
-        verifier.verifySignature(
-            section.claims().key().toBytes(),
-            section.claims().bindMessage(getKeys().getBankId(), token, holdings),
-            new SignatureWithHint(section.signature().toBytes(), section.hint()));
+        upload.isDone()
+            ? verifier.verifySignature(key, message, signed)
+            : verifier.verifySignatureWithPackets(key, message, signed);
     // A phone that lacks a restore epoch has a statement cursor of the lost ledger.
     boolean mayReadStatement = !lacksBankInfo(request);
     SectionTask task =

@@ -104,6 +104,6 @@ public final class PipelineFixture implements Workers, AutoCloseable {
     return new BatchPacketCrypto(
         verifier,
         new RequestVerifier(
-            verifier, () -> 0, () -> 0, Executors.newSingleThreadScheduledExecutor()));
+            verifier, leadNanos -> 0, () -> 0, Executors.newSingleThreadScheduledExecutor()));
   }
 }

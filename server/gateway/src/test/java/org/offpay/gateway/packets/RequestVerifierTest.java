@@ -8,9 +8,12 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.crypto.batch.BatchVerifier;
 import org.offpay.crypto.batch.SignatureBatch;
@@ -28,9 +31,14 @@ class RequestVerifierTest {
   private final BatchVerifier batchVerifier = BatchVerifier.start(LIBRARY);
   private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
   private Duration batchingDelay = Duration.ofDays(1);
+  private Duration packetBatchDelay = Duration.ofDays(1);
   private long nowNanos;
   private final RequestVerifier verifier =
-      new RequestVerifier(batchVerifier, () -> batchingDelay.toNanos(), () -> nowNanos, executor);
+      new RequestVerifier(
+          batchVerifier,
+          leadNanos -> (leadNanos == 0 ? batchingDelay : packetBatchDelay).toNanos(),
+          () -> nowNanos,
+          executor);
 
   @AfterEach
   void stopThreads() {
@@ -113,6 +121,46 @@ class RequestVerifierTest {
     assertThat(countJoinedChecks(20)).isZero();
     resume.complete(null);
     assertVerdicts(queued);
+  }
+
+  /** The first check's timer fires after its batch, and must not take the second check. */
+  @Test
+  void verifySignatureWithPackets_afterPacketBatch_waitsForNextOne() throws Exception {
+    CompletableFuture<Void> resume = new CompletableFuture<>();
+    executor.execute(resume::join);
+    batchingDelay = Duration.ofMillis(4);
+    verifyRequests(1);
+    assertThat(countJoinedChecks(20)).isEqualTo(1);
+    nowNanos += RequestVerifier.SUSPENSION_NANOS;
+
+    CompletableFuture<Boolean> result = verifyWithPackets();
+    resume.complete(null);
+    executor.schedule(() -> {}, 5, TimeUnit.MILLISECONDS).get();
+
+    assertThat(countJoinedChecks(20)).isEqualTo(1);
+    assertThat(result).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(true);
+  }
+
+  @Test
+  void verifySignature_behindCheckWithLaterDeadline_keepsItsOwnDeadline() {
+    batchingDelay = Duration.ofMillis(20);
+    verifyWithPackets();
+
+    assertVerdicts(verifyRequests(3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void verifySignatureWithPackets_noPacketBatchFollows_isAnswered(int delayMillis) {
+    packetBatchDelay = Duration.ofMillis(delayMillis);
+
+    assertThat(verifyWithPackets()).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(true);
+  }
+
+  private CompletableFuture<Boolean> verifyWithPackets() {
+    byte[] message = {1};
+    return verifier.verifySignatureWithPackets(
+        KEY.getPublicKey(), message, KEY.signWithHint(message));
   }
 
   /** Verifies a batch of packets, of which the second is forged. */
