@@ -7,7 +7,7 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import javax.crypto.Cipher;
 import org.offpay.gateway.budget.ByteBudget;
@@ -33,7 +33,7 @@ final class DatagramResponder {
   private final SyncService service;
   private final ByteBudget budget;
   private final Cipher cipher;
-  private final Executor thread;
+  private final ScheduledExecutorService thread;
   private final SecureRandom random = new SecureRandom();
   private final Map<Handling, Counter> counters = new EnumMap<>(Handling.class);
 
@@ -42,7 +42,7 @@ final class DatagramResponder {
       SyncService service,
       ByteBudget budget,
       Cipher cipher,
-      Executor thread,
+      ScheduledExecutorService thread,
       MeterRegistry registry) {
     this.service = service;
     this.budget = budget;
@@ -101,10 +101,10 @@ final class DatagramResponder {
       return Handling.REFUSED;
     }
     service
-        .answerRequest(request, token, () -> true)
+        .answerRequest(request, token, () -> true, thread)
         .thenAcceptAsync(
             answer -> {
-              lease.release();
+              answer.reads().thenRun(lease::release);
               reply.accept(answer);
             },
             thread);

@@ -25,6 +25,9 @@ record SectionAnswer(
     @Nullable Problem problem) {
   static final SectionAnswer NONE = new SectionAnswer(null, null, null, null, null, null, null);
 
+  static final SectionAnswer TIMEOUT =
+      refuse(Problem.of(ErrorCode.UNAVAILABLE, "a shard did not answer the section in time"));
+
   static SectionAnswer refuse(Problem problem) {
     return new SectionAnswer(null, null, null, null, null, null, problem);
   }

@@ -3,10 +3,7 @@ package org.offpay.gateway.sync;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.offpay.api.ErrorCode;
-import org.offpay.api.Problem;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.wallet.AllowancePage;
 import org.offpay.gateway.banking.SectionReader;
@@ -19,27 +16,16 @@ import org.offpay.transport.Futures;
 /** Orders the reads of one section: the status beside the packets, and the rest after them. */
 record SectionTask(
     SectionReader reader, @Nullable SyncHoldings holdings, boolean mayReadStatement) {
-  /** How long verdicts wait for a section, which may need a slower shard than they do. */
-  private static final long MAX_VERDICT_DELAY_MILLIS = 1_000;
-
-  private static final SectionAnswer TIMEOUT =
-      SectionAnswer.refuse(
-          Problem.of(ErrorCode.UNAVAILABLE, "a shard did not answer the section in time"));
-
   /** The result never fails. */
-  CompletableFuture<SectionAnswer> run(CompletableFuture<?> upload, boolean hasPackets) {
+  CompletableFuture<SectionAnswer> run(CompletableFuture<?> upload) {
     CompletableFuture<@Nullable StatusRead> status = Futures.captureError(reader::readStatus);
     return upload.thenCompose(
         unused -> {
           CompletableFuture<@Nullable SyncBalance> balance =
               Futures.captureError(reader::readBalance);
-          CompletableFuture<SectionAnswer> answer =
-              status
-                  .thenCompose(read -> balance.thenCompose(funds -> readUpdates(read, funds)))
-                  .exceptionally(error -> SectionAnswer.refuse(ErrorMapping.toProblem(error)));
-          return hasPackets
-              ? answer.completeOnTimeout(TIMEOUT, MAX_VERDICT_DELAY_MILLIS, TimeUnit.MILLISECONDS)
-              : answer;
+          return status
+              .thenCompose(read -> balance.thenCompose(funds -> readUpdates(read, funds)))
+              .exceptionally(error -> SectionAnswer.refuse(ErrorMapping.toProblem(error)));
         });
   }
 

@@ -49,7 +49,7 @@ final class SyncRequestHandler implements RequestHandler {
       throw new ApiException(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()));
     }
     service
-        .answerRequest(request, null, http::isConnected)
+        .answerRequest(request, null, http::isConnected, http.getEventLoop())
         .thenAcceptAsync(
             answer -> http.sendResponse(createResponse(request, answer)), http.getEventLoop());
   }

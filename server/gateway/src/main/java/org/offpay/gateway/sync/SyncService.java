@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -38,14 +40,25 @@ public final class SyncService {
   /** Below a phone's first retransmission timeout, so a slow shard starts no TLS handshakes. */
   private static final long DATAGRAM_TIMEOUT_MILLIS = 700;
 
+  /** How long verdicts over HTTPS wait for a section, which may need a slower shard. */
+  private static final long MAX_VERDICT_DELAY_MILLIS = 1_000;
+
   private final BankOperations bank;
   private final PacketPipeline pipeline;
   private final RequestVerifier verifier;
   private final Timer latency;
   private final SecureRandom random = new SecureRandom();
 
-  /** The response before its encoding, which is left to the transport's thread. */
-  record Answer(List<UploadResult> results, long retryAfterSeconds, SectionAnswer section) {}
+  /**
+   * The response before its encoding, which is left to the transport's thread.
+   *
+   * @param reads completes once no ledger read of the request is left, which may be later
+   */
+  record Answer(
+      List<UploadResult> results,
+      long retryAfterSeconds,
+      SectionAnswer section,
+      CompletableFuture<?> reads) {}
 
   private record Upload(List<UploadResult> results, long retryAfterSeconds) {
     static final Upload EMPTY = new Upload(List.of(), 0);
@@ -70,13 +83,17 @@ public final class SyncService {
    * Starts the work, which nothing cancels. The result never fails.
    *
    * @param token that of the request's datagram, or null over HTTPS
+   * @param loop the request's event loop, which runs its timer
    */
   CompletableFuture<Answer> answerRequest(
-      SyncRequest request, @Nullable DatagramToken token, BooleanSupplier isConnected) {
+      SyncRequest request,
+      @Nullable DatagramToken token,
+      BooleanSupplier isConnected,
+      ScheduledExecutorService loop) {
     CompletableFuture<Upload> upload = submitPackets(request.packets(), token != null, isConnected);
     SyncSection section = request.section();
     if (section == null) {
-      return upload.thenApply(done -> createAnswer(done, SectionAnswer.NONE));
+      return upload.thenApply(done -> createAnswer(done, SectionAnswer.NONE, upload));
     }
     SyncHoldings holdings = request.holdings();
     byte[] key = section.claims().key().toBytes();
@@ -91,7 +108,14 @@ public final class SyncService {
     SectionTask task =
         new SectionTask(
             new SectionReader(bank, section, signatureCheck), holdings, mayReadStatement);
-    return upload.thenCombine(task.run(upload, !request.packets().isEmpty()), this::createAnswer);
+    CompletableFuture<SectionAnswer> reads = task.run(upload);
+    CompletableFuture<SectionAnswer> timely = reads.copy();
+    if (token != null) {
+      limitWait(timely, DATAGRAM_TIMEOUT_MILLIS, loop);
+    } else if (!request.packets().isEmpty()) {
+      upload.thenRun(() -> limitWait(timely, MAX_VERDICT_DELAY_MILLIS, loop));
+    }
+    return upload.thenCombine(timely, (done, answer) -> createAnswer(done, answer, reads));
   }
 
   /** Answers a request for which the byte budget has no room. */
@@ -102,7 +126,8 @@ public final class SyncService {
         scheduleRetry(packetCount),
         request.section() == null
             ? SectionAnswer.NONE
-            : SectionAnswer.refuse(Problem.of(ErrorCode.OVERLOADED, "the gateway lacks capacity")));
+            : SectionAnswer.refuse(Problem.of(ErrorCode.OVERLOADED, "the gateway lacks capacity")),
+        completedFuture(Upload.EMPTY));
   }
 
   /**
@@ -143,8 +168,19 @@ public final class SyncService {
     return lacksBankInfo(request, getBankInfo());
   }
 
-  private Answer createAnswer(Upload upload, SectionAnswer section) {
-    return new Answer(upload.results(), upload.retryAfterSeconds(), section);
+  private static Answer createAnswer(
+      Upload upload, SectionAnswer section, CompletableFuture<?> reads) {
+    return new Answer(upload.results(), upload.retryAfterSeconds(), section, reads);
+  }
+
+  private static void limitWait(
+      CompletableFuture<SectionAnswer> answer, long timeoutMillis, ScheduledExecutorService loop) {
+    if (!answer.isDone()) {
+      Future<?> timer =
+          loop.schedule(
+              () -> answer.complete(SectionAnswer.TIMEOUT), timeoutMillis, TimeUnit.MILLISECONDS);
+      answer.thenRun(() -> timer.cancel(false));
+    }
   }
 
   private CompletableFuture<Upload> submitPackets(

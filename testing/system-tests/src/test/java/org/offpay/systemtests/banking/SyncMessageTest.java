@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.offpay.admin.ServerId;
 import org.offpay.admin.provision.ClusterProvisioner;
 import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.TransactionRequest;
@@ -200,6 +201,40 @@ class SyncMessageTest {
     assertNoAnswer(encryptRequest(token, new SyncRequest(List.of(new byte[0]), 0, null, null), 0));
     assertNoAnswer(encryptRequest(token, new SyncRequest(List.of(), 0, NO_HOLDINGS, null), 0));
     assertNoAnswer(encryptRequest(token, request, DatagramToken.MAX_DATAGRAM_LENGTH));
+  }
+
+  @Test
+  void datagram_nodesArePaused_isAnsweredWithoutThem() throws IOException {
+    SamplePayer payer = cluster.test.createPayer(0);
+    SampleWallet wallet = payer.wallet();
+    byte[] packet = payer.createPayment(0, cluster.test.createWallet(1), 100).packet();
+    DatagramToken token = fetchToken();
+    SyncRequest request =
+        new SyncRequest(
+            List.of(packet),
+            0,
+            null,
+            createClaims(wallet.id(), wallet.key()).sign(getBankId(), wallet.key(), token, null));
+    List<ServerId> nodes = cluster.test.waitForReplicas(0);
+    SyncResponse response;
+    try {
+      for (ServerId node : nodes) {
+        cluster.test.getCluster().pauseServer(node);
+      }
+      response = sendInDatagram(token, request, 0);
+    } finally {
+      for (ServerId node : nodes) {
+        cluster.test.getCluster().resumeServer(node);
+      }
+    }
+
+    assertThat(response.refusal().reason()).isEqualTo(SyncRefusal.Reason.UNAVAILABLE);
+    assertThat(response.results()).singleElement().isInstanceOf(UploadResult.Undecided.class);
+    TestCluster.waitUntilAsserted(
+        () ->
+            assertThat(sendInDatagram(token, request, 0).balance().escrow())
+                .isEqualTo(TestCluster.ESCROW_AMOUNT - 100));
+    cluster.test.assertLedgerConsistent();
   }
 
   @Test
