@@ -126,7 +126,7 @@ class RandomFaultSimulationTest {
       int shardId = random.nextInt(region.shards.size());
       SimulatedShard shard = region.shards.get(shardId);
       SimulatedGateway gateway = region.gateways.get(random.nextInt(region.gateways.size()));
-      long durationMillis = 100 + random.nextInt(random.nextBoolean() ? 2_000 : 20_000);
+      long durationMillis = 100L + random.nextInt(random.nextBoolean() ? 2_000 : 20_000);
       long endMillis = region.scheduler.getNowMillis() + durationMillis;
       Runnable recovery = () -> {};
       switch (random.nextInt(8)) {
@@ -158,7 +158,7 @@ class RandomFaultSimulationTest {
         }
         case 6 -> {
           burstRate = 2_000 + random.nextInt(8_000);
-          durationMillis = 1_000 + random.nextInt(3_000);
+          durationMillis = 1_000L + random.nextInt(3_000);
           recovery = () -> burstRate = 0;
         }
         default -> {
