@@ -3,9 +3,9 @@ package org.offpay.gateway.packets;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Books the retries of refused packets into the coming seconds, somewhat faster than the gateway
- * answers packets. With a fixed delay, refusing a large backlog again and again takes most of the
- * CPU. Thread-safe.
+ * Books the retries of refused packets into the coming seconds, faster than the gateway answers
+ * packets. With a fixed delay, refusing a large backlog again and again takes most of the CPU.
+ * Thread-safe.
  */
 final class RetryAfterScheduler {
   /** The shipped clients give up after 30 s. */
@@ -15,7 +15,7 @@ final class RetryAfterScheduler {
   private static final double PEAK_MEMORY_SECONDS = 60;
 
   /** Retries arrive this much faster than packets are answered, so the gateway never idles. */
-  private static final double OVERBOOKING_FACTOR = 1.2;
+  private static final double OVERBOOKING_FACTOR = 2;
 
   /** A few clients that resend full requests without pause must not delay everybody's retry. */
   private static final int MAX_COUNTED_PACKETS = 64;

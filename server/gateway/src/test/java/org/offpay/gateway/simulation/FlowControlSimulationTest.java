@@ -144,6 +144,15 @@ class FlowControlSimulationTest {
   }
 
   @Test
+  void starvedShard_overload_creditDoesNotGrowWithItsOwnQueue() {
+    shard.paymentsPerSecond = 2_000;
+    region.addGateways(4, FAST_GATEWAY_RATE);
+    region.runLoad(4_000, 20);
+
+    assertThat(region.runLoad(4_000, 20)).isGreaterThan(0.9 * shard.paymentsPerSecond);
+  }
+
+  @Test
   void electionOfOneSecond_belowCapacity_refusesAndSpoolsNothing() {
     region.addGateways(2, FAST_GATEWAY_RATE);
     region.runLoad(20_000, 2);

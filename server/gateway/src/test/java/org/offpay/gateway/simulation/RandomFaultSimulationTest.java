@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.fail;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -29,16 +30,21 @@ class RandomFaultSimulationTest {
 
   @Test
   void randomFaults_keepPromises() {
-    LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
-        .parallel()
-        .forEach(
-            seed -> {
-              try {
-                new Run(directory.resolve("seed-" + seed), seed).simulate();
-              } catch (AssertionError | RuntimeException e) {
-                throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
-              }
-            });
+    assertThat(
+            LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+                .parallel()
+                .mapToObj(this::findFailure)
+                .flatMap(Optional::stream))
+        .isEmpty();
+  }
+
+  private Optional<String> findFailure(long seed) {
+    try {
+      new Run(directory.resolve("seed-" + seed), seed).simulate();
+      return Optional.empty();
+    } catch (AssertionError | RuntimeException e) {
+      return Optional.of("seed " + seed + ": " + e);
+    }
   }
 
   @Test
@@ -59,6 +65,7 @@ class RandomFaultSimulationTest {
     private final List<Outage> outages = new ArrayList<>();
     private final int baseRate;
     private int burstRate;
+    private long lastRefusalMillis;
 
     Run(Path directory, long seed) {
       random = new Random(new Random(seed).nextLong());
@@ -108,8 +115,13 @@ class RandomFaultSimulationTest {
     private void runSecond(int uploadsPerSecond) {
       region.runLoad(uploadsPerSecond, 1);
       long oldestMillis = region.scheduler.getNowMillis() - SETTLEMENT_MILLIS;
+      if (region.phones.refusedCount > 0) {
+        lastRefusalMillis = region.scheduler.getNowMillis();
+      }
       for (Promise promise : region.phones.openPromises) {
+        // A client that has disconnected waits for capacity like the clients that are refused.
         if (promise.deliveredMillis() < oldestMillis
+            && (promise.isConnected() || lastRefusalMillis < oldestMillis)
             && outages.stream().noneMatch(outage -> isExcused(promise, outage, oldestMillis))) {
           fail("P2: %s is undecided at %d ms", promise, region.scheduler.getNowMillis());
         }

@@ -34,6 +34,11 @@ final class SimulatedPhones {
       this.id = id;
       this.shard = shard;
     }
+
+    @Override
+    public String toString() {
+      return "payment " + id + " of shard " + shard;
+    }
   }
 
   /** A packet that {@code gatewayId} has stored, since its delivery at {@code deliveredMillis}. */

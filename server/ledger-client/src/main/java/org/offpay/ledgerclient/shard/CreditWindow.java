@@ -51,6 +51,10 @@ final class CreditWindow {
         Math.min(MAX_GROWTH_FACTOR, (double) trafficClass.targetDelayNanos / roundTripNanos);
     // A response within the target shows only a lower bound of the leader's rate.
     earnedBytes = Math.max(factor > 1 ? earnedBytes : 0, inFlightBytes * factor);
-    baseFactor = Math.max(1, Math.min(MAX_BASE_FACTOR, roundTripNanos / BASE_ROUND_TRIP_NANOS));
+    // The factor may itself have multiplied the round trip, by queueing, so that part is no reason
+    // to raise it further.
+    double maxFactor = Math.min(MAX_BASE_FACTOR, roundTripNanos / BASE_ROUND_TRIP_NANOS);
+    double minFactor = roundTripNanos / baseFactor / BASE_ROUND_TRIP_NANOS;
+    baseFactor = Math.max(1, Math.min(maxFactor, Math.max(minFactor, baseFactor)));
   }
 }
