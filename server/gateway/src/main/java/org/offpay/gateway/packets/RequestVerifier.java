@@ -10,6 +10,8 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
+import org.offpay.api.ApiException;
+import org.offpay.api.ErrorCode;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.crypto.batch.BatchVerifier;
 import org.offpay.crypto.batch.SignatureBatch;
@@ -24,7 +26,7 @@ import org.offpay.protocol.crypto.SignatureWithHint;
  * just before that dispatch. Thread-safe.
  */
 public final class RequestVerifier implements AutoCloseable {
-  /** Beyond this, callers verify on their own threads, which slows their reading of requests. */
+  /** Beyond this, a caller verifies on its own thread, which slows its reading, or is refused. */
   static final int MAX_QUEUED_COUNT = 512;
 
   /** This many are verified at once, so that the last batch takes less than the lead. */
@@ -91,20 +93,28 @@ public final class RequestVerifier implements AutoCloseable {
   /** Returns the result of {@link CryptoProvider#verifyP256}, whatever the hint is. */
   public CompletableFuture<Boolean> verifySignature(
       byte[] publicKey, byte[] message, SignatureWithHint signed) {
-    long delayNanos = batchingDelayNanos.applyAsLong(0) - DISPATCH_LEAD_NANOS;
-    return verifyWithin(publicKey, message, signed, delayNanos);
+    Check check = new Check(publicKey, message, signed, new CompletableFuture<>());
+    long delayNanos = computeDelayNanos(signed, /* waitsForPackets= */ false);
+    if (delayNanos == 0 || !queueCheck(check, delayNanos)) {
+      check.result().complete(library.verifyP256(publicKey, message, signed.signature()));
+    }
+    return check.result();
   }
 
   /**
-   * As {@link #verifySignature}, for a request that also waits for packets. It may miss a dispatch
-   * to join the next batch of packets, as they do.
+   * As {@link #verifySignature}, but never on the calling thread, which may read the datagrams of
+   * all phones. Fails with {@code OVERLOADED} if the queue is full.
+   *
+   * @param waitsForPackets the request may miss a dispatch to join the next batch, as its packets
+   *     do
    */
-  public CompletableFuture<Boolean> verifySignatureWithPackets(
-      byte[] publicKey, byte[] message, SignatureWithHint signed) {
-    long batchDelayNanos = batchingDelayNanos.applyAsLong(PacketScheduler.BATCH_LEAD_NANOS);
-    long marginNanos = PacketScheduler.BATCH_LEAD_NANOS - DISPATCH_LEAD_NANOS;
-    return verifyWithin(
-        publicKey, message, signed, batchDelayNanos == 0 ? 0 : batchDelayNanos + marginNanos);
+  public CompletableFuture<Boolean> queueSignature(
+      byte[] publicKey, byte[] message, SignatureWithHint signed, boolean waitsForPackets) {
+    Check check = new Check(publicKey, message, signed, new CompletableFuture<>());
+    return queueCheck(check, computeDelayNanos(signed, waitsForPackets))
+        ? check.result()
+        : CompletableFuture.failedFuture(
+            new ApiException(ErrorCode.OVERLOADED, "too many signatures await verification"));
   }
 
   @Override
@@ -125,13 +135,12 @@ public final class RequestVerifier implements AutoCloseable {
     }
   }
 
-  private CompletableFuture<Boolean> verifyWithin(
-      byte[] publicKey, byte[] message, SignatureWithHint signed, long delayNanos) {
-    Check check = new Check(publicKey, message, signed, new CompletableFuture<>());
-    if (signed.hint() == ParityHint.UNKNOWN || delayNanos <= 0 || !queueCheck(check, delayNanos)) {
-      check.result().complete(library.verifyP256(publicKey, message, signed.signature()));
-    }
-    return check.result();
+  private long computeDelayNanos(SignatureWithHint signed, boolean waitsForPackets) {
+    long leadNanos = waitsForPackets ? PacketScheduler.BATCH_LEAD_NANOS : 0;
+    long delayNanos = batchingDelayNanos.applyAsLong(leadNanos);
+    return signed.hint() == ParityHint.UNKNOWN || delayNanos == 0
+        ? 0
+        : Math.max(0, delayNanos + leadNanos - DISPATCH_LEAD_NANOS);
   }
 
   private synchronized boolean queueCheck(Check check, long delayNanos) {

@@ -100,9 +100,7 @@ public final class SyncService {
     byte[] message = section.claims().bindMessage(getKeys().getBankId(), token, holdings);
     var signed = new SignatureWithHint(section.signature().toBytes(), section.hint());
     CompletableFuture<Boolean> signatureCheck =
-        upload.isDone()
-            ? verifier.verifySignature(key, message, signed)
-            : verifier.verifySignatureWithPackets(key, message, signed);
+        verifier.queueSignature(key, message, signed, /* waitsForPackets= */ !upload.isDone());
     // A phone that lacks a restore epoch has a statement cursor of the lost ledger.
     boolean mayReadStatement = !lacksBankInfo(request);
     SectionTask task =

@@ -125,7 +125,7 @@ class RequestVerifierTest {
 
   /** The first check's timer fires after its batch, and must not take the second check. */
   @Test
-  void verifySignatureWithPackets_afterPacketBatch_waitsForNextOne() throws Exception {
+  void queueSignature_afterPacketBatch_waitsForNextOne() throws Exception {
     CompletableFuture<Void> resume = new CompletableFuture<>();
     executor.execute(resume::join);
     batchingDelay = Duration.ofMillis(4);
@@ -151,16 +151,35 @@ class RequestVerifierTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void verifySignatureWithPackets_noPacketBatchFollows_isAnswered(int delayMillis) {
+  void queueSignature_noPacketBatchFollows_isAnswered(int delayMillis) {
     packetBatchDelay = Duration.ofMillis(delayMillis);
 
     assertThat(verifyWithPackets()).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(true);
   }
 
+  @Test
+  void queueSignature_floodWithoutHints_neverRunsOnCallerAndRefusesExcess() {
+    batchingDelay = Duration.ZERO;
+    CompletableFuture<Void> resume = new CompletableFuture<>();
+    executor.execute(resume::join);
+    var signed = new SignatureWithHint(KEY.sign(new byte[1]), ParityHint.UNKNOWN);
+    List<CompletableFuture<Boolean>> results =
+        IntStream.rangeClosed(0, RequestVerifier.MAX_QUEUED_COUNT)
+            .mapToObj(
+                unused -> verifier.queueSignature(KEY.getPublicKey(), new byte[0], signed, false))
+            .toList();
+    List<CompletableFuture<Boolean>> queued = results.subList(0, RequestVerifier.MAX_QUEUED_COUNT);
+
+    assertThat(queued).noneMatch(CompletableFuture::isDone);
+    assertThat(results.get(RequestVerifier.MAX_QUEUED_COUNT)).isCompletedExceptionally();
+    resume.complete(null);
+    queued.forEach(
+        result -> assertThat(result).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(false));
+  }
+
   private CompletableFuture<Boolean> verifyWithPackets() {
     byte[] message = {1};
-    return verifier.verifySignatureWithPackets(
-        KEY.getPublicKey(), message, KEY.signWithHint(message));
+    return verifier.queueSignature(KEY.getPublicKey(), message, KEY.signWithHint(message), true);
   }
 
   /** Verifies a batch of packets, of which the second is forged. */
