@@ -13,6 +13,7 @@ public record OpenWriteDetails(
     @JsonPropertyDescription("The payer, for a claim or a compensation.") @Nullable WalletId wallet,
     @JsonPropertyDescription("Instead of wallet, if that is not registered.")
         @Nullable String walletReference,
+    @JsonPropertyDescription("Of a refund or a compensation.") @Nullable WalletId recipient,
     @JsonPropertyDescription(
             "The external reference, refund id, payment id, device or key version.")
         String reference,

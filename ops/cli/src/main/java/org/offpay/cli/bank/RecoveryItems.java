@@ -61,7 +61,7 @@ record RecoveryItems(List<Claim> claims, List<OpenWriteDetails> writes) {
       table.addRow(
           write.id(),
           ApiJson.formatEnum(write.type()),
-          write.wallet() == null ? write.walletReference() : write.wallet(),
+          String.valueOf(write.wallet() == null ? write.walletReference() : write.wallet()),
           bank.formatAmount(write.amount()),
           write.reference(),
           ApiJson.formatEnum(write.state()),

@@ -199,6 +199,14 @@ public record OpenWriteService(
         : write.wallet();
   }
 
+  private static @Nullable WalletId findRecipient(OpenWrite write) {
+    return switch (write.kind()) {
+      case REFUND -> Cbor.decode(write.details(), RefundInstruction.class).payer();
+      case COMPENSATION -> SignedPayment.decode(write.details()).payment().payee().wallet();
+      default -> null;
+    };
+  }
+
   private static OpenWriteDetails describeWrite(
       int shard, OpenWrite.Entry entry, State state, String cause) {
     OpenWrite write = entry.write();
@@ -207,6 +215,7 @@ public record OpenWriteService(
         OpenWriteDetails.Type.valueOf(write.kind().name()),
         findWallet(write),
         write.walletReference(),
+        findRecipient(write),
         write.reference(),
         write.amount(),
         entry.openedAtMillis(),

@@ -7,10 +7,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -20,7 +18,6 @@ import org.offpay.api.bank.DeviceRegistration;
 import org.offpay.api.bank.KeyReplacement;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.api.wallet.AllowanceRequest;
-import org.offpay.api.wallet.RefundId;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.client.BankCalls;
 import org.offpay.client.PublicCalls;
@@ -77,7 +74,7 @@ final class RandomHistory {
   private final List<Customer> customers = new ArrayList<>();
   private final List<ModelPhone> phones = new ArrayList<>();
   private final List<Sale> sales = new ArrayList<>();
-  private final Map<String, WalletId> recipientsByRefundId = new HashMap<>();
+
   private final Deque<Step> cheatingSteps = new ArrayDeque<>();
   private int nameCount;
 
@@ -97,10 +94,6 @@ final class RandomHistory {
 
   List<ModelPhone> listPhones() {
     return phones;
-  }
-
-  Map<String, WalletId> getRecipientsByRefundId() {
-    return recipientsByRefundId;
   }
 
   /** Runs up to {@code maxStepCount} operations, and returns the kinds that were not refused. */
@@ -240,13 +233,11 @@ final class RandomHistory {
       return false;
     }
     sale.phone().synchronizeWallet();
-    RefundId id = RefundId.generate(random);
-    recipientsByRefundId.put(id.toString(), sale.payment().payer());
+
     pickItem(List.of(sale.phone(), sale.seller().owner()))
         .connectWallet()
         .refundPayment(
-            RefundRequest.of(sale.payment(), random.nextLong(1, sale.payment().amount() / 2 + 2))
-                .withId(id));
+            RefundRequest.of(sale.payment(), random.nextLong(1, sale.payment().amount() / 2 + 2)));
     return true;
   }
 

@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -235,7 +234,7 @@ class RestoreModelTest {
     for (OpenWriteDetails write : listOpenWrites()) {
       switch (write.type()) {
         case WITHDRAWAL, ADVANCE -> totals.merge(write.wallet(), -write.amount(), Long::sum);
-        case REFUND -> moveAmount(totals, write.wallet(), findRecipient(write), write.amount());
+        case REFUND -> moveAmount(totals, write.wallet(), write.recipient(), write.amount());
         default -> throw new AssertionError("still open: " + write);
       }
     }
@@ -262,14 +261,6 @@ class RestoreModelTest {
                 .filter(wallet -> wallet.status() == AccountStatus.BLOCKED)
                 .map(wallet -> wallet.wallet().toString())
                 .toList());
-  }
-
-  private WalletId findRecipient(OpenWriteDetails refund) {
-    return histories.stream()
-        .map(history -> history.getRecipientsByRefundId().get(refund.reference()))
-        .filter(Objects::nonNull)
-        .findAny()
-        .orElseThrow();
   }
 
   private List<Claim> listOpenClaims() throws IOException {
