@@ -50,6 +50,9 @@ compensation first marks the payment on its payer's shard.
   never repeated or made its refunds. The record's padding now holds the request id.
 - A refund waited on the phone for its claim to be paid. With a frozen payer that was a difference that no list showed. Phones now send it at once.
 
+A later run with an outdated `offline` left advances open although every total was right: a repeated unload had got `unknown_payee`, so its money stayed in
+escrow. An unload with a receipt is now filed like any payment, and the test checks unloads apart from the totals.
+
 Reading found more: a receipt that arrived after its claim was filed was ignored by both phone and shard; key replacements, devices and deposits by
 reference were refused for good before their registration; and caps divided a guarantee between payees by order, hence `max_amount`.
 

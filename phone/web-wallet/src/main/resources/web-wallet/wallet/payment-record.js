@@ -70,7 +70,8 @@ export function getClaimState(facts) {
   if (
     !hasEvidence ||
     verdict?.outcome === "settled" ||
-    direction === "unloaded" ||
+    // Under a lost or released allowance, the money of an unload is in the balance already.
+    (direction === "unloaded" && verdict?.outcome !== "unknown_payee") ||
     isDeclined(facts)
   )
     return undefined;

@@ -20,7 +20,7 @@ import org.offpay.wallet.store.StoreTransaction;
 record ClaimStore(StoreTransaction rows) {
   /** Keeps a receipt that the bank may have lost. */
   void addReceipt(PaymentRecord record, Verdict receipt) {
-    if (record.direction() != Direction.UNLOADED && !record.isDeclined()) {
+    if (!record.isDeclined()) {
       // A receipt gives precedence, and can succeed where the allowance alone was refused.
       State state =
           findClaim(record)
@@ -46,7 +46,10 @@ record ClaimStore(StoreTransaction rows) {
    * lost them.
    */
   void recordVerdict(PaymentRecord record, Verdict verdict) {
-    if (verdict.isReceipt()) {
+    // Under a lost or released allowance, the money of an unload is in the balance already.
+    boolean isUnloadOver =
+        record.direction() == Direction.UNLOADED && verdict.outcome() != Outcome.UNKNOWN_PAYEE;
+    if (verdict.isReceipt() || isUnloadOver) {
       findClaim(record).ifPresent(claim -> Schema.CLAIMS.delete(rows, claim.paymentId()));
     } else if ((verdict.outcome() == Outcome.FORGED || verdict.outcome() == Outcome.UNKNOWN_PAYEE)
         && findAllowance(record).isPresent()

@@ -128,7 +128,7 @@ record ClaimFiling(
             isFraud(formerOutcome) ? Standing.REJECTED : Standing.PAYABLE);
     Claim known = findKnownClaim(filed);
     AllowanceRow allowance = findAllowance(filed.payment());
-    if (allowance == null && isSkipped(filed.payment())) {
+    if (allowance == null && isSkipped(filed.payment()) && !filed.payment().isUnload()) {
       return lostClaims.fileClaim(
           command, known == null ? filed : mergeClaims(known, filed), known == null);
     }
@@ -157,7 +157,7 @@ record ClaimFiling(
     if (outcome == Outcome.SETTLED) {
       return describeSettlement(filed, decision);
     }
-    if (!filed.row().hasReceipt() || outcome == Outcome.FORGED) {
+    if (!filed.row().hasReceipt() || outcome == Outcome.FORGED || filed.payment().isUnload()) {
       throw createNotLost(filed.payment());
     }
     if (isFraud(outcome)) {

@@ -116,6 +116,22 @@ class ClaimsTest {
   }
 
   @Test
+  void fileClaim_unload_settlesUnderSurvivingAllowanceAndIsNoClaimUnderLostOne() {
+    long payer = restored.payer.value();
+    fileClaim(
+        restored
+            .createPayment(restored.surviving, 0, 40)
+            .withField(PaymentLayout.PAYEE_OFFSET, payer),
+        Outcome.SETTLED);
+    TestPayment lost =
+        restored.createPayment(restored.lost, 0, 30).withField(PaymentLayout.PAYEE_OFFSET, payer);
+
+    shard.assertRefused(
+        new FileClaim(encodePayment(lost), Outcome.SETTLED, null, true, 1), RefusalCode.NOT_FOUND);
+    assertThat(restored.readBalance(restored.payer)).isEqualTo(940);
+  }
+
+  @Test
   void fileClaim_receiptWhoseSerialWasSpentAgain_isOwedByTheBankAndNotCompensated() {
     TestPayment genuine = restored.createPayment(restored.surviving, 0, 40);
     shard.settle(restored.createPayment(restored.surviving, 0, 5));

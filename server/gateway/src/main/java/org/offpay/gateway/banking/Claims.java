@@ -178,7 +178,7 @@ public record Claims(BankContext bank) {
         payment,
         "has an invalid signature");
     requireEligible(
-        !payment.payer().equals(payment.payee().wallet()), payment, "is to its own payer");
+        !payment.isUnload() || request.receipt() != null, payment, "is to its own payer");
     Verdict verdict = request.receipt() != null ? request.receipt() : request.rejection();
     if (verdict != null) {
       Set<Outcome> outcomes =

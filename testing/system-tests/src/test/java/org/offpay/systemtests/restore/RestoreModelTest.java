@@ -30,16 +30,21 @@ import org.offpay.api.claim.OpenWriteDetails;
 import org.offpay.api.policy.AllowanceLimits;
 import org.offpay.api.policy.Guarantee;
 import org.offpay.api.policy.VersionedPolicy;
+import org.offpay.api.wallet.AllowancePage.AllowanceUsage;
 import org.offpay.client.ApiCall;
 import org.offpay.client.BankCalls;
 import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.LocalClusterOptions;
+import org.offpay.protocol.Outcome;
+import org.offpay.protocol.Payment;
 import org.offpay.protocol.WalletId;
 import org.offpay.systemtests.restore.RandomHistory.Operation;
 import org.offpay.systemtests.support.FollowerProcess;
 import org.offpay.systemtests.support.Restores;
 import org.offpay.systemtests.support.TestCluster;
 import org.offpay.systemtests.support.Threads;
+import org.offpay.wallet.Direction;
+import org.offpay.wallet.PaymentRecord;
 
 /**
  * Runs random histories with real wallets, loses their ends, and lets the phones, the bank's
@@ -98,6 +103,7 @@ class RestoreModelTest {
       assertThat(listOpenClaims()).isEmpty();
       assertThat(listOpenWrites()).allSatisfy(this::assertIsRefundAfterRetirement);
 
+      assertUnloadsAreRepeated();
       assertFraudIsProven(expected);
       bank.runCommand("audit --full").requireSuccess();
     }
@@ -251,6 +257,27 @@ class RestoreModelTest {
   private void assertIsRefundAfterRetirement(OpenWriteDetails write) {
     assertThat(write.type()).as("%s", write).isEqualTo(OpenWriteDetails.Type.REFUND);
     assertThat(write.cause()).contains("no record");
+  }
+
+  /** A total does not show whether money is in the balance or in escrow. */
+  private void assertUnloadsAreRepeated() throws IOException {
+    for (ModelPhone phone :
+        histories.stream().flatMap(history -> history.listPhones().stream()).toList()) {
+      List<AllowanceUsage> allowances =
+          bank.executeOnce(BankCalls.listAllowances(phone.getWallet().getId(), 0)).allowances();
+      for (PaymentRecord record : phone.getWallet().listPayments(Long.MAX_VALUE, 1_000)) {
+        Payment unload = record.getPayment();
+        if (record.direction() == Direction.UNLOADED
+            && allowances.stream()
+                .anyMatch(
+                    usage ->
+                        usage.allowance().signedAllowance().allowance().coversPayment(unload))) {
+          assertThat(
+                  bank.executeOnce(BankCalls.getPayment(unload.payer(), unload.serial())).outcome())
+              .isEqualTo(Outcome.SETTLED);
+        }
+      }
+    }
   }
 
   private void assertFraudIsProven(List<WalletDetails> expected) {
