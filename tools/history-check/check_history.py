@@ -29,6 +29,14 @@ def print_coverage(history: History, conditions: Conditions) -> None:
         deadlines = map(conditions.compute_spool_deadline, history.pending_copies)
         checked_count = sum(map(math.isfinite, deadlines))
         print(f"{len(history.pending_copies)} pending copies, {checked_count} in intact spools")
+    if history.syncs:
+        transport_counts = Counter(sync.transport for sync in history.syncs)
+        balance_count = sum(sync.balance is not None for sync in history.syncs)
+        print(f"statuses by transport: {dict(transport_counts)}, {balance_count} with a balance")
+    if history.datagrams:
+        sent_counts = Counter(item.kind for item in history.datagrams)
+        answered_counts = Counter(item.kind for item in history.datagrams if item.answer_bytes)
+        print(f"datagrams sent: {dict(sent_counts)}, answered: {dict(answered_counts)}")
     if history.writes:
         answer_counts = Counter(
             f"{write.kind} {'applied' if write.applied else write.answer}"

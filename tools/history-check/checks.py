@@ -8,6 +8,7 @@ from functools import cache
 from conditions import Conditions
 from history import Decision, History
 from ledger_model import Bounds, LedgerModel, Movement, group_by_wallet
+from sync_checks import check_bank_time, check_datagrams, check_statuses, check_sync_balances
 from write_checks import check_final_answers, check_write_decisions
 
 
@@ -230,6 +231,10 @@ CHECKS: dict[str, Callable[[LedgerModel], Iterator[str]]] = {
     "P3/P8 damaged packets": check_damaged_packets,
     "final answers": check_final_answers,
     "write decisions": check_write_decisions,
+    "P4 sync balances": check_sync_balances,
+    "P4 statuses": check_statuses,
+    "datagrams": check_datagrams,
+    "bank time": check_bank_time,
 }
 
 

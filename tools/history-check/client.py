@@ -133,16 +133,23 @@ class Client:
         funds = self.execute_request(Request("GET", f"/v1/bank/wallets/{wallet_id}"))["funds"]
         return funds["balance"], funds["escrow"]
 
+    def get_address(self, gateway: int) -> tuple[str, int]:
+        return self._host, get_port(GATEWAYS[gateway])
+
+    def post_bytes(self, gateway: int, target: str, body: bytes) -> bytes | None:
+        """Makes one attempt, and returns None if it may be repeated."""
+        headers = {"Content-Type": "application/octet-stream"}
+        status, content = self._send_bytes(gateway, "POST", target, body, headers)
+        if status in RETRYABLE_STATUSES:
+            return None
+        if status != 200:
+            raise RuntimeError(f"{target} at gateway {gateway} got status {status}: {content!r}")
+        return content
+
     def upload_packets(self, gateway: int, packets: list[bytes]) -> list[bytes | str]:
         """Makes one attempt, and returns a verdict, "pending" or "retry" for each packet."""
-        headers = {"Content-Type": "application/octet-stream"}
-        body = encode_upload(packets)
-        status, content = self._send_bytes(gateway, "POST", "/v1/packets", body, headers)
-        if status in RETRYABLE_STATUSES:
-            return ["retry"] * len(packets)
-        if status != 200:
-            raise RuntimeError(f"an upload to gateway {gateway} got status {status}: {content!r}")
-        return parse_upload_response(content)
+        content = self.post_bytes(gateway, "/v1/packets", encode_upload(packets))
+        return ["retry"] * len(packets) if content is None else parse_upload_response(content)
 
     def verify_outcome(self, packet: bytes, verdict: bytes) -> str:
         """Returns the outcome, if the bank signed the verdict and it applies to the packet."""

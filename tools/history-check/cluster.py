@@ -20,6 +20,7 @@ SERVERS = NODES + GATEWAYS
 FOLLOWER = "follower"
 JAVA_OPTIONS = "-Xms384m -Xmx768m -XX:ActiveProcessorCount=2 -Doffpay.warmUp.maxSeconds=0"
 COMMAND_TIMEOUT_S = 300
+FAKETIME_PATTERN = "*/faketime/libfaketimeMT.so.1"
 
 
 def wait_until(predicate: Callable[[], object], description: str, timeout_s: float = 180) -> None:
@@ -40,10 +41,13 @@ def get_monitoring_port(server: str) -> int:
 
 
 class Cluster:
-    """Commands and newly started servers use the current value of distribution."""
+    """Commands and newly started servers use the current value of distribution.
 
-    def __init__(self, distribution: Path, directory: Path, has_slow_disks: bool = False) -> None:
-        self._has_slow_disks = has_slow_disks
+    set_sync_delay and set_clock_offset need has_fault_hooks.
+    """
+
+    def __init__(self, distribution: Path, directory: Path, has_fault_hooks: bool = False) -> None:
+        self._has_fault_hooks = has_fault_hooks
         self.distribution = distribution
         self.directory = directory
         # With its own loopback address, no other cluster takes the port of a stopped server.
@@ -115,7 +119,7 @@ class Cluster:
         return result.stdout
 
     def start_server(self, server: str) -> None:
-        option = self._create_agent_option(server) if self._has_slow_disks else ""
+        option = self._create_agent_option(server) if self._has_fault_hooks else ""
         role = server.split("-")[0]
         self.start_process(server, role, "--directory", self.directory / server, java_option=option)
 
@@ -135,11 +139,34 @@ class Cluster:
     def _get_sync_delay_file(self, server: str) -> Path:
         return self.directory / server / "fsync-delay"
 
+    def set_clock_offset(self, name: str, offset_s: int) -> None:
+        """Steps the process's wall clock within a second. The offset outlasts a restart."""
+        temporary_file = self.directory / f"{name}.clock.tmp"
+        temporary_file.write_text(f"{offset_s:+}\n")
+        temporary_file.replace(self.directory / f"{name}.clock")
+
+    def _create_clock_environment(self, name: str) -> dict[str, str]:
+        if not (library := next(Path("/usr/lib").glob(FAKETIME_PATTERN), None)):
+            raise RuntimeError(f"/usr/lib has no {FAKETIME_PATTERN}: install libfaketime")
+        if not (clock_file := self.directory / f"{name}.clock").exists():
+            self.set_clock_offset(name, 0)
+        return {
+            "LD_PRELOAD": str(library),
+            "FAKETIME_TIMESTAMP_FILE": str(clock_file),
+            "FAKETIME_CACHE_DURATION": "1",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+            "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+            "NO_FAKE_STAT": "1",
+        }
+
     def start_process(self, name: str, *arguments: object, java_option: str = "") -> None:
+        environment = {**self._environment, "OFFPAY_JAVA_OPTS": f"{JAVA_OPTIONS} {java_option}"}
+        if self._has_fault_hooks:
+            environment |= self._create_clock_environment(name)
         with (self.directory / f"{name}.log").open("a") as log:
             self.processes[name] = subprocess.Popen(
                 [str(self.distribution / "bin/offpay"), *map(str, arguments)],
-                env={**self._environment, "OFFPAY_JAVA_OPTS": f"{JAVA_OPTIONS} {java_option}"},
+                env=environment,
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
@@ -150,10 +177,13 @@ class Cluster:
         if process.poll() is not None:
             raise RuntimeError(f"{name} had exited by itself with status {process.returncode}")
         process.send_signal(signal_number)
-        process.wait(COMMAND_TIMEOUT_S)
+        wait_for_exit(process)
 
     def set_network_mode(self, server: str, mode: Mode) -> None:
         self._proxies.set_mode(SERVERS.index(server), mode)
+
+    def set_cut(self, sender: str, receiver: str, is_cut: bool) -> None:
+        self._proxies.set_cut(SERVERS.index(sender), SERVERS.index(receiver), is_cut)
 
     def set_isolated(self, server: str, is_isolated: bool) -> None:
         self.set_network_mode(server, Mode.STALL if is_isolated else Mode.FORWARD)
@@ -186,11 +216,18 @@ class Cluster:
     def close(self) -> None:
         for process in self.processes.values():
             process.kill()
-            process.wait()
+            wait_for_exit(process)
         self._proxies.close()
         with contextlib.suppress(FileNotFoundError):
             cluster_id = json.loads((self.directory / "cluster.json").read_text())["cluster_id"]
             shutil.rmtree(f"/dev/shm/offpay-{getpass.getuser()}/{cluster_id}")
+
+
+def wait_for_exit(process: subprocess.Popen[bytes]) -> None:
+    """Also deletes the shared memory that libfaketime leaves behind in a killed process."""
+    process.wait(COMMAND_TIMEOUT_S)
+    for name in ("faketime_shm", "sem.faketime_sem"):
+        Path(f"/dev/shm/{name}_{process.pid}").unlink(missing_ok=True)
 
 
 def format_result(result: subprocess.CompletedProcess[str]) -> str:

@@ -11,12 +11,12 @@ from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
 
-from cluster import GATEWAYS, NODES, SERVERS, Cluster, wait_until
+from cluster import FOLLOWER, GATEWAYS, NODES, SERVERS, Cluster, wait_until
 from conditions import SPOOL_LOSS_ACTIONS, Fault
 from proxies import Mode
 from recorder import Recorder, get_time_us, log_progress
 from tasks import Tasks
-from workloads import generate_faults
+from workloads import DURATION_S, FAULT_DURATIONS_S, generate_faults
 
 # It never loses its spool, so that every `pending` from it is a promise that can be checked.
 DURABLE_GATEWAY = GATEWAYS[-1]
@@ -25,6 +25,11 @@ NETWORK_MODES = {
     "isolate": Mode.STALL_GATEWAY_LINKS,
     "delay": Mode.DELAY_SENT,
 }
+CUT_COUNT = 8
+YEAR_S = 365 * 86_400
+CLOCK_STEPS_S = (60, 3600, 8 * 86_400, YEAR_S)
+# Longer than P2's 30 s, so that a payment cannot wait for the links to return.
+LONG_CUT_S = 35
 STORED_FILE_PATTERNS = (
     "*.json",
     "**/*.spool",
@@ -57,8 +62,55 @@ class FaultInjector:
                 arguments = fault["action"], fault["at_s"], fault["duration_s"]
                 for server in self._generator.sample(servers, fault["count"]):
                     tasks.start_task(partial(self._inject_fault, server, *arguments))
+        for _ in range(CUT_COUNT):
+            timing = (
+                self._generator.randrange(DURATION_S),
+                self._generator.choice(FAULT_DURATIONS_S),
+            )
+            server = self._generator.choice(SERVERS)
+            tasks.start_task(partial(self._inject_fault, server, "cut", *timing))
+        tasks.start_loop(self._step_clocks, 3)
         tasks.start_loop(self._damage_node, 1)
         tasks.start_loop(self._damage_gateway, 5)
+
+    def cut_links_without_excuse(self) -> None:
+        """Leaves one node as the only path between the others and the gateways, a year ahead."""
+        first, second = self._generator.sample(NODES, 2)
+        pairs = [(first, second), *((g, node) for g in GATEWAYS for node in (first, second))]
+        with self._offset_clocks(dict.fromkeys(SERVERS, YEAR_S)), self._cut_links(pairs):
+            time.sleep(LONG_CUT_S)
+
+    @contextlib.contextmanager
+    def _cut_links(self, pairs: list[tuple[str, str]]) -> Iterator[None]:
+        """Cuts each pair of servers in one direction or in both."""
+        cuts = [
+            cut
+            for pair in pairs
+            for cut in self._generator.choice([[pair], [pair[::-1]], [pair, pair[::-1]]])
+        ]
+        log_progress(f"cut {', '.join(f'{sender} -> {receiver}' for sender, receiver in cuts)}")
+        for sender, receiver in cuts:
+            self._cluster.set_cut(sender, receiver, True)
+        yield
+        for sender, receiver in cuts:
+            self._cluster.set_cut(sender, receiver, False)
+
+    @contextlib.contextmanager
+    def _offset_clocks(self, offsets_s: dict[str, int]) -> Iterator[None]:
+        """A step is not recorded as a fault, because it excuses nothing."""
+        log_progress(f"step the clocks by {offsets_s} s")
+        for name, offset_s in offsets_s.items():
+            self._cluster.set_clock_offset(name, offset_s)
+        yield
+        for name in offsets_s:
+            self._cluster.set_clock_offset(name, 0)
+
+    def _step_clocks(self) -> None:
+        names = [*SERVERS, FOLLOWER]
+        subset = self._generator.sample(names, self._generator.randint(1, len(names)))
+        offset_s = self._generator.choice(CLOCK_STEPS_S) * self._generator.choice([1, 1, -1])
+        with self._offset_clocks(dict.fromkeys(subset, offset_s)):
+            time.sleep(self._generator.choice([3, 6, 12]))
 
     def _get_data_directory(self, server: str) -> Path:
         return self._cluster.directory / server / "data"
@@ -98,6 +150,11 @@ class FaultInjector:
             self._cluster.set_sync_delay(server, 600)
             time.sleep(duration_s)
             self._cluster.set_sync_delay(server, 0)
+        elif action == "cut":
+            peers = [peer for peer in (SERVERS if server in NODES else NODES) if peer != server]
+            peers = self._generator.sample(peers, self._generator.randrange(1, len(peers)))
+            with self._cut_links([(server, peer) for peer in peers]):
+                time.sleep(duration_s)
         elif action in NETWORK_MODES:
             self._cluster.set_network_mode(server, NETWORK_MODES[action])
             time.sleep(duration_s)

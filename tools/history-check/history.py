@@ -5,7 +5,9 @@ from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, get_origin
+
+VALID_DATAGRAM_KINDS = ("intact", "unpadded")
 
 
 class Deposit(NamedTuple):
@@ -86,6 +88,32 @@ class Write(NamedTuple):
     answer: str
 
 
+class Sync(NamedTuple):
+    """A sync response with a status. Each allowance is [first_serial, unspent, decided_count]."""
+
+    wallet: str
+    gateway: int
+    transport: str
+    start_us: int
+    end_us: int
+    bank_time_us: int
+    allowances: list[list[int]]
+    receipt_ids: list[str]
+    balance: int | None
+    escrow: int | None
+    is_lower_bound: bool
+
+
+class Datagram(NamedTuple):
+    """One transmission. Without an answer, answer_bytes is 0 and answer_nonce is empty."""
+
+    kind: str
+    gateway: int
+    request_bytes: int
+    answer_bytes: int
+    answer_nonce: str
+
+
 RECORD_TYPES: dict[str, Any] = {
     "deposit": Deposit,
     "allowance": Allowance,
@@ -96,6 +124,8 @@ RECORD_TYPES: dict[str, Any] = {
     "final": FinalRead,
     "pending": Pending,
     "write": Write,
+    "sync": Sync,
+    "datagram": Datagram,
 }
 
 
@@ -119,6 +149,8 @@ class History:
     final_reads: list[FinalRead]
     pending_copies: list[Pending]
     writes: list[Write]
+    syncs: list[Sync]
+    datagrams: list[Datagram]
 
     @cached_property
     def write_repetitions(self) -> dict[str, list[Write]]:
@@ -190,6 +222,6 @@ def parse_history(lines: Iterable[str]) -> History:
 def parse_record(fields: dict[str, Any]) -> Any:
     record_type = RECORD_TYPES[fields["type"]]
     for name, field_type in record_type.__annotations__.items():
-        if not isinstance(fields[name], field_type):
+        if not isinstance(fields[name], list if get_origin(field_type) is list else field_type):
             raise TypeError(f"{name} must be {field_type}, got {fields[name]!r}")
     return record_type._make(fields[name] for name in record_type._fields)

@@ -3,14 +3,18 @@
 import json
 import random
 import uuid
+from collections.abc import Iterable
 from dataclasses import dataclass
 from hashlib import sha256
 from typing import Any, NamedTuple
 
 import history
 from client import RETRYABLE_STATUSES, Client, Request, Wallet, generate_attempts
-from protocol import WalletKey, compute_payment_id, seal_with_ticket
+from cluster import GATEWAYS
+from protocol import OUTCOMES, WalletKey, compute_payment_id, seal_with_ticket
 from recorder import Recorder, get_time_us
+from sync_client import Reply, SyncClient
+from sync_protocol import AVAILABLE_BALANCE
 
 SERIAL_COUNT = 40
 MAX_AMOUNT = 100
@@ -21,6 +25,7 @@ class SignedPayment:
     """outcome, verdict and verdict_us describe the first verdict."""
 
     record: history.Payment
+    payer: Wallet
     payee: Wallet
     allowance: dict[str, Any]
     content: bytes
@@ -48,9 +53,14 @@ def format_answer(status: int, response: dict[str, Any]) -> str:
 
 
 class Operations:
-    def __init__(self, client: Client, recorder: Recorder) -> None:
+    """Set uses_sync once every gateway has the sync message, which releases before 0.6.0 lack."""
+
+    def __init__(self, client: Client, recorder: Recorder, uses_sync: bool = False) -> None:
         self.client = client
         self.recorder = recorder
+        self.uses_sync = uses_sync
+        self.sync_client = SyncClient(client, recorder)
+        self._copies_by_packet: dict[bytes, Copy] = {}
         self.wallets: list[Wallet] = []
         self.first_copies: list[Copy] = []
         self.settled_copies: list[Copy] = []
@@ -129,7 +139,8 @@ class Operations:
                 payment_id, payer.wallet_id, allowance_id, serial, payee.wallet_id, amount, kind
             )
             self.recorder.add_record(record)
-            copies.append(self.seal_payment(SignedPayment(record, payee, allowance, content)))
+            payment = SignedPayment(record, payer, payee, allowance, content)
+            copies.append(self.seal_payment(payment))
         self.first_copies.extend(copies)
         return copies
 
@@ -153,27 +164,91 @@ class Operations:
         self, gateway: int, copies: list[Copy], start_us: int, stops_at_pending: bool
     ) -> list[Copy]:
         """Returns the copies to upload again."""
-        results = self.client.upload_packets(gateway, [copy.packet for copy in copies])
-        end_us = get_time_us()
-        remaining_copies = []
-        for copy, result in zip(copies, results, strict=True):
-            payment, packet, intact = copy
+        packets = [copy.packet for copy in copies]
+        self._copies_by_packet.update(zip(packets, copies, strict=True))
+        if self.uses_sync and random.random() < 0.8:
+            payment = random.choice(copies).payment
+            wallet = random.choice([payment.payer, payment.payee, None])
+            answered_packets = set()
+            for reply in self.sync_client.synchronize(gateway, packets, wallet):
+                answered_packets |= self._record_reply(reply, start_us, stops_at_pending)
+        else:
+            results = zip(packets, self.client.upload_packets(gateway, packets), strict=True)
+            interval = start_us, get_time_us()
+            answered_packets = self._record_results(gateway, interval, results, stops_at_pending)
+        return [copy for copy in copies if copy.packet not in answered_packets]
+
+    def replay_datagrams(self) -> None:
+        for reply in self.sync_client.replay_datagrams():
+            self._record_reply(reply, reply.start_us, stops_at_pending=False)
+
+    def read_status(self, wallet: Wallet) -> None:
+        """Makes one attempt."""
+        for reply in self.sync_client.synchronize(random.randrange(len(GATEWAYS)), [], wallet):
+            self._record_reply(reply, reply.start_us, stops_at_pending=False)
+
+    def _record_reply(self, reply: Reply, start_us: int, stops_at_pending: bool) -> set[bytes]:
+        """start_us is that of the upload's first attempt."""
+        response = reply.response
+        results = list(zip(reply.packets, response.results, strict=True))
+        if reply.section and response.status:
+            receipt_ids = [
+                result[2:34].hex()
+                for _, result in results
+                if isinstance(result, bytes) and OUTCOMES[result[34]] == "settled"
+            ]
+            funds = response.balance
+            self.recorder.add_record(
+                history.Sync(
+                    reply.section.wallet.wallet_id,
+                    reply.gateway,
+                    reply.transport,
+                    reply.start_us,
+                    reply.end_us,
+                    response.status.bank_time_ms * 1000,
+                    response.status.allowances,
+                    receipt_ids,
+                    funds.balance if funds else None,
+                    funds.escrow if funds else None,
+                    bool(
+                        funds
+                        and funds.is_lower_bound
+                        and reply.section.balance_read == AVAILABLE_BALANCE
+                    ),
+                )
+            )
+        interval = start_us, reply.end_us
+        return self._record_results(reply.gateway, interval, results, stops_at_pending)
+
+    def _record_results(
+        self,
+        gateway: int,
+        interval: tuple[int, int],
+        results: Iterable[tuple[bytes, bytes | str]],
+        stops_at_pending: bool,
+    ) -> set[bytes]:
+        """Returns the packets that need no further upload."""
+        answered_packets = set()
+        for packet, result in results:
+            copy = self._copies_by_packet[packet]
+            payment, _, intact = copy
             payment_id = payment.record.payment_id
             if isinstance(result, bytes):
                 outcome = self.client.verify_outcome(packet, result)
                 digest = sha256(result).hexdigest()
                 self.recorder.add_record(
-                    history.Upload(payment_id, intact, gateway, start_us, end_us, outcome, digest)
+                    history.Upload(payment_id, intact, gateway, *interval, outcome, digest)
                 )
+                answered_packets.add(packet)
                 if intact and not payment.outcome:
-                    payment.outcome, payment.verdict, payment.verdict_us = outcome, result, end_us
+                    payment.outcome, payment.verdict = outcome, result
+                    payment.verdict_us = interval[1]
                     if outcome == "settled":
                         self.settled_copies.append(copy)
             elif result == "pending" and intact and stops_at_pending:
-                self.recorder.add_record(history.Pending(payment_id, gateway, start_us, end_us))
-            else:
-                remaining_copies.append(copy)
-        return remaining_copies
+                self.recorder.add_record(history.Pending(payment_id, gateway, *interval))
+                answered_packets.add(packet)
+        return answered_packets
 
     def read_balance(self, wallet: Wallet) -> None:
         request = Request("GET", f"/v1/wallets/{wallet.wallet_id}/balance", signer=wallet)

@@ -38,22 +38,29 @@ class Proxies:
     def __init__(self, host: str, links: list[Link], server_count: int) -> None:
         context = multiprocessing.get_context("spawn")
         self._modes = context.RawArray("b", server_count)
+        self._cuts = [context.RawArray("b", server_count) for _ in range(server_count)]
         self._process = context.Process(
-            target=run_proxies, args=(host, links, self._modes), daemon=True
+            target=run_proxies, args=(host, links, self._modes, self._cuts), daemon=True
         )
         self._process.start()
 
     def set_mode(self, server_index: int, mode: Mode) -> None:
         self._modes[server_index] = mode
 
+    def set_cut(self, sender_index: int, receiver_index: int, is_cut: bool) -> None:
+        """Stalls the bytes of one direction, whichever server opened the connection."""
+        self._cuts[sender_index][receiver_index] = is_cut
+
     def close(self) -> None:
         self._process.kill()
         self._process.join()
 
 
-def run_proxies(host: str, links: list[Link], modes: Any) -> None:
-    def get_mode(link: Link) -> Mode:
+def run_proxies(host: str, links: list[Link], modes: Any, cuts: Any) -> None:
+    def get_mode(link: Link, sender_index: int) -> Mode:
         mode = Mode(max(modes[link.client_index], modes[link.node_index]))
+        if cuts[sender_index][link.client_index + link.node_index - sender_index]:
+            return max(mode, Mode.STALL)
         return Mode.STALL if mode == Mode.STALL_GATEWAY_LINKS and link.is_from_gateway else mode
 
     async def copy_stream(
@@ -73,7 +80,7 @@ def run_proxies(host: str, links: list[Link], modes: Any) -> None:
             while (chunk := await chunks.get())[1]:
                 due_s, content = chunk
                 await asyncio.sleep(due_s - time.monotonic())
-                while (mode := get_mode(link)) == Mode.STALL:
+                while (mode := get_mode(link, sender_index)) == Mode.STALL:
                     await asyncio.sleep(0.05)
                 if mode == Mode.DISCARD:
                     break

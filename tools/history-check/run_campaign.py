@@ -10,22 +10,22 @@ import sys
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
+from scenario import TOOL_DIRECTORY, add_distribution_argument
 from workloads import Scenario, generate_scenario
 
-TOOL_DIRECTORY = Path(__file__).resolve().parent
-OFFPAY = TOOL_DIRECTORY.parents[1] / "bin" / "offpay"
 # Thread pools sized for the whole machine would make up to 16 servers compete for it, and a
 # full warm-up can outlast the interval between restarts.
 SERVER_JAVA_OPTIONS = "-XX:ActiveProcessorCount=4 -Doffpay.warmUp.maxSeconds=4"
 
 
-def record_history(scenario: Scenario, directory: Path) -> int:
+def record_history(scenario: Scenario, distribution: Path, directory: Path) -> int:
     """Runs the benchmark in directory, and returns its exit status."""
     (directory / "workload.json").write_text(json.dumps(scenario.workload, indent=2))
     command = [
-        str(OFFPAY),
+        str(distribution / "bin/offpay"),
         "bench",
         "--workload=workload.json",
         "--report=report.json",
@@ -58,11 +58,11 @@ def link_server_logs(directory: Path) -> None:
                 link.hardlink_to(log_file)
 
 
-def run_scenario(seed: int, output_directory: Path) -> bool:
+def run_scenario(distribution: Path, output_directory: Path, seed: int) -> bool:
     """Returns whether the benchmark and the independent check both passed."""
     directory = output_directory / f"seed-{seed}"
     directory.mkdir()
-    bench_status = record_history(generate_scenario(seed), directory)
+    bench_status = record_history(generate_scenario(seed), distribution, directory)
     command = [str(TOOL_DIRECTORY / "check_history.py"), "history.jsonl", "--report=report.json"]
     with (directory / "check.log").open("w") as log:
         check_status = subprocess.call(command, cwd=directory, stdout=log, stderr=log)
@@ -88,6 +88,7 @@ def main() -> int:
     parser.add_argument("--first-seed", type=int, default=1, help="default: %(default)s")
     parser.add_argument("--runs", type=int, default=8, help="default: %(default)s")
     parser.add_argument("--jobs", type=int, default=2, help="clusters at once; default: 2")
+    add_distribution_argument(parser)
     arguments = parser.parse_args()
     if min(arguments.runs, arguments.jobs) < 1:
         parser.error(f"--runs {arguments.runs} and --jobs {arguments.jobs} must be at least 1")
@@ -96,8 +97,8 @@ def main() -> int:
     arguments.output_directory.mkdir(parents=True)
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.runs)
     with ThreadPoolExecutor(arguments.jobs) as executor:
-        results = executor.map(lambda seed: run_scenario(seed, arguments.output_directory), seeds)
-        passed_count = sum(results)
+        run_seed = partial(run_scenario, arguments.distribution, arguments.output_directory)
+        passed_count = sum(executor.map(run_seed, seeds))
     print_fault_counts(arguments.output_directory)
     print(f"{passed_count} of {len(seeds)} runs passed")
     return 0 if passed_count == len(seeds) else 1

@@ -97,19 +97,22 @@ def change_ledger_without_follower(cluster: Cluster, traffic: Traffic) -> int:
 
 def run_features(arguments: argparse.Namespace) -> bool:
     directory = arguments.output_directory
-    cluster = Cluster(arguments.distribution, directory / "cluster", has_slow_disks=True)
+    cluster = Cluster(arguments.distribution, directory / "cluster", has_fault_hooks=True)
     with closing(cluster):
         cluster.create_servers("init")
-        operations = Operations(Client(cluster), Recorder(directory))
+        operations = Operations(Client(cluster), Recorder(directory), uses_sync=True)
         traffic = Traffic(operations, arguments.payments_per_s, is_upgraded=True)
         traffic.start()
         start_follower(cluster)
         wait_for_follower(cluster)
         tasks = Tasks()
-        FaultInjector(cluster, operations.recorder, arguments.seed).start(tasks)
+        injector = FaultInjector(cluster, operations.recorder, arguments.seed)
+        injector.start(tasks)
         tasks.start_task(partial(administer_cluster, cluster))
         time.sleep(DURATION_S)
         tasks.stop()
+        cluster.wait_until_healthy()
+        injector.cut_links_without_excuse()
         cluster.wait_until_healthy()
         spool_past_deadline(cluster, traffic)
         saved_until_us = change_ledger_without_follower(cluster, traffic)

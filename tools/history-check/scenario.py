@@ -18,15 +18,19 @@ def parse_distribution(text: str) -> Path:
     return directory
 
 
-def parse_arguments(parser: argparse.ArgumentParser) -> argparse.Namespace:
-    """Adds the common arguments, and creates output_directory."""
-    parser.add_argument("output_directory", type=Path, help="must not exist")
+def add_distribution_argument(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--distribution",
         type=parse_distribution,
         default=str(TOOL_DIRECTORY.parents[1]),
         help="the release under test; default: this checkout",
     )
+
+
+def parse_arguments(parser: argparse.ArgumentParser) -> argparse.Namespace:
+    """Adds the common arguments, and creates output_directory."""
+    parser.add_argument("output_directory", type=Path, help="must not exist")
+    add_distribution_argument(parser)
     parser.add_argument("--payments-per-s", type=int, default=400, help="default: %(default)s")
     arguments = parser.parse_args()
     if arguments.payments_per_s < 1:

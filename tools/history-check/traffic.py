@@ -71,6 +71,8 @@ class Traffic:
             (self._withdraw_funds, 3, 0.3),
             (self._repeat_write, 3, 0.1),
             (self._read_balance, 3, 0.1),
+            (self._read_status, 3, 0.1),
+            (self.operations.replay_datagrams, 3, 0.1),
             (self._add_wallets, 1, 2),
             (self._take_snapshot, 1, 3),
             (self.operations.client.refresh_keys, 1, 2),
@@ -133,6 +135,10 @@ class Traffic:
 
     def _read_balance(self) -> None:
         self.operations.read_balance(random.choice(self.operations.wallets))
+
+    def _read_status(self) -> None:
+        if self.operations.uses_sync:
+            self.operations.read_status(random.choice(self.operations.wallets))
 
     def _add_wallets(self) -> None:
         self.payers.append(self.operations.create_wallet(OPENING_BALANCE))
