@@ -16,7 +16,7 @@ from conditions import SPOOL_LOSS_ACTIONS, Fault
 from proxies import Mode
 from recorder import Recorder, get_time_us, log_progress
 from tasks import Tasks
-from workloads import DURATION_S, FAULT_DURATIONS_S, generate_faults
+from workloads import DURATION_S, FAULT_DURATIONS_S, STALL_ACTIONS, generate_faults
 
 # It never loses its spool, so that every `pending` from it is a promise that can be checked.
 DURABLE_GATEWAY = GATEWAYS[-1]
@@ -72,6 +72,16 @@ class FaultInjector:
         tasks.start_loop(self._step_clocks, 3)
         tasks.start_loop(self._damage_node, 1)
         tasks.start_loop(self._damage_gateway, 5)
+
+    def start_transient_faults(self, tasks: Tasks) -> None:
+        """Steps clocks and injects faults that lose no disk, until tasks is stopped."""
+
+        def inject_fault() -> None:
+            action = self._generator.choice(["kill", "cut", *STALL_ACTIONS])
+            self._inject_fault(self._generator.choice(SERVERS), action, 0, 2)
+
+        tasks.start_loop(inject_fault, 0.5)
+        tasks.start_loop(self._step_clocks, 1)
 
     def cut_links_without_excuse(self) -> None:
         """Leaves one node as the only path between the others and the gateways, a year ahead."""

@@ -59,7 +59,7 @@ class Operations:
         self.client = client
         self.recorder = recorder
         self.uses_sync = uses_sync
-        self.sync_client = SyncClient(client, recorder)
+        self.sync_client = SyncClient(client, recorder.add_record)
         self._copies_by_packet: dict[bytes, Copy] = {}
         self.wallets: list[Wallet] = []
         self.first_copies: list[Copy] = []

@@ -1,10 +1,13 @@
 """Checks a restored cluster against what clients saw before, by docs/operation/backup.md."""
 
+from collections.abc import Callable
+
 from client import RETRYABLE_STATUSES, Client, Request, generate_attempts
 from cluster import Cluster
 from operations import AnsweredWrite, Copy, Operations, format_answer
 from recorder import log_progress
 from scenario import require_equal
+from tasks import Tasks
 from traffic import run_parallel, split_batches
 
 
@@ -24,6 +27,8 @@ class RestoreCheck:
         # Phones keep the keys that they knew, so a reused key id is an error.
         self._client.keys = operations.client.keys
         self._client.refresh_keys()
+        # Phones also keep their tokens, which the restored cluster must accept.
+        self._sync_client = operations.sync_client.copy_for_client(self._client)
         self._claimed_copies: list[Copy] = []
 
     def _list_settled_copies(self, is_saved: bool) -> list[Copy]:
@@ -46,8 +51,13 @@ class RestoreCheck:
         run_parallel(self._verify_answer, writes)
         log_progress(f"restored {len(copies)} receipts and {len(writes)} answers, all identical")
 
-    def verify_recovery(self, expected_totals: dict[str, int]) -> None:
+    def verify_recovery(
+        self, expected_totals: dict[str, int], start_faults: Callable[[Tasks], None] | None = None
+    ) -> None:
         """Repeats what the backup lacks, debits first. Every wallet must get its former total."""
+        fault_tasks = Tasks()
+        if start_faults:
+            start_faults(fault_tasks)
         operations = self._operations
         later_copies = self._list_settled_copies(is_saved=False)
         self._repeat_writes("withdrawal")
@@ -59,6 +69,8 @@ class RestoreCheck:
         run_parallel(self._settle_or_claim, split_batches(later_copies))
         # The command pays one claim at a time, so it gets only a sample.
         run_parallel(self._pay_claim, self._claimed_copies[100:])
+        fault_tasks.stop()
+        self._cluster.wait_until_healthy()
         self._cluster.run_command("bank", "claims", "pay", "--all")
         for wallet_id, total in read_totals(self._client, operations).items():
             require_equal(f"the total of wallet {wallet_id}", total, expected_totals[wallet_id])
@@ -69,13 +81,7 @@ class RestoreCheck:
         )
 
     def _fetch_verdicts(self, copies: list[Copy]) -> list[bytes]:
-        verdicts: dict[bytes, bytes] = {}
-        attempts = generate_attempts(f"the upload of {copies[0].payment.record}")
-        while packets := [copy.packet for copy in copies if copy.packet not in verdicts]:
-            results = self._client.upload_packets(next(attempts), packets)
-            for packet, result in zip(packets, results, strict=True):
-                if isinstance(result, bytes):
-                    verdicts[packet] = result
+        verdicts = self._sync_client.fetch_verdicts([copy.packet for copy in copies])
         return [verdicts[copy.packet] for copy in copies]
 
     def _verify_receipts(self, copies: list[Copy]) -> None:

@@ -123,11 +123,13 @@ def run_features(arguments: argparse.Namespace) -> bool:
         totals = read_totals(operations.client, operations)
         for server in SERVERS:
             require_equal(f"the exit status of {server}", cluster.processes[server].poll(), None)
-    with closing(Cluster(arguments.distribution, directory / "restored")) as restored:
+    restored = Cluster(arguments.distribution, directory / "restored", has_fault_hooks=True)
+    with closing(restored):
         restored.restore_backup(directory / "backup", cluster)
         restore_check = RestoreCheck(restored, operations, saved_until_us)
         restore_check.verify_saved_answers()
-        restore_check.verify_recovery(totals)
+        injector = FaultInjector(restored, operations.recorder, arguments.seed)
+        restore_check.verify_recovery(totals, injector.start_transient_faults)
     return is_valid
 
 

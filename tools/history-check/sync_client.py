@@ -8,12 +8,13 @@ import selectors
 import socket
 import time
 from collections import deque
+from collections.abc import Callable
 from typing import NamedTuple
 
 import history
 from client import Client, Wallet, generate_attempts
 from cluster import GATEWAYS
-from recorder import Recorder, get_time_us
+from recorder import get_time_us
 from sync_protocol import (
     AVAILABLE_BALANCE,
     DATAGRAM_OVERHEAD_BYTES,
@@ -69,13 +70,19 @@ class Reply(NamedTuple):
 
 
 class SyncClient:
-    def __init__(self, client: Client, recorder: Recorder) -> None:
+    def __init__(self, client: Client, add_record: Callable[[history.Datagram], None]) -> None:
         self.client = client
-        self._recorder = recorder
+        self._add_record = add_record
         self._tokens: deque[Token] = deque(maxlen=2000)
         self._bank_version = -1
         # Messages that a gateway has answered, which the network may replay at any later time.
         self.captured_messages: list[Message] = []
+
+    def copy_for_client(self, client: Client) -> "SyncClient":
+        """Returns a client with the same tokens, which records nothing."""
+        sync_client = SyncClient(client, lambda _: None)
+        sync_client._tokens.extend(self._tokens)
+        return sync_client
 
     def synchronize(self, gateway: int, packets: list[bytes], wallet: Wallet | None) -> list[Reply]:
         """Makes one attempt on either transport. A packet may be in no reply, or in several."""
@@ -182,9 +189,7 @@ class SyncClient:
 
     def _record_datagram(self, gateway: int, message: Message, answer: bytes) -> None:
         sizes = len(message.datagram), len(answer)
-        self._recorder.add_record(
-            history.Datagram(message.kind, gateway, *sizes, answer[4:16].hex())
-        )
+        self._add_record(history.Datagram(message.kind, gateway, *sizes, answer[4:16].hex()))
 
     def _open_reply(self, gateway: int, start_us: int, message: Message, answer: bytes) -> Reply:
         _, token, datagram, packets, section = message
@@ -217,12 +222,20 @@ class SyncClient:
         self._tokens.extend(response.tokens)
         self._bank_version = response.bank_version
 
-    def fetch_results(self, packets: list[bytes]) -> dict[bytes, bytes]:
+    def fetch_verdicts(self, packets: list[bytes]) -> dict[bytes, bytes]:
         """Repeats the packets until each has a verdict, and returns the verdicts by packet."""
         verdicts: dict[bytes, bytes] = {}
         attempts = generate_attempts(f"the upload of packet {packets[0].hex()}")
         while remaining_packets := [packet for packet in packets if packet not in verdicts]:
-            for reply in self.synchronize(next(attempts), remaining_packets, None):
+            gateway = next(attempts)
+            replies = (
+                reply
+                for start in range(0, len(remaining_packets), MAX_DATAGRAM_PACKETS)
+                for reply in self.synchronize(
+                    gateway, remaining_packets[start : start + MAX_DATAGRAM_PACKETS], None
+                )
+            )
+            for reply in replies:
                 for packet, result in zip(reply.packets, reply.response.results, strict=True):
                     if isinstance(result, bytes):
                         verdicts[packet] = result

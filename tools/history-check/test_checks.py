@@ -60,6 +60,22 @@ class ChecksTest(unittest.TestCase):
             "read", at_s, at_s + 0.1, wallet=wallet, gateway=0, balance=balance, escrow=escrow
         )
 
+    def add_sync(self, wallet: str, at_s: float, **fields: Any) -> Record:
+        defaults: Record = {
+            "bank_time_us": convert_to_us(at_s),
+            "allowances": [],
+            "receipt_ids": [],
+            "balance": None,
+            "escrow": None,
+            "is_lower_bound": False,
+        }
+        origin: Record = {"wallet": wallet, "gateway": 0, "transport": "datagram"}
+        return self.add_record("sync", at_s, at_s + 0.1, **origin, **defaults | fields)
+
+    def add_datagram(self, kind: str, answer_bytes: int, answer_nonce: str) -> None:
+        answer: Record = {"answer_bytes": answer_bytes, "answer_nonce": answer_nonce}
+        self.add_record("datagram", kind=kind, gateway=0, request_bytes=400, **answer)
+
     def release_escrow(self) -> None:
         self.conditions = Conditions(upload_deadlines_us={"a": convert_to_us(10)})
         self.add_record("snapshot", 60, 61, balance_total=1000, escrow_total=0)
@@ -313,3 +329,40 @@ class ChecksTest(unittest.TestCase):
         self.assert_violations()
         snapshot["balance_total"] = 800
         self.assert_violations("P5 snapshots")
+
+    def test_sync_contradicts_receipt_or_clock(self) -> None:
+        cases: list[tuple[str, float, Record, str | None]] = [
+            ("payer", 5, {"allowances": [[0, 200, 1]], "balance": 500, "escrow": 200}, None),
+            ("payer", 1.5, {"allowances": [[0, 500, 0]]}, None),
+            ("payer", 5, {"allowances": [[0, 500, 1]]}, "P4 statuses"),
+            ("payer", 5, {"allowances": [[0, 200, 0]]}, "P4 statuses"),
+            ("payer", 0, {"allowances": [[0, 200, 1]]}, "P4 statuses"),
+            ("payer", 5, {}, "P4 statuses"),
+            ("payee", 5, {"allowances": [[0, 200, 1]]}, "P4 statuses"),
+            ("payee", 1.9, {"balance": 0, "escrow": 0}, None),
+            (
+                "payee",
+                1.9,
+                {"balance": 0, "escrow": 0, "receipt_ids": ["first"]},
+                "P4 sync balances",
+            ),
+            ("payee", 5, {"balance": 0, "escrow": 0}, "P4 sync balances"),
+            ("payee", 5, {"balance": 0, "escrow": 0, "is_lower_bound": True}, None),
+            ("payee", 5, {"balance": 301, "escrow": 0, "is_lower_bound": True}, "P4 sync balances"),
+            ("payee", 5, {"bank_time_us": convert_to_us(65)}, "bank time"),
+        ]
+        for wallet, at_s, fields, check_name in cases:
+            with self.subTest(wallet=wallet, at_s=at_s, fields=fields):
+                self.setUp()
+                self.add_sync(wallet, at_s, **fields)
+                self.assert_violations(*filter(None, [check_name]))
+
+    def test_answer_is_too_long_or_unexpected_or_repeats_nonce(self) -> None:
+        for answer in ("intact", 401, "b"), ("truncated", 100, "b"), ("intact", 100, "a"):
+            with self.subTest(answer):
+                self.setUp()
+                self.add_datagram("intact", 400, "a")
+                self.add_datagram("flipped", 0, "")
+                self.assert_violations()
+                self.add_datagram(*answer)
+                self.assert_violations("datagrams")
