@@ -57,3 +57,16 @@ All changes of 0.3.0 on a dedicated 32-core machine, alternating with 0.2.0, in 
 
 On test VMs the clocks differed by up to 86 ms, and nodes still saved 13 to 24% ([region.md](region.md)). So alignment itself has been
 shown only on one machine, and never apart from the longer period.
+
+## One node's clock (0.6.0)
+
+12 nodes and 30 gateways on two-core test VMs whose clocks differed by up to 86 ms, one run each. With `phones.json` in three sites:
+
+| Dispatch | Entries/s for each shard | Nodes, cores |
+|---|--:|--:|
+| Each gateway's wall clock, 100 ms | about 38 | 3.10 |
+| The same, with the clocks set by hand | about 11 | 1.88 |
+| The clock of shard 0's leader, 90 ms, 6 million wallets, a new cluster | about 12 | 2.37 |
+
+We also built "Dispatch when a shard's previous call completes", and removed it in "Return to dispatching by period". At 450,000 first copies/s it had
+p50 95 and p99 242 ms against 97 and 160, and took 53.0 us on gateways against 45.8 and 13.4 on nodes against 12.9. Its verification batches were smaller, which probably explains the gateways' part.

@@ -58,3 +58,19 @@ Those lookups were 2 to 4% of the nodes' profile with copies.
 
 We suspected that RocksDB's Java binding makes a lookup of an absent key expensive, by a C++ exception. It takes 0.5 to 0.7 us, against 4.5 for
 a present key, and `multiGet` is slower for both. In the profile, a lookup's time is spread over the block cache and the binary searches.
+
+## A storm's fixed cost (0.6.0)
+
+3 nodes and 4 gateways on a 32-core test VM, with 2,600 new payments, 19,000 uploads and 600 reads a second, one run each. A wake-up cost 70 to 300 us there.
+
+| Build | Nodes, ms/s | Wake-ups/s | Upload p50/p99 ms |
+|---|--:|--:|--:|
+| 0.5.0 | 808 | 2,944 | 75/115 |
+| 0.5.0 with C1 only | 890 | 2,856 | 77/119 |
+| No shared cache; recent copies on the network thread; queries on the apply thread; one write for each entry | 649 | 2,399 | 72/108 |
+| The same with a period of 100 ms instead of 60 | 561 | 1,866 | 95/151 |
+
+The changes of the third row were measured only together. The period became 90 ms. A balance read then took 175 ms at p50, so it now asks all shards in
+one round: 75 ms, on another VM. Merged Raft timers took the callback threads from 100 wake-ups a second to 16; their CPU was not measured by itself.
+The budgets of 0.15 core here and 8 us at 100,000 first copies/s were not reached; 0.5.0 took 16.4 us on this VM, and the new build was not run at that rate.
+The rest is flat: Raft's messages 19%, client frames 15%, applying and queries 14%, log writes 14%, the compiler 10%. Zero-filling new log segments would save about 4%.
