@@ -1,45 +1,57 @@
 #!/usr/bin/env python3
-"""Upgrades a cluster of an earlier release under load, and checks what its clients saw."""
+"""Upgrades a cluster of the previous release under load, and checks what its clients saw."""
 
 import argparse
-import base64
+import re
 import signal
 import sys
 import time
-from contextlib import closing
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 from client import Client, Request
-from cluster import GATEWAYS, NODES, Cluster
+from cluster import FOLLOWER, GATEWAYS, NODES, Cluster
 from conditions import Fault
 from operations import Operations
 from protocol import WalletKey
 from recorder import Recorder, get_time_us, log_progress
-from restore_check import RestoreCheck
-from scenario import (
-    check_history,
-    parse_arguments,
-    parse_distribution,
-    report_result,
-    require_equal,
-)
+from restore_check import RestoreCheck, read_totals
+from run_features import read_saved_time, start_follower, wait_for_follower
+from scenario import check_history, parse_arguments, parse_distribution, report_result
 from terminal_wallets import TerminalWallets
 from traffic import OPENING_BALANCE, Traffic
 
-TICKET_REPLY_TYPE = 5
+DOWNTIME_S = 5
 
 
-def upgrade_server(cluster: Cluster, traffic: Traffic, server: str) -> None:
+@contextmanager
+def use_distribution(cluster: Cluster, distribution: Path) -> Iterator[None]:
+    previous_distribution, cluster.distribution = cluster.distribution, distribution
+    try:
+        yield
+    finally:
+        cluster.distribution = previous_distribution
+
+
+def restart_server(
+    cluster: Cluster, traffic: Traffic, server: str, distribution: Path, is_crash: bool = False
+) -> None:
+    """A gateway stops with payments in its spool."""
     start_us = get_time_us()
     if server in GATEWAYS:
         traffic.fill_spool(cluster, server)
-    cluster.stop_process(server, signal.SIGTERM)
+    cluster.stop_process(server, signal.SIGKILL if is_crash else signal.SIGTERM)
     cluster.discard_stalled_traffic(server)
-    cluster.start_server(server)
+    if is_crash:
+        time.sleep(DOWNTIME_S)
+    with use_distribution(cluster, distribution):
+        cluster.start_server(server)
     cluster.wait_until_ready(server)
-    traffic.operations.recorder.faults.append(Fault(server, "upgrade", start_us, get_time_us()))
+    kind = "kill" if is_crash else "upgrade"
+    traffic.operations.recorder.faults.append(Fault(server, kind, start_us, get_time_us()))
     cluster.wait_until_healthy()
-    log_progress(f"upgraded {server}")
+    log_progress(f"{kind} of {server}: started from {distribution}")
 
 
 def change_accounts(traffic: Traffic) -> None:
@@ -66,26 +78,65 @@ def compare_replicas(cluster: Cluster, traffic: Traffic) -> None:
     log_progress("the full audit passed, with equal replica digests")
 
 
-def verify_wallets(cluster: Cluster, wallets: TerminalWallets, old_distribution: Path) -> None:
+def upgrade_nodes(cluster: Cluster, traffic: Traffic, old: Path, new: Path) -> None:
+    """The crashes make each release lead the other's replicas, and catch up from its leaders."""
+    for node, crash in zip(NODES, [(NODES[2], old), (NODES[0], new), None], strict=True):
+        restart_server(cluster, traffic, node, new)
+        if crash:
+            restart_server(cluster, traffic, *crash, is_crash=True)
+        compare_replicas(cluster, traffic)
+
+
+def separate_gateway_roles(cluster: Cluster, traffic: Traffic) -> None:
+    """The clients find the gateways that keep their API by retrying."""
+    start_us = get_time_us()
+    cluster.run_command("topology", "set-role", "bank", GATEWAYS[-1])
+    cluster.run_command("topology", "set-role", "public", *GATEWAYS[:-1])
+    for gateway in GATEWAYS:
+        cluster.stop_process(gateway, signal.SIGTERM)
+        cluster.start_server(gateway)
+        cluster.wait_until_ready(gateway)
+        fault = Fault(gateway, "upgrade", start_us, get_time_us())
+        traffic.operations.recorder.faults.append(fault)
+        cluster.wait_until_healthy()
+        start_us = get_time_us()
+    cluster.run_command("tls", "revoke-superseded")
+    log_progress("separated the gateways' roles")
+
+
+def count_accepted_datagrams(cluster: Cluster) -> float:
+    pattern = r'^offpay_gateway_datagrams_total\{.*handling="accepted".*\} (\S+)$'
+    pages = (cluster.fetch_monitoring_page(gateway, "/metrics") or "" for gateway in GATEWAYS)
+    return sum(float(count) for page in pages for count in re.findall(pattern, page, re.MULTILINE))
+
+
+def verify_wallets(cluster: Cluster, wallets: TerminalWallets, old: Path) -> None:
     """Uses the wallets with the old program, and then opens their stores with the new one."""
-    new_distribution, cluster.distribution = cluster.distribution, old_distribution
-    wallets.run_command("buyer", "load", 10)
-    wallets.sell_offline()
-    cluster.distribution = new_distribution
-    wallets.pass_packets_to_relay()
+    with use_distribution(cluster, old):
+        wallets.verify_synchronization("relay")
+        wallets.run_command("buyer", "load", 10)
+        wallets.sell_offline()
+        wallets.verify_synchronization("seller", "buyer")
+        wallets.sell_offline()
+        wallets.pass_packets_to_relay()
     wallets.verify_synchronization("relay")
-    wallets.verify_synchronization("seller", "buyer")
-    reply = wallets.sell_offline().removeprefix("OFFPAY:")
-    require_equal("the reply's type", base64.b32decode(reply[:8])[1], TICKET_REPLY_TYPE)
+    wallets.sell_offline()
     wallets.refund_first_sale()
     wallets.verify_synchronization("seller", "buyer")
-    log_progress("the terminal wallets kept their payments, and use tickets")
+    datagram_count = count_accepted_datagrams(cluster)
+    wallets.sell_offline()
+    wallets.verify_synchronization("buyer")
+    if count_accepted_datagrams(cluster) <= datagram_count:
+        raise AssertionError("no gateway accepted a datagram of the upgraded buyer")
+    log_progress("the terminal wallets kept their payments, and use datagrams")
 
 
 def run_upgrade(arguments: argparse.Namespace) -> bool:
     directory = arguments.output_directory
-    with closing(Cluster(arguments.old_distribution, directory / "cluster")) as cluster:
+    old, new = arguments.old_distribution, arguments.distribution
+    with closing(Cluster(old, directory / "cluster")) as cluster:
         cluster.create_servers("init")
+        start_follower(cluster)
         client = Client(cluster)
         wallets = TerminalWallets(cluster, client)
         wallets.sell_offline()
@@ -93,37 +144,35 @@ def run_upgrade(arguments: argparse.Namespace) -> bool:
         wallets.sell_offline()
         wallets.pass_packets_to_relay()
         operations = Operations(client, Recorder(directory))
-        traffic = Traffic(operations, arguments.payments_per_s, is_upgraded=False)
+        traffic = Traffic(operations, arguments.payments_per_s, is_upgraded=True)
         traffic.start()
         log_progress("started the load on the old release")
-        time.sleep(5)
+        wait_for_follower(cluster)
         cluster.run_command("keys", "rotate", "signing", "sealing")
-        backup_start_us = get_time_us()
-        with traffic.snapshot_lock:
-            cluster.run_command("backup", "create", directory / "backup")
 
-        cluster.distribution = arguments.distribution
-        for node in NODES:
-            upgrade_server(cluster, traffic, node)
-            compare_replicas(cluster, traffic)
+        upgrade_nodes(cluster, traffic, old, new)
         for gateway in GATEWAYS:
-            if cluster.try_command("bank", "policy", "--sealing-tickets").returncode == 0:
-                raise AssertionError(f"tickets were turned on before the upgrade of {gateway}")
-            upgrade_server(cluster, traffic, gateway)
-        traffic.is_upgraded = True
-        cluster.run_command("bank", "policy", "--sealing-tickets")
-        time.sleep(10)
+            restart_server(cluster, traffic, gateway, new)
+        cluster.distribution = new
+        cluster.stop_process(FOLLOWER, signal.SIGTERM)
+        start_follower(cluster)
+        verify_wallets(cluster, wallets, old)
+        separate_gateway_roles(cluster, traffic)
         cluster.run_command("keys", "rotate", "signing", "sealing")
-        time.sleep(10)
+        wait_for_follower(cluster)
+        saved_until_us = read_saved_time(cluster)
+        cluster.stop_process(FOLLOWER, signal.SIGTERM)
+        time.sleep(DOWNTIME_S)
         traffic.finish()
         is_valid = check_history(operations.recorder)
-        last_allowance = operations.first_copies[-1].payment.allowance
-        require_equal("the last allowance has tickets", "ticket_book" in last_allowance, True)
-        verify_wallets(cluster, wallets, arguments.old_distribution)
         cluster.run_command("audit", "--full")
-    with closing(Cluster(arguments.distribution, directory / "restored")) as restored:
+        cluster.run_command("backup", "verify", directory / "backup")
+        totals = read_totals(client, operations)
+    with closing(Cluster(new, directory / "restored")) as restored:
         restored.restore_backup(directory / "backup", cluster)
-        RestoreCheck(restored, operations, backup_start_us).verify_saved_answers()
+        restore_check = RestoreCheck(restored, operations, saved_until_us)
+        restore_check.verify_saved_answers()
+        restore_check.verify_recovery(totals)
     return is_valid
 
 
