@@ -11,7 +11,7 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 
 from client import Client, Request
-from cluster import FOLLOWER, GATEWAYS, NODES, Cluster
+from cluster import FOLLOWER, GATEWAYS, NODES, Cluster, wait_until
 from conditions import Fault
 from operations import Operations
 from protocol import WalletKey
@@ -87,21 +87,20 @@ def upgrade_nodes(cluster: Cluster, traffic: Traffic, old: Path, new: Path) -> N
         compare_replicas(cluster, traffic)
 
 
-def separate_gateway_roles(cluster: Cluster, traffic: Traffic) -> None:
+def change_gateway_roles(cluster: Cluster, traffic: Traffic, **gateways_by_role: list[str]) -> None:
     """The clients find the gateways that keep their API by retrying."""
-    start_us = get_time_us()
-    cluster.run_command("topology", "set-role", "bank", GATEWAYS[-1])
-    cluster.run_command("topology", "set-role", "public", *GATEWAYS[:-1])
+    for role, gateways in gateways_by_role.items():
+        cluster.run_command("topology", "set-role", role, *gateways)
     for gateway in GATEWAYS:
+        start_us = get_time_us()
         cluster.stop_process(gateway, signal.SIGTERM)
         cluster.start_server(gateway)
         cluster.wait_until_ready(gateway)
         fault = Fault(gateway, "upgrade", start_us, get_time_us())
         traffic.operations.recorder.faults.append(fault)
         cluster.wait_until_healthy()
-        start_us = get_time_us()
     cluster.run_command("tls", "revoke-superseded")
-    log_progress("separated the gateways' roles")
+    log_progress(f"changed the gateways' roles to {gateways_by_role}")
 
 
 def count_accepted_datagrams(cluster: Cluster) -> float:
@@ -153,11 +152,13 @@ def run_upgrade(arguments: argparse.Namespace) -> bool:
         upgrade_nodes(cluster, traffic, old, new)
         for gateway in GATEWAYS:
             restart_server(cluster, traffic, gateway, new)
+        operations.uses_sync = True
+        wait_until(lambda: count_accepted_datagrams(cluster), "a gateway accepts a datagram")
         cluster.distribution = new
         cluster.stop_process(FOLLOWER, signal.SIGTERM)
         start_follower(cluster)
-        verify_wallets(cluster, wallets, old)
-        separate_gateway_roles(cluster, traffic)
+        change_gateway_roles(cluster, traffic, bank=[GATEWAYS[-1]], public=list(GATEWAYS[:-1]))
+        change_gateway_roles(cluster, traffic, both=list(GATEWAYS))
         cluster.run_command("keys", "rotate", "signing", "sealing")
         wait_for_follower(cluster)
         saved_until_us = read_saved_time(cluster)
@@ -165,8 +166,14 @@ def run_upgrade(arguments: argparse.Namespace) -> bool:
         time.sleep(DOWNTIME_S)
         traffic.finish()
         is_valid = check_history(operations.recorder)
+        # The history does not record these wallets, so they move no money while it is recorded.
+        verify_wallets(cluster, wallets, old)
         cluster.run_command("audit", "--full")
         cluster.run_command("backup", "verify", directory / "backup")
+        # A recovery repeats each registration with the wallet's key, which these have replaced.
+        operations.wallets = [
+            wallet for wallet in operations.wallets if not wallet.reference.startswith("frozen-")
+        ]
         totals = read_totals(client, operations)
     with closing(Cluster(new, directory / "restored")) as restored:
         restored.restore_backup(directory / "backup", cluster)
