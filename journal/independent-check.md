@@ -328,3 +328,64 @@ pending packets, so it cannot show that only one is lost.
 Only one was reviewed here. In 8c6a3550, a case of `WebWalletScreensTest` disconnects the seller before it advances her clock, because a
 concurrent synchronization could correct the clock. No assertion or timeout changed, and it is as strict about the earlier sale. Its last
 two checks of the day's total now always run offline.
+
+## Release 0.6.0
+
+A model that wrote none of the product extended the client from `docs/integration/sync.md` and its vectors. The client parsed every
+response at the first attempt, so the page was sufficient. Each datagram gets its own socket and source address, which ties an answer to one
+transmission. Clocks are stepped with libfaketime, so the check shares no mechanism with `ClockStepTest`.
+
+| Promise | Source | Checked by |
+|---|---|---|
+| P1 to P5, P7, and P8's integrity, on both transports | promises.md | campaign, features |
+| Each write has one final answer; expiry waits for spools; damage is repaired | api.md, ledger.md, damage.md | features |
+| A status reflects earlier receipts, and a balance also those of its own response | sync.md | features |
+| No answer is longer than its datagram, has updates or another key's tokens, or repeats a nonce | sync.md | features |
+| A datagram may be repeated to any gateway; a damaged one is dropped; tokens outlast rotations | sync.md | features |
+| A slow or half-reachable server delays no payment beyond 30 s | replication.md, internal-rpc.md | campaign, features |
+| Clock steps change no outcome and no reported time | ledger.md | features |
+| A restore keeps saved answers, and repeating the rest restores every total | backup.md | features |
+
+Each run was made once, on a shared 32-core machine. No history had a violation.
+
+| Check | Commit | Coverage |
+|---|---|---|
+| Campaign, seeds 1 to 3 | 1c6ed6f | 84 faults, 1,148,051 uploads, 144,047 settlements. The longest upload took 32.0 s, in a run with 27.6 s of outages. |
+| Campaign, seed 3 | 656fe6c | 28 faults, 424,016 uploads |
+| Features, seed 1 | 656fe6c | 210,847 uploads, the longest 15.2 s; 7,476 statuses; 3,616 damaged datagrams; 25 bit flips. The restore, without faults, kept 47,734 receipts and all 312 totals. |
+| Features, seed 2 | 1c6ed6f | 207,914 uploads, the longest 13.9 s; 6,918 statuses; 3,648 damaged datagrams; 18 bit flips. **The restore's totals were not compared.** |
+| Features, seed 3 | 1c6ed6f | 242,168 uploads, the longest 9.2 s; 8,079 statuses; 4,144 damaged datagrams; 30 bit flips. The restore, under 13 faults, kept 49,213 receipts and all 345 totals. |
+
+Seed 2 stopped while paying claims under faults, on a bug of the client: it read the error code of an attempt that had no body. That is fixed,
+and the seed was not repeated. The servers' log timestamps confirm that the clock steps took effect.
+
+Not checked here: power loss, separate machines, gateway roles, revocation, overload, P6, P8's confidentiality, the 0.8 s limit on an answer, the
+contents of `updates`, and the shipped wallets. The restore repeats one order, debits first, and none of the restored cluster's answers goes into the
+history. A single answer is read from each socket, so a second one would not show.
+
+### Findings
+
+No wrong answer, lost data or divergence.
+
+16. **P2 had a limit that `promises.md` did not list.** Under overload, a refused packet whose sender has disconnected waits for capacity.
+    The flow-control simulation excuses it for as long as any upload was refused in the last 30 s. This was found by reading, not measured.
+17. **`tools/measure-banking` did not compile**, because a `return` had lost its indentation. Fixed.
+
+### Changed tests
+
+The changes since 5838faf to the fault tests, the simulations and the tests of consensus, the ledger and the packet path were read shortly before 1c6ed6f.
+No seed changed, and no time limit of a system test.
+
+| Test | Change | Judgement |
+|---|---|---|
+| `ClockStepTest` for `ClockSkewTest` | The same offset, tolerance and assertions, with more subsets, the follower and restarts | Stricter, except that no server restarts with a clock that is behind |
+| `FlowControlSimulationTest` | The same rates and bounds. A stalled disk must now spool nothing for connected phones. New cases, and `RandomFaultSimulationTest` | Stricter on receipts and answer times |
+| Its phones | One that hung up uploads again after `retry`, which a real one cannot read | **Weaker:** it no longer shows that no hang-up is dropped |
+| Its reports | The assertion that a report never lies in the future is gone | **Weaker** |
+| Its shard | A copy costs a quarter of a payment or nothing, and phones use the shipped backoff | Another workload, so goodput is not comparable |
+| `PacketPipelineTest`, many copies | Checks only the number of results | **Weaker** |
+| `UploadHandlerTest`, 64 stalled uploads | Replaced by 3 stalled bodies in `HttpListenerTest` | Smaller, and not on the upload route |
+| `ShardClientTest` | A replay precedes the second live call, not all | Weaker, following the reserved shares |
+| `WritePacerTest`, `LingerPolicyTest` | Uploads never wait at intervals of 5 ms, not 4; transfers linger 30 ms more | Weaker, following the longer period |
+| `CheckedLoad`, `BenchmarkTest`, the campaign | Half or more of the connections become datagrams, with loss | The same checks, with less HTTPS load |
+| `RecoveryTest`, `DeliveredPaymentTest`, `DisasterRecoveryTest`, the ledger simulation's reads | The set-up or model follows new behavior | As strict |

@@ -124,7 +124,7 @@ class RestoreCheck:
         """An error with open_code leaves the write to 'bank claims pay'."""
         for gateway in generate_attempts(request):
             status, response = self._client.send_request(gateway, request)
-            if status == 200 or (isinstance(response, dict) and response["code"] == open_code):
+            if status == 200 or (isinstance(response, dict) and response.get("code") == open_code):
                 return
             if status not in RETRYABLE_STATUSES:
                 raise RuntimeError(f"{request} got status {status}: {response}")
