@@ -1,5 +1,6 @@
 package org.offpay.bench.http;
 
+import io.netty.handler.codec.http.HttpResponseStatus;
 import org.jspecify.annotations.Nullable;
 import org.offpay.bench.history.HistoryClock;
 import org.offpay.client.ApiCall;
@@ -20,6 +21,13 @@ public record Attempt(
 
   /** The HTTP response to {@code call}; {@code retryAfterSeconds} is 0 if that header is absent. */
   public record Response(ApiCall<?> call, int status, byte[] body, int retryAfterSeconds) {}
+
+  /** Returns whether the gateway lacked capacity or a shard, so that a retry may succeed. */
+  boolean isRefused() {
+    return response != null
+        && (response.status == HttpResponseStatus.TOO_MANY_REQUESTS.code()
+            || response.status >= HttpResponseStatus.INTERNAL_SERVER_ERROR.code());
+  }
 
   boolean isSent() {
     return sentMicros != HistoryClock.NEVER;

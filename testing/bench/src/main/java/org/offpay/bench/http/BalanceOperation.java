@@ -33,6 +33,8 @@ final class BalanceOperation implements SyncOperation {
     SyncResponse response = SyncOperation.parseResponse(attempt);
     if (response != null) {
       storeResponse(response, attempt);
+    } else if (attempt.response() != null && !attempt.isRefused()) {
+      abandon(attempt);
     }
     return reply.isDone();
   }

@@ -62,6 +62,10 @@ final class Exchange {
     return call;
   }
 
+  boolean isConnected() {
+    return call != null;
+  }
+
   void markSent() {
     sentMicros = HistoryClock.getMicros();
   }

@@ -4,24 +4,26 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.offpay.bench.history.HistoryClock;
 import org.offpay.client.ApiCall;
 
 /**
  * One round of attempts over HTTPS, as the shipped client's {@code HedgedCall} makes it: while all
- * are silent another starts beside them, and the first response ends the others.
+ * are silent another starts beside them, and the first response ends the others. A refusal waits
+ * for the attempts that another gateway may have admitted.
  */
 final class HedgedExchanges {
   /** Takes each attempt when it ends. */
   interface Listener {
     /**
-     * Takes an attempt without a response, of a round that continues or was decided otherwise.
+     * Takes a failed or refused attempt of a round that continues or was decided otherwise.
      *
      * @param hasFailed false if it was cancelled before its gateway counted as silent
      */
     void handleLostAttempt(Attempt attempt, boolean hasFailed);
 
-    /** Takes the first response, or the last failure. */
+    /** Takes the first result, or else the first refusal or the last failure. */
     void handleLastAttempt(Attempt attempt, int hedgeCount);
   }
 
@@ -33,6 +35,7 @@ final class HedgedExchanges {
   private final LoopTimer hedgeTimer;
   private final List<Exchange> running = new ArrayList<>(1);
   private int attemptCount;
+  private @Nullable Attempt refusal;
   private boolean isOver;
 
   HedgedExchanges(
@@ -70,6 +73,9 @@ final class HedgedExchanges {
     isOver = true;
     hedgeTimer.cancel();
     List.copyOf(running).forEach(exchange -> exchange.abort("cancelled"));
+    if (refusal != null) {
+      listener.handleLostAttempt(refusal, /* hasFailed= */ true);
+    }
   }
 
   private void scheduleHedge(long hedgeMicros) {
@@ -92,12 +98,31 @@ final class HedgedExchanges {
 
   private void handleAttempt(Exchange exchange, Attempt attempt) {
     running.remove(exchange);
-    if (isOver || (attempt.response() == null && !running.isEmpty())) {
-      listener.handleLostAttempt(
-          attempt, !isOver || attempt.endMicros() >= exchange.computeHedgeMicros(1));
-    } else {
-      cancel();
-      listener.handleLastAttempt(attempt, attemptCount - 1);
+    if (isOver) {
+      listener.handleLostAttempt(attempt, attempt.endMicros() >= exchange.computeHedgeMicros(1));
+      return;
     }
+    if (attempt.response() != null && !attempt.isRefused()) {
+      finishRound(attempt);
+      return;
+    }
+    if (refusal == null && attempt.isRefused()) {
+      refusal = attempt;
+      hedgeTimer.cancel();
+    } else if (refusal != null || !running.isEmpty()) {
+      listener.handleLostAttempt(attempt, /* hasFailed= */ true);
+    }
+    if (refusal != null && running.stream().noneMatch(Exchange::isConnected)) {
+      Attempt firstRefusal = refusal;
+      refusal = null;
+      finishRound(firstRefusal);
+    } else if (running.isEmpty()) {
+      finishRound(attempt);
+    }
+  }
+
+  private void finishRound(Attempt lastAttempt) {
+    cancel();
+    listener.handleLastAttempt(lastAttempt, attemptCount - 1);
   }
 }

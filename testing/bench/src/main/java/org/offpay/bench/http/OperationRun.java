@@ -21,6 +21,10 @@ import org.offpay.protocol.upload.UploadResult;
  * new one, with a new token. Confined to one event loop.
  */
 final class OperationRun implements HedgedExchanges.Listener {
+  /** How long datagrams continue after the HTTPS request beside them has failed. */
+  private static final long REPETITION_TIMEOUT_MILLIS =
+      TimeUnit.NANOSECONDS.toMillis(2 * DatagramExchange.FIRST_TIMEOUT_NANOS);
+
   private final RetryLoop loop;
   private final RetriedRequest operation;
   private final boolean usesDatagrams;
@@ -58,22 +62,36 @@ final class OperationRun implements HedgedExchanges.Listener {
   public void handleLastAttempt(Attempt attempt, int hedgeCount) {
     https = null;
     Response response = attempt.response();
-    int status = response == null ? RetrySchedule.NO_RESPONSE : response.status();
-    stopDatagrams();
+    if (response != null && !attempt.isRefused()) {
+      stopDatagrams();
+    }
     SyncResponse answer = missingTokenCount > 0 ? SyncOperation.parseResponse(attempt) : null;
     if (answer != null) {
       storeTokens(answer.tokens());
     }
     if (finishOrContinue(attempt, operation.handleAttempt(attempt))) {
-      int retryAfterSeconds = response == null ? 0 : findRetryAfterSeconds(attempt, response);
-      long delayMillis = failover.drawDelayMillis(status, retryAfterSeconds, hedgeCount);
-      failover.takeNextGateway();
-      // A retry is never slow, or a request that outlasts the gateway's timeout would never end.
-      retryTimer.schedule(
-          delayMillis,
-          TimeUnit.MILLISECONDS,
-          delayMillis == 0 ? () -> startHttps(false) : () -> startSynchronization(false));
+      scheduleRetry(
+          response == null
+              ? failover.drawDelayMillis(RetrySchedule.NO_RESPONSE, 0, hedgeCount)
+              : failover.drawDelayMillis(
+                  response.status(), findRetryAfterSeconds(attempt, response), hedgeCount));
     }
+  }
+
+  /** A retry is never slow, or a request that outlasts the gateway's timeout would never end. */
+  private void scheduleRetry(long delayMillis) {
+    failover.takeNextGateway();
+    if (delayMillis == 0) {
+      retryTimer.schedule(0, TimeUnit.MILLISECONDS, () -> startHttps(/* isSlow= */ false));
+      return;
+    }
+    retryTimer.schedule(
+        datagrams == null ? delayMillis : Math.max(delayMillis, REPETITION_TIMEOUT_MILLIS),
+        TimeUnit.MILLISECONDS,
+        () -> {
+          stopDatagrams();
+          startSynchronization(/* isSlow= */ false);
+        });
   }
 
   private void startDatagrams(SyncOperation sync) {
@@ -118,6 +136,7 @@ final class OperationRun implements HedgedExchanges.Listener {
   private boolean finishOrContinue(Attempt attempt, boolean isComplete) {
     loop.activity.recordAttempt(attempt, isComplete);
     if (!isComplete && loop.activity.isStalled()) {
+      stopDatagrams();
       operation.abandon(attempt);
       loop.activity.recordAbandonment();
       return false;
@@ -161,6 +180,7 @@ final class OperationRun implements HedgedExchanges.Listener {
     @Override
     public void handleAnswer(DatagramExchange.Answer answer, Attempt attempt) {
       isRacingHttps = false;
+      retryTimer.cancel();
       if (https != null) {
         https.cancel();
         https = null;
@@ -185,11 +205,7 @@ final class OperationRun implements HedgedExchanges.Listener {
       if (retryAfterSeconds == 0 && (!attempt.isSent() || isSectionRefused)) {
         startFallback();
       } else {
-        failover.takeNextGateway();
-        retryTimer.schedule(
-            failover.drawDelayMillis(HTTP_OK, retryAfterSeconds, 0),
-            TimeUnit.MILLISECONDS,
-            () -> startSynchronization(false));
+        scheduleRetry(failover.drawDelayMillis(HTTP_OK, retryAfterSeconds, 0));
       }
     }
   }

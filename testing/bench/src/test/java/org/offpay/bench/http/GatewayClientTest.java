@@ -21,9 +21,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import javax.crypto.Cipher;
@@ -187,6 +189,35 @@ class GatewayClientTest {
 
     assertThat(log.getGateway(0)).isEqualTo(1);
     assertThat(log.getEndMicros(0) - log.getStartMicros(0)).isBetween(1_000_000L, 4_999_999L);
+  }
+
+  @Test
+  void sendRequest_hedgeRefused_waitsForTheFirstAttempt() {
+    CompletableFuture<Void> refusal = new CompletableFuture<>();
+    servers
+        .get(0)
+        .createContext(
+            "/v1/sync",
+            exchange -> {
+              refusal.join();
+              LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+              answerRequest(0, exchange);
+            });
+    servers
+        .get(1)
+        .createContext(
+            "/v1/sync",
+            exchange -> {
+              exchange.getRequestBody().readAllBytes();
+              exchange.sendResponseHeaders(429, -1);
+              exchange.close();
+              refusal.complete(null);
+            });
+
+    UploadLog log = sendRequests("'gateway_zipf_exponent': 30", 1);
+
+    assertThat(log.isAnswered(0)).isTrue();
+    assertThat(received).hasSize(1);
   }
 
   @Test
