@@ -65,3 +65,19 @@ At 0.65 ms a connection, one generator's 16 I/O threads cannot exceed about 24,0
 Its first run had 3 nodes and a gateway with two crypto threads, on 8 CPUs that other work shared. It needed no fix and took six
 trials and 210 s. Its first trial, at 8,000 uploads/s, had a p99 of 5.5 s, and its last, at 7,768, had 146 ms. The first was probably
 disturbed, and it bounded the result. Repeating failed trials would report the better of two runs, so the search stays conservative.
+
+## Sync messages and datagrams
+
+One run each on a shared 32-core machine, with 60,000 wallets and the same servers. CPU is in microseconds for each new payment.
+
+| Load | Gateways | Nodes | Generator cores | Upload p99 |
+|---|--:|--:|--:|--:|
+| `phones` at 60,000 uploads/s, `/v1/packets` and JSON reads | 269 | 94 | 4.5 | 149 ms |
+| The same with `/v1/sync` | 265 | 77 | 4.3 | 141 ms |
+| `phones-datagram`, beside a build and another run | 207 | 79 | 3.1 | 141 ms |
+| 100,000 first copies/s, `/v1/packets` | 44 | 18 | 1.3 | 127 ms |
+| The same with `/v1/sync` | 44 | 15 | 1.3 | 127 ms |
+
+Gateway faults found two errors in the shipped client. Beside a paused gateway, one lost datagram cost 3 to 7 s, because its repeat went
+back to that gateway. The cure, staying with a gateway that has answered, then kept reads on a partitioned one, which answers
+`unavailable`: their p99 was 7.4 s. That answer now selects the next gateway.

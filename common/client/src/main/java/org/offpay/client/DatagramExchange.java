@@ -233,6 +233,10 @@ public final class DatagramExchange {
     }
     answeredAtNanos = nowNanos;
     gatewayIndex = unreachableGateways.get(sourceIndex) ? gatewayIndex : sourceIndex;
+    if (isUnavailable) {
+      // The gateway itself may be cut off from the shard.
+      selectNextGateway();
+    }
     isStopped |= response.retryAfterSeconds() > 0;
     return new Answer(slot.firstPacketIndex, response, newTokens);
   }

@@ -23,6 +23,7 @@ import org.offpay.protocol.Verdict;
 import org.offpay.protocol.crypto.AesGcm;
 import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.sync.DatagramToken;
+import org.offpay.protocol.sync.SyncRefusal;
 import org.offpay.protocol.sync.SyncRequest;
 import org.offpay.protocol.sync.SyncResponse;
 import org.offpay.protocol.sync.TokenKeys;
@@ -157,6 +158,21 @@ class DatagramExchangeTest {
     assertThat(pollAll(exchange, 2)).extracting(Transmission::gatewayIndex).containsExactly(0);
     assertThat(exchange.acceptDatagram(answerDatagram(first, null, 0), 0, 3).newTokens()).isEmpty();
     assertThat(exchange.getWaitNanos(3)).isZero();
+  }
+
+  @Test
+  void acceptDatagram_sectionUnavailable_repeatsToTheNextGateway() {
+    DatagramExchange exchange = createExchange(0);
+    byte[] datagram = pollAll(exchange, 0).get(0).datagram();
+    SyncRefusal refusal = new SyncRefusal(SyncRefusal.Reason.UNAVAILABLE, 0);
+    byte[] response =
+        new SyncResponse(0, 0, List.of(), List.of(), refusal, null, null, new byte[0]).encode();
+
+    exchange.acceptDatagram(token.encryptResponse(cipher, random, datagram, response), 0, 1);
+
+    assertThat(pollAll(exchange, DatagramExchange.FIRST_TIMEOUT_NANOS))
+        .extracting(Transmission::gatewayIndex)
+        .containsExactly(1);
   }
 
   @Test
