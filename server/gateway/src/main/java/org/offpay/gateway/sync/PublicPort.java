@@ -15,7 +15,7 @@ import org.offpay.gateway.http.Route;
 /** The TCP and the UDP listener that a gateway has for phones, under one port number. */
 public final class PublicPort implements AutoCloseable {
   /** A wake-up costs as much as a datagram, and a phone waits for a dispatch anyway. */
-  private static final Duration DATAGRAM_POLL_INTERVAL = Duration.ofMillis(4);
+  private static final Duration DATAGRAM_POLL_INTERVAL = Duration.ofMillis(10);
 
   private final EventLoops datagramLoops = new EventLoops("datagram", 1, DATAGRAM_POLL_INTERVAL);
   private final HttpListener https;

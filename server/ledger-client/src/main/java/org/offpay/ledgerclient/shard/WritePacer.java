@@ -23,7 +23,7 @@ final class WritePacer {
   /** Payments add more and sooner, because they have no closed loop that a wait slows down. */
   private static final long FULL_PAYMENT_LOAD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(24);
 
-  private static final double FULL_LOAD_PAYMENTS_PER_SECOND = 2_500;
+  private static final double FULL_LOAD_PAYMENTS_PER_SECOND = 1_250;
 
   /** A write of this many items costs no more per item than a larger one. */
   private static final double FULL_WRITE_ITEMS = 1024;
