@@ -85,7 +85,10 @@ final class ShardFollower {
     if (getRange().lastIndex() < chunk.commitIndex()) {
       return chunk.entries().size() > 1 ? 0 : RETRY_DELAY_MILLIS;
     }
-    caughtUp = new CaughtUp(shardTimeMillis, requestedAtNanos);
+    // A new shard, or a restarted follower, has no time until the leader's next entry.
+    if (shardTimeMillis > 0) {
+      caughtUp = new CaughtUp(shardTimeMillis, requestedAtNanos);
+    }
     return POLL_INTERVAL_MILLIS;
   }
 }
