@@ -345,6 +345,9 @@ class PacketPipelineTest {
     cluster.commitGate.complete(null);
 
     assertThat(uploads).allMatch(upload -> upload.join().size() == copies.size());
+    assertThat(uploads.stream().flatMap(upload -> upload.join().stream()))
+        .anyMatch(UploadResult.Decided.class::isInstance)
+        .doesNotContain(PENDING);
     assertThat(getVerdicts(copies.subList(0, 1))).allMatch(Verdict::isReceipt);
     assertThat(cluster.submittedPaymentCount).hasValue(1);
   }
