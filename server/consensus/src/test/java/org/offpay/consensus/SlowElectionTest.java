@@ -46,7 +46,9 @@ class SlowElectionTest {
     try (TestReplicaGroup cluster =
         new TestReplicaGroup(Files.createDirectory(directory.resolve("group-" + seed)))) {
       cluster.startNodes(3);
-      cluster.listStartedNodes().forEach(node -> node.syncDelayMillis = 2_000 + random.nextInt(20));
+      cluster
+          .listStartedNodes()
+          .forEach(node -> node.syncDelayMillis = 2_000L + random.nextInt(20));
       TestNode leader = cluster.getNode(1);
       for (int count = 1 + random.nextInt(3); count > 0; count--) {
         cluster.writeValue(leader);
