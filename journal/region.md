@@ -193,3 +193,17 @@ Later runs on the same clusters, 0.3.0 only. The failed node held part of the ca
 A power loss took the p99 of two seconds above 250 ms. In A we first injected it too late, during the final reads, so we
 restarted the node, waited until it led a shard, and repeated the run. With default copies, p50 is 13 to 27 ms above that of
 ba5fa26, which ran on other VMs, and p99 is within its range. Scaling, the long drain and the state runs were not repeated.
+
+## What would limit 600 million wallets
+
+This is on paper. At 500,000 wallets per shard they would need 1,200 shards, above the limit of 1,024, so shards would have to
+be larger: say 120 nodes with 5 million wallets each and about 3 GB of heap for allowances.
+
+1. **Balance reads ask every shard.** Their cost, and the chance that one shard is down, grow with the shard count. Holding
+   the receipt until the payee's shard acknowledges would make reads local, at the price of slower receipts.
+2. **Every gateway talks to every node.** The frames that a node receives grow with the gateway count, so batching must
+   wait longer: 90 ms at 48 nodes. Use fewer, larger gateways, or add a routing tier.
+3. **Every shard sends transfers to every other**, so their number per second grows with the square of the shard count.
+4. **A replica is copied whole**, archive included, and verified whole after a reboot. With terabytes per shard, old
+   archive segments would have to move to shared storage.
+5. **Registrations go to the founding shards**, and wallets never move. Found the cluster with enough shards.

@@ -81,3 +81,12 @@ the cap. Even at 68 copies and 1,496 kB it cost 10 times the default's uploads a
 
 Flooders remain expensive: with 20% misbehaving relays, mean radio bytes rise 8 to 23 times. A relay cannot tell a random packet
 from a sealed one. A proof of work or a blind token on each packet would bound that, and would change the packet format.
+
+## With faults
+
+| Schedule | Faults | Decided | To settle, min, p50 / p90 | Known | Radio kB, mean / max |
+|---|---|---|---|---|---|
+| Festival | 20% misbehaving relays | 90.8% | 52 / 407 | 74.9% | 447 / 6,177 |
+| | 20% killed steps | 95.0% | 38 / 153 | 81.0% | 73 / 1,802 |
+| Conference | 20% misbehaving relays | 95.7% | 23 / 282 | 85.0% | 5,027 / 95,097 |
+| Office | 20% misbehaving relays | 97.3% | 155 / 1,454 | 88.0% | 5,339 / 34,231 |

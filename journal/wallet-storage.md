@@ -51,3 +51,8 @@ JVM misses it, at 20-41 ms.
 transaction. The relay's log ends at its first bad record, but a wallet that did so would forget a payment and reuse its serial,
 which the bank treats as fraud. So the header holds the committed length, at the cost of a second synchronous write: bytes beyond
 it are a crash, and a wrong byte before it is refused.
+
+## Heap
+
+In `MemoryWalletStore`, a wallet with one allowance takes 1.5 kB of heap plus 32 bytes for each ticket, and a payment takes 3.0 kB on both
+sides together, or 2.2 kB once settled.
