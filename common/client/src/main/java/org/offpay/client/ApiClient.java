@@ -159,7 +159,7 @@ public final class ApiClient implements Closeable {
   /** Returns false, without waiting, if the delay would end after the retry timeout. */
   private boolean waitForRetry(long delayMillis, long startNanos) throws InterruptedIOException {
     if (Thread.currentThread().isInterrupted()) {
-      throw BackgroundTasks.reportInterruption();
+      throw ClientThreads.reportInterruption();
     }
     Duration remaining = retryTimeout.minusNanos(System.nanoTime() - startNanos);
     if (delayMillis > Math.max(0, remaining.toMillis())) {
@@ -169,7 +169,7 @@ public final class ApiClient implements Closeable {
       Thread.sleep(delayMillis);
       return true;
     } catch (InterruptedException e) {
-      throw BackgroundTasks.reportInterruption();
+      throw ClientThreads.reportInterruption();
     }
   }
 }

@@ -60,7 +60,7 @@ final class DatagramSockets implements Closeable {
       throws IOException {
     selector.select(TimeUnit.NANOSECONDS.toMillis(timeoutNanos) + 1);
     if (Thread.currentThread().isInterrupted()) {
-      throw BackgroundTasks.reportInterruption();
+      throw ClientThreads.reportInterruption();
     }
     List<DatagramExchange.Answer> answers = new ArrayList<>();
     for (SelectionKey key : selector.selectedKeys()) {

@@ -25,7 +25,7 @@ final class HedgedCall<R> {
   private final IntFunction<HttpAttempt<R>> createAttempt;
   private final int maxAttemptCount;
   private final CompletionService<R> completions =
-      new ExecutorCompletionService<>(BackgroundTasks.EXECUTOR);
+      new ExecutorCompletionService<>(ClientThreads.EXECUTOR);
   private final List<HttpAttempt<R>> attempts = new ArrayList<>();
   private final List<Future<R>> results = new ArrayList<>();
   private final IdentityHashMap<Future<R>, Integer> indexesByResult = new IdentityHashMap<>();
@@ -45,7 +45,7 @@ final class HedgedCall<R> {
         Future<R> result = awaitCompletion();
         finishedIndex = requireNonNull(indexesByResult.get(result));
         try {
-          return BackgroundTasks.awaitResult(result);
+          return ClientThreads.awaitResult(result);
         } catch (IOException e) {
           if (failedCount == attempts.size()) {
             throw e;
@@ -58,7 +58,7 @@ final class HedgedCall<R> {
         }
       }
     } catch (InterruptedException e) {
-      throw BackgroundTasks.reportInterruption();
+      throw ClientThreads.reportInterruption();
     } finally {
       for (int index = 0; index < attempts.size(); index++) {
         if (!results.get(index).isDone()) {

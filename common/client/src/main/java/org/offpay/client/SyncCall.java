@@ -121,7 +121,7 @@ final class SyncCall {
     FutureTask<SyncResponse> failed = failedFallback;
     failedFallback = null;
     if (failed != null) {
-      BackgroundTasks.awaitResult(failed);
+      ClientThreads.awaitResult(failed);
     }
     awaitCapacity();
     HttpsRequest next = createHttpsRequest(maxItemCount);
@@ -181,7 +181,7 @@ final class SyncCall {
             sockets.wakeUp();
           }
         };
-    BackgroundTasks.EXECUTOR.execute(task);
+    ClientThreads.EXECUTOR.execute(task);
     try {
       boolean isOpen = true;
       while (isOpen && !task.isDone() && !exchange.hasAnswer()) {
@@ -203,7 +203,7 @@ final class SyncCall {
       throws IOException {
     SyncResponse response;
     try {
-      response = BackgroundTasks.awaitResult(task);
+      response = ClientThreads.awaitResult(task);
     } catch (IOException | ApiException e) {
       return false;
     }

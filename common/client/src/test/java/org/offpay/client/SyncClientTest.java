@@ -165,7 +165,7 @@ class SyncClientTest {
   }
 
   private static void runInBackground(ServerStep step) {
-    BackgroundTasks.EXECUTOR.execute(
+    ClientThreads.EXECUTOR.execute(
         () -> {
           try {
             while (true) {

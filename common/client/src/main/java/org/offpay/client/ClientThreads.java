@@ -8,7 +8,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /** The daemon threads on which a blocking call runs its concurrent attempts. */
-final class BackgroundTasks {
+final class ClientThreads {
   static final Executor EXECUTOR =
       Executors.newCachedThreadPool(
           task -> {
@@ -17,7 +17,7 @@ final class BackgroundTasks {
             return thread;
           });
 
-  private BackgroundTasks() {}
+  private ClientThreads() {}
 
   /** Waits for {@code task}, and returns its result or throws its exception. */
   static <R> R awaitResult(Future<R> task) throws IOException {
