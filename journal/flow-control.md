@@ -89,3 +89,8 @@ needs no idle merge. In the next runs with 6 million wallets, compaction took 0.
 
 On nodes, promoting survivors after one collection, with a fixed and pre-touched heap, took the collector's threads from 0.12-0.14 cores to 0.01.
 The shipped options only raise the initial heap, to keep a small node's memory low; with them it was 0.10 against 0.23 at 100,000 payments/s.
+
+## 10,000 seeds
+
+`RandomFaultSimulationTest` passed seeds 1 to 10,000 on 9d79aa7, in 823 s. Seed 9588 had failed before the rule for a disconnected client
+was weakened: its 30 s now start at the last refusal. `promises.md` lists that limit.

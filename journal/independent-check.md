@@ -389,3 +389,17 @@ No seed changed, and no time limit of a system test.
 | `WritePacerTest`, `LingerPolicyTest` | Uploads never wait at intervals of 5 ms, not 4; transfers linger 30 ms more | Weaker, following the longer period |
 | `CheckedLoad`, `BenchmarkTest`, the campaign | Half or more of the connections become datagrams, with loss | The same checks, with less HTTPS load |
 | `RecoveryTest`, `DeliveredPaymentTest`, `DisasterRecoveryTest`, the ledger simulation's reads | The set-up or model follows new behavior | As strict |
+
+### Power loss
+
+After the last fixes, on test VMs (three nodes and two gateways with two cores each), the benchmark ran for 120 s at 3,000 to 3,900 uploads a second, with 200 reads a second, 12% invalid
+payments and 49% of the uploads in datagrams, of which the generator dropped 5%. Each node in turn, while it led a shard, and one gateway lost
+power, which discards writes that were not synced, and were started again 3 s later. One node was then partitioned from the other servers for 8 s.
+
+| Faults | Uploads | New payments | Upload p50 / p99 / max | Benchmark's checks | Independent history check | Full audit |
+|---|--:|--:|--:|---|---|---|
+| Four power losses, one partition | 418,980 | 14,408 | 0.056 / 1.09 / 6.4 s | passed | 0 violations in 17 checks | passed |
+| All three nodes lose power at once | 270,000 | 63,772 | 0.079 / 9.0 / 15.9 s | passed | 0 violations in 17 checks | passed |
+
+The second row is a run of 90 s at 3,000 uploads a second, in which the nodes were started again about 1 s after the power loss. Each row is one run,
+and no server logged an error. Neither run had hang-ups, restores, status queries or damaged datagrams, so those checks had nothing to examine.
