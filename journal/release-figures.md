@@ -228,3 +228,82 @@ while nodes, a gateway, and then all five servers lost power.
 
 The crowd of 400,000 phones ran on 955 one-core VMs against 42 servers (`f8c0efd7`). A first run ended before its faults began, and was not audited. In the
 second, on the same cluster, two nodes and a gateway lost power and a node was paused for 10 s; all 12 checks passed.
+
+### As published: New payments per server core
+
+`bin/offpay bench --workload workloads/first-copies-100k.json` offers 100,000 first copies/s. The cost depends on whether the processor
+runs [batch verification](../docs/internals/batch-verification.md). The gain is over 0.4.0, timed alternately on the same machine.
+
+| Signatures | Machine, first copies/s | Server CPU per payment, us | Per core, median | p99 ms | Gain |
+|---|---|--:|--:|--:|--:|
+| AVX-512 | 32-core test VM, 100,000 | 56 | 17,800 | 133 | |
+| AVX-512 | 32-core test VM, 60,000 | 68 | 14,800 | 132 | 2.8 |
+| AVX2 | Dedicated 32 cores, 100,000 for 15 s, 55,000 wallets | 80, 76, 77 | 13,000 | 150 to 170 | 2.3, 2.0, 2.2 |
+| Library | Dedicated 32 cores, 100,000, 6 million wallets | 142, 130, 106 | 7,700 | 134 to 167 | 1.7, 1.6, 1.5 |
+
+Issuing an allowance costs about 510 us, of which its 200 tickets take 65 to 91. That adds 2.5 us to each payment if all serials are spent,
+and 50 us if 10 are. With AVX-512, four gateways and 6 million wallets, one run of 350,000 first copies/s took 51 us each at p99 287 ms.
+With the library, the dedicated machine settled 170,000 to 200,000 of them a second, and reads waited for seconds.
+
+### As published: Short connections
+
+`workloads/phones.json` has 60,000 uploads/s on short TLS connections, of which 10,600 are new payments. With four gateways on a dedicated
+32-core machine and the library's verification, a new payment costs **380, 386 and 411 us**, or 2,600 a second per core, at p99 159 to 180 ms.
+The gain is 1.35 to 1.64. TLS handshakes and the kernel are the largest costs.
+
+### As published: Other workloads
+
+8-core test VMs with AVX-512, 55,000 wallets and 20,000 uploads/s. Each of the three runs alternated with 0.4.0.
+
+| Workload | Server CPU per payment, us | Gain |
+|---|--:|--:|
+| First copies | 96, 95, 104 | 2.2 to 2.4 |
+| 2% bad signatures under valid tickets | 130, 104, 104 | 2.0 to 2.2 |
+| 99% bad signatures | | 1.3 |
+| HPKE packets alone | 118, 189, 195 | 1.0 to 1.1 |
+| Short connections, large requests, slow links | 230, 220, 250 | 1.6 to 1.8 |
+| Short connections, late copies | 530, 582, 658 | 1.5 to 1.6 |
+| Short connections, many reads | 386, 362, 408 | 1.6 to 1.7 |
+
+The worst p99 of the last three rows was 269, 154 and 826 ms. Latency under load is mostly deliberate: the
+[dispatch period](../docs/internals/internal-rpc.md#dispatch-period) fills batches, which saves CPU.
+
+### As published: Faults and overload
+
+Three runs each at 20,000 uploads/s on 8-core test VMs:
+
+| Fault | Effect |
+|---|---|
+| Leader killed | The worst second has a p99 of 157 to 295 ms. The node is ready 7 to 9 s later. |
+| Leader paused | The longest wait is 0.9 to 1.1 s. |
+| Node returns | No second has a p99 over 247 ms. |
+
+One two-core gateway, which holds 34,000 first copies/s at p99 201 ms:
+
+| Condition | Effect |
+|---|---|
+| 56,000, 140,000 and 280,000 offered a second | 26,800, 30,000 and 29,000 settle a second. |
+| 12,000/s beside 64 junk connections | p99 273, 215 and 228 ms |
+| 12,000/s with 10% of connections abandoned | p99 138 to 144 ms |
+| Restart | It serves after 2.9 to 3.5 s. |
+
+## 0.6.0
+
+Each benchmark had its own dedicated 32-core AMD EPYC machine with AVX2 only. No warm-up runs; all runs are listed, in order.
+[sync-message.md](sync-message.md#result) has the storm of real phones. Runs with 6 million wallets and with AVX-512 were not repeated.
+
+### First copies at 100,000/s, 3 nodes + 2 gateways: 0.4.0 (1ba53ae) and 0.6.0
+
+    bin/offpay bench --workload w.json --report r.json
+    w.json: {"wallet_count":55000,"payer_count":50000,"payee_count":5000,"copies":{"min":1,"max":1},"phases":[{"duration_s":15,"uploads_per_s":100000}]}
+
+| Run | Passed | New payments/s | Gateway us | Node us | Upload p50/p99/max ms | Retries | Roofline us | vCPU wait s |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| 0.4.0 1 | yes | 84,965 | 194.0 | 24.2 | 684/6,300/10,322 | 24,577 | 106.6 | 315 |
+| 0.6.0 1 | yes | 98,681 | 42.7 | 11.6 | 83/134/189 | 0 | 32.5 | 18.6 |
+| 0.4.0 2 | yes | 98,747 | 147.8 | 14.3 | 72/136/202 | 0 | 106.7 | 7.9 |
+| 0.6.0 2 | yes | 98,899 | 44.9 | 10.9 | 82/132/179 | 0 | 26.9 | 7.0 |
+| 0.4.0 3 | yes | 98,740 | 138.1 | 12.7 | 69/136/176 | 0 | 107.4 | 2.6 |
+| 0.6.0 3 | yes | 98,654 | 44.8 | 10.8 | 82/129/168 | 0 | 25.1 | 0.8 |
+
+Per-core ratios by pair: 4.02, 2.91, 2.71; of the medians 2.92. Pair 3 is the least disturbed.

@@ -64,3 +64,28 @@ Not adopted: confirming over HTTPS before a phone stops spending. A restored pho
 which is worse than what a key thief gains.
 
 The crash test found one more: the allowance list now arrives before a lost load is repeated, and stored that load as another phone's.
+
+## Result
+
+A program outside the repository drove instances of the phone library against 3 nodes and 4 gateways on a dedicated 32-core AMD EPYC machine with AVX2 only:
+three storms of 1,200 phones a second, the first of them cold. A buyer had 2 payments, 5% were sellers, and each phone carried 13 relayed packets.
+9,000 phones, releases alternating, no retries:
+
+| Run | Gateways + nodes, us per phone: storm 2 | Storm 3 | Storm 3: buyer p50/p99 ms | Seller p50/p99 ms |
+|---|--:|--:|--:|--:|
+| 0.5.0 1 | 2,007 + 977 | 1,887 + 1,070 | 887/1,395 | 1,271/1,966 |
+| 0.6.0 1 | 831 + 433 | 767 + 337 | 81/142 | 211/285 |
+| 0.5.0 2 | 1,926 + 933 | 1,851 + 963 | 875/1,472 | 1,304/2,132 |
+| 0.6.0 2 | 794 + 340 | 708 + 303 | 81/142 | 218/293 |
+| 0.5.0 3 | 2,153 + 1,025 | 1,955 + 967 | 926/1,532 | 1,363/2,174 |
+| 0.6.0 3 | 726 + 310 | 705 + 316 | 81/143 | 207/284 |
+
+The CPU ratios of storm 3 are 2.68, 2.78 and 2.86; of storm 2, 2.36, 2.52 and 3.07. By thread, the gateways of 0.6.0 spent 264 to 289 us on crypto,
+191 to 209 on datagrams, 80 to 88 on RPC, 77 to 85 on HTTP, and 24 to 25 on request verification.
+
+The last tuning raised the dispatch period from 60 to 90 ms and the datagram poll from 4 to 10 ms. Before it, with 12,000 phones, storm 3 cost 786 + 381, 772 + 341 and
+818 + 385 us, against 1,895 + 1,044, 1,789 + 906 and 1,775 + 900 for 0.5.0 (buyer p50 852 to 924 ms). Buyers had a p50 of 58 to 59 ms and a p99 of 134 to 137,
+sellers 176 to 189 and 276 to 294. By thread: crypto 280, datagrams 230, gateway RPC 100, HTTP 77, request verification 35, JIT 43 and 45.
+So the median cost fell by 13% and a buyer's p50 rose by 22 ms, though the phone count and the machine also differ.
+
+Next idea: a phone sends each packet to the gateway that its payment id selects, so that copies meet one cache. The estimated gain is 9%.
