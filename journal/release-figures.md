@@ -307,3 +307,19 @@ Each benchmark had its own dedicated 32-core AMD EPYC machine with AVX2 only. No
 | 0.6.0 3 | yes | 98,654 | 44.8 | 10.8 | 82/129/168 | 0 | 25.1 | 0.8 |
 
 Per-core ratios by pair: 4.02, 2.91, 2.71; of the medians 2.92. Pair 3 is the least disturbed.
+
+### Short connections, 3 nodes + 4 gateways: 0.5.0 (5838faf) with phones.json, 0.6.0 with phones-datagram.json
+
+Both files were shortened to 15 s, 55,000 wallets and 50,000 payers: 900,000 uploads and 169,000 new payments. No run had a retry.
+
+| Run | Passed | Gateway us | Node us | Upload p50/p99/max ms | Roofline us | vCPU wait s |
+|---|---|--:|--:|--:|--:|--:|
+| 0.5.0 1 | yes | 269.7 | 81.4 | 120/197/236 | 41.2 | 5.0 |
+| 0.6.0 1 | yes | 237.6 | 60.9 | 93/156/223 | 32.9 | 2.5 |
+| 0.5.0 2 | yes | 254.0 | 74.1 | 116/196/231 | 39.1 | 1.6 |
+| 0.6.0 2 | yes | 217.1 | 59.7 | 90/142/220 | 25.4 | 0.7 |
+| 0.5.0 3 | yes | 253.6 | 71.9 | 118/196/230 | 39.3 | 0.6 |
+| 0.6.0 3 | yes | 223.8 | 56.6 | 90/141/226 | 23.8 | 0.6 |
+
+Per-core ratios by pair: 1.18, 1.19, 1.16. Datagrams carried 90% of 0.6.0's uploads, with no repeat or fallback. The gain is far below that of real phones;
+these runs were not profiled. `phones.json` and the settlement tier were not measured with 0.6.0.
