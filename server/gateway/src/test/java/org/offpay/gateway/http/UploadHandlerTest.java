@@ -135,12 +135,17 @@ class UploadHandlerTest {
                 .takeWhile(Objects::nonNull))
         .isNotEmpty();
     byte[] body = UploadCodec.encodeRequest(cluster.createPackets(0, 1));
-    IntStream.range(0, 2_000).forEach(unused -> gateway.pipeline.refuseUpload(64));
 
-    HttpResponse<byte[]> response = postChunked(body);
+    // Every 100 ms a new slot with a delay of 1 s opens, which a single request might get.
+    long retryAfterSeconds = 0;
+    for (int attempt = 0; attempt < 50 && retryAfterSeconds <= 1; attempt++) {
+      IntStream.range(0, 2_000).forEach(unused -> gateway.pipeline.refuseUpload(64));
+      HttpResponse<byte[]> response = postChunked(body);
+      assertThat(response.statusCode()).isEqualTo(429);
+      retryAfterSeconds = response.headers().firstValueAsLong("Retry-After").orElseThrow();
+    }
 
-    assertThat(response.statusCode()).isEqualTo(429);
-    assertThat(response.headers().firstValueAsLong("Retry-After").orElseThrow()).isGreaterThan(1);
+    assertThat(retryAfterSeconds).isGreaterThan(1);
     assertThat(cluster.decisions).isEmpty();
   }
 
