@@ -126,7 +126,12 @@ public final class ShardReplica implements AutoCloseable {
             stateMachine::getStore,
             stateMachine::getCurrentIndex,
             System::nanoTime);
-    timekeeper = new Timekeeper(group, stateMachine::getLedger, shardClient::getTopology);
+    timekeeper =
+        new Timekeeper(
+            group,
+            stateMachine::getLedger,
+            shardClient::getTopology,
+            () -> resources.confirmedTimeMillis);
     proposer.start("proposer-" + shard, group, this::selectEntryFormat, timekeeper::createTiming);
     scheduler = CriticalThreads.createScheduler("transfers-" + shard);
     transferSender =
@@ -222,10 +227,15 @@ public final class ShardReplica implements AutoCloseable {
 
   /** Returns how far this node's wall clock is ahead of the confirmed time of a current replica. */
   public long getClockGapMillis() {
-    long confirmedMillis = stateMachine.getLedger().getClockState().confirmedMillis();
+    long confirmedMillis = getConfirmedTimeMillis();
     return confirmedMillis > 0 && group.getStatus().caughtUp()
         ? System.currentTimeMillis() - confirmedMillis
         : 0;
+  }
+
+  /** Returns 0 before the shard's first reading of the clocks. */
+  public long getConfirmedTimeMillis() {
+    return stateMachine.getLedger().getClockState().confirmedMillis();
   }
 
   public List<AdmissionLimit> getAdmissionLimits() {
@@ -326,7 +336,7 @@ public final class ShardReplica implements AutoCloseable {
 
   private CompletableFuture<Reply> confirmTime(ConfirmTime request) {
     requireLeader();
-    long previousMillis = stateMachine.getLedger().getClockState().confirmedMillis();
+    long previousMillis = getConfirmedTimeMillis();
     AdvanceClock command = timekeeper.createConfirmation(request);
     Reply reply = new Reply.Success(new ConfirmTime.Result(command.wallMillis(), previousMillis));
     return submitCommand(command, ShardCodec.encodeRequest(command)).thenApply(done -> reply);

@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.offpay.cluster.config.Topology;
 import org.offpay.consensus.RaftGroup;
@@ -28,13 +29,19 @@ final class Timekeeper {
   private final RaftGroup<?> group;
   private final Supplier<Ledger> ledgerSource;
   private final Supplier<Topology> topologySource;
+  private final LongSupplier nodeConfirmedMillis;
   private final GatewayBacklogs backlogs = new GatewayBacklogs();
   private volatile long expiryLimitMillis;
 
-  Timekeeper(RaftGroup<?> group, Supplier<Ledger> ledgerSource, Supplier<Topology> topologySource) {
+  Timekeeper(
+      RaftGroup<?> group,
+      Supplier<Ledger> ledgerSource,
+      Supplier<Topology> topologySource,
+      LongSupplier nodeConfirmedMillis) {
     this.group = group;
     this.ledgerSource = ledgerSource;
     this.topologySource = topologySource;
+    this.nodeConfirmedMillis = nodeConfirmedMillis;
   }
 
   /** Returns the limit that the gateways' reports put on the latest entry. */
@@ -45,8 +52,10 @@ final class Timekeeper {
   /** Omits the commands that some replica cannot apply yet. Before format 3, nothing expires. */
   EntryTiming createTiming(long majorityTimeMillis) {
     Ledger ledger = ledgerSource.get();
-    AdvanceClock reading = createReading(majorityTimeMillis, false);
     ClockState applied = ledger.getClockState();
+    // A new shard has no confirmed time of its own that would expose clocks that are behind.
+    long minMillis = applied.confirmedMillis() == 0 ? nodeConfirmedMillis.getAsLong() : 0;
+    AdvanceClock reading = createReading(Math.max(majorityTimeMillis, minMillis), false);
     long timeMillis = applied.advance(reading).timeMillis();
     List<Command<?>> commands = new ArrayList<>(List.of(reading));
 

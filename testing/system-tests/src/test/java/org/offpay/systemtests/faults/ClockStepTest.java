@@ -138,6 +138,17 @@ class ClockStepTest {
     assertThat(test.sumMetric(ServerId.ofNode(0), GAP_METRIC)).isBetween(-600.0, 600.0);
   }
 
+  @Test
+  void addShards_allClocksAreBehind_newShardStartsAtTrueTime() throws IOException {
+    stepClocks(servers, Duration.ofDays(-8));
+
+    test.runCommand("topology", "add-shards", "--total=4");
+
+    SamplePayment payment = test.createPayer(3).createPayment(0, payee, 1);
+    assertThat(test.settlePayment(payment).decidedAtMillis())
+        .isCloseTo(System.currentTimeMillis(), TOLERANCE_MILLIS);
+  }
+
   /** Covers a signed request, a new allowance, and a payment and a copy from before the step. */
   private void assertTimeIsTrue() throws IOException {
     waitUntilExpiryAdvances();
