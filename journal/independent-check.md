@@ -403,3 +403,11 @@ power, which discards writes that were not synced, and were started again 3 s la
 
 The second row is a run of 90 s at 3,000 uploads a second, in which the nodes were started again about 1 s after the power loss. Each row is one run,
 and no server logged an error. Neither run had hang-ups, restores, status queries or damaged datagrams, so those checks had nothing to examine.
+
+### After the last fixes
+
+On 50f03c3 the campaign passed seeds 4 to 6, with 84 faults. The feature check failed with seed 2:
+
+18. **A shard that was added while all clocks were 8 days behind took that as its confirmed time.** A later step back by an hour then looked
+    like a correction, so the shard followed it and answered signed requests with `request_expired`. A shard's first reading is now at least the
+    confirmed time of its leader's other shards (`ClockStepTest`). A leader that hosts no other shard still trusts the clocks.

@@ -323,3 +323,8 @@ Both files were shortened to 15 s, 55,000 wallets and 50,000 payers: 900,000 upl
 
 Per-core ratios by pair: 1.18, 1.19, 1.16. Datagrams carried 90% of 0.6.0's uploads, with no repeat or fallback. The gain is far below that of real phones;
 these runs were not profiled. `phones.json` and the settlement tier were not measured with 0.6.0.
+
+### First copies at 350,000/s, 6 million wallets, 3 nodes + 4 gateways: 0.6.0 (50f03c3) alone
+
+One run of 30 s on a 32-core test VM with AVX-512 passed every check: 347,184 new payments/s, p50 76 ms, p99 350 ms, gateways 44.7 us and nodes 10.7 us.
+The first two seconds had a p99 of 575 and 382 ms, and no later one over 242 ms.

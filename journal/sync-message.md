@@ -89,3 +89,27 @@ sellers 176 to 189 and 276 to 294. By thread: crypto 280, datagrams 230, gateway
 So the median cost fell by 13% and a buyer's p50 rose by 22 ms, though the phone count and the machine also differ.
 
 Next idea: a phone sends each packet to the gateway that its payment id selects, so that copies meet one cache. The estimated gain is 9%.
+
+## A poor link
+
+Release 0.6.0 ran on test VMs: three nodes and two gateways with two cores each, and 1,500 phones of the shipped library on one
+eight-core client in another site. The phones enrolled and synchronized one warm-up round on a good link. The link then had a round trip
+of 300 ms, 5% loss each way and an MTU of 1,500. In each round every buyer had two new payments, every phone carried 13 packets of others,
+and 100 phones a second reconnected, each with a new client. One phone in 20 was a seller, so a seller's p99 is the slowest of 75.
+A buyer has her receipts when her wallet has no pending payment, polled every 5 ms. Bytes are IP bytes at the client's interface,
+with retransmissions, averaged over buyers and sellers. Speeds vary between test VMs; these are three rounds of one run.
+
+| Round | Buyer's receipts, p50 / p99 | Buyer finished, p50 / p99 | Seller finished, p50 / p99 | Bytes per phone, sent / received |
+|---|--:|--:|--:|--:|
+| Target | 0.5 s / none | 1.2 s / 3.5 s | none | none |
+| 1 | 0.31 / 0.96 s | 0.34 / 2.11 s | 2.17 / 4.81 s | 6,909 / 4,217 |
+| 2 | 0.32 / 0.99 s | 0.35 / 2.05 s | 2.02 / 4.33 s | 6,864 / 4,214 |
+| 3 | 0.32 / 1.97 s | 0.34 / 2.10 s | 2.45 / 5.72 s | 6,974 / 4,382 |
+| Warm-up, good link | 0.015 / 0.095 s | 0.018 / 0.10 s | 0.066 / 0.26 s | 6,104 / 3,998 |
+
+All three targets were met in every round. No synchronization failed, no payment stayed pending, and every seller's balance was correct.
+
+## UDP blocked
+
+One pair on a 32-core test VM with AVX-512, with 6,000 phones and a routing rule that failed every UDP send at once. In storm 3 a phone cost 1,783 + 465 us,
+against 2,525 + 1,393 for 0.5.0: 57% (storm 2: 62%). All phones waited 143 ms at p50 and 269 at p99, against 655 and 1,109. A network that drops UDP silently was not timed.
