@@ -411,3 +411,5 @@ On 50f03c3 the campaign passed seeds 4 to 6, with 84 faults. The feature check f
 18. **A shard that was added while all clocks were 8 days behind took that as its confirmed time.** A later step back by an hour then looked
     like a correction, so the shard followed it and answered signed requests with `request_expired`. A shard's first reading is now at least the
     confirmed time of its leader's other shards (`ClockStepTest`). A leader that hosts no other shard still trusts the clocks.
+
+The feature check then passed with seed 2, but its clock steps came in another order, so only the regression test covers that case.
