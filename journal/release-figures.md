@@ -328,3 +328,5 @@ these runs were not profiled. `phones.json` and the settlement tier were not mea
 
 One run of 30 s on a 32-core test VM with AVX-512 passed every check: 347,184 new payments/s, p50 76 ms, p99 350 ms, gateways 44.7 us and nodes 10.7 us.
 The first two seconds had a p99 of 575 and 382 ms, and no later one over 242 ms.
+
+In the runs at 100,000/s, the host withheld CPU from the first run of 0.4.0: see its vCPU wait.
