@@ -1,5 +1,6 @@
 package org.offpay.node.proposal;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -31,15 +32,26 @@ public final class Proposer implements AutoCloseable {
 
   private static final long TIME_POLL_INTERVAL_MILLIS = 2;
 
+  /**
+   * An entry waits no longer than this for those in flight. On a slow disk it then joins the next
+   * fsync, so a commit takes at most two.
+   */
+  private static final Duration MAX_ENTRY_INTERVAL = Duration.ofMillis(200);
+
   private final Executor readExecutor;
   private final StageTimers stageTimers;
-  private final SubmissionQueue queue = new SubmissionQueue();
+  private final SubmissionQueue queue;
 
   /** The entries that may have been unapplied when a queued payment was found to be undecided. */
   private final List<ProposedEntry> recentEntries = new ArrayList<>();
 
   /** {@code readExecutor} runs the reads that the apply thread does not. */
   public Proposer(Executor readExecutor, StageTimers stageTimers) {
+    this(readExecutor, stageTimers, MAX_ENTRY_INTERVAL);
+  }
+
+  Proposer(Executor readExecutor, StageTimers stageTimers, Duration maxEntryInterval) {
+    queue = new SubmissionQueue(maxEntryInterval);
     this.stageTimers = stageTimers;
     this.readExecutor = readExecutor;
   }
@@ -82,8 +94,8 @@ public final class Proposer implements AutoCloseable {
 
   /**
    * Runs {@code read} once this replica has applied every entry that was committed before this
-   * call. The commit of the next entry proves that without further messages; if no entry is needed,
-   * a read index does.
+   * call. The commit of the next entry proves that without further messages; if no entry is needed
+   * or its commit is slow, a read index does.
    */
   public <T> CompletableFuture<T> submitRead(Supplier<T> read) {
     PendingRead<T> pending = new PendingRead<>(read, new CompletableFuture<>());
@@ -147,7 +159,11 @@ public final class Proposer implements AutoCloseable {
       readIndex.whenComplete((index, error) -> queue.finishBatch());
       return;
     }
-    reads.runAfterEntry(entry.getResult());
+    if (batch.isCommitSlow() && !batch.readBarriers().isEmpty()) {
+      reads.runAfterReadIndex(group.awaitReadIndex());
+    } else {
+      reads.runAfterEntry(entry.getResult());
+    }
     entry
         .getResult()
         .whenComplete(

@@ -1,5 +1,6 @@
 package org.offpay.node.proposal;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -24,14 +25,20 @@ final class SubmissionQueue {
   private static final int FULL_ENTRY_COMMAND_BYTES = 256 << 10;
   private static final long MIN_WAKE_UP_GAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-  /** The contents of one entry. A tick is proposed even if it has none. */
+  /**
+   * The contents of one entry. A tick is proposed even if it has none.
+   *
+   * @param isCommitSlow whether earlier entries will delay this one
+   */
   record Batch(
       List<PendingCommand> commands,
       List<PendingPayments> payments,
       int paymentCount,
       List<PendingRead<?>> readBarriers,
-      boolean isTick) {}
+      boolean isTick,
+      boolean isCommitSlow) {}
 
+  private final long maxEntryIntervalNanos;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition delayShortened = lock.newCondition();
   private final LingerPolicy lingerPolicy = new LingerPolicy(System.nanoTime());
@@ -42,8 +49,13 @@ final class SubmissionQueue {
   private int transferCount;
   private boolean isTickRequested;
   private int entriesInFlight;
+  private long lastEntryNanos = System.nanoTime();
   private long wakeUpNanos = System.nanoTime();
   private boolean isClosed;
+
+  SubmissionQueue(Duration maxEntryInterval) {
+    maxEntryIntervalNanos = maxEntryInterval.toNanos();
+  }
 
   /**
    * A step of a transfer goes before all other commands, so that a bulk import does not delay it.
@@ -125,14 +137,21 @@ final class SubmissionQueue {
       batchPayments.add(payments.remove());
     }
     Batch batch =
-        new Batch(batchCommands, batchPayments, batchPaymentCount, readBarriers, isTickRequested);
+        new Batch(
+            batchCommands,
+            batchPayments,
+            batchPaymentCount,
+            readBarriers,
+            isTickRequested,
+            entriesInFlight >= MAX_PARTIAL_ENTRIES_IN_FLIGHT);
     readBarriers = new ArrayList<>();
     paymentCount -= batchPaymentCount;
     isTickRequested = false;
     entriesInFlight++;
     transferCount = Math.max(0, transferCount - batchCommands.size());
     int itemCount = batchCommands.size() + batchPaymentCount + batch.readBarriers().size();
-    lingerPolicy.recordEntry(batchPaymentCount, itemCount, System.nanoTime());
+    lastEntryNanos = System.nanoTime();
+    lingerPolicy.recordEntry(batchPaymentCount, itemCount, lastEntryNanos);
     return batch;
   }
 
@@ -140,13 +159,15 @@ final class SubmissionQueue {
     if (isClosed) {
       return 0;
     }
-    if (paymentCount >= FULL_ENTRY_PAYMENTS || commands.size() >= FULL_ENTRY_COMMANDS) {
-      return entriesInFlight < MAX_ENTRIES_IN_FLIGHT ? 0 : Long.MAX_VALUE;
-    }
-    if (!hasWork() || entriesInFlight >= MAX_PARTIAL_ENTRIES_IN_FLIGHT) {
+    if (!hasWork()) {
       return Long.MAX_VALUE;
     }
-    return lingerPolicy.getDelayNanos(getBacklog(), System.nanoTime());
+    long nowNanos = System.nanoTime();
+    boolean isFull = paymentCount >= FULL_ENTRY_PAYMENTS || commands.size() >= FULL_ENTRY_COMMANDS;
+    if (entriesInFlight >= (isFull ? MAX_ENTRIES_IN_FLIGHT : MAX_PARTIAL_ENTRIES_IN_FLIGHT)) {
+      return lastEntryNanos + maxEntryIntervalNanos - nowNanos;
+    }
+    return isFull ? 0 : lingerPolicy.getDelayNanos(getBacklog(), nowNanos);
   }
 
   private void recordArrival(int itemCount) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -29,8 +30,8 @@ import org.offpay.protocol.WalletId;
 class ProposerTest {
   private final BlockingQueue<ProposedEntry> proposed = new LinkedBlockingQueue<>();
   private Executor readExecutor = Runnable::run;
-  private final Proposer proposer =
-      new Proposer(task -> readExecutor.execute(task), new StageTimers());
+  private Proposer proposer =
+      new Proposer(task -> readExecutor.execute(task), new StageTimers(), Duration.ofHours(1));
   private final BlockingQueue<CompletableFuture<Long>> readIndexes = new LinkedBlockingQueue<>();
 
   @AfterEach
@@ -107,6 +108,25 @@ class ProposerTest {
     completeEntry(first, 10);
 
     assertThat(proposed.take().getPaymentCount()).isEqualTo(98);
+  }
+
+  @Test
+  void submitPayments_earlierEntriesStayInFlight_proposesAndReadsWithoutThem()
+      throws InterruptedException {
+    proposer = new Proposer(Runnable::run, new StageTimers());
+    startProposer();
+    for (int serial = 0; serial < 2; serial++) {
+      submitPayments(1, serial);
+      proposed.take();
+    }
+
+    submitPayments(1, 2);
+    CompletableFuture<String> read = proposer.submitRead(() -> "balance");
+
+    assertThat(proposed.take().getPaymentCount()).isEqualTo(1);
+    assertThat(read).isNotDone();
+    readIndexes.take().complete(0L);
+    assertThat(read.join()).isEqualTo("balance");
   }
 
   @Test
