@@ -166,6 +166,7 @@ public final class GatewayServer implements AutoCloseable {
         addResource(
             new PublicPort(
                 listeners, config.publicListenAddress(), sync, publicRoutes, budget, registry));
+    publicPort.getHttpsListener().refuseConnectionsWhile(pipeline::isBacklogFull);
     BackgroundWarmUp warmUp =
         addResource(
             new BackgroundWarmUp(

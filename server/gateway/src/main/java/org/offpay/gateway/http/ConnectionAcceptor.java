@@ -5,9 +5,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.offpay.gateway.http.ConnectionMetrics.DropReason;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +36,7 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
   private final Channel serverChannel;
   private final List<ConnectionWorker> workers;
   private final ConnectionMetrics metrics;
-  private final BooleanSupplier isSlowStartLimitReached;
+  private final Supplier<Optional<DropReason>> refusalReason;
   private final ServerChannelRecvByteBufAllocator readLimit =
       new ServerChannelRecvByteBufAllocator();
 
@@ -51,11 +52,11 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
       Channel serverChannel,
       List<ConnectionWorker> workers,
       ConnectionMetrics metrics,
-      BooleanSupplier isSlowStartLimitReached) {
+      Supplier<Optional<DropReason>> refusalReason) {
     this.serverChannel = serverChannel;
     this.workers = workers;
     this.metrics = metrics;
-    this.isSlowStartLimitReached = isSlowStartLimitReached;
+    this.refusalReason = refusalReason;
     // By default, the epoll transport accepts only one connection in each iteration.
     readLimit.respectMaybeMoreData(false);
     serverChannel.config().setRecvByteBufAllocator(readLimit);
@@ -71,8 +72,9 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
       isRefusingBacklog = false;
     }
     ConnectionWorker worker = selectWorker();
-    if (isSlowStartLimitReached.getAsBoolean()) {
-      refuseConnection(channel, DropReason.SLOW_START);
+    Optional<DropReason> reason = refusalReason.get();
+    if (reason.isPresent()) {
+      refuseConnection(channel, reason.get());
     } else if (isRefusingBacklog && worker.isQueueFull()) {
       refuseConnection(channel, DropReason.OVERLOAD);
     } else {

@@ -15,8 +15,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.offpay.cluster.config.Address;
 import org.offpay.gateway.budget.ByteBudget;
+import org.offpay.gateway.http.ConnectionMetrics.DropReason;
 
 /** An HTTP/1.1 server on one address. */
 public final class HttpListener implements AutoCloseable {
@@ -34,6 +36,7 @@ public final class HttpListener implements AutoCloseable {
   private final List<ConnectionWorker> workers;
   private final ConnectionMetrics metrics;
   private volatile boolean isSlowStart;
+  private volatile BooleanSupplier isOverloaded = () -> false;
 
   HttpListener(
       ListenerOptions options, List<Route> routes, EventLoops eventLoops, MeterRegistry registry)
@@ -55,8 +58,7 @@ public final class HttpListener implements AutoCloseable {
     serverChannel.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG_LENGTH);
     serverChannel
         .pipeline()
-        .addLast(
-            new ConnectionAcceptor(serverChannel, workers, metrics, this::isSlowStartLimitReached));
+        .addLast(new ConnectionAcceptor(serverChannel, workers, metrics, this::findRefusalReason));
     loops.get(0).register(serverChannel).syncUninterruptibly();
     bindAddress(options.address());
   }
@@ -93,6 +95,11 @@ public final class HttpListener implements AutoCloseable {
     isSlowStart = isEnabled;
   }
 
+  /** While {@code condition} holds, a new connection is closed before it can send a request. */
+  public void refuseConnectionsWhile(BooleanSupplier condition) {
+    isOverloaded = condition;
+  }
+
   int getConnectionCount() {
     return workers.stream().mapToInt(ConnectionWorker::getConnectionCount).sum();
   }
@@ -108,6 +115,13 @@ public final class HttpListener implements AutoCloseable {
     for (Future<?> closure : workers.stream().map(ConnectionWorker::closeConnections).toList()) {
       closure.awaitUninterruptibly(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
     }
+  }
+
+  private Optional<DropReason> findRefusalReason() {
+    if (isSlowStartLimitReached()) {
+      return Optional.of(DropReason.SLOW_START);
+    }
+    return isOverloaded.getAsBoolean() ? Optional.of(DropReason.OVERLOAD) : Optional.empty();
   }
 
   private boolean isSlowStartLimitReached() {

@@ -1,25 +1,27 @@
 package org.offpay.gateway.packets;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.offpay.gateway.budget.ByteBudget;
+import org.offpay.gateway.budget.WorkClass;
 import org.offpay.gateway.spool.Partition;
 import org.offpay.gateway.spool.Spool;
-import org.offpay.ledgerclient.shard.PaymentSource;
 import org.offpay.ledgerclient.shard.ShardClient;
+import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.upload.UploadResult;
 import org.offpay.protocol.upload.UploadResult.Decided;
 import org.offpay.protocol.upload.UploadResult.Undecided;
@@ -39,6 +41,10 @@ public final class PacketPipeline implements AutoCloseable {
    */
   private static final long SETTLEMENT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** The backlog of disconnected clients may hold this many packets, or a second's verdicts. */
+  private static final long MIN_BACKLOG_LIMIT = 2_000;
+
+  private static final long TYPICAL_UPLOAD_BYTES = 32 << 10;
   private static final long CHECK_INTERVAL_MILLIS = 100;
 
   /** The client of one upload. Its methods are called on any thread, and must not block. */
@@ -66,15 +72,17 @@ public final class PacketPipeline implements AutoCloseable {
   private final ShardClient client;
   private final Scheduler scheduler;
   private final Spool spool;
+  private final ByteBudget budget;
   private final DocumentConfirmer confirmer;
   private final PacketScheduler packets;
   private final RetryAfterScheduler retrySchedule;
   private final BacklogReporter reporter;
 
   /** The uploads that are neither answered nor spooled, oldest first. Guarded by this. */
-  private final Set<Submission> uploads = new LinkedHashSet<>();
+  private final Map<Submission, Sender> uploads = new LinkedHashMap<>();
 
   private volatile long lastOverloadNanos;
+  private volatile boolean isBacklogFull;
   private volatile boolean isClosed;
 
   /** Creates the pipeline and starts to replay {@code spool} through it. */
@@ -88,6 +96,7 @@ public final class PacketPipeline implements AutoCloseable {
       int cacheCapacity,
       MeterRegistry registry) {
     this.spool = spool;
+    this.budget = budget;
     client = cluster.getShardClient();
     scheduler = client.getScheduler();
     lastOverloadNanos = scheduler.getNowNanos() - SETTLEMENT_NANOS;
@@ -125,13 +134,20 @@ public final class PacketPipeline implements AutoCloseable {
       upload =
           new Submission(
               uploadedPackets,
-              PaymentSource.UPLOAD,
               scheduler.getNowNanos(),
               TimeUnit.MILLISECONDS.toNanos(sender.getTimeoutMillis()),
               completed -> finishUpload(completed, sender));
-      uploads.add(upload);
+      uploads.put(upload, sender);
     }
     packets.submitPackets(upload);
+  }
+
+  /**
+   * Returns whether the gateway must accept no connection. A client that disconnects cannot be
+   * refused, so only this bounds the packets that the gateway has to settle for such clients.
+   */
+  public boolean isBacklogFull() {
+    return isBacklogFull;
   }
 
   /** Returns the {@code Retry-After}, in seconds, of an upload that got no lease. */
@@ -143,7 +159,16 @@ public final class PacketPipeline implements AutoCloseable {
     packets.refuseOverdueTasks();
     long nowNanos = scheduler.getNowNanos();
     boolean isFailingOver = client.isFailingOver();
-    listUploads().forEach(upload -> upload.completeIfOverdue(nowNanos, isFailingOver));
+    long backlogCount = spool.getByteCount(Partition.UNOPENED) / PacketHeader.PACKET_LENGTH;
+    for (Map.Entry<Submission, Sender> upload : copyUploads().entrySet()) {
+      backlogCount += upload.getValue().isConnected() ? 0 : upload.getKey().packets.size();
+      upload.getKey().completeIfOverdue(nowNanos, isFailingOver);
+    }
+    ByteBudget.Lease probe = budget.createLease(WorkClass.UPLOAD);
+    isBacklogFull =
+        backlogCount > Math.max(MIN_BACKLOG_LIMIT, retrySchedule.getVerdictsPerSecond(nowNanos))
+            || !probe.tryResize(TYPICAL_UPLOAD_BYTES);
+    probe.release();
     if (!isClosed) {
       scheduler.scheduleTask(
           this::checkTimeouts, TimeUnit.MILLISECONDS.toNanos(CHECK_INTERVAL_MILLIS));
@@ -151,22 +176,16 @@ public final class PacketPipeline implements AutoCloseable {
   }
 
   private void finishUpload(Submission upload, Sender sender) {
-    if (upload.isDecided()) {
+    if (upload.getVerdictCount() == upload.packets.size()) {
       sendResults(upload, sender, Set.of());
       return;
     }
+    boolean isConnected = sender.isConnected();
     // An overloaded gateway could not serve the phone's return, so it does not answer pending.
     boolean isOverloaded = scheduler.getNowNanos() - lastOverloadNanos < SETTLEMENT_NANOS;
-    // The gateway repeats the upload for a client that cannot learn of its refusal.
-    Partition refused = sender.isConnected() ? null : Partition.UNOPENED;
     spoolUndecided(
             upload,
-            index -> {
-              Partition awaited = upload.getAwaitedPartition(index);
-              return isOverloaded || awaited == null || awaited.equals(Partition.UNOPENED)
-                  ? refused
-                  : awaited;
-            },
+            partition -> !isConnected || !(isOverloaded || partition.equals(Partition.UNOPENED)),
             Spool.Limit.CAPACITY)
         .thenAccept(spooledIndexes -> sendResults(upload, sender, spooledIndexes));
   }
@@ -185,7 +204,7 @@ public final class PacketPipeline implements AutoCloseable {
         refusedCount += upload.getAwaitedPartition(index) == null ? 0 : 1;
       }
     }
-    retrySchedule.recordAnswers(results.length - refusedCount, scheduler.getNowNanos());
+    retrySchedule.recordVerdicts(upload.getVerdictCount(), scheduler.getNowNanos());
     synchronized (this) {
       uploads.remove(upload);
     }
@@ -208,20 +227,12 @@ public final class PacketPipeline implements AutoCloseable {
     CompletableFuture<Submission> completion = new CompletableFuture<>();
     Submission replay =
         new Submission(
-            spooledPackets,
-            // Nothing was promised for these packets, so disconnecting earns no priority.
-            partition.equals(Partition.UNOPENED) ? PaymentSource.UPLOAD : PaymentSource.REPLAY,
-            receivedAtNanos,
-            Submission.NO_TIMEOUT,
-            completion::complete);
+            spooledPackets, receivedAtNanos, Submission.NO_TIMEOUT, completion::complete);
     packets.submitPackets(replay);
-    IntFunction<@Nullable Partition> destinations =
-        index -> {
-          Partition awaited = replay.getAwaitedPartition(index);
-          return partition.equals(awaited) || Partition.UNOPENED.equals(awaited) ? null : awaited;
-        };
+    Predicate<Partition> isDestination =
+        awaited -> !awaited.equals(partition) && !awaited.equals(Partition.UNOPENED);
     return completion
-        .thenCompose(unused -> spoolUndecided(replay, destinations, Spool.Limit.NONE))
+        .thenCompose(unused -> spoolUndecided(replay, isDestination, Spool.Limit.NONE))
         .thenApply(
             movedIndexes ->
                 IntStream.range(0, spooledPackets.size())
@@ -231,15 +242,14 @@ public final class PacketPipeline implements AutoCloseable {
                     .toList());
   }
 
-  /**
-   * Spools the undecided packets that have a destination, and returns the durable ones' indexes.
-   */
+  /** Spools the packets that await a destination, and returns the durable ones' indexes. */
   private CompletableFuture<Set<Integer>> spoolUndecided(
-      Submission submission, IntFunction<@Nullable Partition> destinations, Spool.Limit limit) {
+      Submission submission, Predicate<Partition> isDestination, Spool.Limit limit) {
     Map<Partition, List<Integer>> indexesByPartition = new HashMap<>();
     for (int index = 0; index < submission.packets.size(); index++) {
-      Partition partition = submission.getVerdict(index) == null ? destinations.apply(index) : null;
-      if (partition != null) {
+      Partition partition =
+          requireNonNullElse(submission.getAwaitedPartition(index), Partition.UNOPENED);
+      if (submission.getVerdict(index) == null && isDestination.test(partition)) {
         indexesByPartition.computeIfAbsent(partition, unused -> new ArrayList<>()).add(index);
       }
     }
@@ -265,7 +275,9 @@ public final class PacketPipeline implements AutoCloseable {
     long oldestNanos;
     synchronized (this) {
       oldestNanos =
-          uploads.isEmpty() ? scheduler.getNowNanos() : uploads.iterator().next().receivedAtNanos;
+          uploads.isEmpty()
+              ? scheduler.getNowNanos()
+              : uploads.keySet().iterator().next().receivedAtNanos;
     }
     for (Partition partition :
         List.of(Partition.UNOPENED, Partition.UNCONFIRMED, new Partition(shard))) {
@@ -274,8 +286,8 @@ public final class PacketPipeline implements AutoCloseable {
     return oldestNanos;
   }
 
-  private synchronized List<Submission> listUploads() {
-    return new ArrayList<>(uploads);
+  private synchronized Map<Submission, Sender> copyUploads() {
+    return new LinkedHashMap<>(uploads);
   }
 
   /** Waits until the uploads in progress are answered or spooled. */
@@ -284,7 +296,7 @@ public final class PacketPipeline implements AutoCloseable {
     reporter.stop();
     long deadlineMillis = scheduler.getNowMillis() + 2 * DEFAULT_TIMEOUT_MILLIS;
     try {
-      while (!listUploads().isEmpty() && scheduler.getNowMillis() < deadlineMillis) {
+      while (!copyUploads().isEmpty() && scheduler.getNowMillis() < deadlineMillis) {
         Thread.sleep(CHECK_INTERVAL_MILLIS);
       }
     } catch (InterruptedException e) {

@@ -102,7 +102,8 @@ record PacketProcessor(
         checks[index] = new Rejected(payment.paymentId(), Outcome.FORGED, /* provisional= */ true);
         continue;
       }
-      PaymentSource source = tasks.get(index).submission.source;
+      PaymentSource source =
+          tasks.get(index).submission.hasSender() ? PaymentSource.UPLOAD : PaymentSource.REPLAY;
       int slot = source == PaymentSource.UPLOAD ? shard : shardCount + shard;
       if (batches[slot] == null) {
         batches[slot] = new ShardBatch(shard, source);

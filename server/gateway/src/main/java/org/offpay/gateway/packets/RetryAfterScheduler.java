@@ -40,10 +40,15 @@ final class RetryAfterScheduler {
     currentSlot = Math.floorDiv(nowNanos, SLOT_NANOS);
   }
 
-  synchronized void recordAnswers(int packetCount, long nowNanos) {
+  synchronized void recordVerdicts(int packetCount, long nowNanos) {
     advanceTime(nowNanos);
     packetsPerSecond += packetCount;
     peakPacketsPerSecond = Math.max(peakPacketsPerSecond, packetsPerSecond);
+  }
+
+  synchronized double getVerdictsPerSecond(long nowNanos) {
+    advanceTime(nowNanos);
+    return packetsPerSecond;
   }
 
   /** Returns the seconds after which {@code packetCount} refused packets should return. */

@@ -5,7 +5,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.offpay.gateway.spool.Partition;
-import org.offpay.ledgerclient.shard.PaymentSource;
 
 /**
  * The packets of one request or one spool file, with their results. It completes once: when each
@@ -18,7 +17,6 @@ final class Submission {
   private static final long STRAGGLER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   final List<byte[]> packets;
-  final PaymentSource source;
   final long receivedAtNanos;
 
   private final long timeoutNanos;
@@ -33,12 +31,10 @@ final class Submission {
 
   Submission(
       List<byte[]> packets,
-      PaymentSource source,
       long receivedAtNanos,
       long timeoutNanos,
       Consumer<Submission> completionHandler) {
     this.packets = packets;
-    this.source = source;
     this.receivedAtNanos = receivedAtNanos;
     this.timeoutNanos = timeoutNanos;
     this.completionHandler = completionHandler;
@@ -93,8 +89,8 @@ final class Submission {
     return timeoutNanos != NO_TIMEOUT;
   }
 
-  boolean isDecided() {
-    return verdictCount == verdicts.length;
+  int getVerdictCount() {
+    return verdictCount;
   }
 
   byte @Nullable [] getVerdict(int index) {

@@ -7,7 +7,6 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.offpay.ledgerclient.shard.PaymentSource;
 import org.offpay.ledgerclient.shard.QueueTimeout;
 
 /**
@@ -59,7 +58,7 @@ final class VerificationQueue {
       Flow flow =
           new Flow(tasks, nowNanos, Math.min(LIBRARY_PACKET_MICROS, BATCH_MICROS / batchSize));
       queuedMicros += flow.estimateMicros();
-      (tasks.element().submission.source == PaymentSource.REPLAY ? replays : firstTurns).add(flow);
+      (tasks.element().submission.hasSender() ? firstTurns : replays).add(flow);
     }
   }
 

@@ -112,7 +112,7 @@ final class PartitionSpool {
           appends.stream().mapToLong(append -> SpoolCodec.countBytes(append.packets())).sum();
     }
     result.complete(isDurable);
-    schedulePoll();
+    startReplays();
   }
 
   private void writeAppends(List<Append> appends) throws IOException {

@@ -117,6 +117,11 @@ public final class Spool implements AutoCloseable {
             .reduce(0, Math::min);
   }
 
+  public long getByteCount(Partition partition) {
+    PartitionSpool spool = partitions.get(partition);
+    return spool == null ? 0 : spool.getByteCount();
+  }
+
   public boolean isEmpty() {
     return partitions.values().stream().allMatch(partition -> partition.getByteCount() == 0);
   }

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -46,7 +48,8 @@ class UploadHandlerTest {
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final List<Socket> sockets = new ArrayList<>();
-  private final ByteBudget budget = new ByteBudget(64 << 20, System::nanoTime);
+  private final AtomicLong clockNanos = new AtomicLong();
+  private final ByteBudget budget = new ByteBudget(64 << 20, clockNanos::get);
   private FakeCluster cluster;
   private PipelineFixture gateway;
   private int port;
@@ -54,11 +57,13 @@ class UploadHandlerTest {
   @BeforeEach
   void startServer(@TempDir Path directory) throws IOException {
     cluster = new FakeCluster(directory);
-    gateway = new PipelineFixture(cluster, directory, 1 << 20);
+    gateway = new PipelineFixture(cluster, directory, 4 << 20);
     Route route = UploadHandler.createRoute(gateway.pipeline, gateway.registry);
     ListenerOptions options =
         new ListenerOptions("test", new Address(HOST, 0), Optional.empty(), 100, budget);
-    port = new HttpListener(options, List.of(route), eventLoops, gateway.registry).getPort();
+    HttpListener listener = new HttpListener(options, List.of(route), eventLoops, gateway.registry);
+    listener.refuseConnectionsWhile(gateway.pipeline::isBacklogFull);
+    port = listener.getPort();
   }
 
   @AfterEach
@@ -149,6 +154,42 @@ class UploadHandlerTest {
     assertThat(cluster.decisions).isEmpty();
   }
 
+  @Test
+  void post_stalledClientsExceedBudget_evictsOldestAndServesOthers() throws Exception {
+    for (int count = 0; count < 64; count++) {
+      sendRequest(UploadCodec.MAX_REQUEST_LENGTH, new byte[UploadCodec.MAX_REQUEST_LENGTH - 1]);
+      assertThat(postChunked(UploadCodec.encodeRequest(List.of())).statusCode()).isEqualTo(200);
+      clockNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
+    }
+    assertThat(sockets.get(0).getInputStream().read()).isEqualTo(-1);
+    assertThat(postChunked(UploadCodec.encodeRequest(cluster.createPackets(0, 100))).statusCode())
+        .isEqualTo(200);
+    assertThat(cluster.decisions).hasSize(100);
+  }
+
+  @Test
+  void connect_backlogOfHungUpClientsIsFull_isClosedUntilBacklogSettles() throws Exception {
+    CompletableFuture<Void> overload = gateway.overloadWorkers();
+    sendAndHangUp(cluster.createPackets(0, UploadCodec.MAX_PACKET_COUNT));
+    sendAndHangUp(cluster.createPackets(1, UploadCodec.MAX_PACKET_COUNT));
+    waitUntil(gateway.pipeline::isBacklogFull);
+
+    assertThat(openSocket().getInputStream().read()).isEqualTo(-1);
+    assertThat(
+            gateway
+                .registry
+                .get("offpay.gateway.connections.dropped")
+                .tag("reason", "overload")
+                .counter()
+                .count())
+        .isEqualTo(1);
+
+    overload.complete(null);
+    waitUntil(() -> cluster.decisions.size() == 2 * UploadCodec.MAX_PACKET_COUNT);
+    waitUntil(() -> !gateway.pipeline.isBacklogFull());
+    assertThat(postChunked(UploadCodec.encodeRequest(List.of())).statusCode()).isEqualTo(200);
+  }
+
   private HttpResponse<byte[]> postChunked(byte[] body) throws Exception {
     return client.send(
         HttpRequest.newBuilder(URI.create("http://" + HOST + ":" + port + "/v1/packets"))
@@ -162,10 +203,15 @@ class UploadHandlerTest {
     sendRequest(body.length, body).close();
   }
 
-  private Socket sendRequest(long declaredLength, byte[] body) throws IOException {
+  private Socket openSocket() throws IOException {
     Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
     sockets.add(socket);
     socket.setSoTimeout(60_000);
+    return socket;
+  }
+
+  private Socket sendRequest(long declaredLength, byte[] body) throws IOException {
+    Socket socket = openSocket();
     socket
         .getOutputStream()
         .write(

@@ -344,11 +344,31 @@ class PacketPipelineTest {
     waitUntil(() -> gateway.registry.get("offpay.gateway.crypto.backlog").gauge().value() == 0);
     cluster.commitGate.complete(null);
 
-    assertThat(uploads).allMatch(upload -> upload.join().size() == copies.size());
-    assertThat(uploads.stream().flatMap(upload -> upload.join().stream()))
-        .anyMatch(UploadResult.Decided.class::isInstance)
-        .doesNotContain(PENDING);
-    assertThat(getVerdicts(copies.subList(0, 1))).allMatch(Verdict::isReceipt);
+    List<UploadResult> results =
+        uploads.stream().flatMap(upload -> upload.join().stream()).toList();
+    assertThat(results).hasSize(uploads.size() * copies.size());
+    assertThat(
+            results.stream()
+                .filter(result -> result != RETRY)
+                .map(result -> ((UploadResult.Decided) result).decodeVerdict())
+                .distinct())
+        .containsExactlyElementsOf(getVerdicts(copies.subList(0, 1)))
+        .allMatch(Verdict::isReceipt);
+    assertThat(cluster.submittedPaymentCount).hasValue(1);
+  }
+
+  @Test
+  void uploadPackets_manyCopiesOfOnePacketTimeOutInQueue_refusesEachAndDecidesOnceLater() {
+    List<byte[]> copies = Collections.nCopies(1_024, cluster.createPackets(1, 1).get(0));
+    CompletableFuture<Void> overload = gateway.overloadWorkers();
+    var uploads = Stream.generate(() -> gateway.startUpload(copies)).limit(64).toList();
+
+    assertThat(uploads.stream().map(CompletableFuture::join))
+        .containsOnly(Collections.nCopies(copies.size(), RETRY));
+
+    overload.complete(null);
+    waitUntil(() -> !gateway.uploadPackets(copies).contains(RETRY));
+    assertThat(getVerdicts(copies).stream().distinct()).singleElement().matches(Verdict::isReceipt);
     assertThat(cluster.submittedPaymentCount).hasValue(1);
   }
 

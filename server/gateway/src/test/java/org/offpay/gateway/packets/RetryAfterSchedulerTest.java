@@ -12,7 +12,7 @@ class RetryAfterSchedulerTest {
 
   @Test
   void scheduleRetry_growingBacklog_growsToLimitAndResetsAfterwards() {
-    schedule.recordAnswers(3_180, 0);
+    schedule.recordVerdicts(3_180, 0);
 
     // Full requests count as 64 packets, so 100 of them are due in each second.
     long[] delays =
@@ -27,7 +27,7 @@ class RetryAfterSchedulerTest {
     IntStream.range(0, 4_000).forEach(unused -> schedule.scheduleRetry(64, 0));
     assertThat(schedule.scheduleRetry(64, 0)).isEqualTo(25);
 
-    schedule.recordAnswers(20_000, 0);
+    schedule.recordVerdicts(20_000, 0);
 
     assertThat(schedule.scheduleRetry(64, 0)).isEqualTo(1);
   }

@@ -179,14 +179,13 @@ class FlowControlSimulationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"600,4", "2000,4", "2000,30"})
+  @CsvSource({"600,4,30", "2000,4,30", "2000,30,30", "2000,30,10"})
   void slowDisks_twiceCapacityAndElection_noReceiptFollowsPendingBy30Seconds(
-      int commitMillis, int gatewayCount) {
+      int commitMillis, int gatewayCount, int electionAtSeconds) {
     shard.commitMillis = commitMillis;
     region.addGateways(gatewayCount, FAST_GATEWAY_RATE);
     int rate = 6_000;
-    // Long enough for each gateway to have refused an upload.
-    region.runLoad(rate, 20);
+    region.runLoad(rate, electionAtSeconds);
     shard.isDown = true;
     region.runLoad(rate, 4);
     shard.isDown = false;
@@ -245,8 +244,24 @@ class FlowControlSimulationTest {
     region.addGateways(1, 10_000);
     region.runLoad(40_000, 3);
 
-    // Only live uploads count: the rest of the capacity goes to the spool.
-    assertThat(region.runLoad(40_000, 8)).isGreaterThan(9_000);
+    assertThat(region.runLoad(40_000, 8)).isGreaterThan(0.9 * 5_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000,400000", "100000,1000"})
+  void overload_disconnectedPhonesAloneExceedCapacity_settlesEachDeliveryWithin30Seconds(
+      int gatewayRate, int shardRate) {
+    shard.paymentsPerSecond = shardRate;
+    region.phones.disconnectFraction = 0.7;
+    region.addGateways(1, gatewayRate);
+
+    for (int second = 0; second < 60; second++) {
+      region.runLoad(4_000, 1);
+      long oldestMillis = region.scheduler.getNowMillis() - 30_000;
+      assertThat(region.phones.openPromises)
+          .allMatch(promise -> promise.deliveredMillis() >= oldestMillis);
+    }
+    assertThat(region.phones.openPromises).isNotEmpty();
   }
 
   private long countUndecidedSpooled() {

@@ -65,7 +65,6 @@ class RandomFaultSimulationTest {
     private final List<Outage> outages = new ArrayList<>();
     private final int baseRate;
     private int burstRate;
-    private long lastRefusalMillis;
 
     Run(Path directory, long seed) {
       random = new Random(new Random(seed).nextLong());
@@ -115,13 +114,8 @@ class RandomFaultSimulationTest {
     private void runSecond(int uploadsPerSecond) {
       region.runLoad(uploadsPerSecond, 1);
       long oldestMillis = region.scheduler.getNowMillis() - SETTLEMENT_MILLIS;
-      if (region.phones.refusedCount > 0) {
-        lastRefusalMillis = region.scheduler.getNowMillis();
-      }
       for (Promise promise : region.phones.openPromises) {
-        // A client that has disconnected waits for capacity like the clients that are refused.
         if (promise.deliveredMillis() < oldestMillis
-            && (promise.isConnected() || lastRefusalMillis < oldestMillis)
             && outages.stream().noneMatch(outage -> isExcused(promise, outage, oldestMillis))) {
           fail("P2: %s is undecided at %d ms", promise, region.scheduler.getNowMillis());
         }

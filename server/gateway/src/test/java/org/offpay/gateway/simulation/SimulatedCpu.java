@@ -37,7 +37,7 @@ final class SimulatedCpu implements Workers, PacketCrypto {
 
   /** Returns a packet with a ticket. It is junk if {@code id} is negative. */
   static byte[] createPacket(long id, int shard) {
-    byte[] packet = new byte[PacketHeader.LENGTH];
+    byte[] packet = new byte[PacketHeader.PACKET_LENGTH];
     ByteBuffer.wrap(packet)
         .putShort(1, (short) PacketHeader.TICKET_FLAG)
         .putInt(SHARD_OFFSET, shard)

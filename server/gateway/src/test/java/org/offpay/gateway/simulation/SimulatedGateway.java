@@ -98,6 +98,10 @@ final class SimulatedGateway implements Cluster, NodeCaller, Scheduler {
     pipeline = new PacketPipeline(id, this, cpu, cpu, spool, budget, 1 << 14, registry);
   }
 
+  boolean acceptsConnections() {
+    return isRunning && !pipeline.isBacklogFull();
+  }
+
   /** Holds a lease for the size of real packets, as the listeners do. */
   void uploadPackets(List<byte[]> packets, Sender sender) {
     ByteBudget.Lease lease =

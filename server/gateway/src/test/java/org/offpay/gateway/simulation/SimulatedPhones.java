@@ -2,6 +2,7 @@ package org.offpay.gateway.simulation;
 
 import static org.assertj.core.api.Assertions.fail;
 
+import java.net.HttpURLConnection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -41,8 +42,8 @@ final class SimulatedPhones {
     }
   }
 
-  /** A packet that {@code gatewayId} has stored, since its delivery at {@code deliveredMillis}. */
-  record Promise(Payment payment, int gatewayId, long deliveredMillis, boolean isConnected) {}
+  /** A packet that {@code gatewayId} must settle, since its delivery at {@code deliveredMillis}. */
+  record Promise(Payment payment, int gatewayId, long deliveredMillis) {}
 
   final List<Payment> payments = new ArrayList<>();
   final List<Promise> openPromises = new ArrayList<>();
@@ -144,6 +145,11 @@ final class SimulatedPhones {
 
     void sendAttempt(int gatewayId) {
       SimulatedGateway gateway = gateways.get(gatewayId);
+      // Only a phone that disconnects needs a new connection, so the other load never relents.
+      if (!isConnected && !gateway.acceptsConnections()) {
+        scheduleRetry(gatewayId, RetrySchedule.NO_RESPONSE, 0);
+        return;
+      }
       long sentMillis = scheduler.getNowMillis();
       AtomicBoolean isAnswered = new AtomicBoolean();
       scheduler.scheduleAfterMillis(
@@ -152,6 +158,7 @@ final class SimulatedPhones {
             if (!isAnswered.get() && gateway.isRunning) {
               fail("gateway %d has not answered the upload from %d ms", gatewayId, sentMillis);
             } else if (!isAnswered.get()) {
+              // The limit of P2: a gateway that dies before it answers loses the packet.
               sendAttempt(drawGateway());
             }
           });
@@ -182,13 +189,15 @@ final class SimulatedPhones {
         boolean isPending = results.get(index) == Undecided.PENDING;
         if (results.get(index) instanceof Decided decided) {
           recordReceipt(payment, decided.encodedVerdict());
-          receiptCountsByGatewayId[gatewayId]++;
+          receiptCountsByGatewayId[gatewayId] += isConnected ? 1 : 0;
         } else if (isPending) {
-          openPromises.add(new Promise(payment, gatewayId, sentMillis, isConnected));
+          openPromises.add(new Promise(payment, gatewayId, sentMillis));
           if (isConnected && !isDeparting) {
             payment.firstPendingMillis = Math.min(payment.firstPendingMillis, sentMillis);
             remaining.add(payment);
           }
+        } else if (!isConnected) {
+          fail("gateway %d dropped %s, whose phone has disconnected", gatewayId, payment);
         } else {
           refusedCount++;
           remaining.add(payment);
@@ -199,11 +208,14 @@ final class SimulatedPhones {
         activeRequestCount--;
         latenciesMillis.add(scheduler.getNowMillis() - startMillis);
       } else {
-        // A phone that has disconnected returns only if the gateway could not store its packets.
-        scheduler.scheduleAfterMillis(
-            schedule.drawDelayMillis(200, TimeUnit.SECONDS.toMillis(retryAfterSeconds)),
-            () -> sendAttempt((gatewayId + 1) % gateways.size()));
+        scheduleRetry(gatewayId, HttpURLConnection.HTTP_OK, retryAfterSeconds);
       }
+    }
+
+    private void scheduleRetry(int gatewayId, int status, long retryAfterSeconds) {
+      scheduler.scheduleAfterMillis(
+          schedule.drawDelayMillis(status, TimeUnit.SECONDS.toMillis(retryAfterSeconds)),
+          () -> sendAttempt((gatewayId + 1) % gateways.size()));
     }
 
     /** P1: a receipt follows its commit, names its payment, and is the same for every copy. */

@@ -87,6 +87,13 @@ final class SimulatedRegion {
   }
 
   private void checkExpiryHold() {
+    for (int shard = 0; shard < shards.size(); shard++) {
+      for (SimulatedGateway gateway : gateways) {
+        if (getExpiryLimitMillis(shard, gateway.id) > scheduler.getNowMillis()) {
+          fail("the report of gateway %d to shard %d lies in the future", gateway.id, shard);
+        }
+      }
+    }
     phones.openPromises.removeIf(promise -> isDecided(promise.payment()));
     for (Promise promise : phones.openPromises) {
       if (getExpiryLimitMillis(promise.payment().shard, promise.gatewayId())
