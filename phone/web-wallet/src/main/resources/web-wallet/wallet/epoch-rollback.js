@@ -72,7 +72,7 @@ async function applyEpoch(store, bank, epoch, appliedEpochs) {
     if (record !== stored) records.push(record);
   }
   const account = await store.getSetting("account");
-  // Feed positions are reused, so the statement is read again from its start.
+  // The cursor may have passed a lost entry, so the statement is read again from its start.
   const settings = {
     appliedEpochs,
     ...(account && { account: { ...account, statementCursor: undefined } }),

@@ -19,6 +19,7 @@ public enum ErrorCode {
   VERSION_CONFLICT(409, "The document is not at the expected version"),
   SNAPSHOT_MISSING(410, "The snapshot is no longer available"),
   FEED_TRUNCATED(410, "The cursor is before the oldest retained record"),
+  CURSOR_LOST(410, "The cursor has passed events that a restore lost"),
   REQUEST_TOO_LARGE(413, "The request body exceeds its limit"),
   URI_TOO_LONG(414, "The request line exceeds its limit"),
   INSUFFICIENT_FUNDS(422, "The balance does not cover the amount"),

@@ -24,6 +24,9 @@ import org.offpay.protocol.WalletId;
  * opening rows. Escrow needs none, because retention keeps all events of an unretired allowance.
  */
 final class FeedReplay {
+  /** A restore skips at least this many positions. */
+  private static final long MIN_RESTORE_GAP_LENGTH = 1_000_000;
+
   private final BankId bankId;
   private final Violations violations;
   private final List<Long> nextPositions;
@@ -148,7 +151,9 @@ final class FeedReplay {
       nextPositions.add(0L);
     }
     long expectedPosition = nextPositions.set(event.shard(), event.position() + 1);
-    violations.checkEvent(event.position() == expectedPosition, event, "is out of sequence");
+    long gapLength = event.position() - expectedPosition;
+    violations.checkEvent(
+        gapLength == 0 || gapLength >= MIN_RESTORE_GAP_LENGTH, event, "is out of sequence");
     if (event.position() >= openingCursor.getPosition(event.shard())) {
       applyBalanceChanges(event);
     }

@@ -107,7 +107,10 @@ public final class FullAudit {
         "the baseline must be of bank " + bankId,
         manifest.bankId());
     export.readBalances(manifest.currency(), balances::addAmount);
-    return new Opening(BalanceOrigin.BASELINE, Cursor.parse(manifest.feedCursor()));
+    Cursor cursor = Cursor.parse(manifest.feedCursor());
+    // Fails if the export includes events that a restore lost.
+    bank.execute(BankCalls.readFeed(null, cursor, 1));
+    return new Opening(BalanceOrigin.BASELINE, cursor);
   }
 
   private Opening loadOpeningRows(Snapshot initial) throws IOException {

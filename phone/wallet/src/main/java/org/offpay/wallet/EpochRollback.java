@@ -77,7 +77,7 @@ record EpochRollback(StoreTransaction rows) {
   }
 
   private void applyEpoch(RestoreEpoch epoch) {
-    // Feed positions are reused.
+    // The bank refuses a cursor that has passed a lost entry.
     Schema.STATEMENT_CURSOR.delete(rows);
     ClaimStore claims = new ClaimStore(rows);
     claims.listClaims().stream()

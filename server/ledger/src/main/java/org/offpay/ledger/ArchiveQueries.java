@@ -9,6 +9,7 @@ import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.feed.FeedPage;
+import org.offpay.ledger.api.feed.FeedPositions;
 import org.offpay.ledger.api.feed.FeedRecord;
 import org.offpay.ledger.api.query.ListPayments;
 import org.offpay.ledger.api.query.ReadFeed;
@@ -17,10 +18,10 @@ import org.offpay.ledger.api.query.ScanStatement;
 import org.offpay.ledger.store.Archive;
 
 /**
- * Reads the archive between two positions that were taken under the ledger's lock. Records are
+ * Reads the archive between two indexes that were taken under the ledger's lock. Records are
  * immutable, so the reads themselves need no lock.
  */
-record ArchiveQueries(Archive archive, long startPosition, long endPosition) {
+record ArchiveQueries(Archive archive, FeedPositions positions, long startIndex, long endIndex) {
   /** Returns the record of the decision for the payment's serial, if there is one. */
   static byte @Nullable [] findDecision(Archive archive, PaymentView payment) {
     long position = archive.findSerial(payment.getPayer(), payment.getSerial());
@@ -29,19 +30,28 @@ record ArchiveQueries(Archive archive, long startPosition, long endPosition) {
 
   FeedPage readFeed(ReadFeed query) {
     long fromPosition = query.fromPosition();
-    Limits.requireRange("the feed position", fromPosition, 0, endPosition);
-    long toPosition = Math.min(endPosition, fromPosition + query.limit());
-    List<FeedRecord> records = readRecords(LongStream.range(fromPosition, toPosition));
-    if (records.size() < toPosition - fromPosition) {
+    Limits.requireRange("the feed position", fromPosition, 0, positions.toPosition(endIndex));
+    long fromIndex = positions.toIndex(fromPosition);
+    long toIndex = Math.min(endIndex, fromIndex + query.limit());
+    List<FeedRecord> records = readRecords(LongStream.range(fromIndex, toIndex));
+    if (records.size() < toIndex - fromIndex) {
       throw new RefusalException(
           RefusalCode.FEED_TRUNCATED,
           "feed position "
               + fromPosition
               + " is past retention; the feed starts at "
-              + startPosition
+              + positions.toCursor(startIndex)
               + " or later");
     }
-    return new FeedPage(records, toPosition, startPosition, endPosition);
+    return createPage(records, toIndex);
+  }
+
+  FeedPage createPage(List<FeedRecord> records, long nextIndex) {
+    return new FeedPage(
+        records,
+        positions.toCursor(nextIndex),
+        positions.toCursor(startIndex),
+        positions.toCursor(endIndex));
   }
 
   /** Serves the gateways of releases before 0.5.0. */
@@ -62,21 +72,21 @@ record ArchiveQueries(Archive archive, long startPosition, long endPosition) {
   }
 
   ListPayments.Result listPayments(ListPayments query) {
-    long[] positions =
+    long[] indexes =
         archive.listSerials(
             query.payer().value(), query.firstSerial(), query.firstSerial() + query.serialCount());
-    return new ListPayments.Result(readRecords(Arrays.stream(positions)));
+    return new ListPayments.Result(readRecords(Arrays.stream(indexes)));
   }
 
-  private List<FeedRecord> readRecords(LongStream positions) {
+  private List<FeedRecord> readRecords(LongStream indexes) {
     List<FeedRecord> records = new ArrayList<>();
-    positions
-        .filter(position -> position >= startPosition && position < endPosition)
+    indexes
+        .filter(index -> index >= startIndex && index < endIndex)
         .forEach(
-            position -> {
-              byte[] record = archive.read(position);
+            index -> {
+              byte[] record = archive.read(index);
               if (record != null) {
-                records.add(new FeedRecord(position, record));
+                records.add(new FeedRecord(positions.toPosition(index), record));
               }
             });
     return records;

@@ -15,13 +15,23 @@ import org.offpay.ledger.api.command.SetFeedCursor;
 import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.ledger.api.feed.FeedCursor;
 import org.offpay.ledger.api.feed.FeedEvent;
+import org.offpay.ledger.api.feed.FeedPositions;
+import org.offpay.ledger.api.query.ListFeedConsumers;
+import org.offpay.ledger.api.query.ReadFeedExtent;
 import org.offpay.ledger.store.Archive;
+import org.offpay.ledger.store.RowReader;
 import org.offpay.ledger.store.RowStore;
 import org.offpay.protocol.WalletId;
 
-/** Writes a shard's events to its archive, and decides how much of the archive to retain. */
+/**
+ * Writes a shard's events to its archive, and decides how much of the archive to retain. Its state
+ * has the archive's positions, and its requests and results have {@link FeedPositions}.
+ */
 final class Feed {
   private static final int MAX_CONSUMER_COUNT = 64;
+
+  /** Lets a reader tell the gap of a restore from missing records. */
+  private static final long MIN_GAP_LENGTH = 1_000_000;
 
   private final RowStore rows;
   private final ShardFormat format;
@@ -29,6 +39,7 @@ final class Feed {
   private final RowQueue pins;
   private final NavigableMap<String, FeedCursor> cursors = new TreeMap<>();
   private final byte[] paymentRecord = new byte[FeedCodec.RECORD_LENGTH];
+  private FeedPositions positions;
   private long startPosition;
   private long endPosition;
 
@@ -40,6 +51,7 @@ final class Feed {
     this.format = format;
     this.archive = archive;
     this.pins = new RowQueue(rows, Table.ARCHIVE_PIN);
+    this.positions = readPositions(rows);
     this.startPosition = state.startPosition();
     this.endPosition = state.endPosition();
     this.expiredPosition = state.expiredPosition();
@@ -51,6 +63,43 @@ final class Feed {
 
   State getState() {
     return new State(startPosition, endPosition, expiredPosition, List.copyOf(cursors.values()));
+  }
+
+  static FeedPositions readPositions(RowReader rows) {
+    return new FeedPositions(
+        Rows.list(
+            rows,
+            Table.FEED_GAP.createKey(),
+            Table.FEED_GAP.createEndKey(),
+            Integer.MAX_VALUE,
+            (key, value) ->
+                new FeedPositions.Gap(Table.getField(key, 0), Cbor.decode(value, Long.class))));
+  }
+
+  FeedPositions getPositions() {
+    return positions;
+  }
+
+  /** Gives the next record a position of at least {@code minPosition}. */
+  void skipPositions(long minPosition) {
+    long position = Math.max(minPosition, positions.toPosition(endPosition) + MIN_GAP_LENGTH);
+    rows.put(Table.FEED_GAP.createKey(endPosition), Cbor.encode(position));
+    positions = readPositions(rows);
+  }
+
+  ArchiveQueries openQueries() {
+    return new ArchiveQueries(archive, positions, startPosition, endPosition);
+  }
+
+  void addHandlers(RequestHandlers handlers) {
+    handlers.add(SetFeedCursor.class, this::setCursor);
+    handlers.add(RemoveFeedConsumer.class, this::removeConsumer);
+    handlers.add(
+        ListFeedConsumers.class,
+        query ->
+            new ListFeedConsumers.Result(
+                cursors.values().stream().map(this::describeCursor).toList()));
+    handlers.add(ReadFeedExtent.class, query -> new ReadFeedExtent.Result(positions, endPosition));
   }
 
   /** Appends a decision. The payer's statement finds it through the serial index. */
@@ -120,20 +169,24 @@ final class Feed {
     }
   }
 
-  FeedCursor setCursor(SetFeedCursor command) {
-    Limits.requireRange("position", command.position(), 0, endPosition);
+  private FeedCursor setCursor(SetFeedCursor command) {
+    Limits.requireRange("position", command.position(), 0, positions.toPosition(endPosition));
+    long index = positions.toIndex(command.position());
     FeedCursor previous = cursors.get(command.consumer());
     if (previous == null) {
       requireRegistrable(command.consumer());
     }
     long minPosition = previous == null ? startPosition : previous.position();
-    FeedCursor cursor =
-        new FeedCursor(command.consumer(), Math.max(minPosition, command.position()));
+    FeedCursor cursor = new FeedCursor(command.consumer(), Math.max(minPosition, index));
     cursors.put(command.consumer(), cursor);
-    return cursor;
+    return describeCursor(cursor);
   }
 
-  Done removeConsumer(RemoveFeedConsumer command) {
+  private FeedCursor describeCursor(FeedCursor stored) {
+    return new FeedCursor(stored.consumer(), positions.toCursor(stored.position()));
+  }
+
+  private Done removeConsumer(RemoveFeedConsumer command) {
     cursors.remove(command.consumer());
     closeName(
         command.consumer(),

@@ -227,8 +227,7 @@ public final class Ledger {
   }
 
   private ArchiveQueries openArchive() {
-    Feed.State feed = callLocked(shard.feed::getState);
-    return new ArchiveQueries(archive, feed.startPosition(), feed.endPosition());
+    return callLocked(shard.feed::openQueries);
   }
 
   private ListDeniedAllowances.Result listDeniedAllowances(ListDeniedAllowances query) {

@@ -56,6 +56,8 @@ public record RestoredLedger(Ledger ledger) {
     shard.format.advanceTo(EntryFormat.V4);
     shard.transfers.raiseShardCount(shardCount);
     shard.restore.writePoint(point);
+    // No shard averages one record in a microsecond, so this also exceeds every lost position.
+    shard.feed.skipPositions(point.serialFloor());
   }
 
   static <R> R runQuery(Ledger ledger, Query<R> query) {

@@ -28,12 +28,10 @@ import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.Refund;
 import org.offpay.ledger.api.command.RefundById;
 import org.offpay.ledger.api.command.RegisterWallet;
-import org.offpay.ledger.api.command.RemoveFeedConsumer;
 import org.offpay.ledger.api.command.ReplaceKey;
 import org.offpay.ledger.api.command.ResolveWalletReference;
 import org.offpay.ledger.api.command.RevokeDevice;
 import org.offpay.ledger.api.command.SealOutbox;
-import org.offpay.ledger.api.command.SetFeedCursor;
 import org.offpay.ledger.api.command.SetShardCount;
 import org.offpay.ledger.api.command.SetSilentGateways;
 import org.offpay.ledger.api.command.SetWalletStatus;
@@ -46,7 +44,6 @@ import org.offpay.ledger.api.query.GetDocument;
 import org.offpay.ledger.api.query.ListAllowances;
 import org.offpay.ledger.api.query.ListDevices;
 import org.offpay.ledger.api.query.ListEvidence;
-import org.offpay.ledger.api.query.ListFeedConsumers;
 import org.offpay.ledger.api.query.PendingCredits;
 import org.offpay.ledger.api.query.ReadEntryFormat;
 import org.offpay.ledger.api.query.ReadFormerKey;
@@ -182,8 +179,8 @@ final class Shard {
         snapshotEpoch,
         clock.getTimeMillis(),
         clock.getExpiryTimeMillis(),
-        feedState.startPosition(),
-        feedState.endPosition(),
+        feed.getPositions().toCursor(feedState.startPosition()),
+        feed.getPositions().toCursor(feedState.endPosition()),
         settlement.getPaymentCount(),
         transfers.getCreditCount(),
         live.getCount(),
@@ -297,10 +294,7 @@ final class Shard {
     handlers.add(ListEvidence.class, evidence::list);
     handlers.add(ReadStatusCause.class, query -> wallets.getStatusCause(query.wallet()));
 
-    handlers.add(SetFeedCursor.class, feed::setCursor);
-    handlers.add(RemoveFeedConsumer.class, feed::removeConsumer);
-    handlers.add(
-        ListFeedConsumers.class, query -> new ListFeedConsumers.Result(feed.getState().cursors()));
+    feed.addHandlers(handlers);
   }
 
   private void addRecoveryHandlers() {

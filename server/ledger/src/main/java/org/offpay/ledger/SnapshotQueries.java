@@ -49,7 +49,7 @@ final class SnapshotQueries {
     return new SnapshotSummary(
         shardRow.shard(),
         shardRow.timeMillis(),
-        shardRow.feed().endPosition(),
+        Feed.readPositions(rows).toCursor(shardRow.feed().endPosition()),
         shardRow.walletCount(),
         sums.accountCount,
         sums.balance,

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.ledger.api.feed.FeedEvent;
-import org.offpay.ledger.api.feed.FeedPage;
 import org.offpay.ledger.api.feed.FeedRecord;
 import org.offpay.ledger.api.feed.RefundOrigin;
 import org.offpay.ledger.api.query.ScanStatement;
@@ -26,21 +25,22 @@ final class StatementScan {
   private final Archive archive;
   private final ScanStatement query;
   private final long wallet;
-  private final long fromPosition;
-  private final long toPosition;
+  private final long fromIndex;
+  private final long toIndex;
 
   StatementScan(ArchiveQueries retained, ScanStatement query) {
     this.retained = retained;
     this.query = query;
     archive = retained.archive();
     wallet = query.wallet().value();
-    long start = Math.max(query.fromPosition(), retained.startPosition());
-    long end = Math.max(start, Math.min(query.toPosition(), retained.endPosition()));
-    fromPosition = query.fromMillis() == 0 ? start : findPosition(query.fromMillis(), start, end);
-    toPosition =
-        query.toMillis() == Long.MAX_VALUE
-            ? end
-            : findPosition(query.toMillis(), fromPosition, end);
+    long start =
+        Math.max(retained.positions().toIndex(query.fromPosition()), retained.startIndex());
+    long end =
+        Math.max(
+            start, Math.min(retained.positions().toIndex(query.toPosition()), retained.endIndex()));
+    fromIndex = query.fromMillis() == 0 ? start : findIndex(query.fromMillis(), start, end);
+    toIndex =
+        query.toMillis() == Long.MAX_VALUE ? end : findIndex(query.toMillis(), fromIndex, end);
   }
 
   ScanStatement.Result readPage() {
@@ -48,32 +48,33 @@ final class StatementScan {
         query.deviceId() == null && query.paymentIdPrefix() == null
             ? query.limit()
             : MAX_FILTERED_COUNT;
-    long[] positions = listPositions(maxCount + 1);
+    long[] indexes = listIndexes(maxCount + 1);
     List<FeedRecord> records = new ArrayList<>();
-    int index = 0;
+    int examinedCount = 0;
     for (;
-        index < Math.min(positions.length, maxCount) && records.size() < query.limit();
-        index++) {
-      byte[] record = archive.read(positions[index]);
+        examinedCount < Math.min(indexes.length, maxCount) && records.size() < query.limit();
+        examinedCount++) {
+      byte[] record = archive.read(indexes[examinedCount]);
       if (record != null && matchesDevice(record) && matchesPaymentId(record)) {
-        records.add(new FeedRecord(positions[index], record));
+        records.add(
+            new FeedRecord(retained.positions().toPosition(indexes[examinedCount]), record));
       }
     }
-    boolean hasMore = index < positions.length;
-    long nextPosition;
+    boolean hasMore = examinedCount < indexes.length;
+    long nextIndex;
     if (query.newestFirst()) {
-      nextPosition = hasMore ? positions[index] + 1 : fromPosition;
+      nextIndex = hasMore ? indexes[examinedCount] + 1 : fromIndex;
     } else {
-      nextPosition = hasMore ? positions[index] : toPosition;
+      nextIndex = hasMore ? indexes[examinedCount] : toIndex;
     }
     return new ScanStatement.Result(
-        new FeedPage(records, nextPosition, retained.startPosition(), retained.endPosition()),
-        fromPosition,
-        toPosition);
+        retained.createPage(records, nextIndex),
+        retained.positions().toCursor(fromIndex),
+        retained.positions().toCursor(toIndex));
   }
 
-  /** Returns the first position at or after {@code timeMillis}. A shard's times never decrease. */
-  private long findPosition(long timeMillis, long start, long end) {
+  /** Returns the first index at or after {@code timeMillis}. A shard's times never decrease. */
+  private long findIndex(long timeMillis, long start, long end) {
     long low = start;
     long high = end;
     while (low < high) {
@@ -88,39 +89,39 @@ final class StatementScan {
     return low;
   }
 
-  /** Returns the wallet's first {@code count} positions in the query's direction. */
-  private long[] listPositions(int count) {
+  /** Returns the wallet's first {@code count} indexes in the query's direction. */
+  private long[] listIndexes(int count) {
     LongStream postings =
         query.newestFirst()
             ? listLastPostings(count)
-            : Arrays.stream(archive.listPostings(wallet, fromPosition, count));
+            : Arrays.stream(archive.listPostings(wallet, fromIndex, count));
     long sign = query.newestFirst() ? -1 : 1;
     return LongStream.concat(
             Arrays.stream(archive.listSerials(wallet, 0, Long.MAX_VALUE)), postings)
-        .filter(position -> position >= fromPosition && position < toPosition)
-        .map(position -> sign * position)
+        .filter(index -> index >= fromIndex && index < toIndex)
+        .map(index -> sign * index)
         .sorted()
         .distinct()
         .limit(count)
-        .map(position -> sign * position)
+        .map(index -> sign * index)
         .toArray();
   }
 
   /**
-   * Returns at least the last {@code count} postings, unordered. The index reads only forwards, so
-   * this moves a window backwards, doubling it after a complete read and halving it after an
-   * overflow.
+   * Returns at least the last {@code count} postings, unordered. The posting list reads only
+   * forwards, so this moves a window backwards, doubling it after a complete read and halving it
+   * after an overflow.
    */
   private LongStream listLastPostings(int count) {
     LongArrayList found = new LongArrayList();
-    long end = toPosition;
+    long end = toIndex;
     long width = count;
-    while (end > fromPosition && found.size() < count) {
-      width = Math.min(width, end - fromPosition);
+    while (end > fromIndex && found.size() < count) {
+      width = Math.min(width, end - fromIndex);
       long windowEnd = end;
       long[] window =
           Arrays.stream(archive.listPostings(wallet, end - width, count + 1))
-              .filter(position -> position < windowEnd)
+              .filter(index -> index < windowEnd)
               .toArray();
       if (window.length > count) {
         width /= 2;

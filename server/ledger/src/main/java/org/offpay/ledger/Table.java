@@ -95,6 +95,8 @@ enum Table {
   CANCELLED_WRITE(53),
   /** Wallet, serial floor: the number of its refunds that were opened since that restore. */
   OPEN_REFUND_COUNT(54),
+  /** Archive index: the feed position of the first record after a restore. */
+  FEED_GAP(55),
   /** No fields: the state of the {@link ExpiryHold}. */
   EXPIRY_HOLD(21);
 

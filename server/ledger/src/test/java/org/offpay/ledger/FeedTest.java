@@ -2,6 +2,7 @@ package org.offpay.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -12,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.RemoveFeedConsumer;
 import org.offpay.ledger.api.command.SetFeedCursor;
 import org.offpay.ledger.api.command.Withdraw;
@@ -80,6 +82,30 @@ class FeedTest {
 
     shard.assertRefused(new SetFeedCursor("excess", 0), RefusalCode.LIMIT_EXCEEDED);
     assertThat(shard.call(new SetFeedCursor("new-name", 2)).position()).isEqualTo(2);
+  }
+
+  @Test
+  void readPages_afterSeveralRestores_skipsAndRefusesOnlyLostPositions() {
+    List<Long> lostPositions = new ArrayList<>();
+    for (long amount : new long[] {11, 0, 12}) {
+      lostPositions.add(shard.ledger.getState().feedEndPosition() + 1);
+      new RestoredLedger(shard.ledger)
+          .setRestorePoint(1, RestorePoint.create(shard.timeMillis, Duration.ZERO));
+      shard.restart();
+      if (amount > 0) {
+        shard.call(new Deposit(payee, amount, "deposit-" + amount));
+      }
+    }
+
+    assertThat(readAmounts(position -> new ReadFeed(position, 1)))
+        .containsExactly(100L, 50L, 1L, 2L, 3L, 48L, 4L, 11L, 12L);
+    assertThat(readAmounts(position -> new ReadStatement(payee, position, 1)))
+        .containsExactly(1L, 4L, 11L, 12L);
+    for (long position : lostPositions) {
+      shard.assertRefused(new ReadFeed(position, 1), RefusalCode.CURSOR_LOST);
+      shard.assertRefused(new ReadStatement(payee, position, 1), RefusalCode.CURSOR_LOST);
+      shard.assertRefused(new SetFeedCursor("core", position), RefusalCode.CURSOR_LOST);
+    }
   }
 
   private List<Long> readAmounts(Function<Long, Query<FeedPage>> createQuery) {

@@ -9,7 +9,8 @@ import org.offpay.protocol.WalletId;
 /** One record of the ledger feed, identified by {@code shard} and {@code position}. */
 public record LedgerEvent(
     int shard,
-    @JsonPropertyDescription("Counts from 0 on each shard, without gaps.") long position,
+    @JsonPropertyDescription("Counts from 0 on each shard. Only a restore leaves a gap.")
+        long position,
     long timeMillis,
     EventType type,
     WalletId wallet,

@@ -16,8 +16,6 @@ import org.offpay.ledger.api.command.RemoveFeedConsumer;
 import org.offpay.ledger.api.command.SetFeedCursor;
 import org.offpay.ledger.api.feed.FeedCursor;
 import org.offpay.ledger.api.query.ListFeedConsumers;
-import org.offpay.ledger.api.query.ReadShard;
-import org.offpay.ledger.api.query.ShardState;
 import org.offpay.transport.Futures;
 
 /** The feed's consumers. Each shard stores its own component of a consumer's cursor. */
@@ -32,17 +30,18 @@ public final class ConsumerRegistry {
     return bank.callAllShards(new ListFeedConsumers())
         .thenCompose(
             cursors ->
-                readEndPositions().thenApply(endPositions -> mergeCursors(cursors, endPositions)));
+                FeedExtents.readExtents(bank).thenApply(extents -> mergeCursors(cursors, extents)));
   }
 
   /** Checks the whole cursor first, because a shard never moves its component back. */
   public CompletableFuture<FeedConsumers> commitCursor(String consumer, @Nullable Cursor cursor) {
-    return readEndPositions()
+    Cursor target = cursor == null ? new Cursor(List.of()) : cursor;
+    return FeedExtents.readExtents(bank)
         .thenCompose(
-            endPositions -> {
-              PageRange.checkCursor(cursor, endPositions);
-              return setCursors(
-                  consumer, cursor == null ? new Cursor(List.of()) : cursor, endPositions.size());
+            extents -> {
+              extents.requireNotLost(target);
+              PageRange.checkCursor(target, extents.listEndPositions());
+              return setCursors(consumer, target, extents.shards().size());
             })
         .thenCompose(committed -> listConsumers());
   }
@@ -69,14 +68,8 @@ public final class ConsumerRegistry {
                     IntStream.range(1, shardCount).mapToObj(setCursor).toList()));
   }
 
-  private CompletableFuture<List<Long>> readEndPositions() {
-    return bank.mapShards(
-        shard ->
-            bank.ledger().callShard(shard, new ReadShard()).thenApply(ShardState::feedEndPosition));
-  }
-
   private static FeedConsumers mergeCursors(
-      List<ListFeedConsumers.Result> shards, List<Long> endPositions) {
+      List<ListFeedConsumers.Result> shards, FeedExtents extents) {
     Map<String, List<Long>> positionsByName = new TreeMap<>();
     for (int shard = 0; shard < shards.size(); shard++) {
       for (FeedCursor cursor : shards.get(shard).cursors()) {
@@ -91,13 +84,7 @@ public final class ConsumerRegistry {
         (name, positions) ->
             consumers.add(
                 new FeedConsumer(
-                    name,
-                    new Cursor(positions),
-                    sumPositions(endPositions) - sumPositions(positions))));
+                    name, new Cursor(positions), extents.countEventsAfter(new Cursor(positions)))));
     return new FeedConsumers(consumers);
-  }
-
-  private static long sumPositions(List<Long> positions) {
-    return positions.stream().mapToLong(Long::longValue).sum();
   }
 }

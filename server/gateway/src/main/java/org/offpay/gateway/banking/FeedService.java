@@ -1,6 +1,7 @@
 package org.offpay.gateway.banking;
 
 import java.util.concurrent.CompletableFuture;
+import org.offpay.api.history.Cursor;
 import org.offpay.api.history.EventPage;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.feed.FeedPage;
@@ -19,6 +20,17 @@ public final class FeedService {
   }
 
   public CompletableFuture<EventPage> readFeed(PageRange range) {
+    Cursor until = range.until();
+    if (until == null) {
+      return readPage(range);
+    }
+    // The shards see only the start of the range.
+    return FeedExtents.readExtents(bank)
+        .thenAccept(extents -> extents.requireNotLost(until))
+        .thenCompose(checked -> readPage(range));
+  }
+
+  private CompletableFuture<EventPage> readPage(PageRange range) {
     int shardLimit = Math.max(1, range.limit() / bank.ledger().getTopology().getActiveShardCount());
     return bank.mapShards(
             shard ->

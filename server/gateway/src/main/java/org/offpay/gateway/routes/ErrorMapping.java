@@ -95,6 +95,7 @@ public final class ErrorMapping {
       case INVALID_ENROLMENT_CODE -> ErrorCode.INVALID_ENROLMENT_CODE;
       case REFUSAL_QUOTA_EXCEEDED -> ErrorCode.OVERLOADED;
       case WRITE_OPEN -> ErrorCode.WRITE_OPEN;
+      case CURSOR_LOST -> ErrorCode.CURSOR_LOST;
       case FEED_TRUNCATED -> ErrorCode.FEED_TRUNCATED;
     };
   }

@@ -31,5 +31,7 @@ public enum RefusalCode {
   /** The write is undecided, because the wallet's quota of stored refusals is exhausted. */
   REFUSAL_QUOTA_EXCEEDED,
   /** The write is undecided, because it may depend on one that a restore lost. */
-  WRITE_OPEN
+  WRITE_OPEN,
+  /** The feed position is after a record that a restore lost. */
+  CURSOR_LOST
 }

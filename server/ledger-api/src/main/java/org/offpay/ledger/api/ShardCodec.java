@@ -55,6 +55,7 @@ import org.offpay.ledger.api.query.ListPayments;
 import org.offpay.ledger.api.query.ListRestoreClaims;
 import org.offpay.ledger.api.query.ReadEntryFormat;
 import org.offpay.ledger.api.query.ReadFeed;
+import org.offpay.ledger.api.query.ReadFeedExtent;
 import org.offpay.ledger.api.query.ReadFormerKey;
 import org.offpay.ledger.api.query.ReadNames;
 import org.offpay.ledger.api.query.ReadPendingCredits;
@@ -149,7 +150,8 @@ public final class ShardCodec {
           ListClaims.class,
           ListOpenWrites.class,
           RecordRefusal.OfRepeatedRefund.class,
-          ReadSyncState.class);
+          ReadSyncState.class,
+          ReadFeedExtent.class);
 
   private static final ClassValue<Class<?>> RESULT_TYPES =
       new ClassValue<>() {

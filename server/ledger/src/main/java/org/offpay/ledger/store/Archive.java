@@ -4,7 +4,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's append-only sequence of records of {@code FeedCodec.RECORD_LENGTH} bytes, with two
- * indexes. Positions count from 0 without gaps.
+ * indexes. Positions count from 0 without gaps; {@code FeedPositions} maps them to those of the
+ * feed.
  *
  * <p>The ledger writes under its lock. Any thread reads without that lock, concurrently with the
  * writer, and must see every write that happened before the read. The indexes may return positions

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -96,6 +97,16 @@ final class SharedCluster implements BeforeAllCallback, AfterAllCallback {
       return;
     }
     test.beforeEach(context);
+    connectClients();
+  }
+
+  /** Destroys the cluster, and continues with one that is restored from {@code backup}. */
+  void restoreCluster(Path backup) throws IOException {
+    test.restoreCluster(backup);
+    connectClients();
+  }
+
+  private void connectClients() throws IOException {
     gateways = GatewayClients.load(test.getCluster().getDirectory().configFile());
     publicApi = gateways.createPublicClient().withRetryTimeout(TestCluster.TIMEOUT);
   }

@@ -1,6 +1,6 @@
 package org.offpay.ledger.api.feed;
 
-/** An encoded event with its position. A shard's positions count from 0 without gaps. */
+/** An encoded event with its position; see {@link FeedPositions}. */
 public record FeedRecord(long position, byte[] bytes) {
   /** Decodes the event. */
   public FeedEvent decode() {

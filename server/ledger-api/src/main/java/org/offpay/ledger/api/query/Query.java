@@ -27,4 +27,5 @@ public sealed interface Query<R> extends ShardRequest<R>
         ListOpenWrites,
         ListEvidence,
         ListFeedConsumers,
+        ReadFeedExtent,
         ScanQuery {}
