@@ -5,7 +5,7 @@ import { fileClaims } from "./claims.js";
 import { stopSpendingLostAllowances } from "./epoch-rollback.js";
 import { GatewayError } from "./gateway.js";
 import { finishLoad, isLoadUnfinished } from "./loads.js";
-import { queueDueRefunds, sendQueuedRefunds } from "./refunds.js";
+import { isLostRefund, queueDueRefunds, sendQueuedRefunds } from "./refunds.js";
 import { commitSpendings } from "./spending.js";
 import { SyncSession } from "./sync-session.js";
 import { refreshTicketBooks } from "./ticket-books.js";
@@ -34,6 +34,8 @@ export function synchronizeWallet(store, onProgress = () => {}) {
         await store.updateSetting("account", { isLockedOut: true });
         // A bank that has lost the wallet or its key has also lost the allowances issued to it.
         await store.runExclusive(() => stopSpendingLostAllowances(store, () => true));
+        // One that has revoked the key still lists its lost refunds for the operator.
+        await Promise.allSettled([sendQueuedRefunds(store, isLostRefund)]);
       }
       throw error;
     }

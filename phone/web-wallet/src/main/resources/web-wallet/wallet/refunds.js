@@ -79,12 +79,22 @@ export function queueDueRefunds(store) {
 }
 
 /**
+ * Returns whether a queued refund was paid before a restore, which may have lost it.
+ * @param {RefundRecord} refund
+ */
+export function isLostRefund(refund) {
+  return refund.paidAtMillis !== undefined;
+}
+
+/**
  * Returns whether the bank has paid any.
  * @param {Store} store
+ * @param {(refund: RefundRecord) => boolean} isSelected
  */
-export async function sendQueuedRefunds(store) {
+export async function sendQueuedRefunds(store, isSelected = () => true) {
   let hasPaid = false;
-  for (const refund of await store.database.getAllFromIndex("refunds", "state", "queued")) {
+  const queued = await store.database.getAllFromIndex("refunds", "state", "queued");
+  for (const refund of queued.filter(isSelected)) {
     const answered = await decideRefund(store, refund);
     if (answered) await saveAnswer(store, answered);
     hasPaid ||= answered?.state === "paid";
@@ -100,8 +110,7 @@ export async function sendQueuedRefunds(store) {
  */
 async function decideRefund(store, refund) {
   const record = await store.database.get("payments", refund.paymentId);
-  if (refund.paidAtMillis !== undefined) {
-    // It was paid before a restore, which may have lost it.
+  if (isLostRefund(refund)) {
     const source = record?.payment ?? refund.source;
     return source && sendRefund(store, source, refund, true);
   }

@@ -293,7 +293,13 @@ public final class BankCalls {
   }
 
   public static ApiCall<OpenWriteDetails> decideOpenWrite(String id, boolean cancel) {
-    return CallBuilder.of(BankEndpoints.DECIDE_OPEN_WRITE).build(new OpenWriteDecision(id, cancel));
+    return CallBuilder.of(BankEndpoints.DECIDE_OPEN_WRITE)
+        .build(new OpenWriteDecision(id, cancel, null));
+  }
+
+  public static ApiCall<OpenWriteDetails> approveHeldWrite(String id) {
+    return CallBuilder.of(BankEndpoints.DECIDE_OPEN_WRITE)
+        .build(new OpenWriteDecision(id, false, true));
   }
 
   public static ApiCall<Compensation> compensatePayee(SignedPayment rejectedPayment) {

@@ -30,10 +30,18 @@ record EpochRecovery(Device device, ApiClient gateways, WalletClient client) {
     }
   }
 
-  /** A bank that has lost the wallet or its key has also lost the allowances issued to it. */
+  /**
+   * A bank that has lost the wallet or its key has also lost the allowances issued to it. One that
+   * has revoked the key still lists its lost refunds for the operator.
+   */
   void handleRefusal(ApiException refusal) {
     if (refusal.hasCode(ErrorCode.UNAUTHENTICATED) || refusal.hasCode(ErrorCode.UNKNOWN_WALLET)) {
       device.updateStore(rows -> new EpochRollback(rows).deleteLostAllowances(Set.of()));
+      try {
+        repeatRefunds();
+      } catch (IOException | ApiException e) {
+        refusal.addSuppressed(e);
+      }
     }
   }
 

@@ -135,10 +135,14 @@ final class Devices {
     }
     DeviceRecord device = findByKey(wallet, publicKey);
     if (device == null || device.revoked() || !device.mayRefund()) {
-      throw new RefusalException(
-          RefusalCode.STALE_KEY_VERSION,
-          "the request's key may no longer refund for wallet " + wallet);
+      throw createRefundRefusal(wallet);
     }
+  }
+
+  static RefusalException createRefundRefusal(WalletId wallet) {
+    return new RefusalException(
+        RefusalCode.STALE_KEY_VERSION,
+        "the request's key may no longer refund for wallet " + wallet);
   }
 
   void requireUnusedKey(WalletId wallet, byte @Nullable [] publicKey) {

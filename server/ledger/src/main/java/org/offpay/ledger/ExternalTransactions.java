@@ -2,13 +2,13 @@ package org.offpay.ledger;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.function.LongSupplier;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.ExternalTransaction;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.OpenWrite;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
-import org.offpay.ledger.api.StatusCause;
 import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.SetWalletStatus;
@@ -53,6 +53,7 @@ final class ExternalTransactions {
           feed.append(
               new FeedEvent.Deposited(
                   clock.getTimeMillis(), wallet, amount, command.externalReference()));
+          return clock.getTimeMillis();
         });
   }
 
@@ -70,20 +71,15 @@ final class ExternalTransactions {
           feed.append(
               new FeedEvent.Withdrawn(
                   clock.getTimeMillis(), wallet, amount, command.externalReference()));
+          return clock.getTimeMillis();
         });
   }
 
-  ExternalTransaction setStatus(SetWalletStatus command) {
-    return applyOnce(
-        command.wallet(),
-        command.externalReference(),
-        command.getKind(),
-        0,
-        () ->
-            wallets.setStatus(
-                command.wallet(),
-                new StatusCause(
-                    command.status(), clock.getTimeMillis(), null, command.externalReference())));
+  /**
+   * Runs {@code operation}, which returns the time of {@code change}, unless that has an answer.
+   */
+  ExternalTransaction changeStatusOnce(SetWalletStatus change, LongSupplier operation) {
+    return applyOnce(change.wallet(), change.externalReference(), change.getKind(), 0, operation);
   }
 
   ExternalTransaction refuse(RecordRefusal.OfTransaction command) {
@@ -104,7 +100,7 @@ final class ExternalTransactions {
                   command.externalReference(),
                   command.amount()),
               command.refusal());
-          refusal.storeAnswer(command, command.refusal());
+          return refusal.storeAnswer(command, command.refusal()).timeMillis();
         });
   }
 
@@ -126,12 +122,13 @@ final class ExternalTransactions {
     return stored;
   }
 
+  /** {@code operation} returns the time of the transaction. */
   private ExternalTransaction applyOnce(
       WalletId wallet,
       String reference,
       ExternalTransaction.Kind kind,
       long amount,
-      Runnable operation) {
+      LongSupplier operation) {
     byte[] key = createKey(wallet, reference);
     ExternalTransaction stored = Rows.read(rows, key, ExternalTransaction.class);
     if (stored == null) {
@@ -140,10 +137,7 @@ final class ExternalTransactions {
       ExternalTransaction applied =
           openWrites.runAttempt(
               OpenWrite.ofTransaction(kind, wallet, null, reference, amount),
-              () -> {
-                operation.run();
-                return new ExternalTransaction(kind, amount, clock.getTimeMillis(), false);
-              });
+              () -> new ExternalTransaction(kind, amount, operation.getAsLong(), false));
       rows.put(key, Cbor.encode(applied));
       return applied;
     }

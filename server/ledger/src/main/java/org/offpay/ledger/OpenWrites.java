@@ -80,6 +80,37 @@ record OpenWrites(RowStore rows, ShardFormat format, ShardClock clock, RestoreSt
     if (isDeferred(write, refusal.code())) {
       throw openWrite(write, refusal);
     }
+    removeWrite(write);
+  }
+
+  /**
+   * Keeps {@code write} open, as {@link #deferRefusal} does, until its wallet is registered again.
+   */
+  void deferUnknownWallet(OpenWrite write) {
+    deferRefusal(
+        write,
+        new Reply.Refusal(
+            RefusalCode.UNKNOWN_WALLET, "wallet " + write.wallet() + " is not registered"));
+  }
+
+  boolean isHeld(OpenWrite write) {
+    OpenWrite.Entry entry = findEntry(write.computeId());
+    return entry != null && entry.isHeld();
+  }
+
+  /**
+   * Lists {@code write} for the operator's decision. No later attempt changes what is being
+   * reviewed.
+   */
+  void holdWrite(OpenWrite write, Reply.Refusal cause) {
+    if (!isHeld(write)) {
+      rows.put(
+          Table.OPEN_WRITE.createKey(write.computeId()),
+          Cbor.encode(new OpenWrite.Entry(write, cause, clock.getTimeMillis(), true)));
+    }
+  }
+
+  void removeWrite(OpenWrite write) {
     if (findWrite(write) != null) {
       closeWrite(new CloseOpenWrite(write.computeId(), false));
     }
@@ -100,8 +131,8 @@ record OpenWrites(RowStore rows, ShardFormat format, ShardClock clock, RestoreSt
     OpenWrite.Entry known = findEntry(id);
     OpenWrite.Entry entry =
         known != null && known.write().amount() == write.amount()
-            ? new OpenWrite.Entry(known.write(), cause, known.openedAtMillis())
-            : new OpenWrite.Entry(write, cause, clock.getTimeMillis());
+            ? new OpenWrite.Entry(known.write(), cause, known.openedAtMillis(), known.isHeld())
+            : new OpenWrite.Entry(write, cause, clock.getTimeMillis(), false);
     rows.put(Table.OPEN_WRITE.createKey(id), Cbor.encode(entry));
   }
 
@@ -133,7 +164,7 @@ record OpenWrites(RowStore rows, ShardFormat format, ShardClock clock, RestoreSt
     return Rows.read(rows, Table.OPEN_WRITE.createKey(id), OpenWrite.Entry.class);
   }
 
-  private boolean isEnabled() {
+  boolean isEnabled() {
     return restore.isRestored() && format.isAtLeast(EntryFormat.V4);
   }
 }

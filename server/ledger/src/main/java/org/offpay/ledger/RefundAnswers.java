@@ -1,16 +1,17 @@
 package org.offpay.ledger;
 
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.offpay.ledger.api.Cbor;
+import org.offpay.ledger.api.DeviceRecord;
 import org.offpay.ledger.api.OpenWrite;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.command.Command;
+import org.offpay.ledger.api.command.HoldRefund;
 import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.Refund;
 import org.offpay.ledger.api.command.RefundById;
@@ -19,6 +20,8 @@ import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.ledger.api.feed.FeedEvent;
 import org.offpay.ledger.api.feed.RefundOrigin;
 import org.offpay.ledger.store.RowStore;
+import org.offpay.protocol.PaymentId;
+import org.offpay.protocol.WalletId;
 
 /**
  * Gives each refund id one answer, whichever of a wallet's keys sends it. A paid refund's answer is
@@ -33,6 +36,7 @@ final class RefundAnswers {
   private final RowStore rows;
   private final ShardClock clock;
   private final Devices devices;
+  private final WalletKeys keys;
   private final Reimbursements reimbursements;
   private final OpenWrites openWrites;
   private final RestoreState restore;
@@ -43,6 +47,7 @@ final class RefundAnswers {
       RowStore rows,
       ShardClock clock,
       Devices devices,
+      WalletKeys keys,
       Reimbursements reimbursements,
       OpenWrites openWrites,
       RestoreState restore) {
@@ -51,6 +56,7 @@ final class RefundAnswers {
     this.rows = rows;
     this.clock = clock;
     this.devices = devices;
+    this.keys = keys;
     this.reimbursements = reimbursements;
   }
 
@@ -69,37 +75,76 @@ final class RefundAnswers {
         });
   }
 
+  /**
+   * The key may be a thief's, so it gets an id and a quota that no authorized refund depends on.
+   */
+  Refund.Result holdRefund(HoldRefund command) {
+    RefundInstruction instruction = command.instruction();
+    WalletId wallet = instruction.wallet();
+    if (!restore.precedesRestore(instruction.serial())
+        || !keys.hasLostRefundRight(wallet, instruction.signerKey())) {
+      throw Devices.createRefundRefusal(wallet);
+    }
+    Refund.Result paid = getAnswerRow(instruction).replayAnswer(command);
+    if (paid != null) {
+      return paid;
+    }
+    DeviceRecord device = devices.findByKey(wallet, instruction.signerKey());
+    Reply.Refusal cause =
+        new Reply.Refusal(
+            RefusalCode.PAYMENT_NOT_ELIGIBLE,
+            "only %s reports this refund of payment %s"
+                .formatted(
+                    device == null ? "a replaced key" : "revoked device " + device.name(),
+                    new PaymentId(instruction.paymentId())));
+    OpenWrite held = describeHeldWrite(instruction);
+    return openWrites.runAttempt(
+        held,
+        () -> {
+          if (!openWrites.isHeld(held)
+              && openWrites.findWrite(OpenWrite.ofRefund(instruction)) == null) {
+            countOpenRefund(Table.HELD_REFUND_COUNT, wallet);
+            openWrites.holdWrite(held, cause);
+          }
+          throw OpenWrites.createAnswer(cause);
+        });
+  }
+
+  private AnswerRow getAnswerRow(RefundInstruction instruction) {
+    return new AnswerRow(
+        rows,
+        Table.REFUND_ANSWER.createKey(instruction.refundId(), instruction.wallet().value()),
+        Cbor.encode(
+            List.of(
+                instruction.payer(),
+                instruction.serial(),
+                instruction.paymentId(),
+                instruction.amount())));
+  }
+
   /** Stores the reply that {@code decision} returns. A refusal that it throws is not stored. */
   private Refund.Result decideOnce(
       Command<Refund.Result> command, RefundInstruction instruction, Supplier<Reply> decision) {
-    AnswerRow answer =
-        new AnswerRow(
-            rows,
-            Table.REFUND_ANSWER.createKey(instruction.refundId(), instruction.wallet().value()),
-            Cbor.encode(
-                List.of(
-                    instruction.payer(),
-                    instruction.serial(),
-                    instruction.paymentId(),
-                    instruction.amount())));
+    AnswerRow answer = getAnswerRow(instruction);
     Refund.Result repeated = answer.replayAnswer(command);
     if (repeated != null) {
       return repeated;
     }
-    OpenWrite write = describeWrite(instruction);
+    OpenWrite write = OpenWrite.ofRefund(instruction);
     OpenWrite open = openWrites.findWrite(write);
     // The operator repeats an open refund as it was authorized when it was opened.
     if (open == null || !Arrays.equals(open.details(), write.details())) {
       devices.requireRefundRight(instruction.wallet(), instruction.signerKey());
       WalletRequests.requireUnexpired(instruction.expiresAtMillis(), clock);
     }
+    openWrites.removeWrite(describeHeldWrite(instruction));
     return answer.storeAnswer(command, openWrites.runAttempt(write, decision));
   }
 
   /** A refund under an allowance from after the restore repeats nothing. */
   private void deferRefusal(RecordRefusal.OfRefundById command, boolean isRepeated) {
     RefundInstruction instruction = command.instruction();
-    OpenWrite write = describeWrite(instruction);
+    OpenWrite write = OpenWrite.ofRefund(instruction);
     RefusalCode code = command.refusal().code();
     boolean isDeferred =
         openWrites.isDeferred(write, code) || (isRepeated && code != RefusalCode.LIMIT_EXCEEDED);
@@ -107,34 +152,28 @@ final class RefundAnswers {
       return;
     }
     if (openWrites.findWrite(write) == null) {
-      CappedTotal count =
-          CappedTotal.read(
-              rows,
-              Table.OPEN_REFUND_COUNT.createKey(
-                  instruction.wallet().value(), restore.getPoint().serialFloor()),
-              MAX_REFUSALS_PER_WALLET);
-      if (count.getRemaining() == 0) {
-        throw new RefusalException(
-            RefusalCode.REFUSAL_QUOTA_EXCEEDED,
-            "wallet "
-                + instruction.wallet()
-                + " has opened "
-                + count.cap()
-                + " refunds since the restore");
-      }
-      count.add(1);
+      countOpenRefund(Table.OPEN_REFUND_COUNT, instruction.wallet());
     }
     throw openWrites.openWrite(write, command.refusal());
   }
 
-  private static OpenWrite describeWrite(RefundInstruction refund) {
-    return new OpenWrite(
-        OpenWrite.Kind.REFUND,
-        refund.wallet(),
-        null,
-        HexFormat.of().formatHex(refund.refundId()),
-        refund.amount(),
-        Cbor.encode(refund));
+  private void countOpenRefund(Table table, WalletId wallet) {
+    CappedTotal count =
+        CappedTotal.read(
+            rows,
+            table.createKey(wallet.value(), restore.getPoint().serialFloor()),
+            MAX_REFUSALS_PER_WALLET);
+    if (count.getRemaining() == 0) {
+      throw new RefusalException(
+          RefusalCode.REFUSAL_QUOTA_EXCEEDED,
+          "wallet " + wallet + " has opened " + count.cap() + " refunds since the restore");
+    }
+    count.add(1);
+  }
+
+  private static OpenWrite describeHeldWrite(RefundInstruction refund) {
+    OpenWrite write = OpenWrite.ofRefund(refund);
+    return write.withReference("revoked:" + write.reference());
   }
 
   private Refund.Result payRefund(RefundById command) {

@@ -20,6 +20,7 @@ import org.offpay.ledger.api.command.CutSnapshot;
 import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.EnrolKey;
 import org.offpay.ledger.api.command.EpochCommand;
+import org.offpay.ledger.api.command.HoldRefund;
 import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.command.IssueCappedAllowance;
 import org.offpay.ledger.api.command.PutDocument;
@@ -34,9 +35,9 @@ import org.offpay.ledger.api.command.RevokeDevice;
 import org.offpay.ledger.api.command.SealOutbox;
 import org.offpay.ledger.api.command.SetShardCount;
 import org.offpay.ledger.api.command.SetSilentGateways;
-import org.offpay.ledger.api.command.SetWalletStatus;
 import org.offpay.ledger.api.command.Withdraw;
 import org.offpay.ledger.api.query.CheckClaim;
+import org.offpay.ledger.api.query.CheckRevokedKey;
 import org.offpay.ledger.api.query.FindDevice;
 import org.offpay.ledger.api.query.FindExternalTransaction;
 import org.offpay.ledger.api.query.FindRegistration;
@@ -93,9 +94,9 @@ final class Shard {
     snapshotEpoch = stored.snapshotEpoch();
     clock = new ShardClock(stored, rows);
     expiryHold = new ExpiryHold(rows, clock);
-    wallets = new Wallets(rows, format);
-    devices = new Devices(rows, wallets);
     restore = new RestoreState(rows);
+    wallets = new Wallets(rows, format, restore);
+    devices = new Devices(rows, wallets);
     clock.holdExpiryUntil(restore.getPoint().graceEndMillis());
     openWrites = new OpenWrites(rows, format, clock, restore);
     requests = new WalletRequests(rows, clock, wallets);
@@ -244,6 +245,8 @@ final class Shard {
   private void addKeyHandlers() {
     handlers.add(ReplaceKey.class, keys::decideReplacement);
     handlers.add(ReadFormerKey.class, keys::readFormerKey);
+    handlers.add(
+        CheckRevokedKey.class, query -> keys.hasLostRefundRight(query.wallet(), query.publicKey()));
     handlers.add(EnrolKey.class, keys::enrolKey);
     handlers.add(AddDevice.class, keys::addDevice);
     handlers.add(RevokeDevice.class, keys::revokeDevice);
@@ -253,7 +256,7 @@ final class Shard {
 
   private void addReimbursementHandlers() {
     RefundAnswers refunds =
-        new RefundAnswers(rows, clock, devices, reimbursements, openWrites, restore);
+        new RefundAnswers(rows, clock, devices, keys, reimbursements, openWrites, restore);
     handlers.add(
         Refund.class,
         command -> {
@@ -267,6 +270,7 @@ final class Shard {
           return requests.refuse(command, command.wallet(), command.authorization());
         });
     handlers.add(RefundById.class, refunds::refund);
+    handlers.add(HoldRefund.class, refunds::holdRefund);
     handlers.add(RecordRefusal.OfRefundById.class, command -> refunds.refuse(command, false));
     handlers.add(
         RecordRefusal.OfRepeatedRefund.class, command -> refunds.refuse(command.attempt(), true));
@@ -289,7 +293,8 @@ final class Shard {
     handlers.add(RecordRefusal.OfTransaction.class, transactions::refuse);
     handlers.add(Deposit.class, transactions::deposit);
     handlers.add(Withdraw.class, transactions::withdraw);
-    handlers.add(SetWalletStatus.class, transactions::setStatus);
+    new StatusChanges(rows, format, clock, wallets, restore, openWrites, transactions)
+        .addHandlers(handlers);
     handlers.add(FindExternalTransaction.class, transactions::find);
     handlers.add(ListEvidence.class, evidence::list);
     handlers.add(ReadStatusCause.class, query -> wallets.getStatusCause(query.wallet()));

@@ -97,6 +97,12 @@ enum Table {
   OPEN_REFUND_COUNT(54),
   /** Archive index: the feed position of the first record after a restore. */
   FEED_GAP(55),
+  /** Wallet: the bank's latest status change, on a restored shard. */
+  LATEST_STATUS_CHANGE(56),
+  /** Wallet: the {@code StatusCause} of its latest fraud, on a restored shard. */
+  LATEST_FRAUD(57),
+  /** Wallet, serial floor: the number of its refunds that were held since that restore. */
+  HELD_REFUND_COUNT(58),
   /** No fields: the state of the {@link ExpiryHold}. */
   EXPIRY_HOLD(21);
 

@@ -150,6 +150,16 @@ final class WalletKeys {
     return new ReadFormerKey.Result(former.publicKey());
   }
 
+  /** Returns whether {@code publicKey} could refund until it was replaced or revoked. */
+  boolean hasLostRefundRight(WalletId wallet, byte[] publicKey) {
+    DeviceRecord device = devices.findByKey(wallet, publicKey);
+    if (device != null) {
+      return device.revoked() && device.mayRefund();
+    }
+    return findFormerKey(wallet, publicKey) != null
+        && !Arrays.equals(wallets.getProfile(wallet).publicKey(), publicKey);
+  }
+
   DeviceRecord revokeDevice(RevokeDevice command) {
     return runOnceRegistered(
         OpenWrite.Kind.DEVICE,
@@ -223,10 +233,7 @@ final class WalletKeys {
         write,
         () -> {
           if (!wallets.contains(wallet)) {
-            openWrites.deferRefusal(
-                write,
-                new Reply.Refusal(
-                    RefusalCode.UNKNOWN_WALLET, "wallet " + wallet + " is not registered"));
+            openWrites.deferUnknownWallet(write);
           }
           return attempt.get();
         });

@@ -18,6 +18,7 @@ import org.offpay.protocol.WalletId;
 final class Wallets {
   private final RowStore rows;
   private final ShardFormat format;
+  private final RestoreState restore;
   private BiConsumer<WalletId, WalletProfile> profileListener = (wallet, profile) -> {};
 
   /** One command checks a profile in several steps, so the latest one is kept decoded. */
@@ -25,9 +26,10 @@ final class Wallets {
 
   private record CachedProfile(WalletId wallet, WalletProfile profile) {}
 
-  Wallets(RowStore rows, ShardFormat format) {
+  Wallets(RowStore rows, ShardFormat format, RestoreState restore) {
     this.rows = rows;
     this.format = format;
+    this.restore = restore;
   }
 
   /** Sets the listener that sees each profile before it is stored. */
@@ -94,11 +96,21 @@ final class Wallets {
    */
   void blockForFraud(WalletId wallet, Outcome outcome, long timeMillis) {
     StatusCause cause = new StatusCause(WalletStatus.BLOCKED, timeMillis, outcome, null);
+    if (restore.isRestored() && format.isAtLeast(EntryFormat.V4)) {
+      rows.put(Table.LATEST_FRAUD.createKey(wallet.value()), Cbor.encode(cause));
+    }
     if (!contains(wallet)) {
       rows.put(Table.STATUS_CAUSE.createKey(wallet.value()), Cbor.encode(cause));
     } else if (getProfile(wallet).status() == WalletStatus.ACTIVE) {
       setStatus(wallet, cause);
     }
+  }
+
+  /**
+   * Returns the latest fraud since the shard's first restore, even if it did not change the status.
+   */
+  @Nullable StatusCause findLatestFraud(WalletId wallet) {
+    return Rows.read(rows, Table.LATEST_FRAUD.createKey(wallet.value()), StatusCause.class);
   }
 
   void setStatus(WalletId wallet, StatusCause cause) {

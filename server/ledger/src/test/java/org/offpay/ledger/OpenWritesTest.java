@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.ExternalTransaction;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.OpenWrite;
@@ -11,6 +12,7 @@ import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.command.CloseOpenWrite;
 import org.offpay.ledger.api.command.Deposit;
+import org.offpay.ledger.api.command.HoldRefund;
 import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.RefundById;
 import org.offpay.ledger.api.command.RefundInstruction;
@@ -87,6 +89,29 @@ class OpenWritesTest {
     shard.assertRefused(
         new RecordRefusal.OfRefundById(createRefund(1, serial), NO_FUNDS),
         RefusalCode.INSUFFICIENT_FUNDS);
+  }
+
+  @Test
+  void holdRefund_replacedKey_cannotPayOrAlterItAndYieldsToAnAuthorizedKey() {
+    RefundInstruction refund = createRefund(1, 0);
+    RefundById payout = new RefundById(refund, 10, new byte[RequestId.LENGTH], 0);
+    shard.call(new Deposit(payee, 100, "funding"));
+    shard.assertRefused(new HoldRefund(refund), RefusalCode.STALE_KEY_VERSION);
+    shard.call(new ReplaceKey(payee, 0, key));
+    shard.call(new ReplaceKey(payee, 1, null));
+    long newSerial = shard.issueAllowance(restored.payer, 10).firstSerial();
+    shard.assertRefused(new HoldRefund(createRefund(2, newSerial)), RefusalCode.STALE_KEY_VERSION);
+
+    shard.assertRefused(new HoldRefund(refund), RefusalCode.WRITE_OPEN);
+    shard.assertRefused(new HoldRefund(createRefund(1, 1)), RefusalCode.WRITE_OPEN);
+    shard.assertRefused(payout, RefusalCode.STALE_KEY_VERSION);
+    assertThat(restored.listOpenWrites())
+        .extracting(OpenWrite::details)
+        .containsExactly(Cbor.encode(refund));
+
+    shard.call(new ReplaceKey(payee, 2, key));
+    assertThat(shard.call(payout).refundedTotal()).isEqualTo(10);
+    assertThat(restored.listOpenWrites()).isEmpty();
   }
 
   @Test

@@ -36,9 +36,10 @@ public record OpenWriteDetails(
     KEY_REPLACEMENT
   }
 
-  /** Only open writes are listed. */
+  /** Only open and held writes are listed. A held one needs the operator's approval. */
   public enum State {
     OPEN,
+    HELD,
     APPLIED,
     REFUSED,
     CANCELLED

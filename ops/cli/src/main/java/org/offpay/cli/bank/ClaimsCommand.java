@@ -77,7 +77,8 @@ final class ClaimsCommand {
 
     @Override
     protected void runCommand(BankSession bank) throws IOException {
-      RecoveryRun run = new RecoveryRun(bank, overridesHold);
+      RecoveryRun run =
+          new RecoveryRun(bank, overridesHold, /* approvesHeldWrites= */ !selection.selectsAll);
       RecoveryItems done = run.runRounds(selection.createSelector(bank), coversShortfall);
       output.printResult(done.claims(), done.formatItems(bank));
       List<String> failures = run.listFailures();
@@ -110,7 +111,7 @@ final class ClaimsCommand {
     @Parameters(paramLabel = "ID", description = "The id of a listed payment or write.")
     private String idText = "";
 
-    @Option(names = "--all", description = "Every open claim and write.")
+    @Option(names = "--all", description = "Every open claim and write, except held writes.")
     private boolean selectsAll;
 
     RecoveryRun.Selector createSelector(BankSession bank) throws IOException {

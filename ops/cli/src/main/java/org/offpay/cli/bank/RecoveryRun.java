@@ -21,6 +21,7 @@ import org.offpay.client.BankCalls;
 final class RecoveryRun {
   private final BankSession bank;
   private final boolean overridesHold;
+  private final boolean approvesHeldWrites;
   private final List<Claim> paidClaims = new ArrayList<>();
   private final List<OpenWriteDetails> closedWrites = new ArrayList<>();
   private final List<String> failures = new ArrayList<>();
@@ -31,9 +32,10 @@ final class RecoveryRun {
     RecoveryItems selectItems() throws IOException;
   }
 
-  RecoveryRun(BankSession bank, boolean overridesHold) {
+  RecoveryRun(BankSession bank, boolean overridesHold, boolean approvesHeldWrites) {
     this.bank = bank;
     this.overridesHold = overridesHold;
+    this.approvesHeldWrites = approvesHeldWrites;
   }
 
   /**
@@ -98,9 +100,21 @@ final class RecoveryRun {
   }
 
   private void repeatWrite(OpenWriteDetails write) throws IOException {
+    boolean isHeld = write.state() == OpenWriteDetails.State.HELD;
+    if (isHeld && !approvesHeldWrites) {
+      notices.add(
+          "%s is held: %s. Pay or cancel it by its id."
+              .formatted(describeWrite(write), write.cause()));
+      return;
+    }
     try {
-      OpenWriteDetails result = bank.execute(BankCalls.decideOpenWrite(write.id(), false));
-      if (result.state() != OpenWriteDetails.State.OPEN) {
+      OpenWriteDetails result =
+          bank.execute(
+              isHeld
+                  ? BankCalls.approveHeldWrite(write.id())
+                  : BankCalls.decideOpenWrite(write.id(), false));
+      if (result.state() != OpenWriteDetails.State.OPEN
+          && result.state() != OpenWriteDetails.State.HELD) {
         closedWrites.add(result);
       } else {
         (write.type() == OpenWriteDetails.Type.ADVANCE ? notices : failures)

@@ -2,7 +2,9 @@ package org.offpay.cli.bank;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.offpay.admin.bank.BankSession;
 import org.offpay.api.ApiJson;
 import org.offpay.api.Currency;
@@ -12,7 +14,6 @@ import org.offpay.api.bank.Transaction;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.cli.common.DebitCall;
 import org.offpay.cli.common.OutputOption;
-import org.offpay.client.ApiCall;
 import org.offpay.client.BankCalls;
 import org.offpay.protocol.WalletId;
 import picocli.CommandLine.Command;
@@ -59,18 +60,16 @@ final class TransactionCommands {
   @Command(
       name = "freeze",
       description = "Stop a wallet's new allowances, withdrawals and refunds.")
-  static final class Freeze extends TransactionCommand {
-    @Override
-    Transaction callBank(BankSession bank, WalletId wallet) throws IOException {
-      return bank.execute(changeStatus(wallet, AccountStatus.FROZEN));
+  static final class Freeze extends StatusCommand {
+    Freeze() {
+      super(AccountStatus.FROZEN);
     }
   }
 
   @Command(name = "activate", description = "Lift a freeze, or the block that follows fraud.")
-  static final class Activate extends TransactionCommand {
-    @Override
-    Transaction callBank(BankSession bank, WalletId wallet) throws IOException {
-      return bank.execute(changeStatus(wallet, AccountStatus.ACTIVE));
+  static final class Activate extends StatusCommand {
+    Activate() {
+      super(AccountStatus.ACTIVE);
     }
   }
 
@@ -114,7 +113,25 @@ final class TransactionCommands {
     }
   }
 
-  private static ApiCall<Transaction> changeStatus(WalletId wallet, AccountStatus status) {
-    return BankCalls.changeStatus(wallet, new StatusChange(status, "status-" + UUID.randomUUID()));
+  abstract static class StatusCommand extends TransactionCommand {
+    private final AccountStatus status;
+
+    @Option(
+        names = "--applied-at",
+        paramLabel = "TIME",
+        description = "Repeat a change that a restore lost. TIME is the one that it printed.")
+    private @Nullable OffsetDateTime appliedAt;
+
+    StatusCommand(AccountStatus status) {
+      this.status = status;
+    }
+
+    @Override
+    final Transaction callBank(BankSession bank, WalletId wallet) throws IOException {
+      long appliedAtMillis = appliedAt == null ? 0 : appliedAt.toInstant().toEpochMilli();
+      return bank.execute(
+          BankCalls.changeStatus(
+              wallet, new StatusChange(status, "status-" + UUID.randomUUID(), appliedAtMillis)));
+    }
   }
 }

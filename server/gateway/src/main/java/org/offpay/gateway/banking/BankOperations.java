@@ -28,8 +28,8 @@ public record BankOperations(
     WalletDevices devices = new WalletDevices(context.ledger());
     Payments payments = new Payments(context);
     Claims claims = new Claims(context);
-    Transactions transactions = new Transactions(context.ledger());
-    PaymentRefunds refunds = new PaymentRefunds(context.ledger(), payments, claims);
+    Transactions transactions = new Transactions(context);
+    PaymentRefunds refunds = new PaymentRefunds(context, payments, claims);
     Compensations compensations = new Compensations(context, policies, payments);
     return new BankOperations(
         new BatchPacer(

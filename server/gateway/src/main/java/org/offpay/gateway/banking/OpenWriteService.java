@@ -19,10 +19,12 @@ import org.offpay.api.claim.OpenWriteDetails.State;
 import org.offpay.api.claim.OpenWritePage;
 import org.offpay.api.fraud.CompensationRequest;
 import org.offpay.ledger.api.Cbor;
+import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.OpenWrite;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.ShardCodec;
+import org.offpay.ledger.api.command.AddOpenWrite;
 import org.offpay.ledger.api.command.CloseOpenWrite;
 import org.offpay.ledger.api.command.FileClaim;
 import org.offpay.ledger.api.command.RefundInstruction;
@@ -69,13 +71,7 @@ public record OpenWriteService(
                         entries -> {
                           List<OpenWriteDetails> writes =
                               entries.stream()
-                                  .map(
-                                      entry ->
-                                          describeWrite(
-                                              from.shard(),
-                                              entry,
-                                              State.OPEN,
-                                              entry.cause().message()))
+                                  .map(entry -> describeListedWrite(from.shard(), entry))
                                   .toList();
                           if (writes.size() > PAGE_SIZE) {
                             return new OpenWritePage(
@@ -99,7 +95,15 @@ public record OpenWriteService(
                     .filter(entry -> Arrays.equals(entry.write().computeId(), id.digest()))
                     .findAny()
                     .orElseThrow(() -> createNotOpen(id)))
-        .thenCompose(entry -> decision.cancel() ? cancelWrite(id, entry) : repeatWrite(id, entry));
+        .thenCompose(
+            entry -> {
+              if (decision.cancel()) {
+                return cancelWrite(id, entry);
+              }
+              return entry.isHeld() && !Boolean.TRUE.equals(decision.overrideHold())
+                  ? completedFuture(describeListedWrite(id.shard(), entry))
+                  : repeatWrite(id, entry);
+            });
   }
 
   private CompletableFuture<List<OpenWrite.Entry>> readEntries(Id from, int limit) {
@@ -133,7 +137,7 @@ public record OpenWriteService(
             ? completedFuture(findWallet(write))
             : bank.ledger().findRegistration(write.walletReference());
     return wallet
-        .thenCompose(found -> executeWrite(found, write))
+        .thenCompose(found -> executeWrite(found, entry))
         .handle(
             (result, error) -> {
               if (error == null) {
@@ -162,7 +166,8 @@ public record OpenWriteService(
             });
   }
 
-  private CompletableFuture<?> executeWrite(WalletId wallet, OpenWrite write) {
+  private CompletableFuture<?> executeWrite(WalletId wallet, OpenWrite.Entry entry) {
+    OpenWrite write = entry.write();
     return switch (write.kind()) {
       case DEPOSIT ->
           transactions.depositFunds(
@@ -170,17 +175,10 @@ public record OpenWriteService(
       case WITHDRAWAL, ADVANCE ->
           transactions.withdrawFunds(
               TransactionRequest.of(wallet, write.amount(), write.reference()));
-      case ACTIVATION ->
-          transactions.changeStatus(
-              wallet, new StatusChange(AccountStatus.ACTIVE, write.reference()));
-      case BLOCK ->
-          transactions.changeStatus(
-              wallet, new StatusChange(AccountStatus.BLOCKED, write.reference()));
-      case FREEZE ->
-          transactions.changeStatus(
-              wallet, new StatusChange(AccountStatus.FROZEN, write.reference()));
-      case REFUND ->
-          refunds.executeRefund(Cbor.decode(write.details(), RefundInstruction.class), true);
+      case ACTIVATION -> changeStatus(wallet, AccountStatus.ACTIVE, entry);
+      case BLOCK -> changeStatus(wallet, AccountStatus.BLOCKED, entry);
+      case FREEZE -> changeStatus(wallet, AccountStatus.FROZEN, entry);
+      case REFUND -> executeRefund(wallet, entry);
       case COMPENSATION ->
           compensations.compensatePayee(
               new CompensationRequest(
@@ -191,6 +189,38 @@ public record OpenWriteService(
       case DEVICE, KEY_REPLACEMENT ->
           bank.ledger().callHomeShard(wallet, ShardCodec.decodeRequest(write.details()));
     };
+  }
+
+  /** The operator's approval makes a held change a new one. */
+  private CompletableFuture<?> changeStatus(
+      WalletId wallet, AccountStatus status, OpenWrite.Entry entry) {
+    OpenWrite write = entry.write();
+    Long appliedAtMillis = null;
+    if (entry.isHeld()) {
+      appliedAtMillis = 0L;
+    } else if (write.details().length > 0) {
+      appliedAtMillis = Cbor.decode(write.details(), Long.class);
+    }
+    return transactions.changeStatus(
+        wallet, new StatusChange(status, write.reference(), appliedAtMillis));
+  }
+
+  /**
+   * The operator's approval makes a held refund an open one, whose key the shard does not check.
+   */
+  private CompletableFuture<?> executeRefund(WalletId wallet, OpenWrite.Entry entry) {
+    RefundInstruction refund = Cbor.decode(entry.write().details(), RefundInstruction.class);
+    CompletableFuture<Done> approval =
+        entry.isHeld()
+            ? bank.ledger()
+                .callHomeShard(wallet, new AddOpenWrite(OpenWrite.ofRefund(refund), entry.cause()))
+            : completedFuture(new Done());
+    return approval.thenCompose(done -> refunds.executeRefund(refund, true));
+  }
+
+  private static OpenWriteDetails describeListedWrite(int shard, OpenWrite.Entry entry) {
+    return describeWrite(
+        shard, entry, entry.isHeld() ? State.HELD : State.OPEN, entry.cause().message());
   }
 
   private static @Nullable WalletId findWallet(OpenWrite write) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.wallet.RefundId;
@@ -16,11 +17,13 @@ import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.RestoreClaim;
 import org.offpay.ledger.api.command.Debit;
+import org.offpay.ledger.api.command.HoldRefund;
 import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.Refund;
 import org.offpay.ledger.api.command.RefundById;
 import org.offpay.ledger.api.command.RefundInstruction;
 import org.offpay.ledger.api.command.VerifiedAuthorization;
+import org.offpay.ledger.api.query.CheckRevokedKey;
 import org.offpay.ledger.api.query.ListAllowances;
 import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.protocol.Outcome;
@@ -34,12 +37,14 @@ import org.offpay.transport.Futures;
  * caps the total.
  */
 public final class PaymentRefunds {
+  private final BankContext bank;
   private final LedgerClient ledger;
   private final Payments payments;
   private final Claims claims;
 
-  PaymentRefunds(LedgerClient ledger, Payments payments, Claims claims) {
-    this.ledger = ledger;
+  PaymentRefunds(BankContext bank, Payments payments, Claims claims) {
+    this.bank = bank;
+    this.ledger = bank.ledger();
     this.payments = payments;
     this.claims = claims;
   }
@@ -52,7 +57,11 @@ public final class PaymentRefunds {
     }
     RefundId id = request.refundId();
     CompletableFuture<Refund.Result> result =
-        id == null ? refundBySequence(payee, request) : refundById(payee, request, id);
+        id == null
+            ? refundBySequence(payee, request)
+            : executeRefund(
+                createInstruction(payee.request(), request, id),
+                Boolean.TRUE.equals(request.repeated()));
     // The payer's next synchronization asks her home shard alone whether she has a refund.
     return result
         .thenCompose(
@@ -60,28 +69,56 @@ public final class PaymentRefunds {
                 ledger
                     .tryDeliverCredits(payee.getWallet().shard(), request.payer().shard())
                     .thenApply(done -> paid))
-        .thenApply(
-            paid ->
-                new RefundResult(
-                    request.paymentId(),
-                    request.amount(),
-                    paid.refundedTotal(),
-                    paid.timeMillis()));
+        .thenApply(paid -> describeRefund(request, paid));
   }
 
-  private CompletableFuture<Refund.Result> refundById(
-      AuthenticatedWallet payee, RefundRequest request, RefundId id) {
-    RefundInstruction instruction =
-        new RefundInstruction(
-            payee.getWallet(),
-            payee.request().claims().key().toBytes(),
-            payee.request().claims().expiresAtMillis(),
-            id.toBytes(),
-            request.payer(),
-            request.serial(),
-            request.paymentId().toBytes(),
-            request.amount());
-    return executeRefund(instruction, Boolean.TRUE.equals(request.repeated()));
+  /**
+   * Answers a request that has failed with {@code error}. A revoked key may be the only one that
+   * knows a refund that a restore lost, so its repetition is held for the operator.
+   */
+  public CompletableFuture<RefundResult> holdIfRevoked(
+      SignedRequest signed, Supplier<RefundRequest> body, Throwable error) {
+    boolean isUnauthenticated =
+        Futures.unwrapError(error) instanceof ApiException refusal
+            && refusal.hasCode(ErrorCode.UNAUTHENTICATED);
+    if (!isUnauthenticated || !bank.isRestored()) {
+      return CompletableFuture.failedFuture(error);
+    }
+    RefundRequest request = body.get();
+    RefundId id = request.refundId();
+    if (id == null || !Boolean.TRUE.equals(request.repeated())) {
+      return CompletableFuture.failedFuture(error);
+    }
+    RefundInstruction instruction = createInstruction(signed, request, id);
+    WalletId wallet = instruction.wallet();
+    // The query keeps the requests of unknown keys out of the log.
+    return signed
+        .hideUnknownWallet(
+            ledger.callHomeShard(wallet, new CheckRevokedKey(wallet, instruction.signerKey())))
+        .thenCompose(
+            isRevoked ->
+                isRevoked
+                    ? ledger.callHomeShard(wallet, new HoldRefund(instruction))
+                    : CompletableFuture.failedFuture(error))
+        .thenApply(paid -> describeRefund(request, paid));
+  }
+
+  private static RefundResult describeRefund(RefundRequest request, Refund.Result paid) {
+    return new RefundResult(
+        request.paymentId(), request.amount(), paid.refundedTotal(), paid.timeMillis());
+  }
+
+  private static RefundInstruction createInstruction(
+      SignedRequest signed, RefundRequest request, RefundId id) {
+    return new RefundInstruction(
+        signed.claims().wallet(),
+        signed.claims().key().toBytes(),
+        signed.claims().expiresAtMillis(),
+        id.toBytes(),
+        request.payer(),
+        request.serial(),
+        request.paymentId().toBytes(),
+        request.amount());
   }
 
   CompletableFuture<Refund.Result> executeRefund(

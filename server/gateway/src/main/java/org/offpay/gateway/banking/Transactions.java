@@ -18,9 +18,11 @@ import org.offpay.ledger.api.OpenWrite;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.WalletStatus;
+import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.ResolveWalletReference;
+import org.offpay.ledger.api.command.SetOrderedStatus;
 import org.offpay.ledger.api.command.SetWalletStatus;
 import org.offpay.ledger.api.command.Withdraw;
 import org.offpay.ledger.api.query.FindExternalTransaction;
@@ -33,10 +35,12 @@ import org.offpay.transport.Futures;
 
 /** The bank's operations on a wallet, each decided once per external reference. */
 public final class Transactions {
+  private final BankContext bank;
   private final LedgerClient ledger;
 
-  Transactions(LedgerClient ledger) {
-    this.ledger = ledger;
+  Transactions(BankContext bank) {
+    this.bank = bank;
+    ledger = bank.ledger();
   }
 
   public CompletableFuture<Transaction> depositFunds(TransactionRequest request) {
@@ -71,8 +75,14 @@ public final class Transactions {
     String reference = change.externalReference();
     SetWalletStatus command =
         new SetWalletStatus(wallet, WalletStatus.valueOf(change.status().name()), reference);
+    Long appliedAtMillis = change.appliedAtMillis();
+    // The plain command also works while the nodes are being upgraded.
+    Command<ExternalTransaction> request =
+        appliedAtMillis != null && bank.isRestored()
+            ? new SetOrderedStatus(command, appliedAtMillis)
+            : command;
     return decideTransaction(
-        wallet, reference, command.getKind(), 0, () -> ledger.callHomeShard(wallet, command));
+        wallet, reference, command.getKind(), 0, () -> ledger.callHomeShard(wallet, request));
   }
 
   public CompletableFuture<Transaction> findTransaction(WalletId wallet, String reference) {

@@ -4,14 +4,18 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.offpay.api.Parameter;
 import org.offpay.api.PublicEndpoints;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.wallet.AllowancePage;
+import org.offpay.api.wallet.RefundRequest;
+import org.offpay.api.wallet.RefundResult;
 import org.offpay.gateway.banking.AuthenticatedWallet;
 import org.offpay.gateway.banking.BankOperations;
+import org.offpay.gateway.banking.SignedRequest;
 import org.offpay.gateway.packets.RequestVerifier;
 
 /** Binds {@link PublicEndpoints} to their operations. */
@@ -73,10 +77,10 @@ final class PublicRoutes {
                             caller.getWallet(), caller.state().profile(), caller.device()))));
     routes.addRoute(
         PublicEndpoints.REFUND,
-        authenticate(
-            bank,
-            verifier,
-            (request, caller) -> bank.refunds().refundPayment(caller, request.parseBody())));
+        request ->
+            request
+                .verifySignature(bank.context(), verifier)
+                .thenCompose(signed -> refundPayment(bank, request, signed)));
 
     Function<ApiRequest<Void>, CompletableFuture<StatementPage>> readStatement =
         authenticate(
@@ -89,6 +93,17 @@ final class PublicRoutes {
         PublicEndpoints.GET_STATEMENT_CSV,
         readStatement,
         page -> CsvResponses.encodePage(page, bank.policies().getCachedPolicy().currency()));
+  }
+
+  private static CompletableFuture<RefundResult> refundPayment(
+      BankOperations bank, ApiRequest<RefundRequest> request, SignedRequest signed) {
+    Executor workers = bank.context().workers();
+    return bank.wallets()
+        .authenticate(signed)
+        .thenComposeAsync(
+            caller -> bank.refunds().refundPayment(caller, request.parseBody()), workers)
+        .exceptionallyComposeAsync(
+            error -> bank.refunds().holdIfRevoked(signed, request::parseBody, error), workers);
   }
 
   /** Runs {@code operation} on a worker once the request's key is known to be the wallet's. */

@@ -1,7 +1,9 @@
 package org.offpay.ledger.api;
 
 import java.util.Arrays;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
+import org.offpay.ledger.api.command.RefundInstruction;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.crypto.Sha256;
@@ -24,7 +26,10 @@ public record OpenWrite(
     byte[] details) {
   public static final int ID_LENGTH = 16;
 
-  /** The first five are those of {@link ExternalTransaction}, and have no details. */
+  /**
+   * The first five are those of {@link ExternalTransaction}, and have no details but the time of a
+   * {@code SetOrderedStatus}.
+   */
   public enum Kind {
     DEPOSIT,
     WITHDRAWAL,
@@ -52,8 +57,9 @@ public record OpenWrite(
    * A stored write.
    *
    * @param cause the refusal that its latest attempt would have got
+   * @param isHeld whether only the operator can tell if it is to be applied
    */
-  public record Entry(OpenWrite write, Reply.Refusal cause, long openedAtMillis) {}
+  public record Entry(OpenWrite write, Reply.Refusal cause, long openedAtMillis, boolean isHeld) {}
 
   public OpenWrite {
     Limits.requirePresent("kind", kind);
@@ -71,6 +77,16 @@ public record OpenWrite(
         Kind.valueOf(kind.name()), wallet, walletReference, reference, amount, new byte[0]);
   }
 
+  public static OpenWrite ofRefund(RefundInstruction refund) {
+    return new OpenWrite(
+        Kind.REFUND,
+        refund.wallet(),
+        null,
+        HexFormat.of().formatHex(refund.refundId()),
+        refund.amount(),
+        Cbor.encode(refund));
+  }
+
   public static OpenWrite ofCompensation(PaymentId paymentId, long amount, byte[] signedPayment) {
     return new OpenWrite(
         Kind.COMPENSATION, null, null, paymentId.toString(), amount, signedPayment);
@@ -79,6 +95,10 @@ public record OpenWrite(
   public static OpenWrite ofCommand(
       Kind kind, WalletId wallet, String reference, long amount, ShardRequest<?> command) {
     return new OpenWrite(kind, wallet, null, reference, amount, ShardCodec.encodeRequest(command));
+  }
+
+  public OpenWrite withReference(String newReference) {
+    return new OpenWrite(kind, wallet, walletReference, newReference, amount, details);
   }
 
   /**

@@ -19,6 +19,7 @@ import org.offpay.ledger.api.command.EnrolKey;
 import org.offpay.ledger.api.command.ExcludePayment;
 import org.offpay.ledger.api.command.FileClaim;
 import org.offpay.ledger.api.command.FileRestoreClaim;
+import org.offpay.ledger.api.command.HoldRefund;
 import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.command.IssueCappedAllowance;
 import org.offpay.ledger.api.command.PayClaim;
@@ -35,11 +36,13 @@ import org.offpay.ledger.api.command.ResolveWalletReference;
 import org.offpay.ledger.api.command.RevokeDevice;
 import org.offpay.ledger.api.command.SealOutbox;
 import org.offpay.ledger.api.command.SetFeedCursor;
+import org.offpay.ledger.api.command.SetOrderedStatus;
 import org.offpay.ledger.api.command.SetShardCount;
 import org.offpay.ledger.api.command.SetSilentGateways;
 import org.offpay.ledger.api.command.SetWalletStatus;
 import org.offpay.ledger.api.command.Withdraw;
 import org.offpay.ledger.api.query.CheckClaim;
+import org.offpay.ledger.api.query.CheckRevokedKey;
 import org.offpay.ledger.api.query.FindDevice;
 import org.offpay.ledger.api.query.FindExternalTransaction;
 import org.offpay.ledger.api.query.FindRegistration;
@@ -151,7 +154,10 @@ public final class ShardCodec {
           ListOpenWrites.class,
           RecordRefusal.OfRepeatedRefund.class,
           ReadSyncState.class,
-          ReadFeedExtent.class);
+          ReadFeedExtent.class,
+          SetOrderedStatus.class,
+          HoldRefund.class,
+          CheckRevokedKey.class);
 
   private static final ClassValue<Class<?>> RESULT_TYPES =
       new ClassValue<>() {

@@ -1,6 +1,9 @@
 package org.offpay.ledger.api;
 
-/** What a wallet may do. In every status it receives money and its issued allowances settle. */
+/**
+ * What a wallet may do, from the least to the most restrictive. In every status it receives money
+ * and its issued allowances settle.
+ */
 public enum WalletStatus {
   ACTIVE,
   /** Set by proof of a double spend or an overspend: no new allowances. */

@@ -17,6 +17,7 @@ import org.offpay.ledger.api.command.CutSnapshot;
 import org.offpay.ledger.api.command.EnrolKey;
 import org.offpay.ledger.api.command.FileClaim;
 import org.offpay.ledger.api.command.FileRestoreClaim;
+import org.offpay.ledger.api.command.HoldRefund;
 import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.command.IssueCappedAllowance;
 import org.offpay.ledger.api.command.PutDocument;
@@ -27,6 +28,7 @@ import org.offpay.ledger.api.command.RefundById;
 import org.offpay.ledger.api.command.SealOutbox;
 import org.offpay.ledger.api.command.SetShardCount;
 import org.offpay.ledger.api.command.SetSilentGateways;
+import org.offpay.ledger.api.query.CheckRevokedKey;
 import org.offpay.ledger.api.query.FindDevice;
 import org.offpay.ledger.api.query.GetDocument;
 import org.offpay.ledger.api.query.ListAllowances;
@@ -58,6 +60,7 @@ final class RequestPermissions {
           IssueCappedAllowance.class,
           Refund.class,
           RefundById.class,
+          HoldRefund.class,
           RecordRefusal.OfAllowance.class,
           RecordRefusal.OfRefund.class,
           RecordRefusal.OfRefundById.class,
@@ -65,6 +68,7 @@ final class RequestPermissions {
           FlushOutbox.class,
           PutDocument.class,
           ReportBacklog.class,
+          CheckRevokedKey.class,
           FindDevice.class,
           GetDocument.class,
           ListAllowances.class,

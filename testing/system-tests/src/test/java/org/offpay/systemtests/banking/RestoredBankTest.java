@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.offpay.systemtests.banking.SharedCluster.assertRefused;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -14,8 +17,14 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.offpay.api.ApiJson;
 import org.offpay.api.ErrorCode;
+import org.offpay.api.bank.AccountStatus;
+import org.offpay.api.bank.DeviceRegistration;
+import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.TransactionRequest;
+import org.offpay.api.claim.OpenWriteDetails;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.EventPage;
 import org.offpay.api.history.FeedConsumers.FeedConsumer;
@@ -23,11 +32,19 @@ import org.offpay.api.history.LedgerEvent;
 import org.offpay.api.history.StatementOrder;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.history.StatementQuery;
+import org.offpay.api.wallet.AllowanceRequest;
+import org.offpay.api.wallet.Consistency;
 import org.offpay.client.ApiCall;
 import org.offpay.client.BankCalls;
 import org.offpay.localcluster.LocalClusterOptions;
+import org.offpay.localcluster.sample.SampleWallet;
+import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.WalletId;
 import org.offpay.systemtests.support.TestCluster;
+import org.offpay.wallet.Device;
+import org.offpay.wallet.OnlineWallet;
+import org.offpay.wallet.Wallet;
+import org.offpay.wallet.store.MemoryWalletStore;
 
 /** The bank's systems and devices return with what they learned after the backup had ended. */
 class RestoredBankTest {
@@ -39,11 +56,20 @@ class RestoredBankTest {
   private static WalletId saver;
   private static EventPage savedFeed;
   private static EventPage lostFeed;
+  private static SampleWallet shop;
+  private static Wallet owner;
+  private static Wallet till;
 
   @BeforeAll
   static void loseWritesInRestore() throws IOException {
     cluster.runOffpay("topology add-shards --total=2").requireSuccess();
     saver = cluster.createFundedWallet(1, 1).id();
+    shop = cluster.createFundedWallet(0, 1_000);
+    owner = enrolPhone(cluster.removeKey(shop), null);
+    cluster.callBank(BankCalls.addDevice(shop.id(), new DeviceRegistration("Till", true, null)));
+    till = enrolPhone(shop.id(), "Till");
+    Wallet buyer = enrolPhone(cluster.removeKey(cluster.createFundedWallet(1, 400)), null);
+    new OnlineWallet(buyer, cluster.publicApi).loadAllowance(AllowanceRequest.of(400));
     savedFeed = readFeed(null);
     cluster.callBank(BankCalls.commitCursor("core", savedFeed.nextCursor()));
     cluster.runOffpay("backup create", directory.resolve("backup")).requireSuccess();
@@ -51,6 +77,9 @@ class RestoredBankTest {
     depositAmounts(2, 3);
     lostFeed = readFeed(savedFeed.nextCursor());
     cluster.runOffpay("bank export", directory.resolve("lost-export")).requireSuccess();
+    sellAndRefund(buyer, till, 10);
+    sellAndRefund(buyer, till, 20);
+    sellAndRefund(buyer, owner, 40);
 
     cluster.restoreCluster(directory.resolve("backup"));
     // The new feed is longer than the lost one.
@@ -112,6 +141,121 @@ class RestoredBankTest {
             order == StatementOrder.OLDEST_FIRST
                 ? List.of(1L, 4L, 5L, 6L)
                 : List.of(6L, 5L, 4L, 1L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changeStatus_repeatedWithoutTimes_freezesAndHoldsTheActivation(boolean freezesFirst)
+      throws IOException {
+    WalletId wallet = cluster.test.createWallet(1).id();
+    ApiCall<?> freeze =
+        BankCalls.changeStatus(wallet, new StatusChange(AccountStatus.FROZEN, "freeze"));
+    ApiCall<?> activation =
+        BankCalls.changeStatus(wallet, new StatusChange(AccountStatus.ACTIVE, "activation"));
+    if (freezesFirst) {
+      cluster.callBank(freeze);
+      assertRefused(ErrorCode.WRITE_OPEN, () -> cluster.callBank(activation));
+    } else {
+      cluster.callBank(activation);
+      cluster.callBank(freeze);
+    }
+
+    cluster.runOffpay("bank claims pay --all --override-hold").requireSuccess();
+    List<OpenWriteDetails> held = listHeldWrites(wallet);
+    assertThat(held)
+        .extracting(OpenWriteDetails::type)
+        .containsExactly(OpenWriteDetails.Type.ACTIVATION);
+    cluster.callBank(BankCalls.decideOpenWrite(held.get(0).id(), false));
+    assertThat(readStatus(wallet)).isEqualTo(AccountStatus.FROZEN);
+
+    cluster.runOffpay("bank claims pay", held.get(0).id()).requireSuccess();
+    cluster.callBank(freeze);
+    assertThat(readStatus(wallet)).isEqualTo(AccountStatus.ACTIVE);
+    assertThat(listHeldWrites(wallet)).isEmpty();
+  }
+
+  @Test
+  void changeStatus_byCommands_appliesTheLatestAndHoldsNothing() throws IOException {
+    WalletId wallet = cluster.test.createWallet(0).id();
+    cluster.runOffpay("bank activate --applied-at=2020-01-02T00:00Z", wallet).requireSuccess();
+    cluster.runOffpay("bank freeze --applied-at=2020-01-01T00:00Z", wallet).requireSuccess();
+    assertThat(readStatus(wallet)).isEqualTo(AccountStatus.ACTIVE);
+
+    cluster.runOffpay("bank freeze", wallet).requireSuccess();
+    assertThat(readStatus(wallet)).isEqualTo(AccountStatus.FROZEN);
+    cluster.runOffpay("bank activate", wallet).requireSuccess();
+    assertThat(readStatus(wallet)).isEqualTo(AccountStatus.ACTIVE);
+    assertThat(listHeldWrites(wallet)).isEmpty();
+  }
+
+  @Test
+  void synchronize_revokedKeysWithLostRefunds_listsThemForTheOperator() throws IOException {
+    cluster.callBank(BankCalls.revokeDevice(shop.id(), "Till"));
+    cluster.runOffpay("bank replace-key", shop.id()).requireSuccess();
+    synchronizeRevokedPhones();
+    cluster.runOffpay("bank claims pay --all --override-hold").requireSuccess();
+
+    List<OpenWriteDetails> held = listHeldWrites(shop.id());
+    assertThat(held).extracting(OpenWriteDetails::amount).containsExactly(10L, 20L, 40L);
+    assertThat(held.get(0).cause()).contains("revoked device Till");
+    assertThat(
+            cluster.callBank(BankCalls.getWallet(shop.id(), Consistency.STRONG)).funds().balance())
+        .isEqualTo(1_300);
+
+    cluster.runOffpay("bank claims pay", held.get(0).id()).requireSuccess();
+    cluster.runOffpay("bank claims cancel", held.get(1).id()).requireSuccess();
+    cluster.runOffpay("bank claims pay", held.get(2).id()).requireSuccess();
+    synchronizeRevokedPhones();
+    assertThat(listHeldWrites(shop.id())).isEmpty();
+    assertThat(
+            cluster.callBank(BankCalls.getWallet(shop.id(), Consistency.STRONG)).funds().balance())
+        .isEqualTo(1_250);
+    assertThat(till.getSummary().received().refunded()).isEqualTo(10);
+  }
+
+  private static void synchronizeRevokedPhones() {
+    for (Wallet phone : List.of(till, owner)) {
+      assertRefused(
+          ErrorCode.UNAUTHENTICATED, new OnlineWallet(phone, cluster.publicApi)::synchronize);
+    }
+  }
+
+  private static Wallet enrolPhone(WalletId wallet, @Nullable String deviceName)
+      throws IOException {
+    return OnlineWallet.enrol(
+        Device.of(new MemoryWalletStore(), SharedCluster.generateKey()),
+        cluster.publicApi,
+        cluster.gateways.bankId(),
+        cluster.callBank(BankCalls.createEnrolmentCode(wallet, null, deviceName)).code());
+  }
+
+  private static void sellAndRefund(Wallet buyer, Wallet seller, long refundAmount)
+      throws IOException {
+    PaymentId paymentId =
+        seller.acceptPayment(buyer.payRequest(seller.requestPayment(100))).payment().computeId();
+    OnlineWallet online = new OnlineWallet(seller, cluster.publicApi);
+    online.synchronize();
+    online.refundPayment(paymentId, refundAmount);
+  }
+
+  /** Returns the listed writes of {@code wallet} by amount, and asserts that all are held. */
+  private static List<OpenWriteDetails> listHeldWrites(WalletId wallet) throws IOException {
+    byte[] json =
+        cluster
+            .runOffpay("bank claims writes --json")
+            .requireSuccess()
+            .getBytes(StandardCharsets.UTF_8);
+    List<OpenWriteDetails> writes =
+        Stream.of(ApiJson.readResponse(json, OpenWriteDetails[].class))
+            .filter(write -> wallet.equals(write.wallet()))
+            .sorted(Comparator.comparingLong(OpenWriteDetails::amount))
+            .toList();
+    assertThat(writes).allMatch(write -> write.state() == OpenWriteDetails.State.HELD);
+    return writes;
+  }
+
+  private static AccountStatus readStatus(WalletId wallet) throws IOException {
+    return cluster.callBank(BankCalls.getWallet(wallet, Consistency.STRONG)).status();
   }
 
   private static EventPage readFeed(@Nullable Cursor cursor) throws IOException {

@@ -4,10 +4,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import org.offpay.admin.GatewayClients;
@@ -31,7 +29,6 @@ import org.offpay.systemtests.support.TestCluster;
  */
 final class ModelBank {
   private final Queue<ApiCall<?>> appliedCalls = new ConcurrentLinkedQueue<>();
-  private final Map<WalletId, ApiCall<?>> latestStatusChanges = new ConcurrentHashMap<>();
   private final Queue<WalletId> wallets = new ConcurrentLinkedQueue<>();
   private volatile LocalCluster cluster;
   private volatile ApiClient bankApi;
@@ -70,14 +67,17 @@ final class ModelBank {
   }
 
   void changeStatus(WalletId wallet, AccountStatus status) throws IOException {
-    ApiCall<?> call =
-        BankCalls.changeStatus(wallet, new StatusChange(status, UUID.randomUUID().toString()));
-    bankApi.execute(call);
-    latestStatusChanges.put(wallet, call);
+    String reference = UUID.randomUUID().toString();
+    long timeMillis =
+        bankApi
+            .execute(BankCalls.changeStatus(wallet, new StatusChange(status, reference)))
+            .timeMillis();
+    appliedCalls.add(
+        BankCalls.changeStatus(wallet, new StatusChange(status, reference, timeMillis)));
   }
 
   List<ApiCall<?>> listRepeatableCalls() {
-    return Stream.concat(appliedCalls.stream(), latestStatusChanges.values().stream()).toList();
+    return List.copyOf(appliedCalls);
   }
 
   WalletDetails readWallet(WalletId wallet) throws IOException {

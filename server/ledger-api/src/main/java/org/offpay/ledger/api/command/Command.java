@@ -25,6 +25,8 @@ public sealed interface Command<R> extends ShardRequest<R>
         CloseOpenWrite,
         ReplaceKey,
         SetWalletStatus,
+        SetOrderedStatus,
+        HoldRefund,
         PutDocument,
         SetShardCount,
         AdvanceExpiry,
