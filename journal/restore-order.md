@@ -59,7 +59,42 @@ reference were refused for good before their registration; and caps divided a gu
 Letting an enrolment skip lost key versions was built and removed before it was committed. A public gateway sends that command, and could have
 raised a version to the maximum, beyond any replacement.
 
+## Cursors
+
+Feed positions were reused. A cursor from the lost period was refused only until the new feed had grown past it, and then skipped events without an error.
+
+| Option | Verdict |
+|---|---|
+| An epoch in the cursor | Clients of 0.5.0 parse only digits and hyphens. |
+| An epoch in the high digits of each component | A loader that builds its cursor from stored positions has no epoch, and one that deduplicates by position drops new events. |
+| Count the restores, and start each at a multiple of 10^12 | The counter is restored too, so two restores of one backup collide. |
+| **Continue at the serial floor, and refuse the positions in between** | Exact, and a cursor that has passed nothing lost stays valid. |
+
+The archive stays dense; `FeedPositions` translates at the ledger's boundary. A cursor is the last record's position plus one, not the next record's
+position, or a shard that was empty at the restore would seem truncated. The cost: positions have 16 digits, and one gap for each restore.
+
+## Status changes
+
+A status change has a reference and no version, so the last to arrive won, and a repeated activation could lift a later freeze. No rule can
+recover the order from such requests: "freeze, activate" and "activate, freeze" leave the same two.
+
+| Option | Verdict |
+|---|---|
+| A version, as for keys | Requests that were logged under 0.5.0 have none. |
+| The sender's clock in every request | A slow clock would make a new freeze obsolete. |
+| **The time of the first answer, in the repetition** | Every release has returned it. Two log entries can share a time, so a wallet's changes now get increasing ones. |
+| **Without that time, the strictest applies and the other is held** | Safe, equal in every order, and listed. For a week, an existing program's new activation after a new freeze needs approval too. |
+
+A rejection's time does not reach the shard, so fraud that comes back counts as later than every repeated activation.
+
+## Refunds of revoked keys
+
+The first version refused them, because a stolen till could have queued refunds for `claims pay --all`. The bank does not sign its answer to a
+refund, so nothing tells a lost one from an invented one. They are now held: listed, and paid only by id. A held refund has its own id and quota, so
+a thief can neither block the owner's repetition nor change an entry under review.
+
 ## Left as it is
 
-Feed positions are reused, and a cursor has no epoch, so a consumer that resumes from its own old cursor skips events without an error. A refund
-that only a revoked device knows is not listed: accepting it would let a stolen till queue refunds for the operator to apply.
+- A device that was enrolled and revoked after the backup cannot report refunds: its key is no different from a stranger's.
+- A lost shard that neither `offline` nor `--shards` names starts at position 0 when it is added again. A recovery override reuses positions too.
+- Snapshot epochs are reused. Nodes keep four, so only an export that continues across a restore could notice.

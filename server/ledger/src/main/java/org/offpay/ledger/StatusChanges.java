@@ -2,7 +2,6 @@ package org.offpay.ledger;
 
 import java.util.Comparator;
 import java.util.HexFormat;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.EntryFormat;
@@ -138,9 +137,16 @@ record StatusChanges(
   }
 
   private LatestChange readLatest(WalletId wallet) {
-    return Objects.requireNonNullElse(
-        Rows.read(rows, Table.LATEST_STATUS_CHANGE.createKey(wallet.value()), LatestChange.class),
-        LatestChange.NONE);
+    LatestChange stored =
+        Rows.read(rows, Table.LATEST_STATUS_CHANGE.createKey(wallet.value()), LatestChange.class);
+    if (stored != null) {
+      return stored;
+    }
+    boolean isCauseFromBackup =
+        wallets.hasStatusCause(wallet) && wallets.findLatestFraud(wallet) == null;
+    return isCauseFromBackup
+        ? new LatestChange(wallets.getStatusCause(wallet), 0)
+        : LatestChange.NONE;
   }
 
   private void writeLatest(WalletId wallet, LatestChange latest) {
