@@ -19,6 +19,10 @@ Only the last was built; the others were rejected on paper.
   boots with its clock behind.
 - A gap of over 10 minutes is not approached at all. At 5%, clocks that stay a year ahead for a day would otherwise expire payments 72 minutes early.
 - Cloned virtual machines can share a boot id and differ in uptime, so an interval of over 2 s counts only as far as the wall clock agrees.
+- An added shard has no history that would expose a step, and kept a time that was 8 days behind. The first fix took the confirmed time of its leader's
+  other shards as a minimum. That missed a leader without any, a node in its first second, and clocks that were ahead. It also applied to existing shards
+  at their upgrade, so one that 0.5.0 had left ahead could have expired the others' payments. The first leader now asks shard 0, and trusts the
+  clocks only if that has no answer within 15 s.
 - What remains: if a majority boots with clocks ahead, records from that interval keep future dates.
 
 Other uses of a wall clock: the follower's lag is now monotonic, and its saved time, a base's time and a new key's start come from the

@@ -46,6 +46,7 @@ import org.offpay.ledger.api.query.ListAllowances;
 import org.offpay.ledger.api.query.ListDevices;
 import org.offpay.ledger.api.query.ListEvidence;
 import org.offpay.ledger.api.query.PendingCredits;
+import org.offpay.ledger.api.query.ReadConfirmedTime;
 import org.offpay.ledger.api.query.ReadEntryFormat;
 import org.offpay.ledger.api.query.ReadFormerKey;
 import org.offpay.ledger.api.query.ReadPendingCredits;
@@ -337,6 +338,7 @@ final class Shard {
     handlers.add(ReadEntryFormat.class, query -> format.getVersion());
     handlers.add(GetDocument.class, documents::get);
     handlers.add(SetShardCount.class, command -> transfers.raiseShardCount(command.shardCount()));
+    handlers.add(ReadConfirmedTime.class, query -> clock.getConfirmedTimeMillis());
     handlers.add(AdvanceClock.class, command -> new Done());
     handlers.add(AdvanceExpiry.class, expiryHold::advanceExpiry);
     handlers.add(SetSilentGateways.class, expiryHold::setSilentGateways);

@@ -88,14 +88,6 @@ final class HostedReplicas implements AutoCloseable {
         .orElse(0);
   }
 
-  /** Returns the latest confirmed time of a running replica, or 0. */
-  long getConfirmedTimeMillis() {
-    return replicas.values().stream()
-        .mapToLong(ShardReplica::getConfirmedTimeMillis)
-        .max()
-        .orElse(0);
-  }
-
   /** Returns the status of every running or failed replica, in order of shard. */
   List<ReplicaStatus> listStatuses() {
     Map<Integer, ReplicaStatus> statuses = new TreeMap<>();

@@ -129,13 +129,7 @@ public final class NodeServer implements AutoCloseable {
     ScheduledExecutorService clockThread = CriticalThreads.createScheduler("clock");
     components.push(clockThread::shutdown);
     clockThread.scheduleWithFixedDelay(
-        () -> {
-          clock.updateCap(replicas.getLatestTimeMillis());
-          resources.setConfirmedTimeMillis(replicas.getConfirmedTimeMillis());
-        },
-        1,
-        1,
-        TimeUnit.SECONDS);
+        () -> clock.updateCap(replicas.getLatestTimeMillis()), 1, 1, TimeUnit.SECONDS);
     ShardServer.registerServices(
         server, new ReplicaRouter(nodeId, replicas, () -> topology.getCurrent().version()));
     server.register(Service.VERDICT_CACHE, new EmptyVerdictCache());

@@ -56,6 +56,7 @@ import org.offpay.ledger.api.query.ListFeedConsumers;
 import org.offpay.ledger.api.query.ListOpenWrites;
 import org.offpay.ledger.api.query.ListPayments;
 import org.offpay.ledger.api.query.ListRestoreClaims;
+import org.offpay.ledger.api.query.ReadConfirmedTime;
 import org.offpay.ledger.api.query.ReadEntryFormat;
 import org.offpay.ledger.api.query.ReadFeed;
 import org.offpay.ledger.api.query.ReadFeedExtent;
@@ -157,7 +158,8 @@ public final class ShardCodec {
           ReadFeedExtent.class,
           SetOrderedStatus.class,
           HoldRefund.class,
-          CheckRevokedKey.class);
+          CheckRevokedKey.class,
+          ReadConfirmedTime.class);
 
   private static final ClassValue<Class<?>> RESULT_TYPES =
       new ClassValue<>() {

@@ -36,6 +36,7 @@ import org.offpay.ledger.api.query.ListDeniedAllowances;
 import org.offpay.ledger.api.query.ListPayments;
 import org.offpay.ledger.api.query.ListRestoreClaims;
 import org.offpay.ledger.api.query.Query;
+import org.offpay.ledger.api.query.ReadConfirmedTime;
 import org.offpay.ledger.api.query.ReadEntryFormat;
 import org.offpay.ledger.api.query.ReadNames;
 import org.offpay.ledger.api.query.ReadPendingCredits;
@@ -120,7 +121,8 @@ final class RequestPermissions {
           isTransferStep
               || request instanceof SetShardCount
               || request instanceof GetDocument
-              || request instanceof ReadShard;
+              || request instanceof ReadShard
+              || request instanceof ReadConfirmedTime;
       case PUBLIC_GATEWAY ->
           !(request instanceof PutDocument put) || put.name().equals(caller.name() + "-protocol");
       case GATEWAY, BANK_GATEWAY -> !isTransferStep && !changesCluster(request);

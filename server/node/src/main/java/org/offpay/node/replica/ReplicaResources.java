@@ -6,7 +6,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.offpay.storage.engine.DatabaseEnvironment;
 
-/** The threads, caches and time that a node's replicas share. Close it after them. */
+/** The threads and caches that a node's replicas share. Close it after them. */
 public final class ReplicaResources implements AutoCloseable {
   final DatabaseEnvironment databaseEnvironment = new DatabaseEnvironment();
 
@@ -16,13 +16,6 @@ public final class ReplicaResources implements AutoCloseable {
   final ExecutorService queryExecutor = createPool("query", 2);
   final ExecutorService scanExecutor = createPool("scan", 4);
   final ExecutorService auditExecutor = createPool("audit", 2);
-
-  /** The latest confirmed time of the node's shards, or 0. */
-  volatile long confirmedTimeMillis;
-
-  public void setConfirmedTimeMillis(long confirmedTimeMillis) {
-    this.confirmedTimeMillis = confirmedTimeMillis;
-  }
 
   public DatabaseEnvironment getDatabaseEnvironment() {
     return databaseEnvironment;

@@ -131,7 +131,7 @@ public final class ShardReplica implements AutoCloseable {
             group,
             stateMachine::getLedger,
             shardClient::getTopology,
-            () -> resources.confirmedTimeMillis);
+            new InheritedTime(shard, shardClient));
     proposer.start("proposer-" + shard, group, this::selectEntryFormat, timekeeper::createTiming);
     scheduler = CriticalThreads.createScheduler("transfers-" + shard);
     transferSender =
@@ -227,15 +227,10 @@ public final class ShardReplica implements AutoCloseable {
 
   /** Returns how far this node's wall clock is ahead of the confirmed time of a current replica. */
   public long getClockGapMillis() {
-    long confirmedMillis = getConfirmedTimeMillis();
+    long confirmedMillis = stateMachine.getLedger().getClockState().confirmedMillis();
     return confirmedMillis > 0 && group.getStatus().caughtUp()
         ? System.currentTimeMillis() - confirmedMillis
         : 0;
-  }
-
-  /** Returns 0 before the shard's first reading of the clocks. */
-  public long getConfirmedTimeMillis() {
-    return stateMachine.getLedger().getClockState().confirmedMillis();
   }
 
   public List<AdmissionLimit> getAdmissionLimits() {
@@ -336,7 +331,7 @@ public final class ShardReplica implements AutoCloseable {
 
   private CompletableFuture<Reply> confirmTime(ConfirmTime request) {
     requireLeader();
-    long previousMillis = getConfirmedTimeMillis();
+    long previousMillis = stateMachine.getLedger().getClockState().confirmedMillis();
     AdvanceClock command = timekeeper.createConfirmation(request);
     Reply reply = new Reply.Success(new ConfirmTime.Result(command.wallMillis(), previousMillis));
     return submitCommand(command, ShardCodec.encodeRequest(command)).thenApply(done -> reply);

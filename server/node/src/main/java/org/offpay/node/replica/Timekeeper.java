@@ -4,7 +4,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.offpay.cluster.config.Topology;
 import org.offpay.consensus.RaftGroup;
@@ -29,7 +28,7 @@ final class Timekeeper {
   private final RaftGroup<?> group;
   private final Supplier<Ledger> ledgerSource;
   private final Supplier<Topology> topologySource;
-  private final LongSupplier nodeConfirmedMillis;
+  private final InheritedTime inheritedTime;
   private final GatewayBacklogs backlogs = new GatewayBacklogs();
   private volatile long expiryLimitMillis;
 
@@ -37,11 +36,11 @@ final class Timekeeper {
       RaftGroup<?> group,
       Supplier<Ledger> ledgerSource,
       Supplier<Topology> topologySource,
-      LongSupplier nodeConfirmedMillis) {
+      InheritedTime inheritedTime) {
     this.group = group;
     this.ledgerSource = ledgerSource;
     this.topologySource = topologySource;
-    this.nodeConfirmedMillis = nodeConfirmedMillis;
+    this.inheritedTime = inheritedTime;
   }
 
   /** Returns the limit that the gateways' reports put on the latest entry. */
@@ -51,16 +50,32 @@ final class Timekeeper {
 
   /** Omits the commands that some replica cannot apply yet. Before format 3, nothing expires. */
   EntryTiming createTiming(long majorityTimeMillis) {
+    // Read first: a leader has applied all earlier terms, so a time of 0 then means a new shard.
+    boolean isLeader = group.isLeader();
     Ledger ledger = ledgerSource.get();
     ClockState applied = ledger.getClockState();
-    // A new shard has no confirmed time of its own that would expose clocks that are behind.
-    long minMillis = applied.confirmedMillis() == 0 ? nodeConfirmedMillis.getAsLong() : 0;
-    AdvanceClock reading = createReading(Math.max(majorityTimeMillis, minMillis), false);
-    long timeMillis = applied.advance(reading).timeMillis();
-    List<Command<?>> commands = new ArrayList<>(List.of(reading));
-
     int format = ledger.getAppliedFormatVersion();
-    if (group.isLeader() && format >= EntryFormat.V3) {
+    if (isLeader && applied.timeMillis() == 0) {
+      inheritedTime.fetchIfAdded();
+    }
+    AdvanceClock reading = createReading(majorityTimeMillis, false);
+    List<Command<?>> commands = new ArrayList<>();
+    ClockState start = applied;
+    long inheritedMillis = inheritedTime.getTimeMillis(reading.uptimeMillis());
+    if (applied.confirmedMillis() == 0 && inheritedMillis != 0) {
+      if (format < EntryFormat.V3) {
+        // The first entry can hold no reading, and its time is the minimum of the confirmed time.
+        return new EntryTiming(inheritedMillis, List.of());
+      }
+      AdvanceClock inherited =
+          new AdvanceClock(inheritedMillis, reading.bootId(), reading.uptimeMillis(), false);
+      commands.add(inherited);
+      start = applied.advance(inherited);
+    }
+    commands.add(reading);
+    long timeMillis = start.advance(reading).timeMillis();
+
+    if (isLeader && format >= EntryFormat.V3) {
       List<Integer> recordedSilentIds = ledger.getSilentGatewayIds();
       GatewayBacklogs.Hold hold =
           backlogs.computeHold(

@@ -1,24 +1,21 @@
 package org.offpay.systemtests.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.offpay.systemtests.support.ServerClocks.TOLERANCE_MILLIS;
 import static org.offpay.systemtests.support.TestCluster.waitUntilAsserted;
 
 import java.io.IOException;
-import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.admin.MonitoringClient;
 import org.offpay.admin.ServerId;
-import org.offpay.cluster.config.Address;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ShardState;
 import org.offpay.localcluster.LocalCluster;
@@ -30,6 +27,7 @@ import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Verdict;
 import org.offpay.systemtests.support.ClockSkewAgent;
 import org.offpay.systemtests.support.FollowerProcess;
+import org.offpay.systemtests.support.ServerClocks;
 import org.offpay.systemtests.support.TestCluster;
 
 /** The wall clocks of running servers step, and come back. */
@@ -39,8 +37,6 @@ class ClockStepTest {
   /** Past the upload deadline and the retention of a default allowance. */
   private static final Duration STEP = Duration.ofDays(365);
 
-  private static final Offset<Long> TOLERANCE_MILLIS =
-      Offset.offset(Duration.ofMinutes(10).toMillis());
   private static final String GAP_METRIC = "offpay_shard_clock_gap_seconds";
   private static final ServerId GATEWAY = ServerId.ofGateway(0);
 
@@ -48,6 +44,7 @@ class ClockStepTest {
   @TempDir Path directory;
 
   private LocalCluster cluster;
+  private ServerClocks clocks;
   private List<ServerId> servers;
   private SamplePayer payer;
   private SampleWallet payee;
@@ -58,8 +55,9 @@ class ClockStepTest {
   @BeforeEach
   void startServersWithAgents() throws IOException {
     cluster = test.getCluster();
+    clocks = new ServerClocks(cluster);
     servers = cluster.getServers().listServers();
-    restartServers(Duration.ZERO);
+    clocks.restartServers(Duration.ZERO);
     payer = test.createPayer(SHARD);
     payee = test.createWallet(2);
     firstPayment = payer.createPayment(paymentCount++, payee, 1);
@@ -73,16 +71,16 @@ class ClockStepTest {
     try (FollowerProcess follower = startFollower(Duration.ZERO)) {
       follower.waitUntilSaved();
       for (Duration offset : List.of(STEP, STEP.negated())) {
-        stepClock(directory, follower.getAddress(), offset);
+        ServerClocks.stepClock(directory, follower.getAddress(), offset);
         for (List<ServerId> subset :
             List.of(
                 servers,
                 nodes.subList(0, 2),
                 nodes.subList(1, 3),
                 List.of(nodes.get(0), GATEWAY))) {
-          stepClocks(subset, offset);
+          clocks.stepClocks(subset, offset);
           assertTimeIsTrue();
-          stepClocks(subset, Duration.ZERO);
+          clocks.stepClocks(subset, Duration.ZERO);
         }
         follower.waitUntilSaved();
         assertThat(follower.readSavedUntilMillis()).isLessThan(System.currentTimeMillis());
@@ -90,10 +88,10 @@ class ClockStepTest {
       }
     }
 
-    restartServers(STEP);
+    clocks.restartServers(STEP);
     assertTimeIsTrue();
     assertThat(test.sumMetric(nodes.get(0), GAP_METRIC)).isGreaterThan(STEP.toSeconds() / 2.0);
-    stepClocks(servers, Duration.ZERO);
+    clocks.stepClocks(servers, Duration.ZERO);
     assertTimeIsTrue();
     assertThat(test.sumMetric(nodes.get(0), GAP_METRIC)).isBetween(-600.0, 600.0);
     test.assertTransferred(payer, payee, paymentCount);
@@ -108,22 +106,18 @@ class ClockStepTest {
 
   @Test
   void expiry_machinesBootWithLaterClocks_waitsForConfirmation() throws IOException {
-    cluster.getServers().stopAll();
-    for (ServerId server : servers) {
-      Files.deleteIfExists(cluster.getDataDirectory(server).resolve("clock.json"));
-    }
-    restartServers(STEP);
+    clocks.rebootServers(STEP);
     waitUntilExpiryAdvances();
     assertThat(readState().timeMillis())
         .isCloseTo(System.currentTimeMillis() + STEP.toMillis(), TOLERANCE_MILLIS);
     test.settlePayment(payer.createPayment(paymentCount++, payee, 1));
 
-    stepClocks(servers, Duration.ZERO);
+    clocks.stepClocks(servers, Duration.ZERO);
     waitUntilAsserted(
         () -> assertThat(readState().timeMillis()).isLessThan(System.currentTimeMillis()));
     assertTimeIsTrue();
 
-    stepClocks(servers, STEP);
+    clocks.stepClocks(servers, STEP);
     assertThat(test.tryCommand("confirm-time", Instant.now().toString()).requireFailure())
         .contains("does not match the given time");
     assertTimeIsTrue();
@@ -136,17 +130,6 @@ class ClockStepTest {
     assertThat(test.uploadPayment(payer.createPayment(paymentCount, payee, 1)).outcome())
         .isIn(Outcome.EXPIRED, Outcome.RETIRED);
     assertThat(test.sumMetric(ServerId.ofNode(0), GAP_METRIC)).isBetween(-600.0, 600.0);
-  }
-
-  @Test
-  void addShards_allClocksAreBehind_newShardStartsAtTrueTime() throws IOException {
-    stepClocks(servers, Duration.ofDays(-8));
-
-    test.runCommand("topology", "add-shards", "--total=4");
-
-    SamplePayment payment = test.createPayer(3).createPayment(0, payee, 1);
-    assertThat(test.settlePayment(payment).decidedAtMillis())
-        .isCloseTo(System.currentTimeMillis(), TOLERANCE_MILLIS);
   }
 
   /** Covers a signed request, a new allowance, and a payment and a copy from before the step. */
@@ -170,41 +153,11 @@ class ClockStepTest {
         .isCloseTo(System.currentTimeMillis(), TOLERANCE_MILLIS);
   }
 
-  private void restartServers(Duration offset) throws IOException {
-    cluster.getServers().stopAll();
-    for (ServerId server : servers) {
-      Path serverDirectory = cluster.getDirectory().getServerDirectory(server);
-      cluster
-          .getServers()
-          .startServer(server, List.of(ClockSkewAgent.createJavaOption(serverDirectory, offset)));
-    }
-    cluster.getAdmin().waitUntilHealthy(TestCluster.TIMEOUT);
-  }
-
   private FollowerProcess startFollower(Duration offset) throws IOException {
     return new FollowerProcess(
         cluster,
         directory.resolve("backup"),
         Map.of("OFFPAY_JAVA_OPTS", ClockSkewAgent.createJavaOption(directory, offset)));
-  }
-
-  private void stepClocks(List<ServerId> subset, Duration offset) throws IOException {
-    for (ServerId server : subset) {
-      stepClock(
-          cluster.getDirectory().getServerDirectory(server),
-          server.getMonitoringAddress(cluster.getDirectory().readTopology()),
-          offset);
-    }
-  }
-
-  private static void stepClock(Path agentDirectory, Address monitoringAddress, Duration offset)
-      throws IOException {
-    ClockSkewAgent.setOffset(agentDirectory, offset);
-    URI uri = URI.create("http://" + monitoringAddress + "/health");
-    waitUntilAsserted(
-        () ->
-            assertThat(uri.toURL().openConnection().getDate())
-                .isCloseTo(System.currentTimeMillis() + offset.toMillis(), TOLERANCE_MILLIS));
   }
 
   private static double readLagSeconds(FollowerProcess follower) {

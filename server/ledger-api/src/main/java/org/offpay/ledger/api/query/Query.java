@@ -17,6 +17,7 @@ public sealed interface Query<R> extends ShardRequest<R>
         ReadStatusCause,
         CheckClaim,
         ReadEntryFormat,
+        ReadConfirmedTime,
         ReadPendingCredits,
         ListAllowances,
         FindRegistration,
