@@ -1,0 +1,233 @@
+package org.offpay.systemtests.banking;
+
+import static java.util.Objects.requireNonNull;
+import static org.offpay.systemtests.banking.SharedCluster.assertRefused;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.StreamSupport;
+import org.offpay.api.ApiException;
+import org.offpay.api.Endpoint;
+import org.offpay.api.ErrorCode;
+import org.offpay.api.Validation;
+import org.offpay.api.bank.AccountStatus;
+import org.offpay.api.bank.DeviceRegistration;
+import org.offpay.api.bank.KeyReplacement;
+import org.offpay.api.bank.Lookup;
+import org.offpay.api.bank.Registration;
+import org.offpay.api.bank.StatusChange;
+import org.offpay.api.bank.TransactionRequest;
+import org.offpay.api.bank.WalletDetails;
+import org.offpay.api.claim.Claim;
+import org.offpay.api.claim.ClaimRequest;
+import org.offpay.api.fraud.PaymentRole;
+import org.offpay.api.policy.VersionedPolicy;
+import org.offpay.api.snapshot.AuditResult;
+import org.offpay.api.wallet.AllowanceRequest;
+import org.offpay.api.wallet.Consistency;
+import org.offpay.api.wallet.RefundRequest;
+import org.offpay.client.ApiCall;
+import org.offpay.client.BankCalls;
+import org.offpay.client.PublicCalls;
+import org.offpay.client.WalletCalls;
+import org.offpay.crypto.keyring.OnlineKeys;
+import org.offpay.localcluster.sample.SamplePayer;
+import org.offpay.localcluster.sample.SampleWallet;
+import org.offpay.protocol.Allowance;
+import org.offpay.protocol.Outcome;
+import org.offpay.protocol.Payment;
+import org.offpay.protocol.SignedPayment;
+import org.offpay.protocol.WalletId;
+import org.offpay.protocol.WalletKey;
+import org.offpay.systemtests.support.Restores;
+
+/** Builds a valid request for each endpoint around one settled payment of a restored cluster. */
+record EndpointExamples(
+    SharedCluster cluster, SamplePayer payer, SampleWallet payee, Payment payment) {
+  static EndpointExamples create(SharedCluster cluster) throws IOException {
+    SamplePayer payer = cluster.test.createPayer(1);
+    SampleWallet payee = cluster.createFundedWallet(2, 500);
+    return new EndpointExamples(cluster, payer, payee, cluster.settlePayment(payer, 0, payee, 100));
+  }
+
+  ApiCall<?> createExample(Endpoint<?, ?> endpoint) throws IOException {
+    WalletId wallet = payee.id();
+    WalletCalls calls = cluster.createCalls(wallet, payee.key());
+    WalletKey newKey = WalletKey.of(SharedCluster.generateKey());
+    Registration registration = new Registration("new-" + wallet, "Stall", newKey);
+    DeviceRegistration device = new DeviceRegistration("Till", true, newKey);
+    TransactionRequest transaction = TransactionRequest.of(wallet, 5, "example");
+    VersionedPolicy policy = cluster.callBank(BankCalls.getPolicy());
+    return switch (endpoint.operationId()) {
+      case "getKeys" -> PublicCalls.getKeys();
+      case "getDenyList" -> PublicCalls.getDenyList(1);
+      case "enrol" ->
+          PublicCalls.enrolWallet(
+              cluster
+                  .callBank(BankCalls.createEnrolmentCode(cluster.removeKey(payee), null))
+                  .code(),
+              newKey);
+      case "getBalance" -> calls.getBalance(Consistency.STRONG);
+      case "issueAllowance" -> calls.issueAllowance(AllowanceRequest.of(10), 1);
+      case "listOwnAllowances" -> calls.listAllowances(0);
+      case "getOwnAllowance" ->
+          calls.getAllowance(
+              cluster
+                  .publicApi
+                  .execute(calls.issueAllowance(AllowanceRequest.of(10), 1))
+                  .firstSerial());
+      case "getPayeeCertificate" -> calls.getPayeeCertificate();
+      case "getOwnStatement" -> calls.getStatement(null, 10);
+      case "getOwnStatementCsv", "getStatementCsv" ->
+          createGet(endpoint.path().replace("{wallet}", wallet.toString()), body -> body);
+      case "refund" -> calls.refundPayment(RefundRequest.of(payment, 10), 1);
+      case "registerWallet" -> BankCalls.registerWallet(registration);
+      case "registerWallets" -> BankCalls.registerWallets(List.of(registration));
+      case "findWallet" -> BankCalls.findWallet(payee.name(), Consistency.STRONG);
+      case "getWallet" -> BankCalls.getWallet(wallet, Consistency.AVAILABLE);
+      case "createEnrolmentCode" ->
+          BankCalls.createEnrolmentCode(cluster.removeKey(payee), 60_000L);
+      case "createEnrolmentCodes" -> {
+        cluster.removeKey(payee);
+        yield BankCalls.createEnrolmentCodes(
+            List.of(payee.name(), payer.wallet().name(), "absent"), 60_000L);
+      }
+      case "addDevice" -> BankCalls.addDevice(wallet, device);
+      case "revokeDevice" ->
+          BankCalls.revokeDevice(
+              wallet, cluster.callBank(BankCalls.addDevice(wallet, device)).name());
+      case "listDevices" ->
+          BankCalls.listDevices(
+              wallet, cluster.callBank(BankCalls.addDevice(wallet, device)).name());
+      case "changeStatus" ->
+          BankCalls.changeStatus(wallet, new StatusChange(AccountStatus.FROZEN, "example"));
+      case "replaceKey" -> BankCalls.replaceKey(wallet, new KeyReplacement(0, newKey));
+      case "deposit" -> BankCalls.depositFunds(transaction);
+      case "depositBatch" ->
+          BankCalls.depositBatch(
+              List.of(transaction, new TransactionRequest(null, "absent", 1, "example")));
+      case "lookUpBatch" ->
+          BankCalls.lookUpBatch(
+              List.of(new Lookup(payee.name(), "funding"), new Lookup("absent", "funding")));
+      case "withdraw" -> BankCalls.withdrawFunds(transaction);
+      case "withdrawBatch" ->
+          BankCalls.withdrawBatch(
+              List.of(transaction, TransactionRequest.of(wallet, 9_999, "excess")));
+      case "findTransaction" -> BankCalls.findTransaction(wallet, "funding");
+      case "listAllowances" -> BankCalls.listAllowances(payment.payer(), 0);
+      case "getPayment" -> BankCalls.getPayment(payment.payer(), payment.serial());
+      case "getStatement" -> BankCalls.getStatement(payment.payer(), null, null, 10);
+      case "getPolicy" -> BankCalls.getPolicy();
+      case "updatePolicy" -> BankCalls.updatePolicy(policy.version(), policy.policy());
+      case "takeSnapshot" -> BankCalls.takeSnapshot();
+      case "exportSnapshot" ->
+          BankCalls.exportSnapshot(cluster.test.getBank().takeSnapshot().epoch(), null, 10);
+      case "getReplicaDigests" ->
+          BankCalls.getReplicaDigests(cluster.test.getBank().takeSnapshot().epoch());
+      case "recordAudit" ->
+          BankCalls.recordAudit(
+              AuditResult.of(AuditResult.Scope.TOTALS, cluster.test.getBank().takeSnapshot(), 0));
+      case "readFeed" -> BankCalls.readFeed(null, null, 1_000);
+      case "listConsumers" -> BankCalls.listConsumers();
+      case "commitCursor" -> BankCalls.commitCursor("added", null);
+      case "removeConsumer" -> {
+        cluster.callBank(BankCalls.commitCursor("removed", null));
+        yield BankCalls.removeConsumer("removed");
+      }
+      case "listFraudProofs" -> BankCalls.listFraudProofs(reuseSerial().payment().payer(), 0);
+      case "listRejectedPayments" ->
+          BankCalls.listRejectedPayments(
+              reuseSerial().payment().payer(), PaymentRole.PAYER, null, 0, Consistency.STRONG);
+      case "compensate" -> BankCalls.compensatePayee(reuseSerial());
+      case "fileClaim" -> createClaimCall();
+      case "listClaims" ->
+          BankCalls.listClaims(cluster.publicApi.execute(createClaimCall()).payer(), 0);
+      case "payClaim" ->
+          BankCalls.payClaim(cluster.publicApi.execute(createClaimCall()), true, true);
+      case "listOpenWrites" -> BankCalls.listOpenWrites(openWithdrawal());
+      case "decideOpenWrite" -> BankCalls.decideOpenWrite(openWithdrawal(), true);
+      default -> throw new AssertionError("add an example of " + endpoint);
+    };
+  }
+
+  /** Returns the id of an open write. */
+  private String openWithdrawal() throws IOException {
+    String reference = "open-" + payee.id();
+    assertRefused(
+        ErrorCode.WRITE_OPEN,
+        () ->
+            cluster.callBank(
+                BankCalls.withdrawFunds(TransactionRequest.of(payee.id(), 1_000_000, reference))));
+    return StreamSupport.stream(cluster.runOffpayJson("bank claims writes").spliterator(), false)
+        .filter(write -> write.get("reference").asText().equals(reference))
+        .findAny()
+        .orElseThrow()
+        .get("id")
+        .asText();
+  }
+
+  private ApiCall<Claim> createClaimCall() {
+    return PublicCalls.fileClaim(createClaim(5, 50));
+  }
+
+  /** Signs an allowance from before the restore, as a gateway of the old cluster would have. */
+  ClaimRequest createClaim(long amount, long ceiling) {
+    Allowance current = payer.allowance();
+    Allowance lost =
+        new Allowance(
+            current.wallet(),
+            current.id(),
+            current.payerKey(),
+            ceiling,
+            ceiling,
+            0,
+            current.serialCount(),
+            current.expiresAtMillis(),
+            current.uploadDeadlineMillis());
+    OnlineKeys keys = Restores.openKeys(cluster.test.getCluster().getDirectory());
+    Payment body =
+        new SamplePayer(payer.wallet(), lost, payer.bankId(), payer.sealer())
+            .createPayment(0, payee, amount)
+            .body();
+    return new ClaimRequest(
+        body.sign(payer.bankId(), payer.wallet().key()),
+        null,
+        requireNonNull(keys.findSigner(1)).signAllowance(lost),
+        null);
+  }
+
+  private SignedPayment reuseSerial() throws IOException {
+    return cluster.uploadPayment(payer, 0, payee, 7, Outcome.SERIAL_CONFLICT);
+  }
+
+  /** Reads everything that an example can change. Any money movement advances the feed. */
+  List<Object> readState() throws IOException {
+    WalletDetails wallet = cluster.callBank(BankCalls.getWallet(payee.id(), Consistency.STRONG));
+    return List.of(
+        wallet.status(),
+        wallet.keyVersion(),
+        wallet.funds().balance(),
+        findRegisteredExample(),
+        cluster.callBank(BankCalls.listDevices(payee.id(), null)),
+        cluster.callBank(BankCalls.readFeed(null, null, Validation.MAX_BATCH_SIZE)).nextCursor(),
+        cluster.callBank(BankCalls.getPolicy()),
+        cluster.callBank(BankCalls.listClaims(payment.payer(), 0)),
+        cluster.runOffpayJson("bank claims writes"),
+        cluster.callBank(BankCalls.listConsumers()));
+  }
+
+  private Object findRegisteredExample() throws IOException {
+    try {
+      return cluster
+          .callBank(BankCalls.findWallet("new-" + payee.id(), Consistency.STRONG))
+          .wallet();
+    } catch (ApiException e) {
+      return e.getProblem().code();
+    }
+  }
+
+  static <R> ApiCall<R> createGet(String target, ApiCall.Decoder<R> decoder) {
+    return new ApiCall<>("GET", target, Map.of(), new byte[0], decoder);
+  }
+}
