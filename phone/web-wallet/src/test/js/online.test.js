@@ -228,3 +228,26 @@ test("synchronizeWallet_restoreLosesRefundOfTillsClaim_ownerRepeatsItWithoutTheT
 
   assert.equal((await simulation.getBankAccount(owner)).balance, OPENING_BALANCE + 300);
 });
+
+test("synchronizeWallet_lockedOutAfterRestore_repeatsOnlyItsLostRefunds", async () => {
+  const { simulation, payer, payee } = await startMarket();
+  const restoreBackup = simulation.gateway.createBackup();
+  const { paymentId } = await runSale(payer, payee, 350);
+  await queueRefund(payee, paymentId, 50);
+  await synchronizeWallet(payee);
+  await queueRefund(payee, paymentId, 7);
+  await restoreBackup();
+  await simulation.enrolPhone({ walletId: (await payee.requireSetting("account")).walletId });
+  /** @type {string[]} */
+  const refundBodies = [];
+  simulation.network = async (target, { body }, forward) => {
+    if (!target.endsWith("/refunds")) return forward();
+    refundBodies.push(await new Response(body).text());
+    return Response.json({ code: "write_open" }, { status: 503 });
+  };
+
+  await assert.rejects(synchronizeWallet(payee), { status: 401 });
+
+  assert.equal(refundBodies.length, 1);
+  assert.match(refundBodies.join(), /"amount":50,.*"repeated":true/);
+});

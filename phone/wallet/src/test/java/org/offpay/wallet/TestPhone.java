@@ -10,7 +10,6 @@ import java.time.Clock;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
-import java.util.OptionalLong;
 import java.util.Random;
 import org.assertj.core.api.AbstractThrowableAssert;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -22,6 +21,7 @@ import org.offpay.protocol.crypto.Sha256;
 import org.offpay.protocol.crypto.SigningKey;
 import org.offpay.protocol.peer.PaymentReply;
 import org.offpay.protocol.peer.PaymentRequest;
+import org.offpay.wallet.store.MemorySigningCounter;
 import org.offpay.wallet.store.MemoryWalletStore;
 import org.offpay.wallet.store.SigningCounter;
 import org.offpay.wallet.store.WalletStore;
@@ -67,7 +67,7 @@ final class TestPhone {
 
   /** Returns a phone that can unload, and that knows the bank's limits. */
   static TestPhone createWithCounter(TestBank bank, String name, WalletStore store) {
-    TestPhone phone = new TestPhone(bank, name, store, deriveKey(name), new MemoryCounter());
+    TestPhone phone = new TestPhone(bank, name, store, deriveKey(name), new MemorySigningCounter());
     phone.device.updateStore(
         rows -> new StoredAccount(phone.device, rows).storeBankTerms(bank.getInfo()));
     return phone;
@@ -141,19 +141,5 @@ final class TestPhone {
 
   PaymentRecord getLatestPayment() {
     return wallet.listPayments(Long.MAX_VALUE, 1).get(0);
-  }
-
-  private static final class MemoryCounter implements SigningCounter {
-    private OptionalLong count = OptionalLong.empty();
-
-    @Override
-    public OptionalLong readCount() {
-      return count;
-    }
-
-    @Override
-    public void writeCount(long newCount) {
-      count = OptionalLong.of(newCount);
-    }
   }
 }

@@ -16,6 +16,7 @@ import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.command.ExcludePayment;
 import org.offpay.ledger.api.command.FileClaim;
 import org.offpay.ledger.api.command.FileRestoreClaim;
+import org.offpay.protocol.OpenWriteType;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Payment;
 
@@ -43,7 +44,7 @@ record ClaimFiling(
             : payment.computeId().toString();
     OpenWrite write =
         OpenWrite.ofCommand(
-            OpenWrite.Kind.CLAIM, payment.payer(), reference, payment.amount(), command);
+            OpenWriteType.CLAIM, payment.payer(), reference, payment.amount(), command);
     if (payment.payer().shard() != shard) {
       throw keepOpen(write, "the shard of payer " + payment.payer() + " does not exist");
     }
@@ -102,7 +103,7 @@ record ClaimFiling(
     }
     OpenWrite write =
         OpenWrite.ofCommand(
-            OpenWrite.Kind.CLAIM, payment.payer(), excluded.paymentId().toString(), 0, command);
+            OpenWriteType.CLAIM, payment.payer(), excluded.paymentId().toString(), 0, command);
     // A conflict that waits for the other payment must not take the serial as an overspend.
     if (!canReject(allowance, payment, !isOpenConflict(write))
         || !isFraud(decidePayment(command.signedPayment(), command.signingKeyId()).outcome())) {

@@ -13,6 +13,7 @@ import org.offpay.ledger.api.command.AddOpenWrite;
 import org.offpay.ledger.api.command.CloseOpenWrite;
 import org.offpay.ledger.api.query.ListOpenWrites;
 import org.offpay.ledger.store.RowStore;
+import org.offpay.protocol.OpenWriteType;
 
 /**
  * Keeps a write undecided where it would be refused for good, during the recovery period after a
@@ -68,7 +69,7 @@ record OpenWrites(RowStore rows, ShardFormat format, ShardClock clock, RestoreSt
    */
   boolean isDeferred(OpenWrite write, RefusalCode code) {
     // Only the caps on compensations come from the policy, whose change the restore may have lost.
-    return (code != RefusalCode.LIMIT_EXCEEDED || write.kind() == OpenWrite.Kind.COMPENSATION)
+    return (code != RefusalCode.LIMIT_EXCEEDED || write.kind() == OpenWriteType.COMPENSATION)
         && (isRecovering() || findWrite(write) != null);
   }
 
@@ -143,8 +144,8 @@ record OpenWrites(RowStore rows, ShardFormat format, ShardClock clock, RestoreSt
     }
     rows.delete(Table.OPEN_WRITE.createKey(command.id()));
     // The ids of the others do not tell a retry from a later request that must be able to succeed.
-    OpenWrite.Kind kind = entry.write().kind();
-    if (command.cancels() && (kind.isTransaction() || kind == OpenWrite.Kind.REFUND)) {
+    OpenWriteType kind = entry.write().kind();
+    if (command.cancels() && (kind.isTransaction() || kind == OpenWriteType.REFUND)) {
       rows.put(Table.CANCELLED_WRITE.createKey(command.id()), Cbor.encode(entry.cause()));
     }
     return true;

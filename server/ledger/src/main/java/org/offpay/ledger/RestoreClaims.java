@@ -22,6 +22,7 @@ import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.ledger.api.feed.FeedEvent;
 import org.offpay.ledger.api.query.ListClaims;
 import org.offpay.ledger.api.query.ListRestoreClaims;
+import org.offpay.protocol.OpenWriteType;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.WalletId;
 
@@ -143,7 +144,7 @@ record RestoreClaims(
     if (advance > 0 && format.isAtLeast(EntryFormat.V4)) {
       openWrites.addWrite(
           new OpenWrite(
-              OpenWrite.Kind.ADVANCE,
+              OpenWriteType.ADVANCE,
               payer,
               null,
               "advance:" + claim.paymentId(),

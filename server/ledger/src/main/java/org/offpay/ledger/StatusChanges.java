@@ -14,6 +14,7 @@ import org.offpay.ledger.api.WalletStatus;
 import org.offpay.ledger.api.command.SetOrderedStatus;
 import org.offpay.ledger.api.command.SetWalletStatus;
 import org.offpay.ledger.store.RowStore;
+import org.offpay.protocol.OpenWriteType;
 import org.offpay.protocol.WalletId;
 
 /**
@@ -155,7 +156,7 @@ record StatusChanges(
 
   private static OpenWrite describeWrite(SetWalletStatus change, byte[] details) {
     return new OpenWrite(
-        OpenWrite.Kind.valueOf(change.getKind().name()),
+        OpenWriteType.valueOf(change.getKind().name()),
         change.wallet(),
         null,
         change.externalReference(),

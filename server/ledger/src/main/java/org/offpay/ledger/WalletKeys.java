@@ -23,6 +23,7 @@ import org.offpay.ledger.api.command.RevokeDevice;
 import org.offpay.ledger.api.command.VerifiedAuthorization;
 import org.offpay.ledger.api.query.ReadFormerKey;
 import org.offpay.ledger.store.RowStore;
+import org.offpay.protocol.OpenWriteType;
 import org.offpay.protocol.WalletId;
 
 /**
@@ -64,7 +65,7 @@ final class WalletKeys {
    */
   WalletProfile decideReplacement(ReplaceKey command) {
     return runOnceRegistered(
-        OpenWrite.Kind.KEY_REPLACEMENT,
+        OpenWriteType.KEY_REPLACEMENT,
         command.wallet(),
         "version " + command.expectedKeyVersion(),
         command,
@@ -162,7 +163,7 @@ final class WalletKeys {
 
   DeviceRecord revokeDevice(RevokeDevice command) {
     return runOnceRegistered(
-        OpenWrite.Kind.DEVICE,
+        OpenWriteType.DEVICE,
         command.wallet(),
         "revoke " + command.name(),
         command,
@@ -174,7 +175,7 @@ final class WalletKeys {
 
   DeviceRecord addDevice(AddDevice command) {
     return runOnceRegistered(
-        OpenWrite.Kind.DEVICE,
+        OpenWriteType.DEVICE,
         command.wallet(),
         "add " + command.name(),
         command,
@@ -223,7 +224,7 @@ final class WalletKeys {
 
   /** Keeps {@code command} open while a restore may have lost the wallet's registration. */
   private <R> R runOnceRegistered(
-      OpenWrite.Kind kind,
+      OpenWriteType kind,
       WalletId wallet,
       String reference,
       Command<R> command,

@@ -4,12 +4,13 @@ import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.Validation;
+import org.offpay.protocol.OpenWriteType;
 import org.offpay.protocol.WalletId;
 
 /** A write that got {@code write_open}, because a restore may have lost what it depends on. */
 public record OpenWriteDetails(
     String id,
-    Type type,
+    OpenWriteType type,
     @JsonPropertyDescription("The payer, for a claim or a compensation.") @Nullable WalletId wallet,
     @JsonPropertyDescription("Instead of wallet, if that is not registered.")
         @Nullable String walletReference,
@@ -21,20 +22,6 @@ public record OpenWriteDetails(
     long openedAtMillis,
     State state,
     @JsonPropertyDescription("Why its latest attempt was not applied.") String cause) {
-  /** An advance takes back what the bank deposited to a payer in order to pay a claim. */
-  public enum Type {
-    DEPOSIT,
-    WITHDRAWAL,
-    ACTIVATION,
-    BLOCK,
-    FREEZE,
-    ADVANCE,
-    REFUND,
-    COMPENSATION,
-    CLAIM,
-    DEVICE,
-    KEY_REPLACEMENT
-  }
 
   /** Only open and held writes are listed. A held one needs the operator's approval. */
   public enum State {

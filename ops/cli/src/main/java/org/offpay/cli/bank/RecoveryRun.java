@@ -13,6 +13,7 @@ import org.offpay.api.ErrorCode;
 import org.offpay.api.claim.Claim;
 import org.offpay.api.claim.OpenWriteDetails;
 import org.offpay.client.BankCalls;
+import org.offpay.protocol.OpenWriteType;
 
 /**
  * Pays claims and applies open writes. One can fund another, so it repeats them until none
@@ -117,7 +118,7 @@ final class RecoveryRun {
           && result.state() != OpenWriteDetails.State.HELD) {
         closedWrites.add(result);
       } else {
-        (write.type() == OpenWriteDetails.Type.ADVANCE ? notices : failures)
+        (write.type() == OpenWriteType.ADVANCE ? notices : failures)
             .add(describeWrite(write) + " stays open: " + result.cause());
       }
     } catch (ApiException e) {

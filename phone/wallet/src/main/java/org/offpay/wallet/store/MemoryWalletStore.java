@@ -20,6 +20,13 @@ public final class MemoryWalletStore implements WalletStore {
     return runTransaction(work, changes -> {});
   }
 
+  /** Returns an independent store with the same rows, as a cloned phone has. */
+  public synchronized MemoryWalletStore copyStore() {
+    MemoryWalletStore copy = new MemoryWalletStore();
+    copy.rows.putAll(rows);
+    return copy;
+  }
+
   /** Passes the changed rows, if any, to {@code commit}, which may fail. Null is a deletion. */
   synchronized <T> T runTransaction(
       Function<StoreTransaction, T> work, Consumer<Map<byte[], byte @Nullable []>> commit) {

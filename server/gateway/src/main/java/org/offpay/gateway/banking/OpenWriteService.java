@@ -29,6 +29,7 @@ import org.offpay.ledger.api.command.CloseOpenWrite;
 import org.offpay.ledger.api.command.FileClaim;
 import org.offpay.ledger.api.command.RefundInstruction;
 import org.offpay.ledger.api.query.ListOpenWrites;
+import org.offpay.protocol.OpenWriteType;
 import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.WalletId;
 
@@ -147,7 +148,7 @@ public record OpenWriteService(
               // No shard has stored the refusal of a look-up or of a claim.
               boolean staysOpen =
                   wallet.isCompletedExceptionally()
-                      || write.kind() == OpenWrite.Kind.CLAIM
+                      || write.kind() == OpenWriteType.CLAIM
                       || refusal.code() == RefusalCode.WRITE_OPEN;
               return describeWrite(
                   id.shard(), entry, staysOpen ? State.OPEN : State.REFUSED, refusal.message());
@@ -224,7 +225,7 @@ public record OpenWriteService(
   }
 
   private static @Nullable WalletId findWallet(OpenWrite write) {
-    return write.kind() == OpenWrite.Kind.COMPENSATION
+    return write.kind() == OpenWriteType.COMPENSATION
         ? SignedPayment.decode(write.details()).payment().payer()
         : write.wallet();
   }
@@ -242,7 +243,7 @@ public record OpenWriteService(
     OpenWrite write = entry.write();
     return new OpenWriteDetails(
         new Id(shard, write.computeId()).toString(),
-        OpenWriteDetails.Type.valueOf(write.kind().name()),
+        write.kind(),
         findWallet(write),
         write.walletReference(),
         findRecipient(write),

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.command.RefundInstruction;
+import org.offpay.protocol.OpenWriteType;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.crypto.Sha256;
@@ -15,43 +16,18 @@ import org.offpay.protocol.crypto.Sha256;
  * @param wallet null for a compensation, and if the write names its wallet by {@code
  *     walletReference}
  * @param reference with the kind and the wallet, the write's idempotency key
- * @param details what else it takes to send the write again; see {@link Kind}
+ * @param details what else it takes to send the write again: nothing for a transaction, except the
+ *     time of a {@code SetOrderedStatus}; the instruction of a refund; the signed payment of a
+ *     compensation; and otherwise the encoded command
  */
 public record OpenWrite(
-    Kind kind,
+    OpenWriteType kind,
     @Nullable WalletId wallet,
     @Nullable String walletReference,
     String reference,
     long amount,
     byte[] details) {
   public static final int ID_LENGTH = 16;
-
-  /**
-   * The first five are those of {@link ExternalTransaction}, and have no details but the time of a
-   * {@code SetOrderedStatus}.
-   */
-  public enum Kind {
-    DEPOSIT,
-    WITHDRAWAL,
-    ACTIVATION,
-    BLOCK,
-    FREEZE,
-    /** The withdrawal of what the bank deposited to a payer in order to pay a claim. */
-    ADVANCE,
-    /** The details are a {@code RefundInstruction}. */
-    REFUND,
-    /** The details are the signed payment. */
-    COMPENSATION,
-    /** The details of this and the following kinds are the encoded command. */
-    CLAIM,
-    DEVICE,
-    KEY_REPLACEMENT;
-
-    /** Returns whether the reference is an external reference within the wallet. */
-    public boolean isTransaction() {
-      return compareTo(ADVANCE) <= 0;
-    }
-  }
 
   /**
    * A stored write.
@@ -74,12 +50,17 @@ public record OpenWrite(
       String reference,
       long amount) {
     return new OpenWrite(
-        Kind.valueOf(kind.name()), wallet, walletReference, reference, amount, new byte[0]);
+        OpenWriteType.valueOf(kind.name()),
+        wallet,
+        walletReference,
+        reference,
+        amount,
+        new byte[0]);
   }
 
   public static OpenWrite ofRefund(RefundInstruction refund) {
     return new OpenWrite(
-        Kind.REFUND,
+        OpenWriteType.REFUND,
         refund.wallet(),
         null,
         HexFormat.of().formatHex(refund.refundId()),
@@ -89,11 +70,11 @@ public record OpenWrite(
 
   public static OpenWrite ofCompensation(PaymentId paymentId, long amount, byte[] signedPayment) {
     return new OpenWrite(
-        Kind.COMPENSATION, null, null, paymentId.toString(), amount, signedPayment);
+        OpenWriteType.COMPENSATION, null, null, paymentId.toString(), amount, signedPayment);
   }
 
   public static OpenWrite ofCommand(
-      Kind kind, WalletId wallet, String reference, long amount, ShardRequest<?> command) {
+      OpenWriteType kind, WalletId wallet, String reference, long amount, ShardRequest<?> command) {
     return new OpenWrite(kind, wallet, null, reference, amount, ShardCodec.encodeRequest(command));
   }
 
@@ -106,7 +87,7 @@ public record OpenWrite(
    * references.
    */
   public byte[] computeId() {
-    Kind namespace = kind.isTransaction() ? Kind.DEPOSIT : kind;
+    OpenWriteType namespace = kind.isTransaction() ? OpenWriteType.DEPOSIT : kind;
     return Arrays.copyOf(
         Sha256.computeDigest(
             Cbor.encode(Arrays.asList(namespace, wallet, walletReference, reference))),

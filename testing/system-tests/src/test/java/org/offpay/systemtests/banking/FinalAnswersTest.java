@@ -115,14 +115,7 @@ class FinalAnswersTest {
     SampleWallet payee = cluster.test.createWallet(1);
     // Its allowance keeps the later records of shard 2.
     cluster.test.createPayer(2);
-    SamplePayer payer =
-        cluster
-            .test
-            .getBank()
-            .createPayer(
-                cluster.test.createWallet(2),
-                100,
-                new AllowanceRequest(100, null, 10_000L, 0L, null));
+    SamplePayer payer = cluster.createPayer(2, new AllowanceRequest(100, null, 10_000L, 0L, null));
     SamplePayment payment = payer.createPayment(0, payee, 100);
     cluster.test.settlePayment(payment);
     TestCluster.waitUntilAsserted(
@@ -136,14 +129,7 @@ class FinalAnswersTest {
   private static void checkRefundAcrossRetirement(boolean hasId) throws IOException {
     SampleWallet payee = cluster.test.createWallet(1);
     // Only this test uses shard 0, so no other allowance retains its archive.
-    SamplePayer payer =
-        cluster
-            .test
-            .getBank()
-            .createPayer(
-                cluster.test.createWallet(0),
-                100,
-                new AllowanceRequest(100, null, 10_000L, 0L, null));
+    SamplePayer payer = cluster.createPayer(0, new AllowanceRequest(100, null, 10_000L, 0L, null));
     SamplePayment payment = payer.createPayment(0, payee, 100);
     RefundRequest early =
         hasId ? createRefund(payment.body(), 10) : RefundRequest.of(payment.body(), 10);

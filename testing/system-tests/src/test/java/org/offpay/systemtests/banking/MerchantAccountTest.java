@@ -137,13 +137,7 @@ class MerchantAccountTest {
   void refund_concurrentlyFrom500Devices_paysEachOnce() throws Exception {
     SampleWallet operator = cluster.test.createWallet(1);
     SamplePayer payer =
-        cluster
-            .test
-            .getBank()
-            .createPayer(
-                cluster.test.createWallet(2),
-                5_000,
-                new AllowanceRequest(5_000, GATE_COUNT, null, null, null));
+        cluster.createPayer(2, new AllowanceRequest(5_000, GATE_COUNT, null, null, null));
     List<byte[]> packets = new ArrayList<>();
     List<Callable<RefundResult>> refunds = new ArrayList<>();
     CyclicBarrier start = new CyclicBarrier(GATE_COUNT);

@@ -38,6 +38,7 @@ import org.offpay.client.ApiCall;
 import org.offpay.client.BankCalls;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.localcluster.sample.SampleWallet;
+import org.offpay.protocol.OpenWriteType;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.WalletId;
 import org.offpay.systemtests.support.TestCluster;
@@ -162,9 +163,7 @@ class RestoredBankTest {
 
     cluster.runOffpay("bank claims pay --all --override-hold").requireSuccess();
     List<OpenWriteDetails> held = listHeldWrites(wallet);
-    assertThat(held)
-        .extracting(OpenWriteDetails::type)
-        .containsExactly(OpenWriteDetails.Type.ACTIVATION);
+    assertThat(held).extracting(OpenWriteDetails::type).containsExactly(OpenWriteType.ACTIVATION);
     cluster.callBank(BankCalls.decideOpenWrite(held.get(0).id(), false));
     assertThat(readStatus(wallet)).isEqualTo(AccountStatus.FROZEN);
 

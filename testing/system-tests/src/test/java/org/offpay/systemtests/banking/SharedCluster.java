@@ -28,6 +28,7 @@ import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.api.policy.Policy;
 import org.offpay.api.policy.VersionedPolicy;
+import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.RefundId;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.api.wallet.RefundResult;
@@ -144,6 +145,11 @@ final class SharedCluster implements BeforeAllCallback, AfterAllCallback {
     SampleWallet wallet = test.createWallet(shard);
     callBank(BankCalls.depositFunds(TransactionRequest.of(wallet.id(), amount, "funding")));
     return wallet;
+  }
+
+  /** Returns a payer on {@code shard} whose whole deposit is in the allowance. */
+  SamplePayer createPayer(int shard, AllowanceRequest request) throws IOException {
+    return test.getBank().createPayer(test.createWallet(shard), request.ceiling(), request);
   }
 
   /** Removes the wallet's first key, so that it can get an enrolment code. */

@@ -8,48 +8,25 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.offpay.admin.ServerId;
 import org.offpay.ledger.api.ShardRequest;
 import org.offpay.ledger.api.command.CutSnapshot;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledgerclient.shard.ReplicaRole;
 import org.offpay.ledgerclient.shard.ReplicaStatus;
 import org.offpay.ledgerclient.shard.ShardClient;
-import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.localcluster.network.DirectedLink;
 import org.offpay.localcluster.network.NetworkPartition;
-import org.offpay.localcluster.sample.SamplePayer;
 import org.offpay.localcluster.sample.SamplePayment;
-import org.offpay.localcluster.sample.SampleWallet;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.upload.UploadResult.Undecided;
-import org.offpay.systemtests.support.TestCluster;
 
 /** Faults of the replicas of one shard, which holds both payer and payee. */
-class QuorumFaultTest {
-  private static final int SHARD = 1;
-
-  @RegisterExtension
-  final TestCluster test = new TestCluster(new LocalClusterOptions(3, 1).withPartitionSupport());
-
-  private LocalCluster cluster;
-  private SamplePayer payer;
-  private SampleWallet payee;
-  private List<ServerId> replicas;
-  private ServerId leader;
-
-  @BeforeEach
-  void createCustomers() throws IOException {
-    cluster = test.getCluster();
-    payer = test.createPayer(SHARD);
-    payee = test.createWallet(SHARD);
-    replicas = test.waitForReplicas(SHARD);
-    leader = replicas.get(0);
+class QuorumFaultTest extends ShardFaultFixture {
+  QuorumFaultTest() {
+    super(new LocalClusterOptions(3, 1).withPartitionSupport(), /* payeeShard= */ SHARD);
   }
 
   @Test

@@ -9,39 +9,18 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
 import org.offpay.admin.ServerId;
-import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.localcluster.network.DirectedLink;
 import org.offpay.localcluster.network.NetworkPartition;
-import org.offpay.localcluster.sample.SamplePayer;
-import org.offpay.localcluster.sample.SampleWallet;
-import org.offpay.systemtests.support.TestCluster;
 
 /** Nodes that run, but are slow or can be reached only in part. */
-class SlowNodeTest {
-  private static final int SHARD = 1;
-
-  @RegisterExtension
-  final TestCluster test =
-      new TestCluster(new LocalClusterOptions(3, 1).withPartitionSupport().withSlowDiskSupport());
-
-  private LocalCluster cluster;
-  private SamplePayer payer;
-  private SampleWallet payee;
-  private List<ServerId> replicas;
-  private ServerId leader;
-
-  @BeforeEach
-  void createCustomers() throws IOException {
-    cluster = test.getCluster();
-    payer = test.createPayer(SHARD);
-    payee = test.createWallet(0);
-    replicas = test.waitForReplicas(SHARD);
-    leader = replicas.get(0);
+class SlowNodeTest extends ShardFaultFixture {
+  SlowNodeTest() {
+    super(
+        new LocalClusterOptions(3, 1).withPartitionSupport().withSlowDiskSupport(),
+        /* payeeShard= */ 0);
   }
 
   /** The gateway and the two followers stay connected, which is all that P2 asks for. */

@@ -4,12 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.security.SecureRandom;
-import java.util.Arrays;
-import java.util.List;
-import java.util.NavigableMap;
-import java.util.OptionalLong;
-import java.util.TreeMap;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
 import org.offpay.client.ApiClient;
@@ -24,16 +18,17 @@ import org.offpay.sdk.OffpayPhone;
 import org.offpay.wallet.Device;
 import org.offpay.wallet.OnlineWallet;
 import org.offpay.wallet.Wallet;
+import org.offpay.wallet.store.MemorySigningCounter;
+import org.offpay.wallet.store.MemoryWalletStore;
 import org.offpay.wallet.store.SigningCounter;
-import org.offpay.wallet.store.StoreTransaction;
-import org.offpay.wallet.store.WalletStore;
 
 /** A real wallet in memory, for a wallet's primary key or for one of its devices. */
 final class ModelPhone {
   private final ModelBank bank;
   private final WalletId walletId;
   private final @Nullable String deviceName;
-  private final CopyableStore store = new CopyableStore();
+  private final MemoryWalletStore store = new MemoryWalletStore();
+  private final SigningCounter counter = new MemorySigningCounter();
   private Device device;
   private String code;
   private Wallet wallet;
@@ -74,7 +69,7 @@ final class ModelPhone {
                 store,
                 PortableCryptoProvider.INSTANCE.importP256Key(
                     SecretBytes.generate(new SecureRandom())))
-            .withSigningCounter(store);
+            .withSigningCounter(counter);
     code = bank.executeOnce(BankCalls.createEnrolmentCode(walletId, null, deviceName)).code();
     enrolKey();
   }
@@ -114,58 +109,5 @@ final class ModelPhone {
     wallet =
         OnlineWallet.enrol(
             device, gateways, gateways.execute(PublicCalls.getKeys()).bankId(), code);
-  }
-
-  private static final class CopyableStore
-      implements WalletStore, StoreTransaction, SigningCounter {
-    private NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
-    private OptionalLong signedCount = OptionalLong.empty();
-
-    CopyableStore copyStore() {
-      CopyableStore copy = new CopyableStore();
-      copy.rows.putAll(rows);
-      return copy;
-    }
-
-    @Override
-    public synchronized <T> T runTransaction(Function<StoreTransaction, T> work) {
-      NavigableMap<byte[], byte[]> previous = new TreeMap<>(rows);
-      try {
-        return work.apply(this);
-      } catch (RuntimeException e) {
-        rows = previous;
-        throw e;
-      }
-    }
-
-    @Override
-    public byte[] get(byte[] key) {
-      return rows.get(key);
-    }
-
-    @Override
-    public void put(byte[] key, byte[] value) {
-      rows.put(key, value);
-    }
-
-    @Override
-    public void delete(byte[] key) {
-      rows.remove(key);
-    }
-
-    @Override
-    public List<byte[]> scan(byte[] fromKey, byte[] toKey, int limit) {
-      return rows.subMap(fromKey, toKey).values().stream().limit(limit).toList();
-    }
-
-    @Override
-    public OptionalLong readCount() {
-      return signedCount;
-    }
-
-    @Override
-    public void writeCount(long count) {
-      signedCount = OptionalLong.of(count);
-    }
   }
 }

@@ -35,6 +35,7 @@ import org.offpay.client.ApiCall;
 import org.offpay.client.BankCalls;
 import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.LocalClusterOptions;
+import org.offpay.protocol.OpenWriteType;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Payment;
 import org.offpay.protocol.WalletId;
@@ -255,7 +256,7 @@ class RestoreModelTest {
   }
 
   private void assertIsRefundAfterRetirement(OpenWriteDetails write) {
-    assertThat(write.type()).as("%s", write).isEqualTo(OpenWriteDetails.Type.REFUND);
+    assertThat(write.type()).as("%s", write).isEqualTo(OpenWriteType.REFUND);
     assertThat(write.cause()).contains("no record");
   }
 
