@@ -24,7 +24,7 @@ class StatusChangesTest {
       List<Runnable> repetitions = new ArrayList<>();
       WalletStatus expected = WalletStatus.ACTIVE;
       for (long timeMillis = 1; timeMillis <= 4; timeMillis++) {
-        expected = WalletStatus.values()[random.nextInt(3)];
+        expected = List.of(WalletStatus.values()).get(random.nextInt(3));
         SetOrderedStatus command =
             new SetOrderedStatus(
                 new SetWalletStatus(restored.payer, expected, "change-" + timeMillis), timeMillis);
