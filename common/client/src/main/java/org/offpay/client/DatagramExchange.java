@@ -3,12 +3,14 @@ package org.offpay.client;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import javax.crypto.Cipher;
 import org.jspecify.annotations.Nullable;
+import org.offpay.client.DatagramRouter.Route;
 import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.encoding.MalformedMessageException;
 import org.offpay.protocol.sync.DatagramToken;
@@ -41,16 +43,15 @@ public final class DatagramExchange {
   public record Transmission(int gatewayIndex, byte[] datagram) {}
 
   /**
-   * A response to the request whose packets start at {@code firstPacketIndex}. If packets are still
+   * A response to the request that holds the packets at {@code packetIndexes}. If packets are still
    * in progress, the request is repeated and another response follows.
    *
    * @param newTokens those of the response that the phone may keep
    */
-  public record Answer(
-      int firstPacketIndex, SyncResponse response, List<DatagramToken> newTokens) {}
+  public record Answer(int[] packetIndexes, SyncResponse response, List<DatagramToken> newTokens) {}
 
   private static final class Slot {
-    final int firstPacketIndex;
+    final int[] packetIndexes;
     final SyncRequest request;
     final byte[] datagram;
     final BitSet triedGateways = new BitSet();
@@ -65,8 +66,9 @@ public final class DatagramExchange {
     /** Set while the gateway has answered the last transmission with packets in progress. */
     boolean isInProgress;
 
-    Slot(int firstPacketIndex, SyncRequest request, byte[] datagram) {
-      this.firstPacketIndex = firstPacketIndex;
+    Slot(Route route, SyncRequest request, byte[] datagram) {
+      packetIndexes = route.packetIndexes();
+      gatewayIndex = route.gatewayIndex();
       this.request = request;
       this.datagram = datagram;
     }
@@ -80,6 +82,10 @@ public final class DatagramExchange {
   private final List<Slot> unanswered = new ArrayList<>();
 
   private final BitSet unreachableGateways = new BitSet();
+
+  /** The gateways that have failed a datagram, and get no further first transmissions. */
+  private final BitSet avoidedGateways = new BitSet();
+
   private int gatewayIndex;
   private int window = MAX_UNANSWERED_COUNT;
   private long windowReducedAtNanos = Long.MIN_VALUE;
@@ -88,7 +94,8 @@ public final class DatagramExchange {
   private boolean isStopped;
 
   /**
-   * Encrypts {@code whole} in parts. The first has its section and its request for tokens.
+   * Encrypts a part of {@code whole} for each route. The first has its section and its request for
+   * tokens.
    *
    * @param allowanceCount how many allowances the phone expects in the status
    */
@@ -97,6 +104,7 @@ public final class DatagramExchange {
       Random random,
       DatagramToken token,
       SyncRequest whole,
+      List<Route> routes,
       int allowanceCount,
       int gatewayCount,
       int firstGatewayIndex) {
@@ -107,21 +115,21 @@ public final class DatagramExchange {
     this.token = token;
     this.gatewayCount = gatewayCount;
     gatewayIndex = firstGatewayIndex;
-    List<byte[]> packets = whole.packets();
-    for (int start = 0; start == 0 || start < packets.size(); start += PACKETS_PER_DATAGRAM) {
+    for (Route route : routes) {
+      boolean isFirst = unanswered.isEmpty();
       SyncRequest part =
           new SyncRequest(
-              packets.subList(start, Math.min(start + PACKETS_PER_DATAGRAM, packets.size())),
-              start == 0 ? whole.tokenCount() : 0,
+              Arrays.stream(route.packetIndexes()).mapToObj(whole.packets()::get).collect(toList()),
+              isFirst ? whole.tokenCount() : 0,
               null,
-              start == 0 ? whole.section() : null);
+              isFirst ? whole.section() : null);
       int datagramLength =
           Math.min(
               DatagramToken.MAX_DATAGRAM_LENGTH,
               SyncResponse.computeMaxLength(part, allowanceCount)
                   + DatagramToken.RESPONSE_OVERHEAD);
       byte[] encoded = part.encodePadded(datagramLength - DatagramToken.REQUEST_OVERHEAD);
-      unanswered.add(new Slot(start, part, token.encryptRequest(cipher, random, encoded)));
+      unanswered.add(new Slot(route, part, token.encryptRequest(cipher, random, encoded)));
     }
   }
 
@@ -139,20 +147,13 @@ public final class DatagramExchange {
       if (!isStopped
           && slot.attemptCount < MAX_ATTEMPT_COUNT
           && getDelayNanos(slot, nowNanos) <= 0) {
-        if (slot.attemptCount > 0 && !slot.isInProgress) {
-          handleTimeout(slot, nowNanos);
-        }
-        // The gateway itself may be cut off from the shard.
-        if (slot.isInProgress && slot.attemptCount > 1 && slot.gatewayIndex == gatewayIndex) {
-          selectNextGateway();
-        }
+        slot.gatewayIndex = selectDestination(slot, nowNanos);
         slot.isInProgress = false;
         slot.attemptCount++;
-        slot.gatewayIndex = gatewayIndex;
         slot.sentAtNanos = nowNanos;
-        slot.isUnambiguous = !slot.triedGateways.get(gatewayIndex);
-        slot.triedGateways.set(gatewayIndex);
-        return new Transmission(gatewayIndex, slot.datagram);
+        slot.isUnambiguous = !slot.triedGateways.get(slot.gatewayIndex);
+        slot.triedGateways.set(slot.gatewayIndex);
+        return new Transmission(slot.gatewayIndex, slot.datagram);
       }
     }
     return null;
@@ -188,9 +189,7 @@ public final class DatagramExchange {
   public void markUnreachable(int index) {
     unreachableGateways.set(index);
     isStopped |= unreachableGateways.cardinality() == gatewayCount;
-    if (gatewayIndex == index) {
-      selectNextGateway();
-    }
+    avoidGateway(index);
     for (Slot slot : unanswered) {
       slot.attemptCount = slot.gatewayIndex == index ? 0 : slot.attemptCount;
     }
@@ -235,10 +234,25 @@ public final class DatagramExchange {
     gatewayIndex = unreachableGateways.get(sourceIndex) ? gatewayIndex : sourceIndex;
     if (isUnavailable) {
       // The gateway itself may be cut off from the shard.
-      selectNextGateway();
+      avoidGateway(sourceIndex);
     }
     isStopped |= response.retryAfterSeconds() > 0;
-    return new Answer(slot.firstPacketIndex, response, newTokens);
+    return new Answer(slot.packetIndexes, response, newTokens);
+  }
+
+  private int selectDestination(Slot slot, long nowNanos) {
+    if (slot.attemptCount == 0) {
+      return avoidedGateways.get(slot.gatewayIndex) ? gatewayIndex : slot.gatewayIndex;
+    }
+    if (!slot.isInProgress) {
+      handleTimeout(slot, nowNanos);
+    } else if (slot.attemptCount == 1) {
+      return slot.gatewayIndex;
+    } else {
+      // The gateway itself may be cut off from the shard.
+      avoidGateway(slot.gatewayIndex);
+    }
+    return gatewayIndex;
   }
 
   /** The datagrams that were in flight together reduce the window once. */
@@ -248,15 +262,18 @@ public final class DatagramExchange {
       window = Math.max(1, window / 2);
     }
     // A gateway that has answered since is working, and the next one may not be.
-    if (slot.gatewayIndex == gatewayIndex && answeredAtNanos <= slot.sentAtNanos) {
-      selectNextGateway();
+    if (slot.gatewayIndex != gatewayIndex || answeredAtNanos <= slot.sentAtNanos) {
+      avoidGateway(slot.gatewayIndex);
     }
   }
 
-  private void selectNextGateway() {
-    int nextIndex = unreachableGateways.nextClearBit(gatewayIndex + 1);
-    gatewayIndex =
-        nextIndex < gatewayCount ? nextIndex : unreachableGateways.nextClearBit(0) % gatewayCount;
+  private void avoidGateway(int index) {
+    avoidedGateways.set(index);
+    if (gatewayIndex == index) {
+      int nextIndex = unreachableGateways.nextClearBit(index + 1);
+      gatewayIndex =
+          nextIndex < gatewayCount ? nextIndex : unreachableGateways.nextClearBit(0) % gatewayCount;
+    }
   }
 
   private List<Slot> listInWindow() {

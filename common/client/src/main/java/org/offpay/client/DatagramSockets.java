@@ -2,6 +2,7 @@ package org.offpay.client;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -14,7 +15,12 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.offpay.client.DatagramRouter.Route;
 import org.offpay.protocol.sync.DatagramToken;
 
 /**
@@ -24,13 +30,41 @@ import org.offpay.protocol.sync.DatagramToken;
 final class DatagramSockets implements Closeable {
   private static final int HTTPS_PORT = 443;
 
+  /** How long other names may take after the first. A lost DNS query would cost seconds. */
+  private static final long LOOKUP_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
   private final List<URI> gateways;
   private final Selector selector = Selector.open();
   private final Map<Integer, DatagramChannel> channels = new HashMap<>();
+  private final Map<Integer, Future<?>> lookups = new HashMap<>();
   private final byte[] buffer = new byte[DatagramToken.MAX_DATAGRAM_LENGTH];
 
   DatagramSockets(List<URI> gateways) throws IOException {
     this.gateways = gateways;
+  }
+
+  /** Resolves the names of the routes' gateways concurrently, into the system's cache. */
+  void startLookups(List<Route> routes) {
+    routes.forEach(route -> lookups.computeIfAbsent(route.gatewayIndex(), this::startLookup));
+  }
+
+  /** Redirects each route whose lookup has failed or is late to {@code resolvedIndex}. */
+  List<Route> resolveRoutes(List<Route> routes, int resolvedIndex) throws IOException {
+    long deadlineNanos = System.nanoTime() + LOOKUP_MARGIN_NANOS;
+    List<Route> resolved = new ArrayList<>();
+    for (Route route : routes) {
+      try {
+        lookups
+            .computeIfAbsent(route.gatewayIndex(), this::startLookup)
+            .get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        resolved.add(route);
+      } catch (ExecutionException | TimeoutException e) {
+        resolved.add(new Route(resolvedIndex, route.packetIndexes()));
+      } catch (InterruptedException e) {
+        throw ClientThreads.reportInterruption();
+      }
+    }
+    return resolved;
   }
 
   /** Returns whether the gateway's name resolves and the phone has a route to it. */
@@ -93,6 +127,13 @@ final class DatagramSockets implements Closeable {
     for (DatagramChannel channel : channels.values()) {
       channel.close();
     }
+  }
+
+  private Future<?> startLookup(int gatewayIndex) {
+    FutureTask<?> lookup =
+        new FutureTask<>(() -> InetAddress.getByName(gateways.get(gatewayIndex).getHost()));
+    ClientThreads.EXECUTOR.execute(lookup);
+    return lookup;
   }
 
   private DatagramChannel getChannel(int gatewayIndex) throws IOException {

@@ -15,6 +15,7 @@ import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.Problem;
 import org.offpay.api.wallet.SyncUpdates;
+import org.offpay.client.DatagramRouter.Route;
 import org.offpay.client.SyncHandler.Need;
 import org.offpay.protocol.crypto.AesGcm;
 import org.offpay.protocol.sync.DatagramToken;
@@ -90,16 +91,20 @@ final class SyncCall {
   DatagramOutcome exchangeDatagrams() throws IOException {
     int gatewayCount = gateways.getGateways().size();
     int firstIndex = gateways.getPreferredIndex();
+    datagramIndexes = listUnansweredIndexes();
+    List<byte[]> unanswered =
+        Arrays.stream(datagramIndexes).mapToObj(packets::get).collect(toList());
+    List<Route> routes = DatagramRouter.routePackets(unanswered, gatewayCount, firstIndex);
     try (DatagramSockets sockets = new DatagramSockets(gateways.getGateways())) {
+      sockets.startLookups(routes);
       Optional<DatagramToken> token =
           sockets.tryConnect(firstIndex) ? tokens.takeToken() : Optional.empty();
       if (!token.isPresent()) {
         return DatagramOutcome.OTHER;
       }
-      datagramIndexes = listUnansweredIndexes();
       SyncRequest whole =
           new SyncRequest(
-              Arrays.stream(datagramIndexes).mapToObj(packets::get).collect(toList()),
+              unanswered,
               tokens.countMissing(),
               null,
               handler.getNeed() == Need.SECTION ? handler.signSection(token.get(), null) : null);
@@ -110,6 +115,7 @@ final class SyncCall {
               RANDOM,
               token.get(),
               whole,
+              sockets.resolveRoutes(routes, firstIndex),
               handler.countAllowances(),
               gatewayCount,
               firstIndex));
@@ -223,9 +229,8 @@ final class SyncCall {
     for (DatagramExchange.Answer answer :
         sockets.receiveAnswers(exchange, Math.min(waitNanos, maxWaitNanos))) {
       SyncResponse response = answer.response();
-      int firstIndex = answer.firstPacketIndex();
       storeResults(
-          Arrays.copyOfRange(datagramIndexes, firstIndex, firstIndex + response.results().size()),
+          Arrays.stream(answer.packetIndexes()).map(index -> datagramIndexes[index]).toArray(),
           response);
       tokens.addTokens(answer.newTokens());
       gateways.setPreferredIndex(exchange.getGatewayIndex());

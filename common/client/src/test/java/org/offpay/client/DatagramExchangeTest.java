@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.Set;
-import java.util.stream.IntStream;
 import javax.crypto.Cipher;
 import org.junit.jupiter.api.Test;
 import org.offpay.client.DatagramExchange.Answer;
@@ -46,7 +45,7 @@ class DatagramExchangeTest {
     int completeCount = 0;
     for (int run = 0; run < 300; run++) {
       int packetCount = 1 + random.nextInt(DatagramExchange.MAX_PACKET_COUNT);
-      DatagramExchange exchange = createExchange(packetCount);
+      DatagramExchange exchange = createExchange(packetCount, 1 + run % GATEWAY_COUNT);
       PriorityQueue<Arrival> network =
           new PriorityQueue<>(Comparator.comparingLong(Arrival::nanos));
       Set<Integer> sentIndexes = new HashSet<>();
@@ -83,7 +82,7 @@ class DatagramExchangeTest {
               offset++) {
             byte[] verdict =
                 ((UploadResult.Decided) answer.response().results().get(offset)).encodedVerdict();
-            assertThat(verdict[0]).isEqualTo((byte) (answer.firstPacketIndex() + offset));
+            assertThat(verdict[0]).isEqualTo((byte) answer.packetIndexes()[offset]);
             answeredIndexes.add((int) verdict[0]);
           }
         }
@@ -126,6 +125,38 @@ class DatagramExchangeTest {
     assertThat(pollAll(exchange, MILLISECONDS.toNanos(1_600)))
         .extracting(Transmission::gatewayIndex)
         .containsExactly(1);
+  }
+
+  @Test
+  void pollTransmission_oneOfThreeDestinationsSilent_movesItsDatagramsAfterOneTimeout() {
+    DatagramExchange exchange = createExchange(DatagramExchange.MAX_PACKET_COUNT, GATEWAY_COUNT);
+    int answeredCount = 0;
+    long nowNanos = 0;
+    for (long waitNanos = -1; waitNanos != 0; nowNanos += waitNanos) {
+      for (Transmission sent; (sent = exchange.pollTransmission(nowNanos)) != null; ) {
+        if (sent.gatewayIndex() != 1) {
+          answeredCount +=
+              exchange
+                  .acceptDatagram(answerDatagram(sent, null, 0), sent.gatewayIndex(), ++nowNanos)
+                  .packetIndexes()
+                  .length;
+        }
+      }
+      waitNanos = exchange.getWaitNanos(nowNanos);
+    }
+
+    assertThat(answeredCount).isEqualTo(DatagramExchange.MAX_PACKET_COUNT);
+    assertThat(nowNanos / 1_000_000).isEqualTo(250);
+  }
+
+  @Test
+  void pollTransmission_packetsInProgressAndAnotherGatewayAnswered_repeatsToTheirOwnGateway() {
+    DatagramExchange exchange = createExchange(6, 2);
+    List<Transmission> sent = pollAll(exchange, 0);
+    exchange.acceptDatagram(answerDatagram(sent.get(0), Undecided.RETRY, 0), 0, 1);
+    exchange.acceptDatagram(answerDatagram(sent.get(1), null, 0), 1, 1);
+
+    assertThat(pollAll(exchange, 2)).extracting(Transmission::gatewayIndex).containsExactly(0);
   }
 
   @Test
@@ -206,14 +237,27 @@ class DatagramExchangeTest {
     assertThat(exchange.getWaitNanos(0)).isZero();
   }
 
-  /** The first byte of each packet is its index. */
   private DatagramExchange createExchange(int packetCount) {
-    List<byte[]> packets =
-        IntStream.range(0, packetCount)
-            .mapToObj(index -> Arrays.copyOf(new byte[] {(byte) index}, PacketHeader.PACKET_LENGTH))
-            .toList();
+    return createExchange(packetCount, /* destinationCount= */ 1);
+  }
+
+  /** The first byte of each packet is its index, and their payment ids select gateways in turn. */
+  private DatagramExchange createExchange(int packetCount, int destinationCount) {
+    List<byte[]> packets = new ArrayList<>();
+    for (int index = 0; index < packetCount; index++) {
+      byte[] packet = Arrays.copyOf(new byte[] {(byte) index}, PacketHeader.PACKET_LENGTH);
+      packet[PacketHeader.PAYMENT_ID_OFFSET] = (byte) (index % destinationCount);
+      packets.add(packet);
+    }
     return new DatagramExchange(
-        cipher, random, token, new SyncRequest(packets, 1, null, null), 0, GATEWAY_COUNT, 0);
+        cipher,
+        random,
+        token,
+        new SyncRequest(packets, 1, null, null),
+        DatagramRouter.routePackets(packets, GATEWAY_COUNT, 0),
+        0,
+        GATEWAY_COUNT,
+        0);
   }
 
   /** A null {@code result} stands for verdicts that start with their packets' first bytes. */

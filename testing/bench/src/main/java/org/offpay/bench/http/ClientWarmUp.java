@@ -18,6 +18,7 @@ import org.offpay.bench.workload.Workload;
 import org.offpay.bench.workload.WorkloadParser;
 import org.offpay.client.DatagramExchange;
 import org.offpay.client.DatagramExchange.Transmission;
+import org.offpay.client.DatagramRouter;
 import org.offpay.client.PublicCalls;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.protocol.PacketHeader;
@@ -114,8 +115,17 @@ public final class ClientWarmUp {
     Random random = ThreadLocalRandom.current();
     DatagramToken token =
         ByteReader.parseMessage("token", new byte[DatagramToken.LENGTH], DatagramToken::readFrom);
+    SyncRequest request = operation.createRequest(token, 1);
     DatagramExchange exchange =
-        new DatagramExchange(cipher, random, token, operation.createRequest(token, 1), 0, 1, 0);
+        new DatagramExchange(
+            cipher,
+            random,
+            token,
+            request,
+            DatagramRouter.routePackets(request.packets(), 2, 0),
+            0,
+            2,
+            0);
     Attempt attempt = new Attempt(0, 0, 0, 0, null, "");
     for (Transmission sent = exchange.pollTransmission(0);
         sent != null;

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import javax.crypto.Cipher;
 import org.offpay.bench.http.ConnectionPool.Target;
 import org.offpay.client.DatagramExchange;
+import org.offpay.client.DatagramRouter;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.protocol.sync.DatagramToken;
 import org.offpay.protocol.sync.SyncRequest;
@@ -48,6 +49,7 @@ final class DatagramLink {
         ThreadLocalRandom.current(),
         token,
         request,
+        DatagramRouter.routePackets(request.packets(), gatewayCount, firstGateway),
         /* allowanceCount= */ 0,
         gatewayCount,
         firstGateway);

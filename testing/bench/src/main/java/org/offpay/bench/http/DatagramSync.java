@@ -4,7 +4,6 @@ import static org.offpay.bench.history.HistoryClock.NEVER;
 
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -41,8 +40,8 @@ final class DatagramSync {
   private final List<Transmission> transmissions = new ArrayList<>();
   private final Set<byte[]> sentDatagrams = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  /** By the index of each datagram's first packet. */
-  private final BitSet answeredDatagrams = new BitSet();
+  /** By the array of each datagram's packet indexes. */
+  private final Set<int[]> answeredDatagrams = Collections.newSetFromMap(new IdentityHashMap<>());
 
   private long lastSendMicros;
   private long deliveryMicros;
@@ -78,7 +77,7 @@ final class DatagramSync {
     }
     stop();
     boolean isDelivered =
-        retryAfterSeconds == 0 && answeredDatagrams.cardinality() == sentDatagrams.size();
+        retryAfterSeconds == 0 && answeredDatagrams.size() == sentDatagrams.size();
     listener.handleEnd(
         createAttempt(exchange.getGatewayIndex(), isDelivered ? deliveryMicros : NEVER),
         retryAfterSeconds);
@@ -92,8 +91,7 @@ final class DatagramSync {
     if (received.length > datagramLength) {
       activity.recordOversizedAnswer();
     }
-    if (!answeredDatagrams.get(answer.firstPacketIndex())) {
-      answeredDatagrams.set(answer.firstPacketIndex());
+    if (answeredDatagrams.add(answer.packetIndexes())) {
       deliveryMicros = lastSendMicros;
     }
     retryAfterSeconds = Math.max(retryAfterSeconds, answer.response().retryAfterSeconds());

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.bench.BenchmarkException;
@@ -93,14 +94,15 @@ public final class UploadOperation implements SyncOperation {
         response == null
             ? Collections.nCopies(unansweredUploads.size(), UploadResult.Undecided.RETRY)
             : response.results();
-    recordResults(0, results, attempt);
+    recordResults(IntUnaryOperator.identity(), results, attempt);
     return finishAttempt(
         attempt, attempt.response() != null && results.contains(UploadResult.Undecided.RETRY));
   }
 
   @Override
   public int handleAnswer(DatagramExchange.Answer answer, Attempt attempt) {
-    return recordResults(answer.firstPacketIndex(), answer.response().results(), attempt);
+    return recordResults(
+        offset -> answer.packetIndexes()[offset], answer.response().results(), attempt);
   }
 
   @Override
@@ -129,10 +131,11 @@ public final class UploadOperation implements SyncOperation {
   }
 
   /** Returns the number of new verdicts. A repeated datagram also repeats earlier ones. */
-  private int recordResults(int firstIndex, List<UploadResult> results, Attempt attempt) {
+  private int recordResults(
+      IntUnaryOperator packetIndexes, List<UploadResult> results, Attempt attempt) {
     int verdictCount = 0;
     for (int offset = 0; offset < results.size(); offset++) {
-      int upload = unansweredUploads.getInt(firstIndex + offset);
+      int upload = unansweredUploads.getInt(packetIndexes.applyAsInt(offset));
       if (!log.isAnswered(upload)) {
         byte[] verdict =
             results.get(offset) instanceof UploadResult.Decided decided
