@@ -76,6 +76,7 @@ final class PacketScheduler {
       }
     }
     metrics.countUploads(submission, Handling.LOCAL_CACHE, keys.length - misses.size());
+    cluster.getShardClient().recordCopies(keys.length - misses.size());
     if (!misses.isEmpty()) {
       queueTasks(misses, nowNanos);
     }

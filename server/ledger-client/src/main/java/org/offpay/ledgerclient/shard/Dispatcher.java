@@ -29,6 +29,7 @@ final class Dispatcher {
   private final StageTimers stageTimers = new StageTimers();
   private final AtomicBoolean isDispatchRequested = new AtomicBoolean();
   private final AtomicInteger holdCount = new AtomicInteger();
+  private final AtomicInteger copyCount = new AtomicInteger();
   private boolean isCheckScheduled;
   private boolean isRetryScheduled;
 
@@ -53,6 +54,11 @@ final class Dispatcher {
 
   long getBatchingDelayNanos(long leadNanos) {
     return pacer.getBatchingDelayNanos(leadNanos, getNowNanos());
+  }
+
+  /** See {@link ShardClient#recordCopies}. Thread-safe. */
+  void recordCopies(int count) {
+    copyCount.addAndGet(count);
   }
 
   /** See {@link ShardClient#holdDispatchFor}. Thread-safe. */
@@ -110,7 +116,8 @@ final class Dispatcher {
       }
       scheduleRetry(route.getLeader().getBackoffNanos(getNowNanos()));
     }
-    return new WritePacer.Dispatch(leaderIds.size(), paymentCount, requestCount);
+    return new WritePacer.Dispatch(
+        leaderIds.size(), paymentCount, requestCount, copyCount.getAndSet(0));
   }
 
   private void scheduleRetry(long delayNanos) {

@@ -98,6 +98,11 @@ public final class ShardClient implements AutoCloseable {
     return dispatcher.holdDispatchFor(work);
   }
 
+  /** Counts uploads that a cache has answered toward the load, which sets the dispatch period. */
+  public void recordCopies(int count) {
+    dispatcher.recordCopies(count);
+  }
+
   /** Returns the timers of this client's stages, to which its process adds the others. */
   public StageTimers getStageTimers() {
     return dispatcher.getStageTimers();

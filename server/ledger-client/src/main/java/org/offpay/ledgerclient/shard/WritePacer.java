@@ -20,10 +20,10 @@ final class WritePacer {
 
   private static final double FULL_LOAD_ITEMS_PER_SECOND = 8_000;
 
-  /** Payments add more and sooner, because they have no closed loop that a wait slows down. */
-  private static final long FULL_PAYMENT_LOAD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(24);
+  /** Uploads add more and sooner, because they have no closed loop that a wait slows down. */
+  private static final long FULL_UPLOAD_LOAD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(24);
 
-  private static final double FULL_LOAD_PAYMENTS_PER_SECOND = 1_250;
+  private static final double FULL_LOAD_UPLOADS_PER_SECOND = 1_250;
 
   /** A write of this many items costs no more per item than a larger one. */
   private static final double FULL_WRITE_ITEMS = 1024;
@@ -42,15 +42,19 @@ final class WritePacer {
    * them, the fixed cost of a dispatch is a small part of the CPU, and the bursts themselves take a
    * large part of the latency.
    */
-  private static final double MIN_LONG_PERIOD_PAYMENTS_PER_SECOND = 500;
+  private static final double MIN_LONG_PERIOD_UPLOADS_PER_SECOND = 500;
 
   private static final double MAX_LONG_PERIOD_PAYMENTS_PER_SECOND = 11_000;
 
   /** Gateways grow in number with the nodes, so beyond this a shorter period would flood those. */
   private static final int MAX_SHORT_PERIOD_NODE_COUNT = 36;
 
-  /** The items of one dispatch, and the number of nodes that they went to. */
-  record Dispatch(int nodeCount, int paymentCount, int requestCount) {}
+  /**
+   * The items of one dispatch, and the number of nodes that they went to.
+   *
+   * @param copyCount the uploads since the previous dispatch that needed no shard
+   */
+  record Dispatch(int nodeCount, int paymentCount, int requestCount, int copyCount) {}
 
   private volatile long nextDispatchNanos;
 
@@ -58,6 +62,7 @@ final class WritePacer {
   private volatile long alignedPeriodNanos;
 
   private long lastDispatchNanos;
+  private double uploadsPerSecond;
   private double paymentsPerSecond;
   private double requestsPerSecond;
 
@@ -105,6 +110,10 @@ final class WritePacer {
   private void updateLoad(long nowNanos, Dispatch dispatch) {
     double elapsedNanos = Math.max(1, nowNanos - lastDispatchNanos);
     double weight = -Math.expm1(-elapsedNanos / LOAD_WINDOW_NANOS);
+    uploadsPerSecond +=
+        weight
+            * ((dispatch.paymentCount() + dispatch.copyCount()) * 1e9 / elapsedNanos
+                - uploadsPerSecond);
     paymentsPerSecond +=
         weight * (dispatch.paymentCount() * 1e9 / elapsedNanos - paymentsPerSecond);
     requestsPerSecond +=
@@ -115,7 +124,7 @@ final class WritePacer {
   private long computePeriodNanos(int nodeCount) {
     boolean allowsLongPeriod =
         nodeCount > MAX_SHORT_PERIOD_NODE_COUNT
-            || (paymentsPerSecond >= MIN_LONG_PERIOD_PAYMENTS_PER_SECOND
+            || (uploadsPerSecond >= MIN_LONG_PERIOD_UPLOADS_PER_SECOND
                 && paymentsPerSecond <= MAX_LONG_PERIOD_PAYMENTS_PER_SECOND);
     long periodNanos = nodeCount * computeWriteIntervalNanos();
     if (allowsLongPeriod && 2 * periodNanos > MAX_SHORT_PERIOD_NANOS + LONG_PERIOD_NANOS) {
@@ -132,8 +141,8 @@ final class WritePacer {
     double itemsPerSecond = paymentsPerSecond + requestsPerSecond;
     double loadNanos =
         Math.min(1, itemsPerSecond / FULL_LOAD_ITEMS_PER_SECOND) * FULL_LOAD_INTERVAL_NANOS
-            + Math.min(1, paymentsPerSecond / FULL_LOAD_PAYMENTS_PER_SECOND)
-                * FULL_PAYMENT_LOAD_INTERVAL_NANOS;
+            + Math.min(1, uploadsPerSecond / FULL_LOAD_UPLOADS_PER_SECOND)
+                * FULL_UPLOAD_LOAD_INTERVAL_NANOS;
     double fullWriteNanos = 1e9 * FULL_WRITE_ITEMS / itemsPerSecond;
     return Math.max(MIN_WRITE_INTERVAL_NANOS, (long) Math.min(fullWriteNanos, loadNanos));
   }

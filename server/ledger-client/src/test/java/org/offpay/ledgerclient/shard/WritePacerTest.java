@@ -19,7 +19,7 @@ class WritePacerTest {
     WritePacer pacer = new WritePacer(startNanos);
     long writeIntervalNanos = TimeUnit.MILLISECONDS.toNanos(isUpload ? 5 : 2);
     WritePacer.Dispatch dispatch =
-        new WritePacer.Dispatch(nodeCount, isUpload ? nodeCount : 0, isUpload ? 0 : nodeCount);
+        new WritePacer.Dispatch(nodeCount, isUpload ? nodeCount : 0, isUpload ? 0 : nodeCount, 0);
     for (long index = 0; index < 1_000; index++) {
       long nowNanos = startNanos + index * nodeCount * writeIntervalNanos;
       assertThat(pacer.getDelayNanos(nowNanos)).isZero();
@@ -71,10 +71,29 @@ class WritePacerTest {
       long delayNanos = Math.max(100_000, pacer.getDelayNanos(nowNanos));
       nowNanos += delayNanos;
       pacer.recordDispatch(
-          nowNanos, nowNanos, new WritePacer.Dispatch(12, countArrivals(16_000, 0, delayNanos), 0));
+          nowNanos,
+          nowNanos,
+          new WritePacer.Dispatch(12, countArrivals(16_000, 0, delayNanos), 0, 0));
     }
 
     assertThat(pacer.getDelayNanos(nowNanos)).isEqualTo(TimeUnit.MILLISECONDS.toNanos(60));
+  }
+
+  @Test
+  void getDelayNanos_stormOfMostlyCachedCopies_keepsTheLongPeriod() {
+    WritePacer pacer = new WritePacer(0);
+    long nowNanos = 0;
+    for (int index = 0; index < 500; index++) {
+      long delayNanos = Math.max(10_000_000, pacer.getDelayNanos(nowNanos));
+      nowNanos += delayNanos;
+      pacer.recordDispatch(
+          nowNanos,
+          nowNanos,
+          new WritePacer.Dispatch(
+              3, countArrivals(100, 0, delayNanos), 0, countArrivals(4_000, 0, delayNanos)));
+    }
+
+    assertThat(pacer.getDelayNanos(nowNanos)).isEqualTo(TimeUnit.MILLISECONDS.toNanos(90));
   }
 
   @Test
@@ -83,7 +102,7 @@ class WritePacerTest {
     long nowNanos = runDispatches(pacer, 0, 3, 30_000, 0);
     nowNanos += pacer.getDelayNanos(nowNanos);
 
-    pacer.recordDispatch(nowNanos, nowNanos - 1_000_000, new WritePacer.Dispatch(3, 1_800, 0));
+    pacer.recordDispatch(nowNanos, nowNanos - 1_000_000, new WritePacer.Dispatch(3, 1_800, 0, 0));
 
     assertThat(pacer.getDelayNanos(nowNanos)).isEqualTo(TimeUnit.MILLISECONDS.toNanos(61));
   }
@@ -117,7 +136,8 @@ class WritePacerTest {
           new WritePacer.Dispatch(
               nodeCount,
               countArrivals(paymentsPerSecond, previousNanos, nowNanos),
-              countArrivals(requestsPerSecond, previousNanos, nowNanos)));
+              countArrivals(requestsPerSecond, previousNanos, nowNanos),
+              0));
     }
     return nowNanos;
   }
