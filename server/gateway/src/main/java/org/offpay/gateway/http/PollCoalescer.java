@@ -22,7 +22,7 @@ public final class PollCoalescer implements SelectStrategy {
   /** A sequential client loses one sleep in each window. */
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  private static final int MIN_EVENTS_PER_SLEEP = 4;
+  private static final int MIN_EVENTS_PER_SLEEP = 2;
 
   /** Lets coalescing outlast a gap of ten sleeps in the traffic. */
   private static final int MAX_SURPLUS_EVENT_COUNT = 10 * MIN_EVENTS_PER_SLEEP;

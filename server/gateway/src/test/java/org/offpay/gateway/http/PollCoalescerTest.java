@@ -23,7 +23,7 @@ class PollCoalescerTest {
 
   @Test
   void calculateStrategy_rareEvents_neverSleeps() throws Exception {
-    assertThat(measureSleepFraction(Duration.ofMillis(3), Integer.MAX_VALUE, false)).isZero();
+    assertThat(measureSleepFraction(Duration.ofMillis(6), Integer.MAX_VALUE, false)).isZero();
   }
 
   @Test
