@@ -14,7 +14,11 @@ import java.util.concurrent.RejectedExecutionException;
 public final class ResponseBatch {
   private static final ThreadLocal<ResponseBatch> CURRENT = new ThreadLocal<>();
 
+  /** Bounds how many tasks a slow one delays, and lets a large batch use several threads. */
+  private static final int MAX_GROUP_TASK_COUNT = 8;
+
   private final Map<Executor, List<Runnable>> responsesByEventLoop = new HashMap<>();
+  private final Map<Executor, List<Runnable>> tasksByPool = new HashMap<>();
 
   private ResponseBatch() {}
 
@@ -30,9 +34,30 @@ public final class ResponseBatch {
       producer.run();
     } finally {
       CURRENT.set(null);
+      batch.tasksByPool.forEach(ResponseBatch::startGroup);
       batch.responsesByEventLoop.forEach(
           (eventLoop, responses) -> execute(eventLoop, () -> responses.forEach(Runnable::run)));
     }
+  }
+
+  /**
+   * Returns an executor that runs the tasks of one batch in a row on {@code pool}, as another
+   * batch. Once {@code pool} is shut down, they are dropped.
+   */
+  public static Executor groupTasks(Executor pool) {
+    return task -> {
+      ResponseBatch batch = CURRENT.get();
+      if (batch == null) {
+        pool.execute(task);
+        return;
+      }
+      List<Runnable> group = batch.tasksByPool.computeIfAbsent(pool, unused -> new ArrayList<>());
+      group.add(task);
+      if (group.size() == MAX_GROUP_TASK_COUNT) {
+        batch.tasksByPool.remove(pool);
+        startGroup(pool, group);
+      }
+    };
   }
 
   /** Runs {@code response} on {@code eventLoop}, after the calling thread's batch if it has one. */
@@ -46,6 +71,10 @@ public final class ResponseBatch {
           .computeIfAbsent(eventLoop, unused -> new ArrayList<>())
           .add(response);
     }
+  }
+
+  private static void startGroup(Executor pool, List<Runnable> tasks) {
+    execute(pool, () -> collectResponses(() -> tasks.forEach(Runnable::run)));
   }
 
   private static void execute(Executor eventLoop, Runnable task) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ResponseBatchTest {
@@ -24,6 +25,20 @@ class ResponseBatchTest {
 
     assertThat(eventLoopTasks).singleElement().satisfies(Runnable::run);
     assertThat(responses).containsExactly(1, 2);
+  }
+
+  @Test
+  void groupTasks_tenTasksInABatch_runInOrderAsTwoTasksOfThePool() {
+    List<Runnable> submitted = new ArrayList<>();
+    List<Integer> executed = new ArrayList<>();
+    Executor executor = ResponseBatch.groupTasks(submitted::add);
+
+    ResponseBatch.collectResponses(
+        () -> IntStream.range(0, 10).forEach(index -> executor.execute(() -> executed.add(index))));
+    submitted.forEach(Runnable::run);
+
+    assertThat(submitted).hasSize(2);
+    assertThat(executed).hasSize(10).isSorted();
   }
 
   @Test

@@ -51,6 +51,7 @@ import org.offpay.node.proposal.ProposedEntry;
 import org.offpay.node.proposal.Proposer;
 import org.offpay.storage.engine.StorageException;
 import org.offpay.transport.Futures;
+import org.offpay.transport.ResponseBatch;
 import org.offpay.transport.RpcException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -357,7 +358,11 @@ public final class ShardReplica implements AutoCloseable {
   private CompletableFuture<Reply> scanWhenCurrent(ScanQuery<?> query) {
     return proposer
         .submitRead(() -> query)
-        .thenCompose(unused -> readLedger(ledger -> ledger.query(query), resources.scanExecutor));
+        .thenCompose(
+            unused ->
+                readLedger(
+                    ledger -> ledger.query(query),
+                    ResponseBatch.groupTasks(resources.scanExecutor)));
   }
 
   private <T> CompletableFuture<T> readLedger(Function<Ledger, T> reader, Executor executor) {
