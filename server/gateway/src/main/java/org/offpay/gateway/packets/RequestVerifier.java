@@ -32,7 +32,7 @@ public final class RequestVerifier implements AutoCloseable {
   /** This many are verified at once, so that the last batch takes less than the lead. */
   static final int FULL_BATCH_SIZE = 96;
 
-  /** A smaller batch of packets may be left to the library. */
+  /** A smaller batch may be left to the library. */
   static final int MIN_JOINED_BATCH_SIZE = 16;
 
   /** Anyone can send bad signatures, so after one no request joins packets for this long. */
@@ -125,9 +125,12 @@ public final class RequestVerifier implements AutoCloseable {
   /** Verifies a batch of packets on the calling thread, with the queued checks appended. */
   void verifyPacketBatch(SignatureBatch batch) {
     int packetCount = batch.size();
-    boolean canJoin =
-        packetCount >= MIN_JOINED_BATCH_SIZE && nanoClock.getAsLong() - suspensionEndNanos >= 0;
-    verifyChecks(batch, canJoin ? takeQueuedChecks(FULL_BATCH_SIZE) : List.of());
+    boolean canJoin = nanoClock.getAsLong() - suspensionEndNanos >= 0;
+    verifyChecks(
+        batch,
+        canJoin
+            ? takeQueuedChecks(MIN_JOINED_BATCH_SIZE - packetCount, FULL_BATCH_SIZE)
+            : List.of());
     for (int index = packetCount; index < batch.size(); index++) {
       if (!batch.isAcceptedByEquation(index)) {
         suspensionEndNanos = nanoClock.getAsLong() + SUSPENSION_NANOS;
@@ -160,10 +163,10 @@ public final class RequestVerifier implements AutoCloseable {
     return true;
   }
 
-  /** Returns all queued checks, or none if there are more than {@code maxCount}. */
-  private synchronized List<Check> takeQueuedChecks(int maxCount) {
+  /** Returns all queued checks, or none if their number is outside the bounds. */
+  private synchronized List<Check> takeQueuedChecks(int minCount, int maxCount) {
     List<Check> checks = queuedChecks;
-    if (checks.isEmpty() || checks.size() > maxCount) {
+    if (checks.isEmpty() || checks.size() < minCount || checks.size() > maxCount) {
       return List.of();
     }
     queuedChecks = new ArrayList<>();
@@ -174,7 +177,7 @@ public final class RequestVerifier implements AutoCloseable {
   private void verifyIfQueued(Check check) {
     List<Check> checks;
     synchronized (this) {
-      checks = queuedChecks.contains(check) ? takeQueuedChecks(MAX_QUEUED_COUNT) : List.of();
+      checks = queuedChecks.contains(check) ? takeQueuedChecks(1, MAX_QUEUED_COUNT) : List.of();
     }
     ownBatch.clear();
     verifyChecks(ownBatch, checks);
@@ -192,10 +195,14 @@ public final class RequestVerifier implements AutoCloseable {
       checks.forEach(check -> check.result().completeExceptionally(e));
       throw e;
     }
+    List<Runnable> completions = new ArrayList<>();
     for (Check check : checks) {
       boolean isValid = batch.isValid(index++);
+      completions.add(() -> check.result().complete(isValid));
+    }
+    if (!completions.isEmpty()) {
       // The requests' handlers must not delay packets.
-      check.result().completeAsync(() -> isValid, executor);
+      executor.execute(() -> completions.forEach(Runnable::run));
     }
   }
 }
