@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /** The I/O threads of listeners. A thread starts with its first task. */
@@ -29,10 +30,12 @@ public final class EventLoops implements AutoCloseable {
 
   /** Creates loops that, under load, poll every {@code sleepTime}; see {@link PollCoalescer}. */
   public EventLoops(String threadName, int threadCount, Duration sleepTime) {
-    this(
-        threadName,
-        threadCount,
-        () -> new PollCoalescer(sleepTime, System::nanoTime, LockSupport::parkNanos));
+    this(threadName, threadCount, sleepTime, LockSupport::parkNanos);
+  }
+
+  /** As above, but {@code sleeper} may choose another duration than the one that it is given. */
+  public EventLoops(String threadName, int threadCount, Duration sleepTime, LongConsumer sleeper) {
+    this(threadName, threadCount, () -> new PollCoalescer(sleepTime, System::nanoTime, sleeper));
   }
 
   private EventLoops(String threadName, int threadCount, SelectStrategyFactory strategies) {

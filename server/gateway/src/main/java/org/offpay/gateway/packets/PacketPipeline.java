@@ -155,6 +155,14 @@ public final class PacketPipeline implements AutoCloseable {
     return retrySchedule.scheduleRetry(packetCount, scheduler.getNowNanos());
   }
 
+  /**
+   * Returns the time until {@code leadNanos} before the next partial batch, or 0 on a quiet
+   * gateway.
+   */
+  public long getBatchDelayNanos(long leadNanos) {
+    return client.getBatchingDelayNanos(PacketScheduler.BATCH_LEAD_NANOS + leadNanos);
+  }
+
   private void checkTimeouts() {
     packets.refuseOverdueTasks();
     long nowNanos = scheduler.getNowNanos();

@@ -44,6 +44,7 @@ final class DatagramListener implements AutoCloseable {
       new WriteBufferWaterMark(2 << 20, 4 << 20);
 
   private final EventLoop loop;
+  private final PollTimer pollTimer;
   private final DatagramResponder responder;
   private final List<Channel> channels = new ArrayList<>();
 
@@ -51,11 +52,13 @@ final class DatagramListener implements AutoCloseable {
   DatagramListener(
       InetSocketAddress address,
       EventLoop loop,
+      PollTimer pollTimer,
       SyncService service,
       ByteBudget budget,
       MeterRegistry registry)
       throws IOException {
     this.loop = loop;
+    this.pollTimer = pollTimer;
     responder =
         new DatagramResponder(
             service, budget, NativeCryptoProvider.INSTANCE.createAesGcmCipher(), loop, registry);
@@ -124,6 +127,7 @@ final class DatagramListener implements AutoCloseable {
     @Override
     protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
       PollCoalescer.countEvent();
+      pollTimer.countDatagram();
       InetSocketAddress sender = packet.sender();
       responder.handleDatagram(
           ByteBufUtil.getBytes(packet.content()), answer -> sendAnswer(context, sender, answer));

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.offpay.cluster.config.Address;
 import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.http.EventLoops;
@@ -14,10 +15,10 @@ import org.offpay.gateway.http.Route;
 
 /** The TCP and the UDP listener that a gateway has for phones, under one port number. */
 public final class PublicPort implements AutoCloseable {
-  /** A wake-up costs as much as a datagram, and a phone waits for a dispatch anyway. */
+  /** The interval under load, unless {@link PollTimer} finds a better one. */
   private static final Duration DATAGRAM_POLL_INTERVAL = Duration.ofMillis(10);
 
-  private final EventLoops datagramLoops = new EventLoops("datagram", 1, DATAGRAM_POLL_INTERVAL);
+  private final EventLoops datagramLoops;
   private final HttpListener https;
   private final DatagramListener datagrams;
 
@@ -34,10 +35,22 @@ public final class PublicPort implements AutoCloseable {
     routes.add(SyncRequestHandler.createRoute(service));
     // First, because UDP sockets that share a port would not notice a second gateway on it.
     https = listeners.startPublicListener(address, routes, registry);
+    PollTimer timer = new PollTimer(service::getBatchDelayNanos, System.nanoTime());
+    datagramLoops =
+        new EventLoops(
+            "datagram",
+            1,
+            DATAGRAM_POLL_INTERVAL,
+            nanos -> LockSupport.parkNanos(timer.startSleep(nanos, System.nanoTime())));
     try {
       datagrams =
           new DatagramListener(
-              address.resolve(), datagramLoops.listLoops().get(0), service, budget, registry);
+              address.resolve(),
+              datagramLoops.listLoops().get(0),
+              timer,
+              service,
+              budget,
+              registry);
     } catch (IOException e) {
       https.close();
       datagramLoops.close();

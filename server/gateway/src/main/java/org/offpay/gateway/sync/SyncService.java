@@ -79,6 +79,11 @@ public final class SyncService {
     return bank.context().getKeys();
   }
 
+  /** See {@link PacketPipeline#getBatchDelayNanos}. */
+  long getBatchDelayNanos(long leadNanos) {
+    return pipeline.getBatchDelayNanos(leadNanos);
+  }
+
   /**
    * Starts the work, which nothing cancels. The result never fails.
    *
