@@ -138,12 +138,13 @@ final class WritePacer {
   }
 
   private long computeWriteIntervalNanos() {
-    double itemsPerSecond = paymentsPerSecond + requestsPerSecond;
+
     double loadNanos =
-        Math.min(1, itemsPerSecond / FULL_LOAD_ITEMS_PER_SECOND) * FULL_LOAD_INTERVAL_NANOS
+        Math.min(1, (uploadsPerSecond + requestsPerSecond) / FULL_LOAD_ITEMS_PER_SECOND)
+                * FULL_LOAD_INTERVAL_NANOS
             + Math.min(1, uploadsPerSecond / FULL_LOAD_UPLOADS_PER_SECOND)
                 * FULL_UPLOAD_LOAD_INTERVAL_NANOS;
-    double fullWriteNanos = 1e9 * FULL_WRITE_ITEMS / itemsPerSecond;
+    double fullWriteNanos = 1e9 * FULL_WRITE_ITEMS / (paymentsPerSecond + requestsPerSecond);
     return Math.max(MIN_WRITE_INTERVAL_NANOS, (long) Math.min(fullWriteNanos, loadNanos));
   }
 }
