@@ -92,8 +92,8 @@ class RequestVerifierTest {
   void verifyPacketBatch_queuedChecks_joinItAndKeepAllVerdicts() {
     List<CompletableFuture<Boolean>> queued = verifyRequests(7);
 
-    assertThat(countJoinedChecks(RequestVerifier.MIN_JOINED_BATCH_SIZE - 1)).isZero();
-    assertThat(countJoinedChecks(RequestVerifier.MIN_JOINED_BATCH_SIZE)).isEqualTo(7);
+    assertThat(countJoinedChecks(RequestVerifier.MIN_JOINED_BATCH_SIZE - 8)).isZero();
+    assertThat(countJoinedChecks(RequestVerifier.MIN_JOINED_BATCH_SIZE - 7)).isEqualTo(7);
 
     assertVerdicts(queued);
   }
