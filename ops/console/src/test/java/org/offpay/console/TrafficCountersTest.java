@@ -92,6 +92,7 @@ class TrafficCountersTest {
                 "",
                 paymentCount,
                 0,
+                0,
                 0)),
         0);
   }

@@ -15,6 +15,7 @@ import org.offpay.ledgerclient.shard.ReplicaRole;
  * @param awaitedNodeIds the members whose answer a recovering replica still needs
  * @param slowness why the replica is avoided as leader
  * @param detail for operators: why the replica waits, is avoided or has failed; otherwise empty
+ * @param syncMillis the duration of its recent fsyncs
  */
 public record GroupStatus(
     int groupId,
@@ -29,4 +30,5 @@ public record GroupStatus(
     boolean caughtUp,
     List<Integer> awaitedNodeIds,
     Optional<Slowness> slowness,
-    String detail) {}
+    String detail,
+    long syncMillis) {}

@@ -154,7 +154,8 @@ public final class ScriptedCluster {
           "",
           7,
           6,
-          5);
+          5,
+          0);
     }
 
     private void checkAvailable(int shard) {

@@ -87,6 +87,11 @@ public final class ReplicaHealth implements MeasuredDelays {
     return policy.findSlowness(PauseDetector.getMonotonicMillis());
   }
 
+  /** Returns the duration of this replica's recent syncs. */
+  public long getSyncMillis() {
+    return syncs.getSustainedMillis();
+  }
+
   /** Returns whether the connections reach enough members to win an election. */
   public boolean hasConnectedQuorum() {
     return hasConnectedQuorum;

@@ -243,7 +243,8 @@ final class ActiveReplica<P extends Proposal> {
         isCaughtUp(),
         List.of(),
         slowness,
-        describeProblem(slowness));
+        describeProblem(slowness),
+        health.getSyncMillis());
   }
 
   private String describeProblem(Optional<Slowness> slowness) {

@@ -347,7 +347,8 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
         /* caughtUp= */ false,
         awaitedNodeIds,
         Optional.empty(),
-        detail);
+        detail,
+        /* syncMillis= */ 0);
   }
 
   private ReplicaUnavailableException createNotLeaderError() {

@@ -179,9 +179,16 @@ class FlowControlSimulationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"600,4,30", "2000,4,30", "2000,30,30", "2000,30,10"})
+  @CsvSource({
+    "600,4,30,3000",
+    "2000,4,30,3000",
+    "2000,30,30,3000",
+    "2000,30,10,3000",
+    "2000,30,10,400000"
+  })
   void slowDisks_twiceCapacityAndElection_noReceiptFollowsPendingBy30Seconds(
-      int commitMillis, int gatewayCount, int electionAtSeconds) {
+      int commitMillis, int gatewayCount, int electionAtSeconds, int shardRate) {
+    shard.paymentsPerSecond = shardRate;
     shard.commitMillis = commitMillis;
     region.addGateways(gatewayCount, FAST_GATEWAY_RATE);
     int rate = 6_000;
@@ -205,6 +212,18 @@ class FlowControlSimulationTest {
     assertThat(region.phones.latenciesMillis)
         .hasSizeGreaterThan(1_500)
         .allMatch(millis -> millis < 30_000);
+  }
+
+  @Test
+  void twoSecondCommits_peakLoadOfOneShard_answersEachUploadAtItsFirstAttempt() {
+    region.addGateways(4, FAST_GATEWAY_RATE);
+    region.runLoad(4_000, 3);
+    shard.commitMillis = 2_000;
+    region.runLoad(4_000, 20);
+    region.runLoad(4_000, 10);
+
+    assertThat(region.phones.refusedCount).isZero();
+    assertThat(Collections.max(region.phones.latenciesMillis)).isLessThan(4_500);
   }
 
   @ParameterizedTest

@@ -157,7 +157,7 @@ final class SimulatedGateway implements Cluster, NodeCaller, Scheduler {
       int nodeId, Service service, ByteBuf request, long timeoutMillis) {
     if (service == Service.STATUS) {
       return CompletableFuture.completedFuture(
-          Cbor.encode(new NodeStatus(nodeId, 0, List.of(), 0)));
+          Cbor.encode(new NodeStatus(nodeId, 0, List.of(shards.get(nodeId).getStatus(nodeId)), 0)));
     }
     CompletableFuture<byte[]> response = new CompletableFuture<>();
     boolean isSilent = silentShards.contains(nodeId);

@@ -14,6 +14,8 @@ import org.offpay.gateway.packets.ShardFrames;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.ReportBacklog;
 import org.offpay.ledger.api.ShardCodec;
+import org.offpay.ledgerclient.shard.ReplicaRole;
+import org.offpay.ledgerclient.shard.ReplicaStatus;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PaymentLayout;
 import org.offpay.transport.RpcException;
@@ -54,6 +56,11 @@ final class SimulatedShard {
 
   static RpcException createUnreachableError() {
     return new RpcException(RpcException.Reason.UNREACHABLE, "no leader");
+  }
+
+  ReplicaStatus getStatus(int id) {
+    return new ReplicaStatus(
+        id, ReplicaRole.LEADER, 1, id, List.of(), 0, 0, true, List.of(), "", 0, 0, 0, commitMillis);
   }
 
   CompletableFuture<byte[]> receiveCall(Service service, byte[] request) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param paymentCount settled payments
  * @param creditCount applied credit rows
  * @param outboxAgeMillis the age of the oldest unacknowledged credit; 0 if there is none
+ * @param syncMillis the duration of its recent fsyncs; 0 from release 0.5.0
  */
 public record ReplicaStatus(
     int shard,
@@ -27,4 +28,5 @@ public record ReplicaStatus(
     String detail,
     long paymentCount,
     long creditCount,
-    long outboxAgeMillis) {}
+    long outboxAgeMillis,
+    long syncMillis) {}

@@ -131,7 +131,7 @@ final class ShardQueue {
   /** Sends as much as the credit allows, and returns the number of payments or requests. */
   int sendOperations() {
     int sentCount = 0;
-    while (inFlightBytes < credit.getLimitBytes()
+    while (getFreeCreditBytes() > 0
         && !unsent.isEmpty()
         && leader.getBackoffNanos(dispatcher.getNowNanos()) == 0) {
       Call call = sendCall();
@@ -142,6 +142,12 @@ final class ShardQueue {
     }
     shedOperations();
     return sentCount;
+  }
+
+  private int getFreeCreditBytes() {
+    long waitNanos =
+        calls.isEmpty() ? 0 : dispatcher.getNowNanos() - calls.iterator().next().startNanos;
+    return credit.getLimitBytes(waitNanos) - inFlightBytes;
   }
 
   /** Fails what is still unsent although the leader has answered others for too long. */
@@ -162,7 +168,7 @@ final class ShardQueue {
 
   private Call sendCall() {
     Call call = new Call();
-    int maxBytes = Math.min(trafficClass.maxBatchBytes, credit.getLimitBytes() - inFlightBytes);
+    int maxBytes = Math.min(trafficClass.maxBatchBytes, getFreeCreditBytes());
     long timeoutNanos = 0;
     boolean isOverloaded = queueTimeout.isOverloaded(call.startNanos);
     for (Operation<?> next = unsent.pollNext(Integer.MAX_VALUE, isOverloaded);

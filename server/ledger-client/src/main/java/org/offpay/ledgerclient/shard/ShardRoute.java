@@ -20,6 +20,9 @@ final class ShardRoute {
   private final Map<TrafficClass, ShardQueue> queues = new EnumMap<>(TrafficClass.class);
   private long lastProbeNanos;
 
+  /** The slowest fsync that the replicas have reported to the last probe. */
+  private long maxSyncMillis;
+
   ShardRoute(Topology.Shard placement, NodeCaller links, Dispatcher dispatcher) {
     shard = placement.id();
     lastProbeNanos = dispatcher.getNowNanos();
@@ -60,24 +63,29 @@ final class ShardRoute {
     }
     if (hasStalled && nowNanos - lastProbeNanos > PROBE_INTERVAL_NANOS) {
       lastProbeNanos = nowNanos;
-      probeOtherReplicas(statusReader);
+      probeReplicas(statusReader);
     }
   }
 
   /** A leader that is blocked on its disk still answers pings; only its successor knows better. */
-  private void probeOtherReplicas(IntFunction<CompletableFuture<NodeStatus>> statusReader) {
+  private void probeReplicas(IntFunction<CompletableFuture<NodeStatus>> statusReader) {
     long generation = leader.getGeneration();
+    getQueue(TrafficClass.PAYMENTS).getCredit().setSyncMillis(maxSyncMillis);
+    maxSyncMillis = 0;
     for (int nodeId : leader.getReplicas()) {
-      if (nodeId != leader.getTargetId()) {
-        statusReader
-            .apply(nodeId)
-            .thenAccept(
-                status -> {
-                  if (status.leadsShard(shard) && generation == leader.getGeneration()) {
-                    leader.setTarget(nodeId);
-                  }
-                });
-      }
+      statusReader
+          .apply(nodeId)
+          .thenAccept(
+              status -> {
+                long syncMillis =
+                    status.findReplica(shard).map(ReplicaStatus::syncMillis).orElse(0L);
+                maxSyncMillis = Math.max(maxSyncMillis, syncMillis);
+                if (status.leadsShard(shard)
+                    && nodeId != leader.getTargetId()
+                    && generation == leader.getGeneration()) {
+                  leader.setTarget(nodeId);
+                }
+              });
     }
   }
 }

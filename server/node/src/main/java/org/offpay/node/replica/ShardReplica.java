@@ -254,7 +254,8 @@ public final class ShardReplica implements AutoCloseable {
         status.detail(),
         state.paymentCount(),
         state.creditCount(),
-        state.outboxAgeMillis());
+        state.outboxAgeMillis(),
+        status.syncMillis());
   }
 
   private CompletableFuture<PaymentScreening> screenPayments(byte[] payments) {

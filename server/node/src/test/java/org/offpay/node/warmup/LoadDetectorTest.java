@@ -35,6 +35,7 @@ class LoadDetectorTest {
             "",
             paymentCount,
             0,
+            0,
             0));
   }
 }
