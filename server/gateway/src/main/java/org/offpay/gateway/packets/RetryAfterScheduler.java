@@ -15,7 +15,10 @@ final class RetryAfterScheduler {
   private static final double PEAK_MEMORY_SECONDS = 60;
 
   /** Retries arrive this much faster than packets are answered, so the gateway never idles. */
-  private static final double OVERBOOKING_FACTOR = 2;
+  private static final double OVERBOOKING_FACTOR = 1.2;
+
+  /** In verdicts. A flood of refusals lowers the rate of verdicts, but only while it lasts. */
+  private static final double REFUSAL_COST = 0.05;
 
   /** A few clients that resend full requests without pause must not delay everybody's retry. */
   private static final int MAX_COUNTED_PACKETS = 64;
@@ -30,8 +33,9 @@ final class RetryAfterScheduler {
 
   private long currentSlot;
 
-  /** A moving sum over about one second. */
+  // Moving sums over about one second.
   private double packetsPerSecond;
+  private double refusalsPerSecond;
 
   /** The current rate would fall further whenever too few retries arrive. */
   private double peakPacketsPerSecond;
@@ -43,7 +47,8 @@ final class RetryAfterScheduler {
   synchronized void recordVerdicts(int packetCount, long nowNanos) {
     advanceTime(nowNanos);
     packetsPerSecond += packetCount;
-    peakPacketsPerSecond = Math.max(peakPacketsPerSecond, packetsPerSecond);
+    peakPacketsPerSecond =
+        Math.max(peakPacketsPerSecond, packetsPerSecond + REFUSAL_COST * refusalsPerSecond);
   }
 
   synchronized double getVerdictsPerSecond(long nowNanos) {
@@ -58,8 +63,9 @@ final class RetryAfterScheduler {
     while (delaySeconds < MAX_DELAY_SECONDS && isFull(delaySeconds * SLOTS_PER_SECOND)) {
       delaySeconds++;
     }
-    bookedCounts[getIndex(delaySeconds * SLOTS_PER_SECOND)] +=
-        Math.min(packetCount, MAX_COUNTED_PACKETS);
+    int countedPackets = Math.min(packetCount, MAX_COUNTED_PACKETS);
+    bookedCounts[getIndex(delaySeconds * SLOTS_PER_SECOND)] += countedPackets;
+    refusalsPerSecond += countedPackets;
     return delaySeconds;
   }
 
@@ -83,6 +89,7 @@ final class RetryAfterScheduler {
       currentSlot += slotCount;
       double elapsedSeconds = (double) slotCount / SLOTS_PER_SECOND;
       packetsPerSecond *= Math.exp(-elapsedSeconds);
+      refusalsPerSecond *= Math.exp(-elapsedSeconds);
       peakPacketsPerSecond *= Math.exp(-elapsedSeconds / PEAK_MEMORY_SECONDS);
     }
   }

@@ -12,7 +12,7 @@ class RetryAfterSchedulerTest {
 
   @Test
   void scheduleRetry_growingBacklog_growsToLimitAndResetsAfterwards() {
-    schedule.recordVerdicts(3_180, 0);
+    schedule.recordVerdicts(5_300, 0);
 
     // Full requests count as 64 packets, so 100 of them are due in each second.
     long[] delays =

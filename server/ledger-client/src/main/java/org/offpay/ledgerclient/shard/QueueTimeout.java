@@ -8,7 +8,8 @@ import java.util.concurrent.TimeUnit;
  * is short until nothing has been dropped for a while. Not thread-safe.
  */
 public final class QueueTimeout {
-  private static final long OVERLOAD_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  /** Absorbs a burst of retries, and leaves a datagram the time to get its verdicts. */
+  private static final long OVERLOAD_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   /** Longer than the interval between the commits of a slow disk. */
   private static final long OVERLOAD_DURATION_NANOS = TimeUnit.SECONDS.toNanos(3);
