@@ -1,11 +1,16 @@
 package org.offpay.simulator;
 
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.X509TrustManager;
 import org.offpay.admin.GatewayClients;
 import org.offpay.client.ApiClient;
+import org.offpay.client.ClientTls;
 import org.offpay.simulator.concurrent.TaskPool;
 
 /** The clients of a partition, and the threads that block on them. */
@@ -18,11 +23,13 @@ final class BankClientPool implements AutoCloseable {
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(10);
 
+  private final GatewayClients gateways;
   private final TaskPool pool;
   private final List<ApiClient> bankApis;
   private final List<ApiClient> publicApis;
 
   BankClientPool(GatewayClients gateways) {
+    this.gateways = gateways;
     int coreCount = Runtime.getRuntime().availableProcessors();
     pool = new TaskPool("bank-call", THREADS_PER_CORE * coreCount);
     bankApis =
@@ -53,10 +60,30 @@ final class BankClientPool implements AutoCloseable {
     return publicApis.get(phone % publicApis.size());
   }
 
+  /**
+   * As {@link #getPublicApi}, but the client shares no connection, TLS session or choice of gateway
+   * with another. The caller closes it.
+   */
+  ApiClient createPhoneClient() {
+    return new ApiClient(gateways.listPublicUris(), createPhoneTls())
+        .withResponseTimeout(RESPONSE_TIMEOUT);
+  }
+
   @Override
   public void close() {
     pool.close();
     bankApis.forEach(ApiClient::close);
     publicApis.forEach(ApiClient::close);
+  }
+
+  private ClientTls createPhoneTls() {
+    X509TrustManager trustManager = gateways.publicTls().trustManager();
+    try {
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, new TrustManager[] {trustManager}, null);
+      return new ClientTls(context, trustManager);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot create a TLS context", e);
+    }
   }
 }

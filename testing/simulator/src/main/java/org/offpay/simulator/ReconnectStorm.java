@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.offpay.client.ApiClient;
 import org.offpay.relay.upload.UploadBackoff;
 import org.offpay.simulator.concurrent.FixedRatePacer;
 import org.offpay.simulator.concurrent.TaskWindow;
@@ -90,7 +91,9 @@ final class ReconnectStorm {
         // At a given rate the wait for a thread counts; without one, nothing was due earlier.
         dueNanos = Double.isInfinite(packetsPerSecond) ? System.nanoTime() : dueNanos;
       }
-      return phone.synchronize(bank.getPublicApi(phone.getIndex()), backoff, this::recordAnswer);
+      try (ApiClient gateways = bank.createPhoneClient()) {
+        return phone.synchronize(gateways, backoff, this::recordAnswer);
+      }
     }
 
     private void recordAnswer(int packetCount) {
