@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -19,6 +21,7 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.offpay.admin.GatewayClients;
 import org.offpay.admin.ServerId;
 import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.TransactionRequest;
@@ -32,7 +35,16 @@ import org.offpay.protocol.crypto.PortableCryptoProvider;
 import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.crypto.Sha256;
 import org.offpay.protocol.crypto.SigningKey;
+import org.offpay.relay.routing.Routing;
+import org.offpay.simulator.Pace;
+import org.offpay.simulator.ProgressLog;
+import org.offpay.simulator.Simulation;
 import org.offpay.simulator.concurrent.TaskPool;
+import org.offpay.simulator.partition.CrowdPartition;
+import org.offpay.simulator.schedule.Activity;
+import org.offpay.simulator.schedule.Faults;
+import org.offpay.simulator.schedule.Festival;
+import org.offpay.simulator.schedule.Scenario;
 import org.offpay.systemtests.support.CommandResult;
 import org.offpay.systemtests.support.TestCluster;
 
@@ -41,6 +53,8 @@ class SimulationTest {
   private static final String FAULTS =
       "--misbehaving-relays 0.2 --killed-steps 0.2 --cloned-wallets 0.1 --wrong-clocks 0.1 --payments-per-day 12";
   private static final String FESTIVAL = "--phones 120 --duration 4h " + FAULTS;
+  private static final String DATAGRAM_METRIC = "offpay_gateway_datagrams_total";
+  private static final String HANDSHAKE_METRIC = "offpay_gateway_handshakes_total";
 
   @RegisterExtension final TestCluster test = new TestCluster(new LocalClusterOptions(3, 2));
   @TempDir private Path directory;
@@ -141,6 +155,41 @@ class SimulationTest {
     assertThat(getCounter(fromSamples, "honest_settled_payments"))
         .isPositive()
         .isEqualTo(getCounter(fromEvents, "honest_settled_payments"));
+  }
+
+  @Test
+  void runPartition_coverageReturns_buyersSendDatagramsAndEachSellerMakesAHandshake()
+      throws IOException {
+    int phoneCount = 120;
+    Activity activity = new Activity(1, 8, 0);
+    Scenario scenario =
+        new Scenario(
+            new Festival(phoneCount, Duration.ofHours(4), activity),
+            activity,
+            new Faults(0, 0, 0, 0, 0),
+            Routing.DEFAULT,
+            /* usesDenyList= */ true);
+    long buyerCount = IntStream.range(0, phoneCount).filter(scenario::isVisitor).count();
+    List<Double> datagramCounts = new ArrayList<>();
+    List<Double> handshakeCounts = new ArrayList<>();
+    ProgressLog progress =
+        new ProgressLog(
+            line -> {
+              if (line.contains("coverage returns") || line.contains("the uploads have ended")) {
+                datagramCounts.add(test.sumMetric(ServerId.ofGateway(0), DATAGRAM_METRIC));
+                handshakeCounts.add(test.sumMetric(ServerId.ofGateway(0), HANDSHAKE_METRIC));
+              }
+            });
+    Pace pace = new Pace(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
+
+    new Simulation(scenario, CrowdPartition.WHOLE_RUN, "storm", pace, progress)
+        .runPartition(
+            GatewayClients.load(test.getCluster().getDirectory().configFile()).selectGateway(0));
+
+    assertThat(datagramCounts.get(1) - datagramCounts.get(0))
+        .isGreaterThanOrEqualTo((double) buyerCount);
+    assertThat(handshakeCounts.get(1) - handshakeCounts.get(0))
+        .isGreaterThanOrEqualTo((double) (phoneCount - buyerCount));
   }
 
   @Test
