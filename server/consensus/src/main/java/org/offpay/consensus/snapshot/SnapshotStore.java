@@ -35,6 +35,7 @@ import org.offpay.io.FileIo;
 public final class SnapshotStore {
   private static final Pattern SNAPSHOT_NAME = Pattern.compile("\\d{19}");
 
+  private static final String SAVING = "saving";
   private static final String REPLACEMENT = "replacement";
   private static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -77,9 +78,10 @@ public final class SnapshotStore {
     store.finishSave(filesDirectory, new EntryId(1, 1), members, checksums);
   }
 
-  /** Opens the latest snapshot and deletes older ones. */
+  /** Opens the latest snapshot and deletes older ones, and the files of a failed save. */
   public void load() throws IOException {
     DurableFiles.createDirectories(directory);
+    FileUtils.deleteDirectory(directory.resolve(SAVING).toFile());
     finishReplacement();
     List<Path> snapshots =
         FileIo.listDirectory(directory).stream()
@@ -152,7 +154,7 @@ public final class SnapshotStore {
 
   /** Returns the empty directory into which the state machine saves its files. */
   Path prepareSave() throws IOException {
-    Path staging = directory.resolve("saving");
+    Path staging = directory.resolve(SAVING);
     FileUtils.deleteDirectory(staging.toFile());
     return Files.createDirectories(staging.resolve(StoredSnapshot.FILES_NAME));
   }

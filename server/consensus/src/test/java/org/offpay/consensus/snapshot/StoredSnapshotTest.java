@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.offpay.consensus.SnapshotFormat;
 import org.offpay.consensus.format.Members;
 import org.offpay.io.CorruptStorageException;
 import org.offpay.io.FileIo;
@@ -41,6 +42,18 @@ class StoredSnapshotTest {
     writeOldFile("12");
 
     assertThat(snapshot.selectFilesToVerify(4)).containsExactly("recent", "old");
+  }
+
+  @Test
+  void load_afterFailedSave_keepsOnlyTheLatestSnapshot() throws IOException {
+    Path directory = snapshot.directory().getParent();
+    SnapshotStore store =
+        new SnapshotStore(directory, new SnapshotFormat() {}, Runnable::run, cause -> {});
+    Files.writeString(store.prepareSave().resolve("damaged"), "0000");
+
+    store.load();
+
+    assertThat(FileIo.listDirectory(directory)).containsExactly(snapshot.directory());
   }
 
   private void writeOldFile(String content) throws IOException {
