@@ -88,7 +88,49 @@ The last tuning raised the dispatch period from 60 to 90 ms and the datagram pol
 sellers 176 to 189 and 276 to 294. By thread: crypto 280, datagrams 230, gateway RPC 100, HTTP 77, request verification 35, JIT 43 and 45.
 So the median cost fell by 13% and a buyer's p50 rose by 22 ms, though the phone count and the machine also differ.
 
-Next idea: a phone sends each packet to the gateway that its payment id selects, so that copies meet one cache. The estimated gain is 9%.
+## Copies and wake-ups
+
+A profile of `phones-datagram.json` on four gateways showed each payment verified and signed on 3.1 of them, in 34% of the servers' CPU. Most of the rest followed the number
+of thread wake-ups, at 100 to 200 us each on virtual machines.
+
+| Option for copies | Verdict |
+|---|---|
+| Ask the shard before verifying | A second dispatch for every new payment, and a packet with a bad signature would get its payment's receipt. Not built. |
+| Gateways push verdicts to each other | Half of the benchmark's copies arrive within 5 ms, before any verdict exists: 2.4 verifications instead of 3.1, by calculation. Not built. |
+| Each packet to one gateway of all | With 30 gateways, a datagram and a DNS lookup for nearly every packet. Not built. |
+| **Each packet to one of four groups** | Chosen. By calculation, 15 packets take 6.4 datagrams instead of 5, and 22 copies reach 6.9 of 30 gateways instead of 15.5. An observer learns two bits of each payment id. |
+
+Groups by `index mod 4` would have given seven gateways the capacity of four. The formula in sync.md gives equal shares for any number.
+
+CPU in ms a second on a shared 32-core machine limited to AVX2, one run each, so differences under 15% are noise:
+
+| Change | Workload | Effect |
+|---|---|---|
+| Routing | `phones-datagram.json` | Crypto 1,391 to 790, datagram threads 662 to 819; 367 to 329 us per payment |
+| Routing | Storm | **Worse:** 1,342 to 1,706 us per phone. So few packets reached a shard that the dispatch period fell from 90 ms. |
+| A period that grows with the cube of the payment rate | Storm | Little help, because new payments are rare late in a storm. Not kept. |
+| Cached copies count as load | Storm | Fixes that; see below. A unit test then showed that the period still stopped at 60 ms. |
+| HTTP loops coalesce polls sooner | `phones-datagram.json` | 1,461 to 384 wake-ups a second, and 627 to 387 |
+| The scans of one barrier run in a row | Storm | Scan threads 84 to 31 |
+| Requests fill small batches, and polls align with the batch | Storm | Request verification 61 to 26 |
+
+Storm 3 on a dedicated machine, in us per phone, three runs each. The first three rows alternated on one machine, and the last two on another.
+
+| Build | Gateways + nodes | p50 ms |
+|---|--:|--:|
+| Before | 732 + 317, 730 + 326, 671 + 274 | 82 to 85 |
+| Routing, copies as load, HTTP coalescing | 640 + 334, 675 + 326, 633 + 314 | 76 to 78 |
+| And a datagram poll of 25 ms instead of 10 | 550 + 284, 565 + 301, 641 + 338 | 91 to 95 |
+| Two aligned polls a period, and the other changes | 586 + 248, 528 + 232, 613 + 280 | 117 to 119 |
+| 0.5.0 | 1,806 + 972, 1,836 + 978, 2,068 + 1,097 | 860 to 959 |
+
+In those last runs `phones-datagram.json` (30 s, 55,000 wallets) cost 225, 226 and 235 us per payment, against 320, 323 and 401 for `phones.json` on 0.5.0: 70%, where
+the goal was 50%. By thread: crypto 68, datagrams 48, HTTP 30, the ledger 16, compilers 18. The tenth of the uploads that stays on HTTPS is not routed, and causes about a
+quarter of the verifications. On loopback, about half of the datagram threads' time in a storm is `sendmmsg`, mostly to wake the receiving client. Sorting answers by
+destination would save that for the generator, whose phones share sockets, and for no real phone, so it was not built.
+
+A changed deny list of up to 100 entries costs every buyer one HTTPS request, as the crowd's run showed. A lower probability was rejected: where one courier
+serves a village, it would never carry the list. The next idea is to put a short list in the datagram's answer.
 
 ## A poor link
 
