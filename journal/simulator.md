@@ -63,6 +63,7 @@ The rows measure different things, since the second includes the status, the upd
 separate these. All 12 checks passed for 696,912 payments, and so did `audit --full`, with 696,539 signatures and 36 replicas. No
 synchronization failed and no server logged an error. A node's power loss halved the rate for one second, and the next made up for it;
 the gateway's does not show. Gateways used 34 to 54% of their two cores and nodes 21 to 42%, tunnels included.
+The run and the control below preceded "Send each packet to the gateway that its payment id selects".
 
 **Nearly every phone used both transports.** The gateways counted about 1.83 million datagrams and 396,000 handshakes. The cause is the deny
 list: the first rejected payment of a clone changes it, and a phone that holds at most 100 entries always fetches a changed list, over HTTPS.
