@@ -93,4 +93,4 @@ The shipped options only raise the initial heap, to keep a small node's memory l
 ## 10,000 seeds
 
 `RandomFaultSimulationTest` passed seeds 1 to 10,000 on 9d79aa7, in 823 s. Seed 9588 had failed before the rule for a disconnected client
-was weakened: its 30 s now start at the last refusal. `promises.md` lists that limit.
+was weakened: its 30 s started at the last refusal. [hang-ups.md](hang-ups.md) fixes the system instead, and restores the rule.

@@ -75,6 +75,33 @@ A longer election timeout would have been simpler, but the library uses the same
 Writing term and vote in one sync would save a third. It needs the vote on disk before the library has compared the logs, and after a crash that vote
 would be granted to a stale candidate.
 
+## Load on slow disks
+
+With 2 s per fsync on every node, a few uploads waited until the disks recovered, and so did allowance requests. A leader kept two entries in flight, so a commit took up to three fsyncs,
+and a read waited for that commit. That exceeds the 5 s of a call, and the 2 s in which shard 0 must confirm the key ring before garbage is rejected. An entry now waits at most 200 ms for
+those in flight, and reads then use a read index.
+
+At peak load that still broke P2, for lack of credit. Single runs of 50 s on five cores of a shared 32-core machine, generator included:
+
+| Build | Load | Upload p99 / max, s | Read p99, s | Allowance p99, s | Checks |
+|---|---|--:|--:|--:|---|
+| Before | 3,000/s, 1 to 3 copies, four gateways | 11.8 / 78.0 | 29.1 | 76.1 | Passed |
+| Entries and reads | The same | 15.9 / 26.4 | 0.28 | 7.2 | Passed |
+| Entries and reads | 60,000/s, 5 to 40 copies, two gateways | 29.8 / 47.7 | 1.0 | 12.1 | Late receipts |
+| Renewed credit too | The same | 10.8 / 14.0 | 1.05 | 11.4 | Passed |
+
+A commit frees a window all at once, just after the next fsync has begun. What is sent then waits for two whole fsyncs after its wait for credit, so its upload times out and the phone
+pays again elsewhere. Receipts a second in the simulation, from one overloaded shard behind four gateways:
+
+| Credit | Commits of 2 s | Of 0.6 s | Shard of 2,000/s after one stall | Link of 3,800/s after one stall |
+|---|--:|--:|--:|--:|
+| Base credit proportional to the round trip, as before | 560 to 1,060 | 2,800 | 1,800 to 2,100 | 3,800 |
+| Proportional to its square (tried only there) | 0 to 730 | 4,000 | 800 to 1,600 | 360 to 820 |
+| Renewed every 300 ms, for twice the fsync that replicas report | 5,900 | 6,000, all that was offered | 1,900 to 2,100 | 3,800 |
+
+A round trip alone cannot tell a slow fsync from a queue, so every rule that helped the first flooded the second. A shard that has slow fsyncs and also
+decides under 5,120 payments a second still wastes work: one of 3,000 gave 1,500 to 2,900 receipts. Disks with a capped bandwidth were not measured again.
+
 ## The key ring from any node
 
 The first design adopted a node's copy with its document version, as for the topology. That version is not signed: a stolen node could attach a
