@@ -71,12 +71,13 @@ class Client:
         self, gateway: int, method: str, target: str, body: bytes, headers: dict[str, str]
     ) -> tuple[int, bytes]:
         listener_index = int(target.startswith("/v1/bank/"))
-        port = get_port(GATEWAYS[gateway]) + listener_index
+        host, public_port = self.get_address(gateway)
+        port = public_port + listener_index
         try:
             connection = self._idle_connections[port].pop()
         except IndexError:
             connection = http.client.HTTPSConnection(
-                self._host, port, timeout=ATTEMPT_TIMEOUT_S, context=self._contexts[listener_index]
+                host, port, timeout=ATTEMPT_TIMEOUT_S, context=self._contexts[listener_index]
             )
         try:
             connection.request(method, target, body, headers)

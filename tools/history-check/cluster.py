@@ -6,6 +6,7 @@ import http.client
 import json
 import os
 import random
+import re
 import shutil
 import subprocess
 import time
@@ -73,11 +74,11 @@ class Cluster:
             "XDG_STATE_HOME": str(directory.parent / "state"),
         }
 
-    def create_servers(self, *command: object) -> None:
-        """Writes the cluster with command, which is `init` or `backup restore`, and starts it."""
+    def create_servers(self, *command: object) -> str:
+        """Runs command, `init` or `backup restore`, starts the servers, and returns its output."""
         nodes = ",".join(f"{self.host}:{get_port(node)}@zone-{node}" for node in NODES)
         gateways = ",".join(f"{self.host}:{get_port(gateway)}" for gateway in GATEWAYS)
-        self.run_command(
+        output = self.run_command(
             *command, "--directory", self.directory, "--nodes", nodes, "--gateways", gateways
         )
         for index, server in enumerate(SERVERS):
@@ -91,10 +92,13 @@ class Cluster:
             config_file.write_text(json.dumps(config))
             self.start_server(server)
         self.wait_until_healthy()
+        return output
 
-    def restore_backup(self, backup_directory: Path, source: "Cluster") -> None:
-        keys_directory = source.directory / "offline"
-        self.create_servers("backup", "restore", backup_directory, "--offline-keys", keys_directory)
+    def restore_backup(self, backup_directory: Path, source: "Cluster") -> str:
+        """Returns the feed cursor of the last event that the backup has."""
+        keys_option = f"--offline-keys={source.directory / 'offline'}"
+        output = self.create_servers("backup", "restore", backup_directory, keys_option)
+        return str(re.findall(r"cursor ([\d-]+)", output)[0])
 
     def wait_until_healthy(self) -> None:
         self.run_command("status", "--wait", 180)

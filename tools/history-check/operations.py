@@ -52,6 +52,10 @@ def format_answer(status: int, response: dict[str, Any]) -> str:
     return json.dumps({name: response[name] for name in sorted(response) if name != "repeated"})
 
 
+def create_status_request(wallet_id: str, change: dict[str, Any]) -> Request:
+    return Request("POST", f"/v1/bank/wallets/{wallet_id}/status-changes", change)
+
+
 class Operations:
     """Set uses_sync once every gateway has the sync message, which releases before 0.6.0 lack."""
 
@@ -65,6 +69,8 @@ class Operations:
         self.first_copies: list[Copy] = []
         self.settled_copies: list[Copy] = []
         self.repeatable_writes: list[AnsweredWrite] = []
+        # Each wallet's changes in their order, in the form that repeats them after a restore.
+        self.status_changes: dict[str, list[dict[str, Any]]] = {}
         self._initial_totals = client.execute_request(Request("POST", "/v1/bank/snapshots"))
 
     def create_wallet(self, opening_balance: int) -> Wallet:
@@ -72,6 +78,16 @@ class Operations:
         self.transfer_funds("deposit", wallet, opening_balance)
         self.wallets.append(wallet)
         return wallet
+
+    def change_statuses(self) -> None:
+        """Creates wallets, and gives each a random sequence of statuses."""
+        for _ in range(12):
+            wallet_id = self.create_wallet(1).wallet_id
+            for status in random.choices(["active", "blocked", "frozen"], k=5):
+                body = {"status": status, "external_reference": uuid.uuid4().hex}
+                answer = self.client.execute_request(create_status_request(wallet_id, body))
+                change = {**body, "applied_at_millis": answer["time_millis"]}
+                self.status_changes.setdefault(wallet_id, []).append(change)
 
     def transfer_funds(self, kind: str, wallet: Wallet, amount: int) -> None:
         """kind is "deposit" or "withdrawal"."""

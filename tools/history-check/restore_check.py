@@ -1,10 +1,11 @@
 """Checks a restored cluster against what clients saw before, by docs/operation/backup.md."""
 
-from collections.abc import Callable
+import random
+from collections.abc import Callable, Iterable
 
 from client import RETRYABLE_STATUSES, Client, Request, generate_attempts
 from cluster import Cluster
-from operations import AnsweredWrite, Copy, Operations, format_answer
+from operations import AnsweredWrite, Copy, Operations, create_status_request, format_answer
 from recorder import log_progress
 from scenario import require_equal
 from tasks import Tasks
@@ -61,9 +62,17 @@ class RestoreCheck:
         operations = self._operations
         later_copies = self._list_settled_copies(is_saved=False)
         self._repeat_writes("withdrawal")
+        status_requests = [
+            create_status_request(wallet_id, change)
+            for wallet_id, changes in operations.status_changes.items()
+            for change in changes
+        ]
+        random.shuffle(status_requests)
+        self._send_writes(status_requests[::2])
         for wallet in operations.wallets:
             wallet_id = self._client.register_wallet(wallet.reference, wallet.key).wallet_id
             require_equal(f"the id of wallet {wallet.reference}", wallet_id, wallet.wallet_id)
+        self._send_writes(status_requests[1::2])
         self._repeat_writes("refund")
         self._repeat_writes("deposit")
         run_parallel(self._settle_or_claim, split_batches(later_copies))
@@ -74,10 +83,14 @@ class RestoreCheck:
         self._cluster.run_command("bank", "claims", "pay", "--all")
         for wallet_id, total in read_totals(self._client, operations).items():
             require_equal(f"the total of wallet {wallet_id}", total, expected_totals[wallet_id])
+        for wallet_id, changes in operations.status_changes.items():
+            details = self._client.execute_request(Request("GET", f"/v1/bank/wallets/{wallet_id}"))
+            require_equal(f"the status after {changes}", details["status"], changes[-1]["status"])
         self._cluster.run_command("audit", "--full")
         log_progress(
             f"{len(later_copies)} later payments, {len(self._claimed_copies)} of them as claims,"
             f" restored the totals of all {len(expected_totals)} wallets"
+            f" and {len(operations.status_changes)} statuses"
         )
 
     def _fetch_verdicts(self, copies: list[Copy]) -> list[bytes]:
@@ -113,11 +126,13 @@ class RestoreCheck:
         self._send_write(Request("POST", "/v1/bank/claim-payouts", body), "insufficient_funds")
 
     def _repeat_writes(self, kind: str) -> None:
-        requests = (
+        self._send_writes(
             request
             for request, record in self._operations.repeatable_writes
             if record.applied and record.kind == kind and record.end_us >= self._saved_until_us
         )
+
+    def _send_writes(self, requests: Iterable[Request]) -> None:
         run_parallel(lambda request: self._send_write(request, "write_open"), requests)
 
     def _send_write(self, request: Request, open_code: str) -> None:

@@ -13,6 +13,7 @@ from client import Client
 from cluster import FOLLOWER, SERVERS, Cluster, get_monitoring_port, wait_until
 from conditions import SECOND_US, Fault
 from faults import DURABLE_GATEWAY, FaultInjector
+from feed_check import read_feed, verify_restored_feed
 from operations import Operations
 from recorder import Recorder, get_time_us, log_progress
 from restore_check import RestoreCheck, read_totals
@@ -78,7 +79,7 @@ def spool_past_deadline(cluster: Cluster, traffic: Traffic) -> None:
 
 
 def change_ledger_without_follower(cluster: Cluster, traffic: Traffic) -> int:
-    """Creates keys, a shard and payments that the backup lacks. Returns the backup's time."""
+    """Creates keys, a shard, payments and statuses that the backup lacks. Returns its time."""
     wait_for_follower(cluster)
     saved_until_us = read_saved_time(cluster)
     cluster.stop_process(FOLLOWER, signal.SIGKILL)
@@ -92,6 +93,7 @@ def change_ledger_without_follower(cluster: Cluster, traffic: Traffic) -> int:
         return int(payer.wallet_id[:4], 16) == FINAL_SHARD_COUNT - 1
 
     wait_until(pay_from_new_wallet, "a wallet is registered on the last shard")
+    traffic.operations.change_statuses()
     return saved_until_us
 
 
@@ -121,15 +123,17 @@ def run_features(arguments: argparse.Namespace) -> bool:
         cluster.run_command("audit", "--full")
         cluster.run_command("backup", "verify", directory / "backup")
         totals = read_totals(operations.client, operations)
+        feed = read_feed(operations.client)
         for server in SERVERS:
             require_equal(f"the exit status of {server}", cluster.processes[server].poll(), None)
     restored = Cluster(arguments.distribution, directory / "restored", has_fault_hooks=True)
     with closing(restored):
-        restored.restore_backup(directory / "backup", cluster)
+        restore_cursor = restored.restore_backup(directory / "backup", cluster)
         restore_check = RestoreCheck(restored, operations, saved_until_us)
         restore_check.verify_saved_answers()
         injector = FaultInjector(restored, operations.recorder, arguments.seed)
         restore_check.verify_recovery(totals, injector.start_transient_faults)
+        verify_restored_feed(Client(restored), feed, restore_cursor)
     return is_valid
 
 

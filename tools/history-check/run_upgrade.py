@@ -13,6 +13,7 @@ from pathlib import Path
 from client import Client, Request
 from cluster import FOLLOWER, GATEWAYS, NODES, Cluster, wait_until
 from conditions import Fault
+from feed_check import read_feed, verify_restored_feed
 from operations import Operations
 from protocol import WalletKey
 from recorder import Recorder, get_time_us, log_progress
@@ -164,6 +165,7 @@ def run_upgrade(arguments: argparse.Namespace) -> bool:
         saved_until_us = read_saved_time(cluster)
         cluster.stop_process(FOLLOWER, signal.SIGTERM)
         time.sleep(DOWNTIME_S)
+        operations.change_statuses()
         traffic.finish()
         is_valid = check_history(operations.recorder)
         # The history does not record these wallets, so they move no money while it is recorded.
@@ -175,11 +177,13 @@ def run_upgrade(arguments: argparse.Namespace) -> bool:
             wallet for wallet in operations.wallets if not wallet.reference.startswith("frozen-")
         ]
         totals = read_totals(client, operations)
+        feed = read_feed(client)
     with closing(Cluster(new, directory / "restored")) as restored:
-        restored.restore_backup(directory / "backup", cluster)
+        restore_cursor = restored.restore_backup(directory / "backup", cluster)
         restore_check = RestoreCheck(restored, operations, saved_until_us)
         restore_check.verify_saved_answers()
         restore_check.verify_recovery(totals)
+        verify_restored_feed(Client(restored), feed, restore_cursor)
     return is_valid
 
 
