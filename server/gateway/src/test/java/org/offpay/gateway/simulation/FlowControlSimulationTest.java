@@ -180,6 +180,9 @@ class FlowControlSimulationTest {
 
   @ParameterizedTest
   @CsvSource({
+    "600,4,20,3000",
+    "2000,4,20,3000",
+    "2000,30,20,3000",
     "600,4,30,3000",
     "2000,4,30,3000",
     "2000,30,30,3000",
@@ -262,8 +265,10 @@ class FlowControlSimulationTest {
     region.phones.disconnectFraction = 0.5;
     region.addGateways(1, 10_000);
     region.runLoad(40_000, 3);
+    int initialCount = shard.decidedAtMillisById.size();
 
     assertThat(region.runLoad(40_000, 8)).isGreaterThan(0.9 * 5_000);
+    assertThat(shard.decidedAtMillisById.size() - initialCount).isGreaterThan(8 * 9_000);
   }
 
   @ParameterizedTest
