@@ -154,4 +154,8 @@ All three targets were met in every round. No synchronization failed, no payment
 ## UDP blocked
 
 One pair on a 32-core test VM with AVX-512, with 6,000 phones and a routing rule that failed every UDP send at once. In storm 3 a phone cost 1,783 + 465 us,
-against 2,525 + 1,393 for 0.5.0: 57% (storm 2: 62%). All phones waited 143 ms at p50 and 269 at p99, against 655 and 1,109. A network that drops UDP silently was not timed.
+against 2,525 + 1,393 for 0.5.0: 57% (storm 2: 62%). All phones waited 143 ms at p50 and 269 at p99, against 655 and 1,109.
+
+With UDP dropped silently, on a dedicated machine and after the changes for copies and wake-ups, a phone cost 1,291, 1,226 and 1,234 us, against 2,938, 2,923 and 2,799.
+So **the single message alone gains a factor of 2.4, and the datagrams a further 1.5.** A buyer then waits out the 1 s timer: 1.15 s at p50 and 1.23 s at p99,
+against 0.92 and 1.5 to 1.8 s. A phone remembers a blocked port for 5 minutes, but each of the storm's phones starts anew.
