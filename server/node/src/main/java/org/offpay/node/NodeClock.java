@@ -7,6 +7,7 @@ import java.time.InstantSource;
 import java.util.function.LongSupplier;
 import org.offpay.cluster.config.ConfigCodec;
 import org.offpay.cluster.config.ConfigException;
+import org.offpay.io.DurableFiles;
 import org.offpay.ledger.ClockState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +40,7 @@ final class NodeClock implements InstantSource {
     savedBootTimeMillis = readBootTimeMillis();
     bootTimeMillis =
         savedBootTimeMillis == 0 ? wallClock.millis() - updateUptimeMillis : savedBootTimeMillis;
-    saveIfChanged();
+    saveIfChangedOrDamaged();
   }
 
   @Override
@@ -73,7 +74,7 @@ final class NodeClock implements InstantSource {
     }
     bootTimeMillis = capMillis - nowUptimeMillis;
     updateUptimeMillis = nowUptimeMillis;
-    saveIfChanged();
+    saveIfChangedOrDamaged();
   }
 
   /** Returns 0 unless the file is intact and from this boot. */
@@ -86,14 +87,14 @@ final class NodeClock implements InstantSource {
     }
   }
 
-  private void saveIfChanged() {
+  private void saveIfChangedOrDamaged() {
     if (Math.abs(bootTimeMillis - savedBootTimeMillis) > MAX_UNSAVED_CHANGE_MILLIS) {
       savedBootTimeMillis = bootTimeMillis;
-      try {
-        ConfigCodec.write(file, new Boot(bootId, savedBootTimeMillis));
-      } catch (IOException e) {
-        LOGGER.warn("Cannot save the boot time in {}", file, e);
-      }
+    }
+    try {
+      DurableFiles.repairFile(file, ConfigCodec.encode(new Boot(bootId, savedBootTimeMillis)));
+    } catch (IOException e) {
+      LOGGER.warn("Cannot save the boot time in {}: {}", file, e.toString());
     }
   }
 }

@@ -145,6 +145,17 @@ class ClockSimulationTest {
     assertThat(clocks[0].millis()).isEqualTo(trueMillis);
   }
 
+  @Test
+  void nodeClock_fileDamagedWhileRunning_keepsCapAcrossRestart() throws IOException {
+    Files.writeString(directory.resolve("clock-0"), "damaged");
+    runSeconds(1);
+    offsetsMillis[0] = DAY_MILLIS;
+
+    startProcess(0);
+
+    assertThat(clocks[0].millis()).isEqualTo(trueMillis);
+  }
+
   private static long drawOffsetMillis(Random random) {
     return (random.nextBoolean() ? 1 : -1) * (1L << random.nextInt(14, 35));
   }
