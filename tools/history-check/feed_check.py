@@ -37,6 +37,8 @@ def verify_restored_feed(client: Client, former_feed: Feed, restore_cursor: str)
     require_equal(f"the answer to cursor {former_feed.end_cursor}", answer, (410, "cursor_lost"))
     whole_feed, resumed_feed = read_feed(client), read_feed(client, restore_cursor)
     first_lost_positions = [int(text) for text in restore_cursor.split("-")]
+    # A shard that a cursor omits is at position 0.
+    first_lost_positions += [0] * max(former_feed.events_by_shard)
     for shard, former_events in former_feed.events_by_shard.items():
         new_events = resumed_feed.events_by_shard.get(shard, [])
         expected_events = former_events[: first_lost_positions[shard]] + new_events
