@@ -107,6 +107,34 @@ decides under 5,120 payments a second still wastes work: one of 3,000 gave 1,500
 The first design adopted a node's copy with its document version, as for the topology. That version is not signed: a stolen node could attach a
 huge one to the current ring, and the gateway would never see another revocation. The gateway keeps the last version that shard 0 gave it.
 
+## Repeated with the longer dispatch period
+
+`slow-node.json` on a shared 32-core machine, with the servers on four cores: 60,000 uploads/s, half in datagrams, 60,000 wallets, faults of 7 s from the 35th second, and no datagram loss.
+In three runs no upload waited over 1.25 s, and no read over 1.42 s. A second without a fault has a p99 of about 155 ms.
+
+| Fault | p99 of the first second, ms | Second | Third | Worst later second |
+|---|---|---|---|---|
+| `isolate` | 788 to 1,089 | 156 to 283 | 215 to 264 | 238 |
+| `delay` | 631 to 803 | 752 to 864 | 158 to 188 | 210 |
+| `slow_disk` | 155 | 215 to 220 | 155 | 172 |
+| `stutter` | 422 to 433 | 407 to 528 | 154 to 160 | 168 |
+
+Two earlier runs missed the limit of 2 s, with waits of up to 3.8 and 3.4 s. They lost 0.5% of the datagrams each way, so probably one was lost twice. Their first fault also came in the fifth
+second, on nodes that had no CPU to warm up; one had a p99 of 545 ms in that fault's sixth second, and up to 572 ms before it.
+
+## Twenty minutes without a fault
+
+One run each, with three nodes on a shared 32-core machine. Refused uploads return, so the overload grew throughout; those two runs were stopped without draining it, and so without the checks.
+
+| Load | Cores | Changes of leader |
+|---|---|---|
+| 60,000 uploads/s with 5 to 40 copies, before the changes under "Load on slow disks"; p99 141 ms, all checks passed | Three, for the nodes and two gateways | None in 20 minutes |
+| 48,000 uploads/s, of which the gateway decided 18,700 | One for the gateway, one for the nodes | None in 20 minutes. The longest pause of a node was 268 ms. |
+| 18,000 first copies/s, of which about 9,500 settled | One for all four servers | **One election and its return** in 11 minutes |
+
+In the last run a node answered nobody for about 1.1 s. We did not find out why: logging pauses afterwards showed none over 0.19 s, but the shared core stretched that one fourfold.
+The election timeout stays, because a longer one would delay every failover.
+
 ## Injecting a slow disk
 
 `LD_PRELOAD` needs a C compiler, and a FUSE or device-mapper delay needs root. A Java agent patches `FileChannel.force` instead. It misses RocksDB's
