@@ -413,3 +413,62 @@ On 50f03c3 the campaign passed seeds 4 to 6, with 84 faults. The feature check f
     confirmed time of its leader's other shards (`ClockStepTest`). A leader that hosts no other shard still trusts the clocks.
 
 The feature check then passed with seed 2, but its clock steps came in another order, so only the regression test covers that case.
+
+## Release 0.6.0, second check
+
+After the changes to feed positions, held writes, hang-ups, slow disks and datagram routing, a model that wrote none of them read them, and
+extended the restore check. It now compares the whole feed before and after a restore, expects `cursor_lost` for the old end, and repeats 60 lost
+status changes in random order, half of them before their wallets are registered again.
+
+These runs used the release's final product code, that of "Repair a node's damaged clock file". Each was made once, on a shared 32-core machine,
+and each passed. Every restore kept its receipts and feed events, reused no position, and regained every total and status.
+
+| Check | Uploads | Settlements | Longest upload | Faults | Receipts kept by the restore |
+|---|--:|--:|--:|---|--:|
+| Campaign, seeds 9 to 11 | 1,439,323 | 175,454 | 25.0 s | 84 | |
+| Features, seed 4 | 282,968 | 73,094 | 11.5 s | 57, with 18 clock steps and 29 bit flips | 63,653 |
+| Features, seed 6 | 217,071 | 56,750 | 15.5 s | 66, with 21 clock steps and 21 bit flips | 46,592 |
+| Features, seed 7 | 243,925 | 62,985 | 8.3 s | 68, with 24 clock steps and 24 bit flips | 53,183 |
+| Upgrade from 0.5.0 | 268,990 | 69,409 | 7.0 s | 2 kills; 1,200 pending copies in spools | 63,972 |
+
+Before that commit, campaign seeds 7 and 8 and an upgrade passed. These earlier runs did not:
+
+- Features, seed 4, twice: finding 19. The second run was stopped once it waited for the same file.
+- The first of those, and an upgrade beside it, also had a `cryptography` package that is too old for the client.
+- Features, seed 5, in the new feed check, after a history without violations. The check expected a position for each shard in the restore's
+  cursor, which rightly omits a shard that was added after the backup.
+
+### Findings
+
+No wrong answer, lost data or divergence.
+
+19. **A node never repaired a damaged `clock.json`**, so after a restart it had no cap on its clock. Fixed, with a test that failed before. The
+    checking model wrote this one fix. The file still has no checksum, so a digit that changes while the node is down is believed.
+
+These were found by reading, were not measured, and are not fixed:
+
+20. **A flood of uploads that hang up makes a gateway close all new connections**, because their packets count before they are verified.
+    `security.md` now says so.
+21. **An added shard trusts its clocks if shard 0 does not answer for 15 s.** Finding 18 then remains.
+22. **After a restore a cursor takes 17 bytes for each shard.** Beyond about 235 shards, `cursor` and `until` together exceed the request line's 8 KiB.
+23. **Two limits in `promises.md` are wider than "if the gateway dies" and "while expiry is held".** The expiry hold ends after an hour or 45 s,
+    and expiry also waits for a confirmed time. The page describes the product correctly.
+
+Finding 16 is fixed: a gateway settles a hang-up's packets in time under overload, and the simulation no longer excuses them.
+
+### Changed tests
+
+| Test | Change | Judgement |
+|---|---|---|
+| The simulation's phones and reports, and `PacketPipelineTest`'s many copies | A dropped hang-up, a report in the future and differing receipts fail again | Restored |
+| `UploadHandlerTest` | Has 64 stalled uploads again, and advances the budget's clock | Restored |
+| `RandomFaultSimulationTest` | Overload no longer excuses a late hang-up | Stricter |
+| `FlowControlSimulationTest`, slow disks | The election moved from 20 s to 10 and 30 s | The timing had changed. The former cases pass, and are back. |
+| The same, half of the phones hang up | Counted only connected phones | Was weaker. It now checks the total too. |
+| `AddedShardTimeTest`, for a case of `ClockStepTest` | Adds clocks that are ahead, and nodes without another shard | Stricter |
+| `RestoreModelTest` | Repeats every status change, not only the latest | Stricter |
+| `ProposerTest` | The former cases turn off the new 200 ms limit, which has its own | As strict |
+| `PollCoalescerTest` | Never sleeps at intervals of 6 ms, not 3 | Weaker, following the lower threshold |
+| `RequestVerifierTest`, `RetryAfterSchedulerTest`, `DatagramExchangeTest`, `GatewayRolesTest` | Follow new constants, routes and calls | As strict |
+
+The earlier rows on `ShardClientTest`, `WritePacerTest` and `LingerPolicyTest` stand, because that behavior is intended.
