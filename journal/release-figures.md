@@ -287,7 +287,7 @@ One two-core gateway, which holds 34,000 first copies/s at p99 201 ms:
 | 12,000/s with 10% of connections abandoned | p99 138 to 144 ms |
 | Restart | It serves after 2.9 to 3.5 s. |
 
-## 0.6.0
+## 0.6.0 before its last tuning
 
 Each benchmark had its own dedicated 32-core AMD EPYC machine with AVX2 only. No warm-up runs; all runs are listed, in order.
 [sync-message.md](sync-message.md#result) has the storm of real phones. Runs with 6 million wallets and with AVX-512 were not repeated.
@@ -330,3 +330,80 @@ One run of 30 s on a 32-core test VM with AVX-512 passed every check: 347,184 ne
 The first two seconds had a p99 of 575 and 382 ms, and no later one over 242 ms.
 
 In the runs at 100,000/s, the host withheld CPU from the first run of 0.4.0: see its vCPU wait.
+
+## 0.6.0
+
+Each benchmark had its own dedicated 32-core AMD EPYC machine with AVX2 only. No warm-up runs; all runs are listed, in order, and all passed their checks.
+The vCPU wait is the CPU time that the host withheld over a whole run, set-up included.
+
+### Real phones: 0.5.0 (5838faf) and 0.6.0 (13f6ccd)
+
+The storm of [sync-message.md](sync-message.md#result): 9,000 phones, 1,200 a second, 3 nodes and 4 gateways. Storm 1 is cold. No phone retried.
+
+| Run | Gateways + nodes, us per phone: storm 1 | Storm 2 | Storm 3 | Storm 3: buyer p50/p99 ms | Seller | All phones | vCPU wait s |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 0.5.0 1 | 2,402 + 1,166 | 2,080 + 1,045 | 1,882 + 1,023 | 986/1,767 | 1,421/2,382 | 1,000/1,876 | 24 |
+| 0.6.0 1 | 678 + 427 | 627 + 328 | 586 + 284 | 116/164 | 225/292 | 119/253 | 34 |
+| 0.5.0 2 | 2,296 + 1,090 | 1,968 + 955 | 2,010 + 1,060 | 921/1,457 | 1,364/2,390 | 930/1,649 | 37 |
+| 0.6.0 2 | 758 + 478 | 615 + 271 | 578 + 281 | 116/162 | 228/351 | 118/256 | 73 |
+| 0.5.0 3 | 2,411 + 1,194 | 2,163 + 994 | 2,214 + 1,153 | 1,004/1,655 | 1,477/2,462 | 1,015/1,841 | 60 |
+| 0.6.0 3 | 700 + 452 | 630 + 291 | 525 + 250 | 114/164 | 225/307 | 116/251 | 31 |
+
+A phone costs 30, 28 and 23% of 0.5.0's in storm 3, and 31, 30 and 29% in storm 2. The target of a third is met, and the aim of a fifth is not.
+In the cold storm the buyers' p99 was 207, 326 and 207 ms, so one of nine storms missed the target of 250 ms. Against the build before the last tuning,
+on another machine, the median cost fell from 1,021 to 859 us and a buyer's p50 rose from 81 to 116 ms.
+
+### Short connections, in the same runs
+
+    bin/offpay bench --gateways 4 --workload w.json --report r.json
+    w.json: phones.json or phones-datagram.json, with "wallet_count":55000,"payer_count":50000
+
+| Run | Workload | Gateway us | Node us | Upload p50/p99/max ms | Read p50/p99 | Allowance p50/p99 |
+|---|---|--:|--:|--:|--:|--:|
+| 0.5.0 1 | phones | 276.1 | 78.3 | 117/197/235 | 122/205 | 121/203 |
+| 0.6.0 1 | phones | 291.6 | 49.8 | 94/145/228 | 75/124 | 163/213 |
+| 0.6.0 1 | phones-datagram | 168.5 | 47.3 | 103/155/242 | 106/155 | 164/215 |
+| 0.5.0 2 | phones | 256.3 | 64.8 | 113/194/232 | 119/203 | 118/201 |
+| 0.6.0 2 | phones | 314.4 | 62.7 | 95/145/230 | 76/126 | 164/214 |
+| 0.6.0 2 | phones-datagram | 175.5 | 50.2 | 103/155/243 | 106/155 | 165/217 |
+| 0.5.0 3 | phones | 283.4 | 79.3 | 120/198/233 | 122/204 | 122/203 |
+| 0.6.0 3 | phones | 286.6 | 49.0 | 93/143/229 | 74/124 | 162/212 |
+| 0.6.0 3 | phones-datagram | 180.8 | 53.4 | 104/155/245 | 107/155 | 165/217 |
+
+`phones.json` costs 96, 117 and 93% of 0.5.0's, which is no measurable change: in every pair the nodes are cheaper and the gateways dearer.
+`phones-datagram.json` costs 61, 70 and 65% of 0.5.0's `phones.json`, and misses the target of a half. An allowance takes 42 ms longer at p50.
+
+### Real phones with UDP silently dropped: 0.5.0 and 0.6.0 (545f377)
+
+A preloaded library connected each UDP socket of the phones' process to a loopback socket that nothing read, so no datagram reached a gateway and no
+ICMP error came back. It redirected 120,000 sockets in each run of 0.6.0. No phone retried.
+
+| Run | Gateways + nodes, us per phone: storm 1 | Storm 2 | Storm 3 | Storm 3: buyer p50/p99 ms | Seller | vCPU wait s |
+|---|--:|--:|--:|--:|--:|--:|
+| 0.5.0 1 | 2,214 + 1,086 | 1,938 + 953 | 1,892 + 1,046 | 923/1,517 | 1,304/2,292 | 7.8 |
+| 0.6.0 1 | 1,164 + 487 | 1,018 + 305 | 997 + 294 | 1,153/1,226 | 245/1,238 | 3.2 |
+| 0.5.0 2 | 2,145 + 980 | 2,044 + 1,040 | 1,927 + 996 | 989/1,848 | 1,433/2,672 | 4.2 |
+| 0.6.0 2 | 1,064 + 428 | 971 + 280 | 938 + 288 | 1,151/1,212 | 245/1,220 | 1.1 |
+| 0.5.0 3 | 2,353 + 1,063 | 2,011 + 998 | 1,843 + 956 | 906/1,496 | 1,326/2,257 | 5.1 |
+| 0.6.0 3 | 1,141 + 420 | 983 + 268 | 957 + 277 | 1,151/1,228 | 246/373 | 2.6 |
+
+Storm 3 costs 44, 42 and 44% of 0.5.0's, within the target of 60%. But a buyer's p50 is 160 to 245 ms longer than with 0.5.0, and a second longer than with UDP open.
+
+### Settlement tier (7d4c0a8), alternating with 0.5.0's and PostgreSQL 18.6
+
+The commands and the workload are those of 0.5.0, above.
+
+| Run | New payments/s | Server CPU us/payment | Busy cores | p99 ms | Follower or replay lag s | Disk B/payment | vCPU wait s |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 0.5.0 1 | 774,532 | 8.01 | 6.2 | 280 | 0.11 | 180 | 1.8 with the next |
+| PostgreSQL 1 | 306,297 | 35.86 | 11.0 | 85 | 8.5 | 199 | |
+| 0.6.0 1 | 1,043,954 | 6.58 | 6.9 | 123 | 0.10 | 180 | 0.4 |
+| 0.5.0 2 | 1,098,295 | 6.54 | 7.2 | 173 | 0.11 | 176 | 0.4 with the next |
+| PostgreSQL 2 | 327,437 | 32.93 | 10.8 | 80 | 7.2 | 200 | |
+| 0.6.0 2 | 1,171,728 | 6.10 | 7.1 | 142 | 0.04 | 178 | 0.4 |
+| 0.5.0 3 | 918,142 | 6.17 | 5.7 | 165 | 0.21 | 179 | 0.3 with the next |
+| PostgreSQL 3 | 324,558 | 34.33 | 11.1 | 82 | 10.3 | 200 | |
+| 0.6.0 3 | 865,394 | 7.21 | 6.2 | 133 | 0.04 | 178 | 8.3 |
+
+Throughput over PostgreSQL's by pair: 3.41, 3.58 and 2.67; of the medians 3.22. The third pair is below the target of 3. CPU ratios: 5.5, 5.4 and 4.8.
+The ratio of the medians for 0.5.0 was 2.83 here. Neither release saturates its 12 cores; the limit was not identified.
