@@ -472,3 +472,27 @@ Finding 16 is fixed: a gateway settles a hang-up's packets in time under overloa
 | `RequestVerifierTest`, `RetryAfterSchedulerTest`, `DatagramExchangeTest`, `GatewayRolesTest` | Follow new constants, routes and calls | As strict |
 
 The earlier rows on `ShardClientTest`, `WritePacerTest` and `LingerPolicyTest` stand, because that behavior is intended.
+
+### Power loss and a restore on separate machines
+
+One run of the final code, on test VMs with four cores and an MTU of 1,500: three for nodes, three for gateways, one for the follower and one for the clients.
+Two clusters shared the servers and their faults. The benchmark loaded one at 5,000 uploads a second for 190 s, and the Python client the other for 225 s.
+
+- Each node in turn, a gateway and the follower lost power for 3 s, which discards writes that were not synced.
+- One node had 300 ms of delay and 20 disk operations a second, for 32 s.
+- Two one-way partitions lasted 15 s each. Meanwhile all servers' system clocks stepped 8 days ahead, and then the nodes' an hour back.
+- All three nodes lost power at once, and another gateway 6 s later. At last the follower lost power for good.
+
+The checker was told of no fault, so none excused a delay or a lost spool.
+
+| Client | Uploads | Settlements | Longest upload | Also | History check | Full audit |
+|---|--:|--:|--:|---|---|---|
+| Benchmark | 955,000 | 43,113 | 17.5 s | 49% in datagrams; 38,000 reads | 0 violations | passed |
+| Python | 251,796 | 65,236 | 13.9 s | 40,748 valid and 3,864 damaged datagrams; 1,219 pending copies; 8,706 statuses; 10,715 answers to writes | 0 violations | passed |
+
+No server logged an error up to then. All of them then lost power, and the second cluster was restored from the follower's disk. The 55,907 receipts and 3,333 answers
+from before the follower's last reported time were identical. While the client repeated 9,329 later payments and the lost writes, a node, a gateway and then all nodes
+lost power. All 326 wallets regained their totals, 12 their statuses, and the feed reused no position.
+
+Not covered on the VMs: hang-ups, key rotations and added shards. A power loss there does not reboot the kernel, so the boot id stays the same. No run of this check covered
+overload, held refunds, revocation, P6 or P8's confidentiality.
