@@ -13,7 +13,7 @@ One vector loop ran at 74 to 197 million iterations a second, depending on the V
 | 600,000 | 21/350 | 8/28 | 36/64 | 26/98 | 4/31 | 107/994 |
 
 At 600,000/s the tail is the queue of the slowest gateways. Three had a `verify_queue` p99 above 900 ms, and the median one 57 ms.
-Clients choose gateways at random, so one saturated gateway of 30 sets the p99. A bare echo between the machines was not run.
+Clients choose gateways at random, so one saturated gateway of 30 sets the p99.
 
 ## Collections
 
@@ -47,3 +47,48 @@ because a slow gateway verified for longer than its lead. "Hold a long period's 
 Through a restart of the nodes, one zone at a time, and of three gateways, p99 was 413 ms, and 1,066 ms in the worst second.
 
 Frames and transfers were not combined further: a gateway already makes one write for each node and period, and commands were 2% of a node's profile.
+
+## Spillover, which is not shipped
+
+A phone's first HTTPS attempt carried a header that offered to move. A gateway with a full batch waiting for each worker answered 503 before it read
+a body of 16 packets or more, for at most 500 ms of each backlog, and the phone tried another at once. It is "Let a busy gateway send a phone to another",
+removed in "Remove spillover".
+
+**It breaks P2.** A phone that sends its whole request and loses the link never sees the refusal, so a merely busy gateway drops its packets. Our generator
+left the header off requests that would hang up, which no phone can know, so the benchmark could not have found this. It also missed 250 ms.
+
+These are consecutive runs of 30 s on another set of VMs, at 600,000 first copies/s with 405,000 wallets. We made no run without spillover on those VMs,
+so its gain is unknown.
+
+| Load | p50 ms | p99 ms | Cores, gateways + nodes | `verify_queue` p99: all, worst gateway | `shard_call` p99 |
+|---|--:|--:|--:|--:|--:|
+| First | 150 | 2,177 | 30.7 + 7.8 | 564, 965 | 146 |
+| Second | 127 | 438 | 27.3 + 6.2 | 85, 762 | 133 |
+| Third | 126 | 405 | 26.3 + 6.2 | 78, 440 | 134 |
+
+A backlog in batches was the wrong signal. In the third run one gateway had a `verify` p99 of 146 ms against 29 overall, and a `sign` p99 of 196 against 38.
+It moved 4,080 requests, about a quarter of its share, and was still late with the rest. In the first load, each of the first eight seconds had a p99
+above 1.3 s; we did not profile them.
+
+Not tried: forwarding packets to another gateway, which keeps P2; judging load by how long the workers have been saturated; and a shorter
+period at this rate, where `dispatch` has a p50 of 48 ms.
+
+A UDP echo of 1 kB from a generator's VM to the 30 idle gateways took 3.7 ms at p50, 11.6 at p99 and 19.3 at most, in 2,418 round trips.
+It was not repeated under load.
+
+### Phones on the same build
+
+This build also lacked routing by payment id and the last changes to polling and flow control. Runs had 60,000 uploads/s for 30 s and 6 million wallets.
+In three sites no request spilled over after the first 3 s, and none was retried.
+
+| Cluster | Workload | p50 ms | p99 ms | Cores, gateways + nodes |
+|---|---|--:|--:|--:|
+| 12 + 30, three sites 10 ms apart | `phones.json`, first load | 145 | 230 (202 to 307 by second) | 9.1 + 2.8 |
+| The same | `phones-datagram.json` | 117 | 173 (165 to 183) | 6.4 + 2.2 |
+| 6 + 8, one of each killed | First copies | 111, 105, 121 | 186, 179, 236 | 3.4 + 1.7, 3.2 + 1.4, 3.2 + 3.9 |
+| The same | `phones.json` | 117, 146, 133 | 1,159, 1,267, 1,172 | 3.5 + 1.9, 3.5 + 3.0, 3.7 + 4.3 |
+| The same | `phones-datagram.json` | 120, 193, 151 | 188, 503, 253 | 4.0 + 1.1, 4.3 + 2.3, 3.8 + 5.5 |
+
+Two results on 6 + 8 are unexplained. With `phones.json` every second had a p99 above 1.1 s, which suggests that some attempts on the dead gateway waited for the
+hedge after 1 s. And the nodes' CPU grew over the nine runs, which took the workloads in turn on one cluster. Each added 400,000 payers, so
+the later ones exceeded the 1.5 million live allowances for which a node's default heap is sized.
