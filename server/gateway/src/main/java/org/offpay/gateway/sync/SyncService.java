@@ -75,6 +75,10 @@ public final class SyncService {
     this.verifier = verifier;
   }
 
+  double getBacklogSeconds() {
+    return pipeline.getBacklogSeconds();
+  }
+
   OnlineKeys getKeys() {
     return bank.context().getKeys();
   }

@@ -41,6 +41,10 @@ final class Failover {
     return gateway;
   }
 
+  RetrySchedule getSchedule() {
+    return schedule;
+  }
+
   int getGatewayCount() {
     return gatewayCount;
   }
