@@ -31,7 +31,6 @@ public enum ErrorCode {
   INTERNAL_ERROR(500, "The gateway failed"),
   NOT_IMPLEMENTED(501, "The transfer coding is not supported"),
   WRITE_OPEN(503, "The write may depend on one that a restore lost"),
-  BUSY(503, "Another gateway may answer sooner"),
   UNAVAILABLE(503, "A required part of the cluster is unreachable"),
   HTTP_VERSION_NOT_SUPPORTED(505, "The HTTP version is not supported");
 

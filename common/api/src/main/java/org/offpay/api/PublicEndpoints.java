@@ -23,9 +23,6 @@ public final class PublicEndpoints {
   /** Takes a binary {@code SyncRequest} and returns a {@code SyncResponse}. */
   public static final String SYNC_PATH = "/v1/sync";
 
-  /** On a sync request, offers to try another gateway at once after {@code busy}. */
-  public static final String SPILLOVER_HEADER = "Offpay-Spillover";
-
   /** Both listeners serve the OpenAPI document here. */
   public static final String OPENAPI_PATH = "/v1/openapi.json";
 

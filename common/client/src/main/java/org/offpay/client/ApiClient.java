@@ -83,7 +83,7 @@ public final class ApiClient implements Closeable {
       int firstIndex = nextIndex;
       HedgedCall<R> hedged =
           new HedgedCall<>(
-              offset -> new HttpAttempt<>(http, gateways.get(wrapIndex(firstIndex + offset)), offset == 0 ? schedule.offerSpillover(call) : call),
+              offset -> new HttpAttempt<>(http, gateways.get(wrapIndex(firstIndex + offset)), call),
               gateways.size());
       try {
         R result = hedged.execute();
@@ -96,11 +96,6 @@ public final class ApiClient implements Closeable {
           throw e;
         }
       } catch (ApiException e) {
-        if (e.hasCode(ErrorCode.BUSY) && schedule.recordSpillover()) {
-          // At random, so that one neighbor does not get all the spillover.
- nextIndex = wrapIndex(firstIndex + 1 + ThreadLocalRandom.current().nextInt(Math.max(1, gateways.size() - 1)));
-          continue;
-        }
         // An open write waits for other writes, which can take days.
         boolean isFinal = !e.isRetryable() || e.hasCode(ErrorCode.WRITE_OPEN);
         preferredIndex = wrapIndex(firstIndex + hedged.getFinishedIndex() + (isFinal ? 0 : 1));

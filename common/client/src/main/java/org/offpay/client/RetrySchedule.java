@@ -1,6 +1,5 @@
 package org.offpay.client;
 
-import org.offpay.api.PublicEndpoints;
 import java.util.Random;
 
 /**
@@ -27,7 +26,6 @@ public final class RetrySchedule {
   private final Random random;
   private int attemptCount;
   private boolean wasRefused;
-  private boolean isFirstRound = true;
   private long backoffMillis = FIRST_BACKOFF_MILLIS;
 
   public RetrySchedule(int gatewayCount, Random random) {
@@ -56,26 +54,6 @@ public final class RetrySchedule {
         : delayMillis + Math.max(0, call.body().length - SMALL_BODY_LENGTH) / SLOW_BYTES_PER_MILLI;
   }
 
-  /**
-   * Returns {@code call} for the first attempt of a round. The first round of a sync request offers
-   * to move to another gateway. Later ones do not, so they wait if all gateways are busy.
-   */
-  public <R> ApiCall<R> offerSpillover(ApiCall<R> call) {
-    return isFirstRound && gatewayCount > 1 && call.target().equals(PublicEndpoints.SYNC_PATH)
-        ? call.withHeader(PublicEndpoints.SPILLOVER_HEADER, "1")
-        : call;
-  }
-
-  /**
-   * Records the answer {@code busy}, and returns whether it accepts an offer. The next round then
-   * starts at once, and the busy gateway still counts as untried.
-   */
-  public boolean recordSpillover() {
-    boolean wasOffered = isFirstRound;
-    isFirstRound = false;
-    return wasOffered;
-  }
-
   /** Records attempts that ran beside the one whose failure is recorded next. */
   public void recordHedges(int hedgeCount) {
     attemptCount += hedgeCount;
@@ -91,7 +69,6 @@ public final class RetrySchedule {
    * @param retryAfterMillis the response's {@code Retry-After}, or 0
    */
   public long drawDelayMillis(int status, long retryAfterMillis) {
-    isFirstRound = false;
     boolean hasUntriedGateway = ++attemptCount < gatewayCount;
     boolean mayBeLocal = status == NO_RESPONSE || (status >= FIRST_SERVER_ERROR && !wasRefused);
     wasRefused |= status != NO_RESPONSE;

@@ -1,6 +1,5 @@
 package org.offpay.gateway.http;
 
-import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.List;
 import java.util.Map;
@@ -46,11 +45,6 @@ public final class ServerRequest {
       case 1 -> values.get(0);
       default -> String.join(", ", values);
     };
-  }
-
-  /** Returns the declared length of the body, or -1. */
-  public long getContentLength() {
-    return HttpUtil.getContentLength(head, -1L);
   }
 
   public Map<String, String> getPathParameters() {

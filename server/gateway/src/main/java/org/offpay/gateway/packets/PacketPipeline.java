@@ -163,11 +163,6 @@ public final class PacketPipeline implements AutoCloseable {
     return client.getBatchingDelayNanos(PacketScheduler.BATCH_LEAD_NANOS + leadNanos);
   }
 
-  /** Returns the estimated time in which the workers would verify the queued packets. */
-  public double getBacklogSeconds() {
-    return packets.getBacklogSeconds();
-  }
-
   private void checkTimeouts() {
     packets.refuseOverdueTasks();
     long nowNanos = scheduler.getNowNanos();

@@ -32,7 +32,7 @@ public final class PublicPort implements AutoCloseable {
       MeterRegistry registry)
       throws IOException {
     List<Route> routes = new ArrayList<>(otherRoutes);
-    routes.add(SyncRequestHandler.createRoute(service, registry));
+    routes.add(SyncRequestHandler.createRoute(service));
     // First, because UDP sockets that share a port would not notice a second gateway on it.
     https = listeners.startPublicListener(address, routes, registry);
     PollTimer timer = new PollTimer(service::getBatchDelayNanos, System.nanoTime());

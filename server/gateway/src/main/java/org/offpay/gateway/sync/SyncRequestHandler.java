@@ -1,7 +1,5 @@
 package org.offpay.gateway.sync;
 
-import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Counter;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.Problem;
@@ -22,40 +20,23 @@ final class SyncRequestHandler implements RequestHandler {
   private static final Problem OVERLOAD =
       Problem.of(ErrorCode.OVERLOADED, "none of the packets was taken");
 
-  private static final Problem BUSY =
-      Problem.of(ErrorCode.BUSY, "the request's body was not read");
-  private static final ServerResponse BUSY_RESPONSE = createError(BUSY, 0);
-
   private final SyncService service;
-  private final Counter spilloverCounter;
-  private final SpilloverPolicy spillover = new SpilloverPolicy();
 
-  private SyncRequestHandler(SyncService service, MeterRegistry registry) {
+  private SyncRequestHandler(SyncService service) {
     this.service = service;
- spilloverCounter = registry.counter("offpay.gateway.spillovers");
   }
 
-  static Route createRoute(SyncService service, MeterRegistry registry) {
+  static Route createRoute(SyncService service) {
     return new Route(
         "POST",
         PublicEndpoints.SYNC_PATH,
         UploadCodec.MAX_REQUEST_LENGTH,
-        new SyncRequestHandler(service, registry));
+        new SyncRequestHandler(service));
   }
 
   @Override
   public WorkClass getWorkClass() {
     return WorkClass.UPLOAD;
-  }
-
-  @Override
-  public void checkAccess(ServerRequest http) {
-    if (http.getHeader(PublicEndpoints.SPILLOVER_HEADER) != null
-        && spillover.shouldSpillOver(
-            http.getContentLength(), service.getBacklogSeconds(), System.nanoTime())) {
-      spilloverCounter.increment();
-      throw new ApiException(BUSY);
-    }
   }
 
   /** From here on the packets are delivered, whatever happens to the connection. */
@@ -75,9 +56,6 @@ final class SyncRequestHandler implements RequestHandler {
 
   @Override
   public ServerResponse createRefusal(Problem problem) {
-    if (problem.hasCode(ErrorCode.BUSY)) {
-      return BUSY_RESPONSE;
-    }
     return problem.hasCode(ErrorCode.OVERLOADED)
         ? createError(problem, service.scheduleRetry(UploadCodec.MAX_PACKET_COUNT))
         : ServerResponse.ofProblem(problem);

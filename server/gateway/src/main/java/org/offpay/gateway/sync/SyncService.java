@@ -75,10 +75,6 @@ public final class SyncService {
     this.verifier = verifier;
   }
 
-  double getBacklogSeconds() {
-    return pipeline.getBacklogSeconds();
-  }
-
   OnlineKeys getKeys() {
     return bank.context().getKeys();
   }

@@ -1,9 +1,5 @@
 package org.offpay.bench.http;
 
-import org.offpay.api.ErrorCode;
-import org.offpay.api.Problem;
-import org.offpay.api.ApiJson;
-import java.io.IOException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import org.jspecify.annotations.Nullable;
 import org.offpay.bench.history.HistoryClock;
@@ -31,17 +27,6 @@ public record Attempt(
     return response != null
         && (response.status == HttpResponseStatus.TOO_MANY_REQUESTS.code()
             || response.status >= HttpResponseStatus.INTERNAL_SERVER_ERROR.code());
-  }
-
-  /** Returns whether the gateway has asked the client to try another. */
-  boolean isBusy() {
-    try {
-      return response != null
-          && isRefused()
-          && ApiJson.readResponse(response.body, Problem.class).hasCode(ErrorCode.BUSY);
-    } catch (IOException malformed) {
-      return false;
-    }
   }
 
   boolean isSent() {

@@ -41,10 +41,6 @@ final class Failover {
     return gateway;
   }
 
-  RetrySchedule getSchedule() {
-    return schedule;
-  }
-
   int getGatewayCount() {
     return gatewayCount;
   }

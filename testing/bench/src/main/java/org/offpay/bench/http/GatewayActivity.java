@@ -49,11 +49,6 @@ public final class GatewayActivity {
     }
   }
 
-  /** Counts a retry, but no failure, which would excuse the loss of a request that hung up. */
-  synchronized void recordSpillover() {
-    retryCount++;
-  }
-
   synchronized void recordAbandonment() {
     inFlightCount--;
   }

@@ -54,12 +54,9 @@ final class HedgedExchanges {
 
   /** A slow or hung-up request gets no second attempt, which would replace what it tests. */
   void startAttempt(int gateway, boolean isSlow) {
-    boolean mayMove = attemptCount == 0 && !isSlow && !operation.isHangup();
-    Supplier<ApiCall<?>> calls =
-        mayMove ? () -> failover.getSchedule().offerSpillover(callFactory.get()) : callFactory;
     Exchange exchange =
         new Exchange(
-            loop.eventLoop, calls, operation.isHangup(), gateway, this::handleAttempt);
+            loop.eventLoop, callFactory, operation.isHangup(), gateway, this::handleAttempt);
     running.add(exchange);
     attemptCount++;
     if (loop.profile.isHedged()

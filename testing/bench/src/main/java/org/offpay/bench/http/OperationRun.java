@@ -61,11 +61,6 @@ final class OperationRun implements HedgedExchanges.Listener {
   @Override
   public void handleLastAttempt(Attempt attempt, int hedgeCount) {
     https = null;
-    if (attempt.isBusy() && failover.getSchedule().recordSpillover()) {
-      loop.activity.recordSpillover();
-      scheduleRetry(0);
-      return;
-    }
     Response response = attempt.response();
     if (response != null && !attempt.isRefused()) {
       stopDatagrams();
