@@ -407,3 +407,19 @@ The commands and the workload are those of 0.5.0, above.
 
 Throughput over PostgreSQL's by pair: 3.41, 3.58 and 2.67; of the medians 3.22. The third pair is below the target of 3. CPU ratios: 5.5, 5.4 and 4.8.
 The ratio of the medians for 0.5.0 was 2.83 here. Neither release saturates its 12 cores; the limit was not identified.
+
+### First copies at 100,000/s, 6 million wallets, 3 nodes + 2 gateways: 0.4.0 (1ba53ae) and 0.6.0 (5264535)
+
+    bin/offpay bench --workload workloads/first-copies-100k.json --report r.json
+
+| Run | New payments/s | Gateway us | Node us | Upload p50/p99/max ms | Worst second's p99 | Read p99 | Allowance p99 | Roofline us | Node/gateway RSS MiB | setup_allowance_cpu_s | vCPU wait s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0.4.0 1 | 99,125 | 143.3 | 11.5 | 69/139/265 | 169 | 152 | 149 | 107.8 | 2019/1033 | | 2.6 |
+| 0.6.0 1 | 99,148 | 41.8 | 10.4 | 81/133/169 | 147 | 107 | 164 | 24.9 | 3092/1079 | 163.6 | 1.2 |
+| 0.4.0 2 | 99,215 | 152.7 | 12.3 | 71/139/224 | 153 | 152 | 152 | 107.7 | 2080/1031 | | 9.6 |
+| 0.6.0 2 | 99,020 | 41.4 | 9.9 | 80/132/216 | 157 | 106 | 166 | 24.9 | 3100/1089 | 176.5 | 6.8 |
+| 0.4.0 3 | 99,178 | 149.1 | 12.2 | 70/140/185 | 166 | 153 | 150 | 106.0 | 1867/1016 | | 2.4 |
+| 0.6.0 3 | 99,090 | 40.0 | 9.0 | 80/132/181 | 137 | 103 | 163 | 23.8 | 3083/1091 | 175.5 | 1.6 |
+
+Per-core ratios by pair: 2.97, 3.22 and 3.29; of the medians 3.14. No run had a retry. Each set-up of 0.6.0 issued 400,740 allowances with 200 tickets each,
+at 408, 440 and 438 us. A node's RSS is about 780 MiB above that of 0.5.0's runs on this workload; the cause was not investigated.
