@@ -151,6 +151,14 @@ with retransmissions, averaged over buyers and sellers. Speeds vary between test
 
 All three targets were met in every round. No synchronization failed, no payment stayed pending, and every seller's balance was correct.
 
+We repeated it after routing by payment id, with four gateways. A buyer's two payments now usually travel in two datagrams, which lengthens their p99.
+
+| Round | Buyer's receipts | Buyer finished | Seller finished | Bytes |
+|---|--:|--:|--:|--:|
+| 1 | 0.33 / 2.02 s | 0.38 / 2.18 s | 1.98 / 4.00 s | 6,946 / 4,267 |
+| 2 | 0.33 / 2.04 s | 0.38 / 2.14 s | 2.20 / 3.78 s | 6,972 / 4,300 |
+| 3 | 0.33 / 2.03 s | 0.38 / 2.20 s | 2.15 / 4.65 s | 6,969 / 4,294 |
+
 ## UDP blocked
 
 One pair on a 32-core test VM with AVX-512, with 6,000 phones and a routing rule that failed every UDP send at once. In storm 3 a phone cost 1,783 + 465 us,
