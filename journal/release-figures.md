@@ -423,3 +423,16 @@ The ratio of the medians for 0.5.0 was 2.83 here. Neither release saturates its 
 
 Per-core ratios by pair: 2.97, 3.22 and 3.29; of the medians 3.14. No run had a retry. Each set-up of 0.6.0 issued 400,740 allowances with 200 tickets each,
 at 408, 440 and 438 us. A node's RSS is about 780 MiB above that of 0.5.0's runs on this workload; the cause was not investigated.
+
+### The same for 20 s with 55,000 wallets and 50,000 payers: 0.5.0 (5838faf) and 0.6.0 (85b104e)
+
+| Run | Gateway us | Node us | Upload p50/p99/max ms | Roofline us | vCPU wait s |
+|---|--:|--:|--:|--:|--:|
+| 0.5.0 1 | 75.6 | 16.2 | 111/208/322 | 41.2 | 20.2 |
+| 0.6.0 1 | 49.8 | 12.1 | 86/137/170 | 25.0 | 4.6 |
+| 0.5.0 2 | 70.7 | 12.3 | 105/154/197 | 39.8 | 3.5 |
+| 0.6.0 2 | 49.0 | 11.8 | 85/133/175 | 25.2 | 1.4 |
+| 0.5.0 3 | 59.6 | 11.7 | 93/146/187 | 38.7 | 0.3 |
+| 0.6.0 3 | 42.1 | 9.4 | 80/129/170 | 25.0 | 0.9 |
+
+A first copy costs 67, 73 and 72% of 0.5.0's. Both releases became cheaper from run to run, 0.6.0 from 62 to 52 us, so the ratios are more reliable than the costs.
