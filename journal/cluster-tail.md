@@ -92,3 +92,27 @@ In three sites no request spilled over after the first 3 s, and none was retried
 Two results on 6 + 8 are unexplained. With `phones.json` every second had a p99 above 1.1 s, which suggests that some attempts on the dead gateway waited for the
 hedge after 1 s. And the nodes' CPU grew over the nine runs, which took the workloads in turn on one cluster. Each added 400,000 payers, so
 the later ones exceeded the 1.5 million live allowances for which a node's default heap is sized.
+
+## The release on 12 + 30 and 48 + 120
+
+Both clusters ran 0.6.0 at the same time on 210 two-core test VMs, with 8 and 14 generators. They may have shared hosts. The echo is a 1 kB UDP round trip from
+one generator's VM to all servers of its cluster, during the load's first 25 s.
+
+| Run | Settled a second | p50 / p99 / max ms | Cores, gateways + nodes | Retries | Echo p50 / p99 / max ms | Checks |
+|---|--:|--:|--:|--:|--:|---|
+| 12 + 30 at 600,000/s, first | 337,268 | 3,164 / 27,869 / 49,775 | 24.4 + 6.8 | 1,294,121 | 7.0 / 50 / 186 | **Check 1 fails** |
+| Second | 543,880 | 162 / 3,523 / 8,847 | 26.1 + 6.4 | 87,998 | 2.8 / 19 / 77 | Pass |
+| Third | 551,575 | 486 / 3,734 / 12,739 | 28.5 + 7.0 | 131,313 | 3.6 / 27 / 103 | Pass |
+| 48 + 120 at 1,010,000/s, first | 898,301 | 374 / 8,602 / 44,958 | 66.8 + 21.4 | 949,497 | 4.4 / 68 / 245 | **Check 1 fails** |
+| Second, with a power loss at 22 s and a restart at 34 s | 1,002,011 | 180 / 1,027 / 2,253 | 58.2 + 18.4 | 9,193 | 4.3 / 26 / 159 | Pass |
+
+The echo explains only a small part of the tail. Around the power loss, p99 by second was 444, 1,257, 793, 523 and 374 ms, but other seconds also reached 1.2 s.
+
+**The failed check** is the time from delivery to the receipt's arrival, for 75 payments in the large cluster and some hundreds in the small one. No other violation
+was reported. The 75 all belong to one generator that itself lagged by 519 ms at p99; the others had a p99 of 2.5 s. In the small cluster all generators had them.
+Our guess is that an attempt that was sent whole and then abandoned counts as delivered, while the retries that collect its receipt are refused under overload.
+We did not read those receipts' decision times, so it is not shown that the payments settled within 30 s.
+
+12 + 30 did worse than on earlier builds and other VMs (p99 1.0 to 1.4 s). Without alternating runs we cannot tell a regression from slower machines.
+Twelve of the 30 gateways closed connections for overload, 5,526 in all. That makes the new [limit on hang-ups](hang-ups.md) a suspect: a cancelled second attempt looks like a
+hang-up, so its packets may be verified twice.
