@@ -53,7 +53,7 @@ public record RestoredLedger(Ledger ledger) {
   public void setRestorePoint(int shardCount, RestorePoint point) {
     Shard shard = getShard();
     // The rules of the recovery period hold from the first request on.
-    shard.format.advanceTo(EntryFormat.V4);
+    shard.format.advanceTo(EntryFormat.V5);
     shard.transfers.raiseShardCount(shardCount);
     shard.restore.writePoint(point);
     // No shard averages one record in a microsecond, so this also exceeds every lost position.

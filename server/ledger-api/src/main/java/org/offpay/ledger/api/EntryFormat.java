@@ -20,5 +20,8 @@ public final class EntryFormat {
   /** As {@link #V3}, for the commands, rules and tables of release 0.6.0. */
   public static final int V4 = 4;
 
+  /** As {@link #V3}, for the commands, rules and tables of release 0.7.0. */
+  public static final int V5 = 5;
+
   private EntryFormat() {}
 }
