@@ -57,11 +57,20 @@ public final class KeyOperations {
             .filter(key -> key.state() == KeyState.PUBLISHED && kinds.contains(key.kind()))
             .toList();
     long timeMillis = admin.getLedger().callShard(0, new ReadShard()).join().timeMillis();
-    return distributeChange(
-        editor ->
-            newKeys.stream()
-                .filter(editor::hasEntry)
-                .forEach(key -> editor.activateKey(key.kind(), timeMillis)));
+    KeyRing rotated =
+        distributeChange(
+            editor ->
+                newKeys.stream()
+                    .filter(editor::hasEntry)
+                    .forEach(key -> editor.activateKey(key.kind(), timeMillis)));
+    for (KeyEntry key : newKeys) {
+      if (rotated.getActiveKey(key.kind()).id() < key.id()) {
+        throw new IllegalStateException(
+            "%s key %d was withdrawn before its activation, by a revocation or a gateway's removal: repeat this command"
+                .formatted(key.kind(), key.id()));
+      }
+    }
+    return rotated;
   }
 
   /** Revokes a key that is not active, and waits until every running gateway knows. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.offpay.cluster.config.ConfigCodec;
+import org.offpay.cluster.config.ConfigException;
 import org.offpay.cluster.config.FileNames;
 import org.offpay.cluster.tls.Identity;
 import org.offpay.io.DurableFiles;
@@ -95,7 +96,17 @@ public final class KeyFiles {
     return readSecret(file);
   }
 
+  @SuppressWarnings("UnusedException")
   private static SecretBytes readSecret(Path file) {
-    return new SecretBytes(ConfigCodec.read(file, SecretFile.class).secret());
+    byte[] content = ConfigCodec.readBytes(file);
+    try {
+      return new SecretBytes(
+          ConfigCodec.decode(content, SecretFile.class, file.toString()).secret());
+    } catch (RuntimeException e) {
+      // The parser's message quotes the content, so neither it nor the cause is passed on.
+      throw new ConfigException(
+          file
+              + " is damaged: expected JSON with format_version 1 and a Base64 secret of 32 bytes");
+    }
   }
 }

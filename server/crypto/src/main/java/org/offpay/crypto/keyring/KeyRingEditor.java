@@ -118,9 +118,11 @@ public final class KeyRingEditor {
    * id, and tell the restored cluster's verdicts from older ones by the signing key.
    */
   void rotateAfterRestore(long nowMillis) {
-    for (KeyKind kind : List.of(KeyKind.SIGNING, KeyKind.SEALING)) {
-      // The old cluster may have activated it.
+    for (KeyKind kind : KeyKind.values()) {
+      // The old cluster may have activated it, and no later rotation may take it for a new key.
       findKey(kind, KeyState.PUBLISHED).ifPresent(published -> activateKey(kind, nowMillis));
+    }
+    for (KeyKind kind : List.of(KeyKind.SIGNING, KeyKind.SEALING)) {
       generateKey(kind, RESTORE_ID_INCREMENT);
       activateKey(kind, nowMillis);
     }
@@ -141,9 +143,7 @@ public final class KeyRingEditor {
           "address keys cannot be revoked, because payments that are being carried name them");
     }
     KeyEntry entry =
-        entries.stream()
-            .filter(candidate -> candidate.kind() == kind && candidate.id() == id)
-            .findFirst()
+        findKey(kind, id)
             .orElseThrow(
                 () -> new IllegalArgumentException(kind + " key " + id + " does not exist"));
     if (entry.state() == KeyState.ACTIVE) {
@@ -170,10 +170,57 @@ public final class KeyRingEditor {
     return this;
   }
 
-  /** Withholds this and later versions from the gateway {@code name}. It keeps what it had. */
+  /**
+   * Withholds this and later versions from the gateway {@code name}. It keeps the keys that it had,
+   * so none of those can be activated any more.
+   */
   public KeyRingEditor removeGateway(String name) {
-    wrappingKeysByName.remove(name);
+    if (wrappingKeysByName.remove(name) != null) {
+      retirePublishedKeys();
+    }
     return this;
+  }
+
+  /**
+   * Adds the address and enrolment keys of {@code ring}, each in the later of its two states. No
+   * public statement shows their activation or revocation.
+   *
+   * @return false if the rings have activated different keys under one id
+   */
+  boolean mergeMacKeys(KeyRing ring) {
+    List<SecretBytes> otherSecrets = ring.unwrapSecrets(offlineKeys.wrappingKey());
+    for (int index = 0; index < otherSecrets.size(); index++) {
+      KeyEntry other = ring.entries().get(index);
+      if (other.kind().getPurpose().isEmpty() && !mergeKey(other, otherSecrets.get(index))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean mergeKey(KeyEntry other, SecretBytes secret) {
+    KeyEntry known = findKey(other.kind(), other.id()).orElse(null);
+    if (known == null) {
+      entries.add(other);
+      secrets.add(secret);
+      return true;
+    }
+    int index = entries.indexOf(known);
+    // A key that was saved as published may never have reached the cluster.
+    boolean isCompatible =
+        secrets.get(index).equals(secret)
+            || known.state() == KeyState.PUBLISHED
+            || other.state() == KeyState.PUBLISHED;
+    if (other.state().getCode() > known.state().getCode()) {
+      entries.set(index, other);
+      secrets.set(index, secret);
+    }
+    return isCompatible;
+  }
+
+  private void retirePublishedKeys() {
+    entries.replaceAll(
+        entry -> entry.state() == KeyState.PUBLISHED ? entry.withState(KeyState.RETAINED) : entry);
   }
 
   /** Returns the signed document. */
@@ -211,6 +258,10 @@ public final class KeyRingEditor {
             .certifyKey(
                 purpose, entry.id(), publicKey, nowMillis, nowMillis + KEY_LIFETIME.toMillis());
     publicKeys = publicKeys.addKeys(CRYPTO, List.of(certificate), List.of());
+  }
+
+  private Optional<KeyEntry> findKey(KeyKind kind, int id) {
+    return entries.stream().filter(entry -> entry.kind() == kind && entry.id() == id).findFirst();
   }
 
   private Optional<KeyEntry> findKey(KeyKind kind, KeyState state) {

@@ -50,7 +50,7 @@ public final class OfflineRing {
       Path newOfflineDirectory,
       Map<Integer, Path> gatewayDirectories)
       throws IOException {
-    KeyRingEditor editor = KeyRingEditor.restartRing(offlineKeys, selectLatestRing(savedRings));
+    KeyRingEditor editor = mergeRings(savedRings);
     editor.rotateAfterRestore(nowMillis);
     // Another restore with this directory must not reuse the ids. It needs only its own epoch.
     saveRing(offlineDirectory, new KeyRingDocument(editor.signRing()));
@@ -60,7 +60,7 @@ public final class OfflineRing {
   }
 
   /** Versions restart with each restore, but keys and statements are only ever added. */
-  private KeyRing selectLatestRing(List<KeyRing> savedRings) {
+  private KeyRingEditor mergeRings(List<KeyRing> savedRings) {
     List<KeyRing> rings = new ArrayList<>(savedRings);
     // Releases before 0.5.0 kept no copy.
     if (Files.exists(FileNames.getInitialDocumentFile(offlineDirectory, KeyRingDocument.NAME))) {
@@ -69,10 +69,11 @@ public final class OfflineRing {
     KeyRing latest =
         Collections.max(
             rings,
-            Comparator.comparingInt((KeyRing ring) -> ring.entries().size())
-                .thenComparingInt(ring -> listStatements(ring).size()));
+            Comparator.comparingInt((KeyRing ring) -> listStatements(ring).size())
+                .thenComparingLong(OfflineRing::countAsymmetricKeys));
+    KeyRingEditor editor = KeyRingEditor.restartRing(offlineKeys, latest);
     for (KeyRing ring : rings) {
-      if (!listStatements(latest).containsAll(listStatements(ring))) {
+      if (!listStatements(latest).containsAll(listStatements(ring)) || !editor.mergeMacKeys(ring)) {
         throw new IllegalArgumentException(
             "the key rings in the backup and in "
                 + offlineDirectory
@@ -80,7 +81,11 @@ public final class OfflineRing {
                 + " last 'offpay keys' command used");
       }
     }
-    return latest;
+    return editor;
+  }
+
+  private static long countAsymmetricKeys(KeyRing ring) {
+    return ring.entries().stream().filter(entry -> entry.kind().getPurpose().isPresent()).count();
   }
 
   private static List<Object> listStatements(KeyRing ring) {

@@ -2,6 +2,7 @@ package org.offpay.crypto.keyring;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.cluster.config.ConfigCodec;
 import org.offpay.protocol.crypto.PortableCryptoProvider;
 import org.offpay.protocol.keys.KeyPurpose;
@@ -50,5 +53,21 @@ class KeyFilesTest {
                   Files.getPosixFilePermissions(gateway.resolve("wrapping-key.json"))))
           .isEqualTo("rw-------");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"%s!\"", "%s", "{\"%s\": 1}"})
+  void readWrappingKey_damagedFile_errorOmitsTheSecret(String valueFormat) throws IOException {
+    String secret = "c2VjcmV0c2VjcmV0c2VjcmV0c2VjcmV0";
+    Path file = directory.resolve("wrapping-key.json");
+    Files.writeString(
+        file, "{\"format_version\": 1, \"secret\": " + valueFormat.formatted(secret) + "}");
+
+    Throwable error = catchThrowable(() -> KeyFiles.readWrappingKey(directory));
+
+    assertThat(error)
+        .hasMessageContaining(file.toString())
+        .hasMessageNotContaining(secret)
+        .hasNoCause();
   }
 }

@@ -48,6 +48,25 @@ class KeyRingTest {
   }
 
   @Test
+  void removeGateway_duringRotation_nextRotationActivatesKeysThatItNeverHad() {
+    SecretBytes stolenSecret = SecretBytes.generate(random);
+    editRing(editor -> editor.addGateway("gateway-1", derivePublicKey(stolenSecret)));
+    for (KeyKind kind : KeyKind.values()) {
+      editRing(editor -> editor.publishKey(kind));
+    }
+    List<SecretBytes> stolenKeys =
+        KeyRing.decode(CRYPTO, document).unwrapSecrets(CRYPTO.importX25519Key(stolenSecret));
+
+    editRing(editor -> editor.removeGateway("gateway-1"));
+
+    for (KeyKind kind : KeyKind.values()) {
+      KeyRing ring = rotateKey(kind).getRing();
+      int index = ring.entries().indexOf(ring.getActiveKey(kind));
+      assertThat(ring.unwrapSecrets(offlineKeys.wrappingKey()).get(index)).isNotIn(stolenKeys);
+    }
+  }
+
+  @Test
   void activateKey_signing_keepsOldReceiptsIdentical() {
     Verdict receipt = signReceipt(openRing(gatewaySecret), 1);
     OnlineKeys keys = rotateKey(KeyKind.SIGNING);

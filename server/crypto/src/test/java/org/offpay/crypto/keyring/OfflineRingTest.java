@@ -11,6 +11,8 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.protocol.keys.BankKeys;
 import org.offpay.protocol.keys.KeyPurpose;
 import org.offpay.protocol.keys.RestoreEpoch;
@@ -66,9 +68,39 @@ class OfflineRingTest {
     assertThatThrownBy(() -> restoreBank(other)).hasMessageContaining("keys that the other lacks");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreBank_onlyOneRingHasEnrolmentRevocation_keepsIt(boolean isOfflineOutdated)
+      throws IOException {
+    KeyRingEditor editor =
+        editRing().publishKey(KeyKind.ENROLMENT).activateKey(KeyKind.ENROLMENT, 1);
+    KeyRingDocument rotated = new KeyRingDocument(editor.signRing());
+    KeyRingDocument revoked =
+        new KeyRingDocument(editor.revokeKey(KeyKind.ENROLMENT, 1).signRing());
+    OfflineRing.saveRing(offline, isOfflineOutdated ? rotated : revoked);
+
+    assertThat(restoreBank((isOfflineOutdated ? revoked : rotated).decodeRing()).entries())
+        .contains(new KeyEntry(KeyKind.ENROLMENT, 1, KeyState.REVOKED, 2));
+  }
+
+  @Test
+  void restoreBank_offlineRingOfEarlierRestoreLacksAddressKey_keepsIt() throws IOException {
+    restoreBank(backedUp);
+    KeyRingEditor editor = editRing().publishKey(KeyKind.ADDRESS).activateKey(KeyKind.ADDRESS, 1);
+
+    KeyRing restored = restoreBank(new KeyRingDocument(editor.signRing()).decodeRing());
+
+    assertThat(restored.getActiveKey(KeyKind.ADDRESS).id()).isEqualTo(2);
+    assertThat(restored.getActiveKey(KeyKind.SIGNING).id()).isEqualTo(201);
+  }
+
+  private KeyRingEditor editRing() {
+    return KeyRingEditor.editRing(KeyFiles.readOfflineKeys(offline), backedUp);
+  }
+
   private KeyRingDocument rotateSigningKey() {
     return new KeyRingDocument(
-        KeyRingEditor.editRing(KeyFiles.readOfflineKeys(offline), backedUp)
+        editRing()
             .publishKey(KeyKind.SIGNING)
             .activateKey(KeyKind.SIGNING, 1)
             .revokeKey(KeyKind.SIGNING, 1)
