@@ -1,5 +1,7 @@
 package org.offpay.admin;
 
+import static java.util.stream.Collectors.joining;
+
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -11,7 +13,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLSocket;
 import org.offpay.admin.provision.CertificateAuthority;
@@ -25,6 +29,9 @@ import org.offpay.cluster.tls.Identity;
 import org.offpay.cluster.tls.Role;
 import org.offpay.crypto.keyring.KeyFiles;
 import org.offpay.crypto.keyring.KeyRingDocument;
+import org.offpay.transport.Futures;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Rotates and revokes the TLS certificates of a running cluster. A step that would lock out the
@@ -33,6 +40,8 @@ import org.offpay.crypto.keyring.KeyRingDocument;
 public final class CertificateOperations {
   private static final Pattern CLIENT_NAME =
       Pattern.compile("(?!node-|gateway-)\\p{Alnum}[\\w.@-]{0,63}");
+  private static final Pattern SERIAL_NUMBER = Pattern.compile("[0-9a-f]{32}");
+  private static final Logger LOGGER = LoggerFactory.getLogger(CertificateOperations.class);
   private static final Duration RELOAD_TIMEOUT = Duration.ofSeconds(10);
   private static final int HANDSHAKE_TIMEOUT_MILLIS = 5_000;
   private static final String OLD_CERTIFICATE_PROBLEM =
@@ -54,6 +63,9 @@ public final class CertificateOperations {
   /** An issued certificate and its state. */
   public record CertificateStatus(IssuedCertificate certificate, State state) {}
 
+  /** What was revoked. If {@code coversHolder}, so is every other certificate with the name. */
+  public record Revocation(List<String> serialNumbers, boolean coversHolder) {}
+
   private final ClusterDirectory directory;
   private final CertificateAuthority authority;
 
@@ -65,7 +77,10 @@ public final class CertificateOperations {
 
   /** Returns every issued certificate, oldest first. */
   public List<CertificateStatus> listCertificates() {
-    List<String> revokedSerialNumbers = directory.readTopology().revokedCertificates();
+    return listCertificates(tryFetchTopology().orElseGet(directory::readTopology));
+  }
+
+  private List<CertificateStatus> listCertificates(Topology topology) {
     List<IssuedCertificate> certificates = authority.listCertificates();
     Map<String, IssuedCertificate> newestByHolder = new HashMap<>();
     certificates.forEach(
@@ -75,7 +90,9 @@ public final class CertificateOperations {
             certificate -> {
               State state =
                   newestByHolder.containsValue(certificate) ? State.CURRENT : State.SUPERSEDED;
-              boolean isRevoked = revokedSerialNumbers.contains(certificate.serialNumber());
+              boolean isRevoked =
+                  topology.revokedCertificates().contains(certificate.serialNumber())
+                      || topology.isHolderRevoked(certificate.identity().name());
               return new CertificateStatus(certificate, isRevoked ? State.REVOKED : state);
             })
         .toList();
@@ -93,6 +110,9 @@ public final class CertificateOperations {
     }
     Path clientDirectory = directory.getPath().resolve(name);
     ClusterProvisioner.requireEmpty(clientDirectory);
+    if (!authority.listSerialNumbers(name).isEmpty()) {
+      readmitHolders(List.of(name));
+    }
     authority.issueCertificate(new Identity(role, name), List.of());
     if (role == Role.OPERATOR) {
       KeyFiles.writeInitialRing(
@@ -101,12 +121,19 @@ public final class CertificateOperations {
     return clientDirectory;
   }
 
-  /** Renews the certificates of {@code names}, or of all holders if it is empty. */
+  /**
+   * Renews the certificates of {@code names}, which readmits revoked clients, or if it is empty,
+   * those of all holders that are not revoked.
+   */
   public List<String> renewCertificates(List<String> names) throws IOException {
-    List<IssuedCertificate> certificates =
-        names.isEmpty()
-            ? selectCertificates(State.CURRENT)
-            : names.stream().map(this::getNewestCertificate).toList();
+    List<IssuedCertificate> certificates;
+    if (names.isEmpty()) {
+      Topology topology = tryFetchTopology().orElseThrow(this::createUnknownRevocationsError);
+      certificates = selectCertificates(topology, State.CURRENT);
+    } else {
+      certificates = names.stream().map(this::getNewestCertificate).toList();
+      readmitHolders(names);
+    }
     for (IssuedCertificate certificate : certificates) {
       authority.issueCertificate(certificate.identity(), certificate.hostNames());
     }
@@ -121,15 +148,28 @@ public final class CertificateOperations {
     }
   }
 
-  /** Revokes one serial number or all of a holder's, and returns the serial numbers. */
-  public List<String> revokeCertificates(String nameOrSerialNumber) throws IOException {
+  /** Revokes one serial number or all of a holder's. The offline directory may lack some. */
+  public Revocation revokeCertificates(String nameOrSerialNumber) throws IOException {
+    String serialNumber = nameOrSerialNumber.replace(":", "").toLowerCase(Locale.ROOT);
     Predicate<IssuedCertificate> isSelected =
         certificate ->
             certificate.identity().name().equals(nameOrSerialNumber)
-                || certificate.serialNumber().equalsIgnoreCase(nameOrSerialNumber.replace(":", ""));
+                || certificate.serialNumber().equals(serialNumber);
     List<IssuedCertificate> selected =
         authority.listCertificates().stream().filter(isSelected).toList();
-    if (selected.isEmpty()) {
+    if (selected.isEmpty() && SERIAL_NUMBER.matcher(serialNumber).matches()) {
+      LOGGER.warn(
+          "{} has no record of serial number {}: check it for typing errors",
+          directory.getOfflineDirectory(),
+          serialNumber);
+      updateTopology(topology -> topology.revokeCertificates(List.of(serialNumber)));
+      return new Revocation(List.of(serialNumber), false);
+    }
+    boolean isServer = ServerId.isServerName(nameOrSerialNumber);
+    boolean isFormerServer =
+        isServer
+            && !ServerId.listServers(fetchTopology()).contains(ServerId.parse(nameOrSerialNumber));
+    if (selected.isEmpty() && !isFormerServer) {
       throw new IllegalArgumentException(
           "no certificate has the name or serial number " + nameOrSerialNumber);
     }
@@ -137,13 +177,25 @@ public final class CertificateOperations {
       throw new IllegalArgumentException(
           "offpay itself uses this certificate: run 'offpay tls renew operator', then revoke the old serial number");
     }
-    return publishRevocations(selected);
+    // A member is not revoked by name, because its readmission could depend on the member itself.
+    boolean coversHolder =
+        isServer ? isFormerServer : selected.get(0).identity().name().equals(nameOrSerialNumber);
+    List<String> serialNumbers = listSerialNumbers(selected);
+    updateTopology(
+        topology ->
+            (coversHolder ? topology.revokeHolder(nameOrSerialNumber) : topology)
+                .revokeCertificates(serialNumbers));
+    return new Revocation(serialNumbers, coversHolder);
   }
 
   /** Revokes the certificates that have been renewed, and returns their serial numbers. */
   public List<String> revokeSupersededCertificates() throws IOException {
-    waitUntilDeployed();
-    return publishRevocations(selectCertificates(State.SUPERSEDED));
+    Topology current = fetchTopology();
+    // Selected first, so that a concurrent renewal supersedes nothing after the check.
+    List<String> serialNumbers = listSerialNumbers(selectCertificates(current, State.SUPERSEDED));
+    waitUntilDeployed(current);
+    updateTopology(topology -> topology.revokeCertificates(serialNumbers));
+    return serialNumbers;
   }
 
   public void addAuthority() throws IOException {
@@ -151,21 +203,65 @@ public final class CertificateOperations {
   }
 
   public void retireOldAuthorities() throws IOException {
-    waitUntilDeployed();
-    authority.retireOldAuthorities(selectCertificates(State.CURRENT));
+    Topology topology = fetchTopology();
+    waitUntilDeployed(topology);
+    authority.retireOldAuthorities(selectCertificates(topology, State.CURRENT));
   }
 
-  private List<String> publishRevocations(List<IssuedCertificate> certificates) throws IOException {
-    List<String> serialNumbers =
-        certificates.stream().map(IssuedCertificate::serialNumber).toList();
-    try (ClusterAdmin admin = ClusterAdmin.connect(directory)) {
-      admin.updateTopology(topology -> topology.revokeCertificates(serialNumbers));
+  private void readmitHolders(List<String> names) throws IOException {
+    Topology current = tryFetchTopology().orElseGet(directory::readTopology);
+    List<String> revokedNames = names.stream().filter(current::isHolderRevoked).toList();
+    for (String name : revokedNames) {
+      if (ServerId.isServerName(name)) {
+        throw new IllegalArgumentException(name + " was removed: add a new server instead");
+      }
     }
-    return serialNumbers;
+    for (String name : revokedNames) {
+      updateTopology(
+          topology ->
+              topology.revokeCertificates(authority.listSerialNumbers(name)).readmitHolder(name));
+    }
   }
 
-  private List<IssuedCertificate> selectCertificates(State state) {
-    return listCertificates().stream()
+  private void updateTopology(UnaryOperator<Topology> change) throws IOException {
+    try (ClusterAdmin admin = ClusterAdmin.connect(directory)) {
+      admin.updateTopology(change);
+    }
+  }
+
+  /** The local {@code cluster.json} lacks the changes of other operators. */
+  private Topology fetchTopology() {
+    try (ClusterAdmin admin = ClusterAdmin.connect(directory)) {
+      return admin.fetchTopology();
+    }
+  }
+
+  /** Expired certificates must be renewable, although they make the cluster unreachable. */
+  private Optional<Topology> tryFetchTopology() {
+    try {
+      return Optional.of(fetchTopology());
+    } catch (CompletionException e) {
+      LOGGER.warn(
+          "Cannot read the revocations from shard 0, and those in {} may be outdated: {}",
+          directory.configFile(),
+          Futures.unwrapError(e).getMessage());
+      return Optional.empty();
+    }
+  }
+
+  private IllegalStateException createUnknownRevocationsError() {
+    return new IllegalStateException(
+        "shard 0 does not answer, so the revoked holders are unknown: name those to renew, as in 'offpay tls renew operator %s'"
+            .formatted(
+                directory.listServers().stream().map(ServerId::toString).collect(joining(" "))));
+  }
+
+  private static List<String> listSerialNumbers(List<IssuedCertificate> certificates) {
+    return certificates.stream().map(IssuedCertificate::serialNumber).toList();
+  }
+
+  private List<IssuedCertificate> selectCertificates(Topology topology, State state) {
+    return listCertificates(topology).stream()
         .filter(status -> status.state() == state)
         .map(CertificateStatus::certificate)
         .toList();
@@ -179,10 +275,9 @@ public final class CertificateOperations {
   }
 
   /** Waits until each server presents its newest certificate. */
-  private void waitUntilDeployed() throws IOException {
+  private void waitUntilDeployed(Topology topology) throws IOException {
     ClientTls tls = GatewayClients.load(directory.configFile()).bankTls();
-    Topology topology = directory.readTopology();
-    for (ServerId server : directory.listServers()) {
+    for (ServerId server : ServerId.listServers(topology)) {
       Address address =
           server.isNode()
               ? topology.getNode(server.index()).address()

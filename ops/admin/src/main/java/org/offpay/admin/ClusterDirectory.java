@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import org.offpay.cluster.config.ClusterConfig;
 import org.offpay.cluster.config.ConfigCodec;
 import org.offpay.cluster.config.FileNames;
@@ -70,10 +69,6 @@ public record ClusterDirectory(Path configFile) {
 
   /** Returns the nodes, then the gateways. */
   public List<ServerId> listServers() {
-    Topology topology = readTopology();
-    return Stream.concat(
-            topology.nodes().stream().map(node -> ServerId.ofNode(node.id())),
-            topology.gateways().stream().map(gateway -> ServerId.ofGateway(gateway.id())))
-        .toList();
+    return ServerId.listServers(readTopology());
   }
 }

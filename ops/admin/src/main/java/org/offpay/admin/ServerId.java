@@ -1,9 +1,11 @@
 package org.offpay.admin;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.tls.Identity;
@@ -43,6 +45,18 @@ public record ServerId(Kind kind, int index) implements Comparable<ServerId> {
     return new ServerId(
         Kind.valueOf(matcher.group(1).toUpperCase(Locale.ROOT)),
         Integer.parseInt(matcher.group(2)));
+  }
+
+  /** Returns the nodes of {@code topology}, then its gateways. */
+  public static List<ServerId> listServers(Topology topology) {
+    return Stream.concat(
+            topology.nodes().stream().map(node -> ofNode(node.id())),
+            topology.gateways().stream().map(gateway -> ofGateway(gateway.id())))
+        .toList();
+  }
+
+  static boolean isServerName(String name) {
+    return NAME.matcher(name).matches() && parse(name).toString().equals(name);
   }
 
   public boolean isNode() {

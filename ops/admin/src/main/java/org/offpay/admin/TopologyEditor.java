@@ -125,7 +125,12 @@ public final class TopologyEditor {
       new KeyOperations(admin).updateRing(editor -> editor.removeGateway(server.toString()));
       change = topology -> topology.withGateways(remove(topology.gateways(), gateway));
     }
-    admin.updateTopology(topology -> change.apply(topology).revokeCertificates(serialNumbers));
+    admin.updateTopology(
+        topology ->
+            change
+                .apply(topology)
+                .revokeCertificates(serialNumbers)
+                .revokeHolder(server.toString()));
   }
 
   private static boolean hasRoles(Topology topology) {
@@ -144,7 +149,7 @@ public final class TopologyEditor {
   /** A server before release 0.6.0, which lacks the metric, cannot read a topology with roles. */
   private void requireRoleSupport() {
     Topology topology = admin.fetchTopology();
-    directory.listServers().stream()
+    ServerId.listServers(topology).stream()
         .filter(
             server ->
                 admin
@@ -184,9 +189,13 @@ public final class TopologyEditor {
 
   /** An id is never reused, so that a removed server cannot be mistaken for its successor. */
   private ServerId findUnusedId(ServerId.Kind kind) {
+    // The offline directory may be an outdated copy.
+    Topology topology = admin.fetchTopology();
     return Stream.iterate(0, index -> index + 1)
         .map(index -> new ServerId(kind, index))
         .filter(server -> authority.listSerialNumbers(server.toString()).isEmpty())
+        .filter(server -> !ServerId.listServers(topology).contains(server))
+        .filter(server -> !topology.isHolderRevoked(server.toString()))
         .findFirst()
         .orElseThrow();
   }

@@ -293,6 +293,18 @@ class TransportTest {
   }
 
   @Test
+  void revokeHolder_certificateWithUnlistedSerialNumber_isRefused() {
+    serverTransport
+        .getCredentials()
+        .setRevokedCertificates(List.of(Identity.encodeHolderRevocation(CLIENT.name() + "0")));
+    assertThat(isEchoed(link)).isTrue();
+    serverTransport
+        .getCredentials()
+        .setRevokedCertificates(List.of(Identity.encodeHolderRevocation(CLIENT.name())));
+    assertThat(isEchoed(clientTransport.createLink(0, server.getAddress()))).isFalse();
+  }
+
+  @Test
   void reloadFiles_authorityAddedThenRemoved_changesWhoIsTrusted() throws IOException {
     TestAuthority newAuthority = new TestAuthority();
     String bothAuthorities =

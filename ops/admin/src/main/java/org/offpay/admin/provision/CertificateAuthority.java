@@ -1,10 +1,15 @@
 package org.offpay.admin.provision;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.offpay.cluster.config.ConfigCodec;
 import org.offpay.cluster.config.FileNames;
@@ -17,6 +22,10 @@ import org.offpay.io.DurableFiles;
  */
 public final class CertificateAuthority {
   record Index(List<IssuedCertificate> certificates) {}
+
+  private interface Change {
+    void applyChange() throws IOException;
+  }
 
   private final Path clusterDirectory;
   private final Path keyFile;
@@ -55,12 +64,11 @@ public final class CertificateAuthority {
   /** Writes a new key, its certificate and the trusted authorities to the holder's directory. */
   public IssuedCertificate issueCertificate(Identity identity, List<String> hostNames)
       throws IOException {
-    List<IssuedCertificate> certificates = new ArrayList<>(listCertificates());
     Path directory = clusterDirectory.resolve(identity.name());
+    // The certificate gets its file name only once it is recorded, and so can be revoked.
+    Path temporaryFile = directory.resolve("." + UUID.randomUUID() + ".tmp");
     X509CertificateHolder certificate =
-        new CertificateSigner(keyFile)
-            .writeIdentity(identity, hostNames, directory.resolve(FileNames.TLS_IDENTITY));
-    copyTrustedAuthorities(directory);
+        new CertificateSigner(keyFile).writeIdentity(identity, hostNames, temporaryFile);
     IssuedCertificate issued =
         new IssuedCertificate(
             certificate.getSerialNumber().toString(16),
@@ -68,17 +76,26 @@ public final class CertificateAuthority {
             certificate.getIssuer().toString(),
             hostNames,
             certificate.getNotAfter().toInstant().toEpochMilli());
-    certificates.add(issued);
-    ConfigCodec.write(indexFile, new Index(certificates));
+    applyExclusively(
+        () -> {
+          List<IssuedCertificate> certificates = new ArrayList<>(listCertificates());
+          certificates.add(issued);
+          ConfigCodec.write(indexFile, new Index(certificates));
+          copyTrustedAuthorities(directory);
+          DurableFiles.rename(temporaryFile, directory.resolve(FileNames.TLS_IDENTITY));
+        });
     return issued;
   }
 
   /** Signs with a new key from now on; every holder trusts it as well as the earlier ones. */
   public void addAuthority() throws IOException {
-    List<X509CertificateHolder> authorities =
-        PemFiles.readObjects(trustedAuthoritiesFile, X509CertificateHolder.class);
-    authorities.add(CertificateSigner.writeAuthority(keyFile));
-    setTrustedAuthorities(authorities);
+    applyExclusively(
+        () -> {
+          List<X509CertificateHolder> authorities =
+              PemFiles.readObjects(trustedAuthoritiesFile, X509CertificateHolder.class);
+          authorities.add(CertificateSigner.writeAuthority(keyFile));
+          setTrustedAuthorities(authorities);
+        });
   }
 
   /**
@@ -87,15 +104,32 @@ public final class CertificateAuthority {
    * @param certificatesInUse refused unless the current key has signed each
    */
   public void retireOldAuthorities(List<IssuedCertificate> certificatesInUse) throws IOException {
-    X509CertificateHolder current = new CertificateSigner(keyFile).getAuthority();
-    for (IssuedCertificate certificate : certificatesInUse) {
-      if (!certificate.issuer().equals(current.getSubject().toString())) {
-        throw new IllegalStateException(
-            certificate.identity().name()
-                + " has a certificate of an old authority: run 'offpay tls renew' first");
+    applyExclusively(
+        () -> {
+          X509CertificateHolder current = new CertificateSigner(keyFile).getAuthority();
+          for (IssuedCertificate certificate : certificatesInUse) {
+            if (!certificate.issuer().equals(current.getSubject().toString())) {
+              throw new IllegalStateException(
+                  certificate.identity().name()
+                      + " has a certificate of an old authority: run 'offpay tls renew' first");
+            }
+          }
+          setTrustedAuthorities(List.of(current));
+        });
+  }
+
+  /** Waits for other commands. A file lock excludes only other processes, hence the monitor. */
+  private void applyExclusively(Change change) throws IOException {
+    synchronized (CertificateAuthority.class) {
+      try (FileChannel channel =
+          FileChannel.open(
+              indexFile.resolveSibling("tls.lock"),
+              Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE),
+              PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
+        channel.lock();
+        change.applyChange();
       }
     }
-    setTrustedAuthorities(List.of(current));
   }
 
   private void setTrustedAuthorities(List<X509CertificateHolder> authorities) throws IOException {

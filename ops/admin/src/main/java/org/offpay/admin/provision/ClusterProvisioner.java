@@ -84,12 +84,13 @@ public final class ClusterProvisioner {
   public static void writeServer(ClusterDirectory directory, Topology topology, ServerId server)
       throws IOException {
     Path serverDirectory = directory.getServerDirectory(server);
+    new MonitoringTokens(directory).copyAccess(serverDirectory);
     String host = server.getMonitoringAddress(topology).host();
     new CertificateAuthority(directory.getPath())
         .issueCertificate(
             server.toIdentity(topology),
             host.equals("127.0.0.1") ? List.of(host, "localhost") : List.of(host));
-    new MonitoringTokens(directory).copyAccess(serverDirectory);
+
     if (server.isNode()) {
       Node node = topology.getNode(server.index());
       String clusterId = directory.readConfig().clusterId();

@@ -57,7 +57,7 @@ public final class MonitoringTokens {
     String probeToken = generateToken(PROBE_SCOPE);
     // In this order, the token files are valid after an interruption at any step.
     distributeAccess(
-        MonitoringAccess.read(directory)
+        (findMetricsToken().isPresent() ? readCurrentAccess() : MonitoringAccess.read(directory))
             .withTokensOf(MonitoringAccess.of(metricsToken, probeToken)));
     DurableFiles.write(directory.resolve(PROBE_SCOPE), probeToken.getBytes(UTF_8));
     DurableFiles.write(directory.resolve(METRICS_SCOPE), metricsToken.getBytes(UTF_8));
@@ -70,7 +70,18 @@ public final class MonitoringTokens {
 
   /** Makes the directory of a new server accept the current tokens. */
   void copyAccess(Path serverDirectory) throws IOException {
-    MonitoringAccess.read(directory).write(serverDirectory);
+    readCurrentAccess().write(serverDirectory);
+  }
+
+  /** A list that is derived from a missing or outdated one would lack the tokens in use. */
+  private MonitoringAccess readCurrentAccess() {
+    MonitoringAccess access = MonitoringAccess.read(directory);
+    if (findMetricsToken().filter(access::isMetricsToken).isEmpty()) {
+      throw new ConfigException(
+          "%s lacks the token '%s' or a %s that lists it: copy the whole directory from the operator who last created tokens"
+              .formatted(directory, METRICS_SCOPE, FileNames.MONITORING_ACCESS));
+    }
+    return access;
   }
 
   private void distributeAccess(MonitoringAccess access) throws IOException {

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.admin.CertificateOperations;
 import org.offpay.admin.ClusterDirectory;
 import org.offpay.admin.ServerId;
+import org.offpay.admin.backup.ShardTasks;
 import org.offpay.cluster.config.ClusterConfig;
 import org.offpay.cluster.config.FileNames;
 import org.offpay.cluster.tls.Identity;
@@ -105,6 +107,35 @@ class ClusterProvisionerTest {
     assertThatThrownBy(
             () -> new CertificateOperations(directory).issueClientCertificate(name, Role.AUDITOR))
         .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void issueClientCertificate_concurrently_recordsEveryCertificate() throws IOException {
+    List<String> names = IntStream.range(0, 8).mapToObj(index -> "teller-" + index).toList();
+
+    ShardTasks.runAll(
+        names.size(),
+        names.size(),
+        index ->
+            new CertificateOperations(directory)
+                .issueClientCertificate(names.get(index), Role.AUDITOR));
+
+    assertThat(new CertificateAuthority(directory.getPath()).listCertificates())
+        .extracting(certificate -> certificate.identity().name())
+        .containsAll(names);
+  }
+
+  @Test
+  void writeTokenLists_currentListIsMissing_fails() throws IOException {
+    MonitoringTokens tokens = new MonitoringTokens(directory);
+    Files.delete(tokens.getDirectory().resolve(FileNames.MONITORING_ACCESS));
+
+    assertThatThrownBy(tokens::rotateTokens).hasMessageContaining("copy the whole directory");
+    assertThatThrownBy(
+            () ->
+                ClusterProvisioner.writeServer(
+                    directory, directory.readTopology(), ServerId.ofNode(0)))
+        .hasMessageContaining("copy the whole directory");
   }
 
   private String[] listFiles(String name) {

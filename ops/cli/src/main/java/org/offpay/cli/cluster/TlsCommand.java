@@ -7,6 +7,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.offpay.admin.CertificateOperations;
 import org.offpay.admin.CertificateOperations.CertificateStatus;
+import org.offpay.admin.CertificateOperations.Revocation;
 import org.offpay.cli.common.ClusterOption;
 import org.offpay.cli.common.OutputOption;
 import org.offpay.cli.common.TextTable;
@@ -53,6 +54,7 @@ public final class TlsCommand {
         "Wrote the key and certificates to "
             + openOperations(cluster).issueClientCertificate(name, role));
     printLine("To run offpay, its holder also needs cluster.json and monitoring-tokens/metrics.");
+    printLine(cluster.getDirectory().describeOfflineChange());
   }
 
   @Command(
@@ -67,6 +69,7 @@ public final class TlsCommand {
         openOperations(cluster).renewCertificates(Objects.requireNonNullElse(names, List.of()));
     printLine("Renewed " + String.join(", ", renewed) + ".");
     printLine("Copy each tls-identity.pem to its host, then run 'offpay tls revoke-superseded'.");
+    printLine(cluster.getDirectory().describeOfflineChange());
   }
 
   @Command(name = "revoke", description = "Make all servers refuse a certificate.")
@@ -77,7 +80,11 @@ public final class TlsCommand {
               description = "All certificates of a holder, or one serial number.")
           String selector)
       throws IOException {
-    printRevocation(openOperations(cluster).revokeCertificates(selector));
+    Revocation revocation = openOperations(cluster).revokeCertificates(selector);
+    printRevocation(revocation.serialNumbers());
+    if (revocation.coversHolder()) {
+      printLine("Every other certificate with the name " + selector + " is refused too.");
+    }
   }
 
   @Command(
@@ -93,6 +100,7 @@ public final class TlsCommand {
   void addAuthority(@Mixin ClusterOption cluster) throws IOException {
     openOperations(cluster).addAuthority();
     printLine("Copy each tls-ca.pem to its host, then run 'offpay tls renew'.");
+    printLine(cluster.getDirectory().describeOfflineChange());
   }
 
   @Command(name = "retire-authorities", description = "Trust only the newest authority key.")

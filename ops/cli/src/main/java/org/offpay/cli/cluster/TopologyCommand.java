@@ -61,6 +61,7 @@ public final class TopologyCommand {
           "For each in turn, stop the gateway, copy its tls-identity.pem to its host and start it.");
       printLine(
           "Then run 'offpay tls revoke-superseded': until then, the old certificates keep their rights.");
+      printLine(admin.getDirectory().describeOfflineChange());
     }
   }
 
@@ -112,6 +113,7 @@ public final class TopologyCommand {
   }
 
   private void printDeployment(ClusterAdmin admin, ServerId server) {
+    printLine(admin.getDirectory().describeOfflineChange());
     printLine(LayoutOptions.describeDeployment(admin.getDirectory(), List.of(server)));
   }
 

@@ -15,7 +15,8 @@ import org.offpay.cluster.tls.Role;
  * @param foundingShardCount shard count at {@code init}; it fixes each external reference's
  *     directory shard and never changes
  * @param shards ordered by id, which starts at 0; active shards precede joining shards
- * @param revokedCertificates hexadecimal serial numbers of TLS certificates that are refused
+ * @param revokedCertificates hexadecimal serial numbers of TLS certificates that are refused, and
+ *     the results of {@link Identity#encodeHolderRevocation}
  */
 public record Topology(
     int foundingShardCount,
@@ -176,6 +177,22 @@ public record Topology(
   public Topology revokeCertificates(List<String> serialNumbers) {
     return withRevokedCertificates(
         Stream.concat(revokedCertificates.stream(), serialNumbers.stream()).distinct().toList());
+  }
+
+  /** Returns a copy that refuses every certificate of {@code holderName}, whatever its serial. */
+  public Topology revokeHolder(String holderName) {
+    return revokeCertificates(List.of(Identity.encodeHolderRevocation(holderName)));
+  }
+
+  /** Undoes {@link #revokeHolder}. Revoked serial numbers stay revoked. */
+  public Topology readmitHolder(String holderName) {
+    String entry = Identity.encodeHolderRevocation(holderName);
+    return withRevokedCertificates(
+        revokedCertificates.stream().filter(other -> !other.equals(entry)).toList());
+  }
+
+  public boolean isHolderRevoked(String holderName) {
+    return revokedCertificates.contains(Identity.encodeHolderRevocation(holderName));
   }
 
   private static int countActive(List<Shard> shards) {

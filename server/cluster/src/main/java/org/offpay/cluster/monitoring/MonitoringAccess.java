@@ -53,7 +53,7 @@ public record MonitoringAccess(List<String> metricsTokenDigests, List<String> pr
         Stream.concat(probeTokenDigests.stream(), other.probeTokenDigests.stream()).toList());
   }
 
-  boolean isMetricsToken(String token) {
+  public boolean isMetricsToken(String token) {
     return metricsTokenDigests.contains(computeDigest(token));
   }
 

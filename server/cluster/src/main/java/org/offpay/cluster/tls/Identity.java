@@ -1,7 +1,10 @@
 package org.offpay.cluster.tls;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.util.HexFormat;
 import java.util.List;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
@@ -28,6 +31,14 @@ public record Identity(Role role, String name) {
       throw new CertificateException(
           "certificate subject \"" + subject + "\": " + e.getMessage(), e);
     }
+  }
+
+  /**
+   * Returns the entry of a revocation list that revokes every certificate of {@code holderName}. It
+   * has the form of a serial number, so that releases before 0.7.0 can read the list.
+   */
+  public static String encodeHolderRevocation(String holderName) {
+    return HexFormat.of().formatHex(("holder:" + holderName).getBytes(UTF_8));
   }
 
   /** Returns the subject for a certificate of this identity. */

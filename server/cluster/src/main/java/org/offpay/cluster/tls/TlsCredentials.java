@@ -144,7 +144,8 @@ public final class TlsCredentials {
       contexts.trustManager().checkClientTrusted(chain, chain[0].getPublicKey().getAlgorithm());
       Identity identity = Identity.fromCertificate(chain[0]);
       BigInteger serialNumber = chain[0].getSerialNumber();
-      if (revokedSerialNumbers.contains(serialNumber)) {
+      BigInteger holder = new BigInteger(Identity.encodeHolderRevocation(identity.name()), 16);
+      if (revokedSerialNumbers.contains(serialNumber) || revokedSerialNumbers.contains(holder)) {
         throw new SSLPeerUnverifiedException(
             "certificate " + serialNumber.toString(16) + " of " + identity + " is revoked");
       }

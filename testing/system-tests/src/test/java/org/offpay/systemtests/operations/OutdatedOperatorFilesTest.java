@@ -1,0 +1,60 @@
+package org.offpay.systemtests.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.offpay.admin.ClusterDirectory;
+import org.offpay.admin.provision.ClusterLayout;
+import org.offpay.localcluster.LocalClusterOptions;
+import org.offpay.localcluster.network.PortAllocator;
+import org.offpay.systemtests.support.CommandResult;
+import org.offpay.systemtests.support.TestCluster;
+
+class OutdatedOperatorFilesTest {
+  @RegisterExtension final TestCluster test = new TestCluster(new LocalClusterOptions(1, 1));
+
+  @Test
+  void revocations_outdatedIndexAndClusterConfig_stayInForce() throws IOException {
+    ClusterDirectory directory = test.getCluster().getDirectory();
+    runCommand("tls issue mallory --role=operator").requireSuccess();
+    Path indexFile = directory.getOfflineDirectory().resolve("tls-certificates.json");
+    byte[] outdatedIndex = Files.readAllBytes(indexFile);
+    byte[] outdatedConfig = Files.readAllBytes(directory.configFile());
+
+    try (PortAllocator ports = new PortAllocator()) {
+      String addition = "topology add-node " + ports.allocatePorts(ClusterLayout.NODE_PORT_COUNT);
+      assertThat(runCommand(addition).requireSuccess())
+          .contains("node-1", directory.describeOfflineChange());
+      Files.write(indexFile, outdatedIndex);
+      runCommand("topology remove node-1").requireSuccess();
+      assertThat(test.getCluster().getAdmin().fetchTopology().isHolderRevoked("node-1")).isTrue();
+      assertThat(runCommand(addition).requireSuccess()).contains("node-2");
+      runCommand("tls revoke mallory").requireSuccess();
+
+      Files.write(directory.configFile(), outdatedConfig);
+      assertThat(runCommand("tls renew").requireSuccess())
+          .contains("node-2")
+          .doesNotContain("mallory");
+      assertThat(runCommand("tls revoke-superseded").requireFailure()).contains("node-2");
+    }
+
+    assertThat(test.getCluster().getAdmin().fetchTopology().isHolderRevoked("mallory")).isTrue();
+    runCommand("tls renew mallory").requireSuccess();
+    assertThat(runCommand("tls list").requireSuccess())
+        .containsPattern("mallory .* revoked")
+        .containsPattern("mallory .* current");
+  }
+
+  private CommandResult runCommand(String command) {
+    return CommandResult.runInProcess(
+        Stream.concat(
+                Stream.of(command.split(" ", -1)),
+                Stream.of("--cluster=" + test.getCluster().getDirectory().configFile()))
+            .toArray(String[]::new));
+  }
+}
