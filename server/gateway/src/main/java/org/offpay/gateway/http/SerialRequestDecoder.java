@@ -5,9 +5,12 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import java.util.List;
 
 /**
@@ -18,14 +21,51 @@ final class SerialRequestDecoder extends HttpRequestDecoder {
   private static final int MAX_CHUNK_BYTES = 64 << 10;
   private static final int MAX_REQUEST_LINE_BYTES = 8 << 10;
 
+  /** A field takes about 100 bytes of objects, however short it is. */
+  private static final int MAX_FIELD_COUNT = 100;
+
+  /** Counts the header and trailer fields of one request as the decoder adds them. */
+  private static final class FieldCounter {
+    private int fieldCount;
+
+    private void countField() {
+      if (++fieldCount > MAX_FIELD_COUNT) {
+        throw new TooLongHttpHeaderException(
+            "a request is limited to " + MAX_FIELD_COUNT + " header and trailer fields");
+      }
+    }
+
+    DefaultHttpHeadersFactory addTo(DefaultHttpHeadersFactory factory) {
+      return factory.withNameValidator(
+          name -> {
+            countField();
+            factory.getNameValidator().validateName(name);
+          });
+    }
+  }
+
+  private final FieldCounter fieldCounter;
   private boolean isPaused;
   private volatile boolean isInputEnded;
 
   SerialRequestDecoder() {
+    this(new FieldCounter());
+  }
+
+  private SerialRequestDecoder(FieldCounter fieldCounter) {
     super(
         new HttpDecoderConfig()
             .setMaxChunkSize(MAX_CHUNK_BYTES)
-            .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES));
+            .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+            .setHeadersFactory(fieldCounter.addTo(DefaultHttpHeadersFactory.headersFactory()))
+            .setTrailersFactory(fieldCounter.addTo(DefaultHttpHeadersFactory.trailersFactory())));
+    this.fieldCounter = fieldCounter;
+  }
+
+  @Override
+  protected HttpMessage createMessage(String[] initialLine) throws Exception {
+    fieldCounter.fieldCount = 0;
+    return super.createMessage(initialLine);
   }
 
   /** Returns whether a complete request waits for the end of its exchange. */

@@ -101,16 +101,26 @@ class HttpConformanceTest {
       413 | PUT /items/1 HTTP/1.1~Host: a~Expect: 100-continue~Content-Length: 11
       414 | GET /items/LONG HTTP/1.1~Host: a
       431 | GET /items/1 HTTP/1.1~Host: LONG
+      431 | GET /items/1 HTTP/1.1~Host: aFIELDS
+      431 | PUT /items/1 HTTP/1.1~Host: a~Transfer-Encoding: chunked~~0FIELDS
       501 | PUT /items/1 HTTP/1.1~Host: a~Transfer-Encoding: gzip, chunked
       505 | GET /items/1 HTTP/2.0~Host: a
       200 | GET /items/1 HTTP/1.0
       200 | GET /items/1 HTTP/1.1~Host: [::1]:80~Connection: close
       """)
   void request_endsConnection_getsExactlyOneResponse(int status, String lines) throws IOException {
-    writeLines(lines.replace("LONG", "x".repeat(8192)));
+    writeLines(lines.replace("LONG", "x".repeat(8192)).replace("FIELDS", "~a:".repeat(100)));
 
     assertThat(client.readResponse().status()).isEqualTo(status);
     assertThat(client.isClosedByServer()).isTrue();
+  }
+
+  @Test
+  void get_hundredFieldsInEachRequest_isServed() throws IOException {
+    for (int index = 0; index < 2; index++) {
+      writeLines("GET /items/1 HTTP/1.1~Host: a" + "~a:".repeat(99));
+      assertThat(client.readResponse().status()).isEqualTo(200);
+    }
   }
 
   @Test
