@@ -56,6 +56,8 @@ final class Feed {
     this.endPosition = state.endPosition();
     this.expiredPosition = state.expiredPosition();
     state.cursors().forEach(cursor -> cursors.put(cursor.consumer(), cursor));
+    // Lets the archive distinguish a lost record from one that is past retention.
+    archive.truncateBefore(startPosition);
   }
 
   record State(

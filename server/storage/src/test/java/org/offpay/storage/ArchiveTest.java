@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -257,6 +258,19 @@ class ArchiveTest extends StoreFixture {
 
     assertThat(store.getArchive().read(1)).isNull();
     verifyRecords(2, 50);
+  }
+
+  @Test
+  void read_retainedSegmentIsMissing_failsTheStore() throws IOException {
+    appendRecords(0, 2000);
+    Path snapshot = saveSnapshot();
+    Files.delete(snapshot.resolve("archive-bodies/0000000000000000000.segment"));
+    restoreSnapshot(snapshot);
+    store.getArchive().truncateBefore(1);
+
+    assertThat(store.getArchive().read(0)).isNull();
+    assertThatThrownBy(() -> store.getArchive().read(1)).hasMessageContaining("segment is missing");
+    assertThatThrownBy(store::requireHealthy).isInstanceOf(StorageException.class);
   }
 
   private void appendRecords(long fromPosition, long toPosition) {

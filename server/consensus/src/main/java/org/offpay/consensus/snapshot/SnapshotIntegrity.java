@@ -1,6 +1,7 @@
 package org.offpay.consensus.snapshot;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -50,9 +51,18 @@ public final class SnapshotIntegrity {
             .formatted(names.get(0), names.size());
   }
 
-  /** Returns whether the known damage can fail a read but not change its result. */
+  /**
+   * Returns whether the known damage can fail a read but not change its result. A missing file has
+   * no checksum that could fail, and the next snapshot would omit it.
+   */
   public boolean isLoadable() {
-    return listDamagedFiles().stream().allMatch(store.getFormat()::isVerifiedOnRead);
+    StoredSnapshot snapshot = store.getLatest();
+    return snapshot == null
+        || listDamagedFiles().stream()
+            .allMatch(
+                name ->
+                    store.getFormat().isVerifiedOnRead(name)
+                        && Files.isRegularFile(snapshot.getFilesDirectory().resolve(name)));
   }
 
   public List<String> listFiles() {

@@ -26,7 +26,9 @@ public final class DiskArchive implements Archive {
   private final RowReader storedPostings;
   private final Generations<SerialGeneration> recentSerials;
   private final Generations<PostingGeneration> recentPostings;
-  private long startPosition;
+
+  /** Unknown until the first {@link #truncateBefore}, because only the ledger stores it. */
+  private volatile long startPosition = NO_POSITION;
 
   public DiskArchive(
       RecordLog records,
@@ -93,7 +95,11 @@ public final class DiskArchive implements Archive {
 
   @Override
   public byte @Nullable [] read(long position) {
-    return records.readRecord(position);
+    byte[] record = records.readRecord(position);
+    if (record == null && startPosition != NO_POSITION && position >= startPosition) {
+      throw records.recordMissingSegment(position);
+    }
+    return record;
   }
 
   @Override
@@ -203,7 +209,7 @@ public final class DiskArchive implements Archive {
       recentPostings.freezeActive();
     }
     // A sweep sees only stored rows, so it starts after the flush.
-    long sweepPosition = startPosition;
+    long sweepPosition = Math.max(0, startPosition);
     long endPosition = records.getState().endPosition();
     writer.submitWrite("start a sweep", () -> sweeper.sweepIfDue(sweepPosition, endPosition));
   }

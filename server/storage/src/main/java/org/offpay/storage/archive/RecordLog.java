@@ -13,8 +13,10 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.offpay.io.CorruptStorageException;
 import org.offpay.io.FileAppender.CachePolicy;
 import org.offpay.storage.engine.BackgroundWriter;
+import org.offpay.storage.engine.StorageException;
 import org.offpay.storage.engine.StoreHealth;
 
 /**
@@ -146,6 +148,13 @@ public final class RecordLog implements AutoCloseable {
     } catch (IOException e) {
       throw health.recordFailure("read record " + position + " in " + directory, e);
     }
+  }
+
+  /** Fails the store, because no segment holds the retained record at {@code position}. */
+  StorageException recordMissingSegment(long position) {
+    return health.recordFailure(
+        "read record " + position,
+        new CorruptStorageException(directory, "a retained archive segment is missing"));
   }
 
   void deleteBefore(long position) {
