@@ -3,14 +3,17 @@ package org.offpay.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.offpay.consensus.network.MessageType;
+import org.offpay.ledgerclient.shard.ReplicaRole;
 
 /** Damage at rest in the files of running replicas. */
 class RepairTest extends ClusterTestBase {
@@ -134,6 +137,51 @@ class RepairTest extends ClusterTestBase {
     node1.start();
 
     cluster.waitUntilConverged();
+  }
+
+  @Test
+  void start_fileIsMissingAndNoMemberSuppliesIt_waitsForTheFile() throws IOException {
+    for (TestNode node : cluster.listStartedNodes()) {
+      node.process.stateMachine().savesUnreadFile = true;
+      node.getGroup().takeSnapshot().join();
+    }
+    node3.kill();
+    for (Path file : node3.listFiles("snapshots")) {
+      if (file.endsWith("archive")) {
+        Files.delete(file);
+      }
+    }
+    cluster.commitValues(1);
+    AtomicInteger requestCount = new AtomicInteger();
+    // Two attempts with both members: the second is the scrubber's if the replica has started.
+    cluster.network.dropRequests(
+        type -> type == MessageType.FIND_SNAPSHOT && requestCount.incrementAndGet() > 0);
+
+    node3.start();
+
+    cluster.waitUntil(() -> requestCount.get() > 4 || !node3.hasRole(ReplicaRole.RECOVERING));
+    assertThat(node3.getStatus().role()).isEqualTo(ReplicaRole.RECOVERING);
+    cluster.network.healLinks();
+    cluster.waitUntilConverged();
+    assertThat(node3.listFiles("snapshots")).anyMatch(file -> file.endsWith("archive"));
+  }
+
+  @Test
+  void start_repairSuppliesASnapshotAheadOfTheLeaders_acceptsAppends() throws IOException {
+    cluster.setMembership(2, 1, 3);
+    cluster.waitUntilConverged();
+    node3.kill();
+    flipByte(node3.listFiles("snapshots").get(0), 0);
+    // More than one append holds, so that one ends inside the snapshot and one spans its end.
+    cluster.commitValues(1500);
+    cluster.waitUntil(() -> node1.getValues().containsAll(cluster.acknowledgedValues));
+    node1.getGroup().takeSnapshot().join();
+    cluster.commitValues(10);
+
+    node3.start();
+
+    cluster.waitUntilConverged();
+    assertThat(node3.getStatus().snapshotIndex()).isGreaterThan(node2.getStatus().snapshotIndex());
   }
 
   private void restartAllWithDamagedSnapshots() throws IOException {

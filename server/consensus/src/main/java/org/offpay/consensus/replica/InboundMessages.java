@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.offpay.consensus.format.EntryId;
 import org.offpay.consensus.jraft.JraftNode;
 import org.offpay.consensus.network.RequestHeader;
 import org.offpay.consensus.recovery.VoteStore;
@@ -81,10 +82,17 @@ final class InboundMessages {
       catchUp.recordLeaderCommit(request.getCommittedIndex());
       electionFilter.recordLeaderMessage();
     }
-    Runnable append = () -> reply.runHandler(() -> node.handleAppendEntriesRequest(request, reply));
+    Runnable append =
+        () -> reply.runHandler(() -> node.handleAppendEntriesRequest(trimAppend(request), reply));
     if (!isRoutineAppend(request) || !node.tryRunAsFollower(append)) {
       queueAppend(append, body);
     }
+  }
+
+  private AppendEntriesRequest trimAppend(AppendEntriesRequest request) {
+    EntryId snapshotTail = storage.getSnapshots().getLastEntryId();
+    boolean isLoaded = snapshotTail.index() <= node.getAppliedIndex();
+    return isLoaded ? AppendTrimmer.trimAppend(request, snapshotTail) : request;
   }
 
   /** Such an append overtakes none and touches no file, so it need not leave the network thread. */
