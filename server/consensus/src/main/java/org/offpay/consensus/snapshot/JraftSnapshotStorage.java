@@ -13,7 +13,6 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +31,7 @@ public final class JraftSnapshotStorage implements SnapshotStorage {
     void setSnapshotTail(EntryId lastEntryId) throws IOException;
   }
 
+  private final VerifiedFiles verifiedFiles = new VerifiedFiles();
   private final SnapshotStore store;
   private final SnapshotIntegrity integrity;
   private final GroupChannel channel;
@@ -145,7 +145,7 @@ public final class JraftSnapshotStorage implements SnapshotStorage {
           store.publishSnapshot(
               filesDirectory,
               download.downloadFiles(
-                  filesDirectory, Set.of(), (local, file) -> !integrity.isDamaged(file)));
+                  filesDirectory, verifiedFiles, (local, file) -> !integrity.isDamaged(file)));
           tailListener.setSnapshotTail(store.getLastEntryId());
         }
       } catch (IOException e) {

@@ -5,20 +5,20 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiPredicate;
+import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.function.IORunnable;
 import org.offpay.consensus.format.Encoding;
 import org.offpay.consensus.network.GroupChannel;
 import org.offpay.consensus.network.MessageType;
+import org.offpay.consensus.snapshot.VerifiedFiles.Level;
 import org.offpay.io.CorruptStorageException;
 import org.offpay.io.DurableFiles;
 import org.offpay.io.FileIo;
@@ -33,7 +33,6 @@ final class SnapshotDownload {
   private static final Logger logger = LoggerFactory.getLogger(SnapshotDownload.class);
   private static final int MAX_OUTSTANDING_CHUNKS = 4;
   private static final long REQUEST_TIMEOUT_MILLIS = 10_000;
-  private static final double MAX_FREE_SPACE_SHARE = 0.9;
 
   /** One large fsync would delay the log writes of every group on the disk. */
   private static final long SYNC_INTERVAL_BYTES = 8 << 20;
@@ -55,42 +54,48 @@ final class SnapshotDownload {
   /**
    * Blocks until {@code filesDirectory} holds exactly the snapshot's verified and synced files.
    *
-   * @param verifiedFiles the files in {@code filesDirectory} that need no further check
+   * @param verifiedFiles the checks of earlier attempts in {@code filesDirectory}; updated
    * @param isLocalFileUsable tells whether a file of the latest local snapshot may be linked
    * @throws IOException if the local disk fails
    * @throws CompletionException if the transfer fails or is cancelled
    */
   Manifest downloadFiles(
       Path filesDirectory,
-      Set<SnapshotFile> verifiedFiles,
+      VerifiedFiles verifiedFiles,
       BiPredicate<StoredSnapshot, SnapshotFile> isLocalFileUsable)
       throws IOException {
     Manifest manifest =
         Encoding.decode(
             awaitResponse(sendRequest(MessageType.READ_MANIFEST, "", 0)), Manifest::readFrom);
     deleteUnusableFiles(filesDirectory, manifest, verifiedFiles);
-    requireFreeSpace(filesDirectory, manifest);
-    List<SnapshotFile> receivedFiles = new ArrayList<>();
-    for (SnapshotFile file : manifest.files().values()) {
-      Path target = filesDirectory.resolve(file.name());
-      Files.createDirectories(requireNonNull(target.getParent()));
-      if (Files.exists(target)) {
-        if (!verifiedFiles.contains(file)) {
-          DurableFiles.sync(target);
-          receivedFiles.add(file);
+    FileStore volume = Files.getFileStore(filesDirectory);
+    try (SpaceReservation reservation = new SpaceReservation(volume)) {
+      reserveSpace(reservation, volume, filesDirectory, manifest);
+      for (SnapshotFile file : manifest.files().values()) {
+        Path target = filesDirectory.resolve(file.name());
+        Files.createDirectories(requireNonNull(target.getParent()));
+        if (Files.exists(target)) {
+          continue;
         }
-      } else if (!linkLocalFile(file, target, isLocalFileUsable)) {
-        transferFile(file, target);
-        verifyReceivedFile(file, filesDirectory, () -> file.verifyIn(filesDirectory));
-        receivedFiles.add(file);
+        if (linkLocalFile(file, target, isLocalFileUsable)) {
+          verifiedFiles.setLevel(file, Level.CONTENT);
+        } else {
+          transferFile(file, target);
+          reservation.recordWrite(file.sizeBytes());
+          verifyReceivedFile(file, filesDirectory, () -> file.verifyIn(filesDirectory));
+          verifiedFiles.setLevel(file, Level.CHECKSUM);
+        }
       }
     }
     // A release before 0.5.0 may have given damaged bytes a valid checksum.
-    for (SnapshotFile file : receivedFiles) {
-      verifyReceivedFile(
-          file,
-          filesDirectory,
-          () -> store.getFormat().verifySnapshotFile(filesDirectory, file.name()));
+    for (SnapshotFile file : manifest.files().values()) {
+      if (verifiedFiles.getLevel(file) != Level.CONTENT) {
+        verifyReceivedFile(
+            file,
+            filesDirectory,
+            () -> store.getFormat().verifySnapshotFile(filesDirectory, file.name()));
+        verifiedFiles.setLevel(file, Level.CONTENT);
+      }
     }
     logger.info(
         "Downloaded snapshot {} from node {}: transferred {} of {} bytes",
@@ -106,17 +111,25 @@ final class SnapshotDownload {
   }
 
   private static void deleteUnusableFiles(
-      Path filesDirectory, Manifest manifest, Set<SnapshotFile> verifiedFiles) throws IOException {
+      Path filesDirectory, Manifest manifest, VerifiedFiles verifiedFiles) throws IOException {
+    verifiedFiles.retainFiles(manifest, filesDirectory);
     for (Path path : SnapshotStore.findPaths(filesDirectory, Files::isRegularFile)) {
       SnapshotFile file = manifest.files().get(filesDirectory.relativize(path).toString());
-      if (file == null || !(verifiedFiles.contains(file) || file.isIntactIn(filesDirectory))) {
+      if (file != null && verifiedFiles.getLevel(file) != Level.NONE) {
+        continue;
+      }
+      if (file != null && file.isIntactIn(filesDirectory)) {
+        DurableFiles.sync(path);
+        verifiedFiles.setLevel(file, Level.CHECKSUM);
+      } else {
         Files.delete(path);
       }
     }
   }
 
-  /** A full disk would stop the node's other replicas too. */
-  private void requireFreeSpace(Path filesDirectory, Manifest manifest) throws IOException {
+  private void reserveSpace(
+      SpaceReservation reservation, FileStore volume, Path filesDirectory, Manifest manifest)
+      throws IOException {
     StoredSnapshot local = store.getLatest();
     long missingBytes =
         manifest.files().values().stream()
@@ -125,13 +138,24 @@ final class SnapshotDownload {
             .filter(file -> Files.notExists(filesDirectory.resolve(file.name())))
             .mapToLong(SnapshotFile::sizeBytes)
             .sum();
-    long freeBytes = Files.getFileStore(filesDirectory).getUsableSpace();
-    if (missingBytes > MAX_FREE_SPACE_SHARE * freeBytes) {
-      throw new CompletionException(
-          new IOException(
-              "snapshot %d needs %d more bytes, too many of the %d that are free"
-                  .formatted(snapshotIndex, missingBytes, freeBytes)));
+    long freeBytes = volume.getUsableSpace();
+    if (reservation.tryReserve(missingBytes, freeBytes)) {
+      store.setDownloadProblem("");
+      return;
     }
+    long reservedBytes = reservation.getVolumeReservedBytes();
+    if (reservedBytes == 0) {
+      // Otherwise the interrupted downloads of several replicas could block each other permanently.
+      FileUtils.deleteDirectory(requireNonNull(filesDirectory.getParent()).toFile());
+    }
+    String problem =
+        "the download of snapshot %d needs %d more bytes, but its volume has %d free, of which other downloads need %d"
+            .formatted(snapshotIndex, missingBytes, freeBytes, reservedBytes);
+    if (store.getDownloadProblem().isEmpty()) {
+      logger.warn("Cannot write to {}: {}", filesDirectory, problem);
+    }
+    store.setDownloadProblem(problem);
+    throw new CompletionException(new IOException(problem));
   }
 
   private boolean linkLocalFile(

@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.apache.commons.io.FileUtils;
@@ -29,6 +28,7 @@ public final class SnapshotReplacer {
   private static final Logger logger = LoggerFactory.getLogger(SnapshotReplacer.class);
   private static final long FIND_TIMEOUT_MILLIS = 30_000;
 
+  private final VerifiedFiles verifiedFiles = new VerifiedFiles();
   private final SnapshotStore store;
   private final SnapshotIntegrity integrity;
   private final GroupChannel channel;
@@ -117,10 +117,9 @@ public final class SnapshotReplacer {
   private void downloadSnapshot(int sourceId, long index) throws IOException {
     Path directory = store.getRepairDirectory();
     Path filesDirectory = directory.resolve(StoredSnapshot.FILES_NAME);
-    Set<SnapshotFile> verifiedFiles =
-        readPrefetched()
-            .map(snapshot -> Set.copyOf(snapshot.manifest().files().values()))
-            .orElse(Set.of());
+    readPrefetched().stream()
+        .flatMap(snapshot -> snapshot.manifest().files().values().stream())
+        .forEach(file -> verifiedFiles.setLevel(file, VerifiedFiles.Level.CONTENT));
     DurableFiles.createDirectories(filesDirectory);
     // The manifest and the marker describe the previous download.
     for (Path child : FileIo.listDirectory(directory)) {

@@ -50,6 +50,7 @@ public final class SnapshotStore {
   private final List<StoredSnapshot> references = new ArrayList<>();
   private final Map<Long, Lease> leasesByIndex = new HashMap<>();
   private volatile @Nullable StoredSnapshot latest;
+  private volatile String downloadProblem = "";
 
   public SnapshotStore(
       Path directory, SnapshotFormat format, Executor workers, FailureHandler failureHandler) {
@@ -94,6 +95,15 @@ public final class SnapshotStore {
     for (Path older : snapshots.subList(0, snapshots.size() - 1)) {
       FileUtils.deleteDirectory(older.toFile());
     }
+  }
+
+  /** Returns why the latest download could not start, for operators; otherwise empty. */
+  public String getDownloadProblem() {
+    return downloadProblem;
+  }
+
+  void setDownloadProblem(String problem) {
+    downloadProblem = problem;
   }
 
   SnapshotFormat getFormat() {
@@ -209,6 +219,7 @@ public final class SnapshotStore {
       files.put(name, file);
     }
     publishSnapshot(filesDirectory, new Manifest(lastEntryId, members, files));
+    downloadProblem = "";
   }
 
   private SnapshotFile verifyNewFile(Path filesDirectory, String name, @Nullable Long knownChecksum)
