@@ -24,12 +24,18 @@ final class InMemoryPeerNetwork implements AutoCloseable {
 
   private final Map<Integer, RaftHost> hosts = new ConcurrentHashMap<>();
   private final Set<Link> cutLinks = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> entryDroppingNodeIds = ConcurrentHashMap.newKeySet();
   private final Set<Link> refusedLinks = ConcurrentHashMap.newKeySet();
   private final Map<MessageType, Integer> requestCounts = new ConcurrentHashMap<>();
   private final Map<Integer, Long> sendDelaysMillis = new ConcurrentHashMap<>();
   private final Map<Integer, Long> acknowledgedIndexes = new ConcurrentHashMap<>();
   private final ExecutorService eventLoop = Executors.newSingleThreadExecutor();
   private volatile Predicate<MessageType> dropRule = type -> false;
+
+  /** Drops the appends of {@code sourceId} that hold entries, but not its heartbeats. */
+  void dropEntriesFrom(int sourceId) {
+    entryDroppingNodeIds.add(sourceId);
+  }
 
   void attachHost(int nodeId, RaftHost host) {
     hosts.put(nodeId, host);
@@ -62,6 +68,7 @@ final class InMemoryPeerNetwork implements AutoCloseable {
 
   void healLinks() {
     cutLinks.clear();
+    entryDroppingNodeIds.clear();
     sendDelaysMillis.clear();
     dropRule = type -> false;
   }
@@ -93,7 +100,10 @@ final class InMemoryPeerNetwork implements AutoCloseable {
       if (refusedLinks.contains(new Link(sourceId, targetId))) {
         throw new RpcException(RpcException.Reason.UNREACHABLE, "connection refused");
       }
-      if (target == null || !isConnected(sourceId, targetId) || dropRule.test(type)) {
+      if (target == null
+          || !isConnected(sourceId, targetId)
+          || dropRule.test(type)
+          || (appendedIndex > 0 && entryDroppingNodeIds.contains(sourceId))) {
         dropCall(response);
         return;
       }

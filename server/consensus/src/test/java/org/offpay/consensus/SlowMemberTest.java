@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.consensus.health.Slowness;
+import org.offpay.consensus.network.MessageType;
 
 class SlowMemberTest extends ClusterTestBase {
   /** A fault that leaves the leader able to lead. */
@@ -89,6 +91,51 @@ class SlowMemberTest extends ClusterTestBase {
     node1.kill();
 
     cluster.commitValues(1);
+  }
+
+  @Test
+  void leader_onlyItsHeartbeatsArrive_isReplaced() {
+    cluster.network.dropEntriesFrom(1);
+
+    cluster.commitValues(1);
+
+    cluster.network.healLinks();
+    cluster.waitUntilConverged();
+  }
+
+  @Test
+  void leader_cannotCommitAndHasNoSuccessor_reportsTheStall() {
+    node3.kill();
+    cluster.network.dropEntriesFrom(1);
+    cluster.network.dropEntriesFrom(2);
+
+    cluster.writeValue(node1);
+
+    cluster.waitUntil(
+        () ->
+            Stream.of(node1, node2)
+                .anyMatch(node -> node.getStatus().detail().contains("has applied no entry")));
+  }
+
+  @Test
+  void leader_slowWhileANewMemberDownloads_handsOver() {
+    cluster.commitValues(300); // A member that lacks at most 256 entries counts as caught up.
+    for (TestNode node : List.of(node1, node2, node3)) {
+      cluster.waitUntilConverged();
+      node.getGroup().takeSnapshot().join();
+      node.getGroup().takeSnapshot().join();
+    }
+    cluster.network.dropRequests(type -> type == MessageType.READ_CHUNK);
+    cluster.setMembership(1, 2, 3, 4);
+    cluster.getNode(4).start();
+    cluster.waitUntil(() -> cluster.network.getRequestCount(MessageType.READ_MANIFEST) > 0);
+
+    node1.syncDelayMillis = 600;
+
+    commitValuesUntil(() -> cluster.findLeader().filter(leader -> leader != node1).isPresent());
+    node1.syncDelayMillis = 0;
+    cluster.network.healLinks();
+    commitValuesUntil(() -> node2.getStatus().memberIds().contains(4));
   }
 
   private void commitValuesUntil(BooleanSupplier condition) {

@@ -2,6 +2,7 @@ package org.offpay.consensus.format;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import org.apache.commons.io.function.IOConsumer;
 import org.offpay.io.FileAppender.CachePolicy;
 
 /** The durability primitive of the log and the vote. */
@@ -26,4 +27,9 @@ public interface Disk {
   }
 
   void syncData(FileChannel channel) throws IOException;
+
+  /** Runs {@code write}, which ends with a sync on the disk that it receives, as one operation. */
+  default void runDurableWrite(IOConsumer<Disk> write) throws IOException {
+    write.accept(this);
+  }
 }

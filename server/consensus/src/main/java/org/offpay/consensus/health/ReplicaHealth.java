@@ -120,6 +120,14 @@ public final class ReplicaHealth implements MeasuredDelays {
     return Math.max(memberMillis, SYNCS_PER_REQUEST * syncs.getLatestMillis());
   }
 
+  /**
+   * Returns how long a majority without this replica may need to answer a request that waits for
+   * the disks, or nothing if no such majority answers.
+   */
+  public OptionalLong findOtherMajorityMillis() {
+    return findMajorityValue(ReplicaHealth::getRequestMillis, List.of());
+  }
+
   private void probeMembers() {
     List<Integer> connectedIds = new ArrayList<>(List.of(channel.getNodeId()));
     probes.keySet().retainAll(members.getAllIds());
@@ -145,9 +153,14 @@ public final class ReplicaHealth implements MeasuredDelays {
 
   /** Returns the lowest value that enough members stay within to form a majority with this one. */
   private OptionalLong findMajorityValue(ToLongFunction<Observation> measure) {
+    return findMajorityValue(measure, List.of(channel.getNodeId()));
+  }
+
+  private OptionalLong findMajorityValue(
+      ToLongFunction<Observation> measure, List<Integer> includedIds) {
     List<Map.Entry<Integer, Observation>> sorted = new ArrayList<>(listObservations().entrySet());
     sorted.sort(Map.Entry.comparingByValue(Comparator.comparingLong(measure)));
-    List<Integer> nodeIds = new ArrayList<>(List.of(channel.getNodeId()));
+    List<Integer> nodeIds = new ArrayList<>(includedIds);
     for (Map.Entry<Integer, Observation> member : sorted) {
       nodeIds.add(member.getKey());
       if (members.isQuorum(nodeIds)) {

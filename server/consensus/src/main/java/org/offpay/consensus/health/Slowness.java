@@ -6,7 +6,8 @@ public enum Slowness {
   PAUSES("its process pauses or lacks CPU"),
   NETWORK("its links to the other replicas are slow or cut"),
   GATEWAYS("most gateways reach it only through another node"),
-  STATE_MACHINE("its ledger has stalled");
+  STATE_MACHINE("its ledger has stalled"),
+  NO_PROGRESS("it could not commit entries");
 
   private final String description;
 

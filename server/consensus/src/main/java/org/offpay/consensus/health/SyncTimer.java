@@ -5,10 +5,14 @@ import java.nio.channels.FileChannel;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
+import org.apache.commons.io.function.IOConsumer;
 import org.offpay.consensus.format.Disk;
 import org.offpay.io.FileAppender.CachePolicy;
 
-/** Times the syncs of one replica. Thread-safe. */
+/**
+ * Times the syncs of one replica, each with the writes before it: with direct I/O, a slow disk
+ * delays the write. Thread-safe.
+ */
 public final class SyncTimer implements Disk {
   private final Disk disk;
   private final Deque<Long> runningStartNanos = new ArrayDeque<>();
@@ -26,9 +30,14 @@ public final class SyncTimer implements Disk {
 
   @Override
   public void syncData(FileChannel channel) throws IOException {
+    runDurableWrite(untimedDisk -> untimedDisk.syncData(channel));
+  }
+
+  @Override
+  public void runDurableWrite(IOConsumer<Disk> write) throws IOException {
     long startNanos = startSync();
     try {
-      disk.syncData(channel);
+      write.accept(disk);
     } finally {
       finishSync(startNanos);
     }

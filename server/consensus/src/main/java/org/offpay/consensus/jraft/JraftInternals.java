@@ -66,4 +66,16 @@ record JraftInternals(NodeImpl node, LogManager log, BallotBox ballotBox, FSMCal
       throw new LinkageError("cannot call NodeImpl.handleElectionTimeout", e);
     }
   }
+
+  /** Fails a membership change that is not in the log yet. The caller holds the node's lock. */
+  void abortCatchUp() {
+    try {
+      Object change = FieldUtils.readField(node, "confCtx", true);
+      if (FieldUtils.readField(change, "stage", true).toString().equals("STAGE_CATCHING_UP")) {
+        MethodUtils.invokeMethod(change, true, "reset");
+      }
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot reset NodeImpl.confCtx", e);
+    }
+  }
 }

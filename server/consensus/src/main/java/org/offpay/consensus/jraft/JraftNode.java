@@ -121,6 +121,19 @@ public final class JraftNode extends NodeImpl {
     handleTimeoutNowRequest(TimeoutNowRequest.newBuilder().setTerm(term + 1).buildPartial(), null);
   }
 
+  /**
+   * Cancels a membership change that still waits for its new member to catch up. Until it ends, the
+   * library refuses to transfer leadership.
+   */
+  public void abortCatchUp() {
+    writeLock.lock();
+    try {
+      getInternals().abortCatchUp();
+    } finally {
+      writeLock.unlock();
+    }
+  }
+
   private JraftInternals getInternals() {
     return requireNonNull(internals);
   }

@@ -116,7 +116,11 @@ public final class LeadershipBalancer {
         .max(
             Comparator.comparingLong(FollowerProgress::matchIndex)
                 .thenComparingLong(FollowerProgress::appliedIndex))
-        .map(successor -> transferTo(successor.nodeId(), cause))
+        .map(
+            successor -> {
+              node.abortCatchUp(); // The successor starts the change again.
+              return transferTo(successor.nodeId(), cause);
+            })
         .orElse(false);
   }
 

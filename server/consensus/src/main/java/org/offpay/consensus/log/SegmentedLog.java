@@ -107,6 +107,10 @@ public final class SegmentedLog implements Closeable {
 
   /** Appends consecutive entries with one fdatasync. An empty log may start at any index. */
   public void appendEntries(List<LogEntry> entries) throws IOException {
+    disk.runDurableWrite(targetDisk -> writeEntries(entries, targetDisk));
+  }
+
+  private void writeEntries(List<LogEntry> entries, Disk targetDisk) throws IOException {
     long firstIndex = entries.get(0).getId().getIndex();
     if (lastIndex != 0 && firstIndex != lastIndex + 1) {
       throw new IOException("cannot append index " + firstIndex + " after index " + lastIndex);
@@ -120,9 +124,9 @@ public final class SegmentedLog implements Closeable {
       segment = Segment.create(directory, firstIndex, obsolete);
     }
     if (appender == null) {
-      appender = segment.openAppender(writeBuffer, disk);
+      appender = segment.openAppender(writeBuffer, targetDisk);
     }
-    segment.appendEntries(entries, appender, disk);
+    segment.appendEntries(entries, appender, targetDisk);
     publishSegment(segment);
   }
 

@@ -135,8 +135,11 @@ public final class VoteStore implements RaftMetaStorage, Closeable {
   }
 
   private void saveState(VoterState newState) throws IOException {
-    newState.writeFile(channel);
-    disk.syncData(channel);
+    disk.runDurableWrite(
+        targetDisk -> {
+          newState.writeFile(channel);
+          targetDisk.syncData(channel);
+        });
     record.setVoterState(newState);
     state = newState;
   }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.offpay.cluster.tls.Identity;
@@ -29,18 +30,24 @@ import org.offpay.consensus.jraft.MessageSender;
 import org.offpay.consensus.leader.Followers;
 import org.offpay.consensus.leader.LeadershipBalancer;
 import org.offpay.consensus.leader.MembershipReconciler;
+import org.offpay.consensus.leader.ProgressWatchdog;
 import org.offpay.consensus.network.RequestHeader;
 import org.offpay.consensus.recovery.MemberReport;
 import org.offpay.consensus.recovery.VoteStore;
 import org.offpay.ledgerclient.shard.ReplicaRole;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A replica while it takes part in Raft: the library's node and everything around it. */
 final class ActiveReplica<P extends Proposal> {
+  private static final Logger logger = LoggerFactory.getLogger(ActiveReplica.class);
+
   private final ReplicaContext context;
   private final ReplicaStorage storage;
   private final JraftNode node;
   private final Followers followers = new Followers();
   private final CatchUpTracker catchUp = new CatchUpTracker();
+  private final ProgressWatchdog watchdog = new ProgressWatchdog();
   private final PendingProposals<P> proposals;
   private final ReadIndexBatcher reads;
   private final StateMachineDriver<P> driver;
@@ -111,6 +118,7 @@ final class ActiveReplica<P extends Proposal> {
     if (!holdsLeadership()) {
       failRequests(PendingProposals.createNotLeaderError("the replica lost its leadership"));
     }
+    checkProgress();
     balancer.checkLeadership(getAppliedIndex(), fasterMemberIds, desired.getPreferredLeaderId());
     if (isLeader()) {
       reconciler.reconcileMembers(members, desired);
@@ -123,6 +131,27 @@ final class ActiveReplica<P extends Proposal> {
     snapshots.checkTriggers(
         driver.getReplayCost(context.options().snapshotLogBytes()),
         followers.listResponsive().stream().anyMatch(peer -> peer.matchIndex() < snapshotIndex));
+  }
+
+  /** Ends a stalled leadership if the other members can elect one of themselves. */
+  private void checkProgress() {
+    long term = storage.getVotes().getTerm();
+    watchdog.addSample(holdsLeadership(), getAppliedIndex(), node.getLastIndex());
+    OptionalLong requestMillis = health.findOtherMajorityMillis();
+    // If their disks are slow too, the others would commit no sooner.
+    long allowanceMillis = 2 * requestMillis.orElse(0);
+    if (requestMillis.isPresent()
+        && watchdog.isStalled(allowanceMillis)
+        && !electionFilter.isAbandoned(term)
+        && followers.listResponsive(JraftOptions.ELECTION_TIMEOUT_MILLIS).stream()
+            .anyMatch(follower -> follower.matchIndex() >= node.getCommitIndex())) {
+      electionFilter.abandonTerm(term, allowanceMillis);
+      health.recordSlowness(Slowness.NO_PROGRESS);
+      logger.warn(
+          "The leader of group {} steps down: it has applied no entry for {} ms",
+          context.options().groupId(),
+          watchdog.getStallMillis());
+    }
   }
 
   boolean isLeader() {
@@ -165,6 +194,7 @@ final class ActiveReplica<P extends Proposal> {
   }
 
   void proposeEntry(ByteBuffer data, P proposal) {
+    watchdog.recordProposal();
     proposals.submitProposal(data, proposal, driver.getLeaderTerm());
   }
 
@@ -248,10 +278,17 @@ final class ActiveReplica<P extends Proposal> {
   }
 
   private String describeProblem(Optional<Slowness> slowness) {
+    String downloadProblem = storage.getSnapshots().getDownloadProblem();
+    if (!downloadProblem.isEmpty() && !isCaughtUp()) {
+      return downloadProblem;
+    }
     VoteStore votes = storage.getVotes();
     if (!votes.hasReachedFloor()) {
       return "the replica waits for a leader whose log reaches its recovery floor, "
           + votes.getFloor();
+    }
+    if (watchdog.isStalled(0)) {
+      return "it leads, but has applied no entry for " + watchdog.getStallMillis() / 1_000 + " s";
     }
     String damage = storage.getIntegrity().describeDamage();
     return slowness

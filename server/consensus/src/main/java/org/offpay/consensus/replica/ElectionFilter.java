@@ -20,6 +20,7 @@ final class ElectionFilter {
   private final MeasuredDelays delays;
   private volatile long deferUntilNanos = System.nanoTime();
   private volatile long lastDeferredTerm;
+  private volatile long abandonedTerm;
 
   ElectionFilter(int localNodeId, JraftNode node, VoteStore votes, MeasuredDelays delays) {
     this.delays = delays;
@@ -75,6 +76,23 @@ final class ElectionFilter {
         System.nanoTime()
             + TimeUnit.MILLISECONDS.toNanos(
                 JraftOptions.ELECTION_TIMEOUT_MILLIS + delays.getElectionMillis());
+  }
+
+  /**
+   * Stops this leader's appends and heartbeats in {@code term}, and lets the other members elect
+   * first. The library steps down when its lease ends. Unlike a transfer or a new term, this needs
+   * neither the local disk, nor the library's lock, nor a follower with the whole log.
+   */
+  void abandonTerm(long term, long electionMillis) {
+    abandonedTerm = term;
+    deferUntilNanos =
+        System.nanoTime()
+            + TimeUnit.MILLISECONDS.toNanos(
+                4L * JraftOptions.ELECTION_TIMEOUT_MILLIS + electionMillis);
+  }
+
+  boolean isAbandoned(long term) {
+    return term == abandonedTerm;
   }
 
   /** Ends any deferral, which would otherwise delay the replacement of this leader. */

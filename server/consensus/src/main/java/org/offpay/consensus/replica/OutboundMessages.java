@@ -95,7 +95,9 @@ final class OutboundMessages implements MessageSender {
   /** Returns null for a request that must not be sent. */
   private @Nullable MessageType findSendableType(Message request) {
     if (request instanceof AppendEntriesRequest append) {
-      return hasCompactedEntry(append) ? null : MessageType.APPEND_ENTRIES;
+      return hasCompactedEntry(append) || electionFilter.isAbandoned(append.getTerm())
+          ? null
+          : MessageType.APPEND_ENTRIES;
     } else if (request instanceof RequestVoteRequest vote) {
       return electionFilter.allowsCandidacy(vote) ? MessageType.REQUEST_VOTE : null;
     } else if (request instanceof TimeoutNowRequest) {
