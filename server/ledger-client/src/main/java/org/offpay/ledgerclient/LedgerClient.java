@@ -1,13 +1,10 @@
 package org.offpay.ledgerclient;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.ClusterConfig;
@@ -161,7 +158,8 @@ public final class LedgerClient implements AutoCloseable {
       String externalReference, String displayName, byte @Nullable [] publicKey) {
     return Futures.captureError(
         () -> {
-          int homeShard = selectShard(externalReference, getTopology().getActiveShardCount());
+          int homeShard =
+              RegisterWallet.selectShard(externalReference, getTopology().getActiveShardCount());
           return registerWallet(
               new RegisterWallet(externalReference, homeShard, displayName, publicKey));
         });
@@ -203,19 +201,9 @@ public final class LedgerClient implements AutoCloseable {
         });
   }
 
-  /**
-   * The hash is part of the stored format: a registration is found only on the shard that it
-   * selects.
-   */
-  static int selectShard(String externalReference, int shardCount) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(externalReference.getBytes(UTF_8));
-    return (int) (checksum.getValue() % shardCount);
-  }
-
   /** Returns the shard that holds the registration of {@code externalReference}. */
   public int getDirectoryShard(String externalReference) {
-    return selectShard(externalReference, getTopology().foundingShardCount());
+    return RegisterWallet.selectShard(externalReference, getTopology().foundingShardCount());
   }
 
   /**

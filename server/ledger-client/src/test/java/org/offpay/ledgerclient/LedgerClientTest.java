@@ -168,7 +168,7 @@ class LedgerClientTest {
 
   @Test
   void selectShard_crc32cCheckValue_isStable() {
-    assertThat(LedgerClient.selectShard("123456789", 1_000)).isEqualTo(0xE3069283L % 1_000);
+    assertThat(RegisterWallet.selectShard("123456789", 1_000)).isEqualTo(0xE3069283L % 1_000);
   }
 
   @ParameterizedTest
@@ -176,7 +176,7 @@ class LedgerClientTest {
   void selectShard_sequentialReferences_spreadsEvenly(int shardCount) {
     int[] counts = new int[shardCount];
     for (int index = 0; index < 5_000 * shardCount; index++) {
-      counts[LedgerClient.selectShard("customer-" + index, shardCount)]++;
+      counts[RegisterWallet.selectShard("customer-" + index, shardCount)]++;
     }
     assertThat(IntStream.of(counts).max().orElseThrow()).isLessThan(5_300);
   }

@@ -1,9 +1,13 @@
 package org.offpay.ledger;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Optional;
 import java.util.function.Function;
 import org.offpay.ledger.api.EntryFormat;
+import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.ShardCodec;
+import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.query.GetDocument;
 import org.offpay.ledger.api.query.Query;
 import org.offpay.ledger.api.query.ReadSnapshotSummary;
@@ -39,6 +43,19 @@ public record RestoredLedger(Ledger ledger) {
               ledger.getRows().cut(epoch);
               return new ReadSnapshotSummary(epoch);
             }));
+  }
+
+  /** Returns whether a sample of the registrations belongs here under {@code shardCount}. */
+  public boolean matchesFoundingShardCount(int shardCount) {
+    int shard = ledger.getState().shard();
+    return Rows.list(
+            ledger.getRows(),
+            Table.REGISTRATION.createKey(),
+            Table.REGISTRATION.createEndKey(),
+            Limits.MAX_PAGE_SIZE,
+            (key, value) -> new String(key, 1, key.length - 1, UTF_8))
+        .stream()
+        .allMatch(reference -> RegisterWallet.selectShard(reference, shardCount) == shard);
   }
 
   /** Keeps the id for its external reference, unless the registration has survived. */

@@ -2,7 +2,9 @@ package org.offpay.admin.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -27,6 +29,7 @@ import org.offpay.ledger.api.Limits;
  */
 public record BackupDirectory(Path path) {
   private static final String BASE_PREFIX = "base-";
+  private static final String READER_LOCK_FILE = "readers.lock";
   private static final DateTimeFormatter BASE_TIME =
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSSX", Locale.ROOT).withZone(ZoneOffset.UTC);
 
@@ -83,16 +86,55 @@ public record BackupDirectory(Path path) {
   /** Downloads a base, which appears only once it is complete. */
   public BaseBackup addBase(ClusterAdmin admin) throws IOException {
     Path staging = clearStagingDirectory();
-    BackupManifest manifest = BackupWriter.writeBase(admin, staging);
-    Path base =
-        path.resolve(
-            BASE_PREFIX + BASE_TIME.format(Instant.ofEpochMilli(manifest.startedAtMillis())));
-    DurableFiles.rename(staging, base);
-    return BaseBackup.read(base, true);
+    try {
+      BackupManifest manifest = BackupWriter.writeBase(admin, staging);
+      Path base =
+          path.resolve(
+              BASE_PREFIX + BASE_TIME.format(Instant.ofEpochMilli(manifest.startedAtMillis())));
+      DurableFiles.rename(staging, base);
+      return BaseBackup.read(base, true);
+    } finally {
+      clearStagingDirectory();
+    }
   }
 
-  /** Keeps the latest {@code baseCount} bases, and the entries after the oldest of them. */
-  public void deleteOldBases(int baseCount) throws IOException {
+  /** Keeps a follower in another process from deleting anything until the result is closed. */
+  public Closeable lockForReading() throws IOException {
+    if (!Files.exists(path.resolve(READER_LOCK_FILE))) {
+      return () -> {};
+    }
+    FileChannel channel = FileChannel.open(path.resolve(READER_LOCK_FILE));
+    try {
+      channel.lock(0, Long.MAX_VALUE, /* shared= */ true);
+    } catch (IOException e) {
+      // No follower can run on a file system without locks.
+      channel.close();
+    }
+    return channel;
+  }
+
+  /** Prepares the directory for a follower, which has locked it. */
+  public void prepareForFollower() throws IOException {
+    clearStagingDirectory();
+    FileIo.openOrCreate(path.resolve(READER_LOCK_FILE)).close();
+  }
+
+  /**
+   * Keeps the latest {@code baseCount} bases, and the entries after the oldest of them.
+   *
+   * @return false if a reader prevents the deletion
+   */
+  public boolean tryDeleteOldBases(int baseCount) throws IOException {
+    try (FileChannel channel = FileIo.openOrCreate(path.resolve(READER_LOCK_FILE))) {
+      if (channel.tryLock() == null) {
+        return false;
+      }
+      deleteOldBases(baseCount);
+      return true;
+    }
+  }
+
+  private void deleteOldBases(int baseCount) throws IOException {
     List<BaseBackup> bases = listBases();
     int obsoleteCount = Math.max(0, bases.size() - baseCount);
     for (BaseBackup base : bases.subList(0, obsoleteCount)) {
@@ -105,6 +147,7 @@ public record BackupDirectory(Path path) {
     }
   }
 
+  /** Deletes what an interrupted download or deletion has left, and returns its path. */
   private Path clearStagingDirectory() throws IOException {
     Path staging = path.resolve("incomplete");
     FileUtils.deleteDirectory(staging.toFile());

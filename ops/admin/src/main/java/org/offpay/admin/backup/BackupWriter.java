@@ -21,7 +21,6 @@ import org.offpay.admin.KeyOperations;
 import org.offpay.admin.backup.BackupManifest.BackupFile;
 import org.offpay.admin.backup.BackupManifest.ShardBackup;
 import org.offpay.admin.provision.ClusterProvisioner;
-import org.offpay.cluster.config.ConfigCodec;
 import org.offpay.cluster.config.Topology;
 import org.offpay.crypto.keyring.KeyRingDocument;
 import org.offpay.io.CorruptStorageException;
@@ -103,6 +102,7 @@ public final class BackupWriter {
       throw new IllegalStateException(
           "shards are being added: finish 'offpay topology add-shards' first");
     }
+    requireFreeSpace(snapshot.epoch());
     if (hasLog) {
       writeLogPosition(snapshot);
     }
@@ -125,7 +125,7 @@ public final class BackupWriter {
             snapshot.totals(),
             keyRing,
             shards);
-    ConfigCodec.write(outputDirectory.resolve(BackupManifest.FILE_NAME), manifest);
+    manifest.writeTo(outputDirectory);
     return manifest;
   }
 
@@ -148,6 +148,23 @@ public final class BackupWriter {
             () ->
                 new IOException(
                     "no reachable replica of shard " + shard.id() + " is intact", damage));
+  }
+
+  /** A download that fills the volume would also fail the writes of a follower's log. */
+  private void requireFreeSpace(long epoch) throws IOException {
+    long sizeBytes =
+        callAllShards(shard -> sources.get(shard).listBackupFiles(shard, epoch)).stream()
+            .flatMap(listing -> listing.files().stream())
+            .mapToLong(BackupListing.Entry::sizeBytes)
+            .sum();
+    long requiredBytes = sizeBytes + sizeBytes / 10;
+    long freeBytes = outputDirectory.toFile().getUsableSpace();
+    // Some network file systems report no sizes.
+    if (freeBytes < requiredBytes && outputDirectory.toFile().getTotalSpace() > 0) {
+      throw new IOException(
+          "the volume of %s has %d free bytes, but the backup and a reserve of 10%% need %d"
+              .formatted(outputDirectory, freeBytes, requiredBytes));
+    }
   }
 
   private void writeLogPosition(LedgerSnapshot snapshot) throws IOException {

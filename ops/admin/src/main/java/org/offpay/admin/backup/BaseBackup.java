@@ -1,11 +1,13 @@
 package org.offpay.admin.backup;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.offpay.admin.backup.BackupManifest.BackupFile;
-import org.offpay.cluster.config.ConfigCodec;
+import org.offpay.crypto.keyring.KeyRing;
+import org.offpay.protocol.encoding.MalformedMessageException;
 import org.offpay.storage.SnapshotVerifier;
 
 /**
@@ -32,7 +34,7 @@ public record BaseBackup(Path directory, BackupManifest manifest, @Nullable LogP
   static BaseBackup read(Path directory, boolean hasLog) throws IOException {
     return new BaseBackup(
         directory,
-        ConfigCodec.read(directory.resolve(BackupManifest.FILE_NAME), BackupManifest.class),
+        BackupManifest.readFrom(directory),
         hasLog
             ? ChecksummedRecords.readRecord(directory.resolve(POSITION_FILE), LogPosition.class)
             : null);
@@ -41,6 +43,24 @@ public record BaseBackup(Path directory, BackupManifest manifest, @Nullable LogP
   /** Returns the earliest time to which this backup can be restored. */
   public long getTimeMillis() {
     return position == null ? manifest.startedAtMillis() : position.timeMillis();
+  }
+
+  /** Returns false once the base has been deleted. */
+  public boolean isPresent() {
+    return Files.exists(directory.resolve(BackupManifest.FILE_NAME));
+  }
+
+  public boolean hasManifestChecksum() {
+    return Files.exists(directory.resolve(BackupManifest.CHECKSUM_FILE_NAME));
+  }
+
+  /** Decodes the key ring in the manifest, and verifies its signature. */
+  public KeyRing decodeRing() throws IOException {
+    try {
+      return manifest.keyRing().decodeRing();
+    } catch (MalformedMessageException e) {
+      throw new IOException(directory.resolve(BackupManifest.FILE_NAME) + " is damaged", e);
+    }
   }
 
   public Path getShardDirectory(int shard) {

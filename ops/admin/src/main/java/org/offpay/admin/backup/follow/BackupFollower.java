@@ -32,6 +32,7 @@ import org.offpay.transport.Futures;
 public final class BackupFollower implements AutoCloseable {
   private static final long PROGRESS_INTERVAL_MILLIS = 250;
   private static final long BASE_RETRY_DELAY_MILLIS = 5_000;
+  private static final long MAX_BASE_RETRY_DELAY_MILLIS = 600_000;
 
   /** Returns the milliseconds to wait before it is repeated. */
   private interface Step {
@@ -51,6 +52,8 @@ public final class BackupFollower implements AutoCloseable {
   private volatile long caughtUpAtNanos = System.nanoTime();
   private volatile boolean hasCaughtUp;
   private volatile @Nullable BaseBackup latestBase;
+  private boolean isDeletionDue;
+  private long baseRetryDelayMillis = BASE_RETRY_DELAY_MILLIS;
 
   /** Locks {@code directory}, which is new or was written by a follower of the same cluster. */
   public BackupFollower(
@@ -68,6 +71,7 @@ public final class BackupFollower implements AutoCloseable {
     lock =
         DirectoryLock.acquire(
             directory.path(), "another follower is writing to " + directory.path());
+    directory.prepareForFollower();
   }
 
   public void start() {
@@ -81,7 +85,7 @@ public final class BackupFollower implements AutoCloseable {
    */
   public double getLagSeconds() {
     long savedUntilMillis = progress.savedUntilMillis();
-    if (savedUntilMillis == 0) {
+    if (savedUntilMillis == 0 || findLatestBase() == null) {
       return Double.POSITIVE_INFINITY;
     }
     long wallLagMillis = hasCaughtUp ? 0 : System.currentTimeMillis() - savedUntilMillis;
@@ -122,7 +126,7 @@ public final class BackupFollower implements AutoCloseable {
       caughtUp = List.of();
     }
     followShards(shardCount);
-    BaseBackup base = latestBase;
+    BaseBackup base = findLatestBase();
     long savedUntilMillis = progress.savedUntilMillis();
     boolean isCurrent = base != null && caughtUp.size() == shardCount && isContinued(base);
     if (isCurrent) {
@@ -139,6 +143,12 @@ public final class BackupFollower implements AutoCloseable {
       hasCaughtUp = true;
     }
     return PROGRESS_INTERVAL_MILLIS;
+  }
+
+  /** An operator deletes a damaged base. */
+  private @Nullable BaseBackup findLatestBase() {
+    BaseBackup base = latestBase;
+    return base != null && base.isPresent() ? base : null;
   }
 
   private void followShards(int shardCount) throws IOException {
@@ -161,7 +171,8 @@ public final class BackupFollower implements AutoCloseable {
 
   /** A base is cut only while every log is being saved, so that the logs continue it. */
   private long addBaseIfDue() {
-    BaseBackup base = latestBase;
+    deleteOldBasesIfDue();
+    BaseBackup base = findLatestBase();
     if (shards.isEmpty() || shards.stream().anyMatch(shard -> shard.findCaughtUp().isEmpty())) {
       return PROGRESS_INTERVAL_MILLIS;
     }
@@ -176,12 +187,29 @@ public final class BackupFollower implements AutoCloseable {
     try {
       BaseBackup added = directory.addBase(admin);
       latestBase = added;
-      directory.deleteOldBases(schedule.keptCount());
+      baseRetryDelayMillis = BASE_RETRY_DELAY_MILLIS;
+      isDeletionDue = true;
+      deleteOldBasesIfDue();
       reporter.accept("Saved " + added.directory());
       return PROGRESS_INTERVAL_MILLIS;
     } catch (IOException | RuntimeException e) {
       reporter.accept("Cannot save a base, and will try again: " + Futures.unwrapError(e));
-      return BASE_RETRY_DELAY_MILLIS;
+      if (base == null || !isContinued(base)) {
+        return BASE_RETRY_DELAY_MILLIS;
+      }
+      // Each attempt cuts a snapshot, and the log still saves every receipt.
+      long delayMillis = baseRetryDelayMillis;
+      baseRetryDelayMillis = Math.min(2 * delayMillis, MAX_BASE_RETRY_DELAY_MILLIS);
+      return delayMillis;
+    }
+  }
+
+  private void deleteOldBasesIfDue() {
+    try {
+      isDeletionDue = isDeletionDue && !directory.tryDeleteOldBases(schedule.keptCount());
+    } catch (IOException | RuntimeException e) {
+      isDeletionDue = false;
+      reporter.accept("Cannot delete the old bases: " + e);
     }
   }
 

@@ -1,5 +1,7 @@
 package org.offpay.admin.backup.log;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -8,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import org.offpay.io.CorruptStorageException;
 
@@ -20,6 +23,7 @@ public final class SavedLogReader implements Closeable {
   private final boolean isLastRun;
   private final long confirmedIndex;
   private Path file;
+  private @Nullable SavedSegment currentSegment;
   private InputStream input = InputStream.nullInputStream();
   private long remainingBytes;
   private long nextIndex;
@@ -65,6 +69,9 @@ public final class SavedLogReader implements Closeable {
       openSegment(segments.remove());
     }
     byte[] entry = remainingBytes > 0 ? SavedSegment.readEntry(input, nextIndex) : null;
+    if (entry == null && remainingBytes > 0 && nextIndex < fromIndex) {
+      entry = skipToFirstEntry();
+    }
     if (entry != null) {
       remainingBytes -= SavedSegment.HEADER_BYTES + entry.length;
     } else if (!segments.isEmpty()
@@ -74,9 +81,25 @@ public final class SavedLogReader implements Closeable {
     return entry;
   }
 
+  /** Passes over damage in entries that the caller has not asked for. */
+  private byte @Nullable [] skipToFirstEntry() throws IOException {
+    SavedSegment segment = requireNonNull(currentSegment);
+    OptionalInt offset = segment.findEntryOffset(fromIndex);
+    nextIndex = fromIndex;
+    if (offset.isEmpty()) {
+      return null;
+    }
+    input.close();
+    input = segment.openInput();
+    input.skipNBytes(offset.getAsInt());
+    remainingBytes = Files.size(file) - offset.getAsInt();
+    return SavedSegment.readEntry(input, nextIndex);
+  }
+
   private void openSegment(SavedSegment segment) throws IOException {
     input.close();
     file = segment.file();
+    currentSegment = segment;
     if (segment.firstIndex() != nextIndex) {
       throw new CorruptStorageException(
           file, "the entries before it, from " + nextIndex + " on, are missing");

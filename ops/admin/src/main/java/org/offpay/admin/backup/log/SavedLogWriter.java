@@ -7,7 +7,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.offpay.io.DurableFiles;
 import org.offpay.io.FileIo;
@@ -22,9 +24,13 @@ public final class SavedLogWriter {
   private volatile SavedRange range = SavedRange.EMPTY;
   private @Nullable SavedSegment segment;
   private long sizeBytes;
+  private final Map<Path, Long> intactSizesByFile = new LinkedHashMap<>();
   private byte[] lastEntry = new byte[0];
 
-  /** Opens the log, and removes whatever follows the last intact entry of its last segment. */
+  /**
+   * Opens the log after the last intact entry of its last segment. Whatever follows is removed only
+   * once the cluster answers, because until then it may be the only copy.
+   */
   public SavedLogWriter(Path directory, long segmentBytes) throws IOException {
     this.directory = directory;
     this.segmentBytes = segmentBytes;
@@ -62,6 +68,7 @@ public final class SavedLogWriter {
                   + " follow it into a new directory")
               .formatted(range.lastIndex(), directory));
     }
+    removeUnreadableTail();
     int skippedCount = overlaps ? 1 : 0;
     if (entries.size() > skippedCount) {
       appendEntries(
@@ -104,15 +111,26 @@ public final class SavedLogWriter {
         lastEntry = entry;
       }
     }
+    intactSizesByFile.put(last.file(), sizeBytes);
     if (sizeBytes == 0) {
-      Files.delete(last.file());
-      DurableFiles.sync(directory);
       return;
     }
-    try (FileChannel channel = FileIo.openOrCreate(last.file())) {
-      channel.truncate(sizeBytes).force(true);
-    }
+    DurableFiles.sync(last.file());
     segment = last;
     range = new SavedRange(last.runIndex(), index - 1);
+  }
+
+  private void removeUnreadableTail() throws IOException {
+    for (Map.Entry<Path, Long> intact : intactSizesByFile.entrySet()) {
+      if (intact.getValue() == 0) {
+        Files.deleteIfExists(intact.getKey());
+        DurableFiles.sync(directory);
+      } else {
+        try (FileChannel channel = FileIo.openOrCreate(intact.getKey())) {
+          channel.truncate(intact.getValue()).force(true);
+        }
+      }
+    }
+    intactSizesByFile.clear();
   }
 }

@@ -2,6 +2,7 @@ package org.offpay.admin.backup.restore;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
@@ -9,8 +10,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
-import org.apache.commons.io.FileUtils;
 import org.offpay.admin.ClusterDirectory;
 import org.offpay.admin.ServerId;
 import org.offpay.admin.ShardHistory;
@@ -53,13 +52,20 @@ public record BackupRestorer(
    * Verifies and replays the backup, then writes a cluster directory with each node's data. The
    * shard count in {@code layout} is ignored.
    */
+  @SuppressWarnings("try")
   public BackupContent restoreCluster(ClusterDirectory directory, ClusterLayout layout)
       throws IOException {
-    ClusterProvisioner.requireEmpty(directory.getPath());
+    StagedCluster.requireUnused(directory.getPath());
     layout.checkAddresses();
+    try (Closeable unused = backup.lockForReading()) {
+      return restoreLockedBackup(directory, layout);
+    }
+  }
+
+  private BackupContent restoreLockedBackup(ClusterDirectory directory, ClusterLayout layout)
+      throws IOException {
     BaseBackup base = BackupVerifier.selectBase(backup, options.untilMillis());
-    OfflineRing offlineRing =
-        new OfflineRing(offlineDirectory, base.manifest().keyRing().decodeRing().getBankId());
+    OfflineRing offlineRing = new OfflineRing(offlineDirectory, base.decodeRing().getBankId());
     if (!Files.isWritable(offlineDirectory)) {
       throw new IOException(
           offlineDirectory + " must be writable: a restore records its new keys there");
@@ -74,26 +80,19 @@ public record BackupRestorer(
       BackupContent content = cluster.replayLogs(backup, options.untilMillis());
       // The serial floor must not fall back with a slow local clock.
       long nowMillis = Math.max(System.currentTimeMillis(), content.restoredToMillis());
-      List<KeyRing> rings = listRings(cluster);
+      List<KeyRing> rings = cluster.decodeRings(backup);
       int shardCount = prepareShards(cluster, content, nowMillis);
-      // Again, because the replay takes long and a failure below deletes the content.
-      ClusterProvisioner.requireEmpty(directory.getPath());
-      try {
+      try (StagedCluster staged = new StagedCluster(directory.getPath())) {
         ClusterProvisioner.createCluster(
-            directory,
+            staged.getDirectory(),
             layout.withShardCount(shardCount),
             (newOfflineDirectory, gateways) ->
                 offlineRing.restoreBank(
                     rings, content.restoredToMillis(), nowMillis, newOfflineDirectory, gateways),
             base.manifest().foundingShardCount());
-        new ShardHistory(offlineDirectory).copyTo(directory.getOfflineDirectory());
-        installReplicas(cluster, directory);
-      } catch (IOException | RuntimeException e) {
-        // A shard without its data would start as an empty ledger that signs for the bank.
-        if (Files.exists(directory.getOfflineDirectory())) {
-          FileUtils.cleanDirectory(directory.getPath().toFile());
-        }
-        throw e;
+        new ShardHistory(offlineDirectory).copyTo(staged.getDirectory().getOfflineDirectory());
+        installReplicas(cluster, staged.getDirectory());
+        staged.publishFiles();
       }
       return content;
     }
@@ -119,18 +118,6 @@ public record BackupRestorer(
           backup.path()
               + " is still growing, so the old cluster is running: stop it for good, or pass --rehearsal for a cluster that no phone can reach");
     }
-  }
-
-  private List<KeyRing> listRings(ReplayedCluster cluster) throws IOException {
-    return Stream.concat(
-            backup.listBases().stream().map(base -> base.manifest().keyRing()),
-            cluster
-                .getLedger(0)
-                .findDocument(KeyRingDocument.NAME)
-                .map(KeyRingDocument.TYPE.decoder())
-                .stream())
-        .map(KeyRingDocument::decodeRing)
-        .toList();
   }
 
   /** Allows for everything that the old cluster did later, and returns the shard count. */

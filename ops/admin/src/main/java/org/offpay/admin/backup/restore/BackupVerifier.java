@@ -2,10 +2,12 @@ package org.offpay.admin.backup.restore;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.offpay.admin.backup.BackupDirectory;
 import org.offpay.admin.backup.BaseBackup;
 import org.offpay.admin.backup.log.SavedLogReader;
@@ -19,7 +21,15 @@ public final class BackupVerifier {
    *
    * @param workDirectory holds a temporary copy of the ledger
    */
+  @SuppressWarnings("try")
   public static BackupContent verifyBackup(BackupDirectory backup, Path workDirectory)
+      throws IOException {
+    try (Closeable unused = backup.lockForReading()) {
+      return verifyLockedBackup(backup, workDirectory);
+    }
+  }
+
+  private static BackupContent verifyLockedBackup(BackupDirectory backup, Path workDirectory)
       throws IOException {
     BaseBackup latest = selectBase(backup, Long.MAX_VALUE);
     for (BaseBackup base : backup.listBases()) {
@@ -29,7 +39,9 @@ public final class BackupVerifier {
       }
     }
     try (ReplayedCluster cluster = new ReplayedCluster(latest, workDirectory)) {
-      return cluster.replayLogs(backup, Long.MAX_VALUE);
+      BackupContent content = cluster.replayLogs(backup, Long.MAX_VALUE);
+      cluster.decodeRings(backup);
+      return content;
     }
   }
 
@@ -53,9 +65,12 @@ public final class BackupVerifier {
 
   private static void readLogs(BackupDirectory backup, BaseBackup.LogPosition position)
       throws IOException {
+    Optional<BackupDirectory.Progress> progress = backup.findProgress();
     for (int shard = backup.countLogs() - 1; shard >= 0; shard--) {
+      long confirmedIndex = progress.isPresent() ? progress.get().getLastIndex(shard) : 0;
       try (SavedLogReader log =
-          new SavedLogReader(backup.getLogDirectory(shard), position.getNextIndex(shard), 0)) {
+          new SavedLogReader(
+              backup.getLogDirectory(shard), position.getNextIndex(shard), confirmedIndex)) {
         byte[] entry;
         do {
           entry = log.readEntry();

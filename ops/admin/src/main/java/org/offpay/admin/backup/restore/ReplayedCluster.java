@@ -7,7 +7,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.IOUtils;
 import org.offpay.admin.backup.BackupDirectory;
@@ -16,6 +18,9 @@ import org.offpay.admin.backup.BaseBackup;
 import org.offpay.admin.backup.ShardTasks;
 import org.offpay.admin.backup.log.SavedLogReader;
 import org.offpay.api.history.Cursor;
+import org.offpay.crypto.keyring.KeyRing;
+import org.offpay.crypto.keyring.KeyRingDocument;
+import org.offpay.io.CorruptStorageException;
 import org.offpay.ledger.CausalReplay;
 import org.offpay.ledger.RestoredLedger;
 import org.offpay.ledger.api.query.SnapshotSummary;
@@ -71,14 +76,17 @@ final class ReplayedCluster implements Closeable {
                   progress.getLastIndex(shard)));
     }
     long entryCount = applyEntries(untilMillis);
+    requireIntactLogs(untilMillis);
     addShards(
         shards.stream()
             .mapToInt(shard -> shard.getLedger().getState().shardCount())
             .max()
             .orElseThrow());
+    requireFoundingShardCount();
     BackupContent content = summarizeContent(entryCount);
     long expectedMillis = Math.min(untilMillis, progress.savedUntilMillis());
-    if (content.restoredToMillis() < expectedMillis - TIME_TOLERANCE_MILLIS) {
+    if (untilMillis > base.getTimeMillis()
+        && content.restoredToMillis() < expectedMillis - TIME_TOLERANCE_MILLIS) {
       throw createShortReplayError(
           "the log does not reach " + Instant.ofEpochMilli(expectedMillis));
     }
@@ -94,6 +102,19 @@ final class ReplayedCluster implements Closeable {
 
   RestoredLedger getLedger(int shard) {
     return new RestoredLedger(shards.get(shard).getLedger());
+  }
+
+  /** Decodes the key rings of all bases and of the replayed ledger. */
+  List<KeyRing> decodeRings(BackupDirectory backup) throws IOException {
+    List<KeyRing> rings = new ArrayList<>();
+    for (BaseBackup saved : backup.listBases()) {
+      rings.add(saved.decodeRing());
+    }
+    getLedger(0)
+        .findDocument(KeyRingDocument.NAME)
+        .map(KeyRingDocument.TYPE.decoder())
+        .ifPresent(document -> rings.add(document.decodeRing()));
+    return rings;
   }
 
   /** Returns a directory with the shard's files. */
@@ -124,6 +145,19 @@ final class ReplayedCluster implements Closeable {
     return entryCount;
   }
 
+  private void requireIntactLogs(long untilMillis) throws IOException {
+    for (int shard = 0; shard < shards.size(); shard++) {
+      Optional<CorruptStorageException> damage = shards.get(shard).findDamage();
+      if (damage.isPresent()
+          && untilMillis > base.getTimeMillis()
+          && untilMillis >= getRestoredToMillis(shard)) {
+        IOException error = createShortReplayError("the log of shard " + shard + " is damaged");
+        error.initCause(damage.get());
+        throw error;
+      }
+    }
+  }
+
   private IOException createShortReplayError(String cause) {
     return new IOException(
         "%s: %s is usable only with --until %s"
@@ -133,13 +167,34 @@ final class ReplayedCluster implements Closeable {
                 Instant.ofEpochMilli(Math.max(base.getTimeMillis(), getRestoredToMillis() - 1))));
   }
 
-  /** A shard without any entry was added after the cut of the base. */
   private long getRestoredToMillis() {
-    return shards.stream()
-        .mapToLong(ReplayedShard::getRestoredToMillis)
-        .map(timeMillis -> timeMillis == 0 ? base.getTimeMillis() : timeMillis)
+    return IntStream.range(0, shards.size())
+        .mapToLong(this::getRestoredToMillis)
         .min()
         .orElseThrow();
+  }
+
+  /** A shard that was added after the base decides nothing until shard 0 has learned of it. */
+  private long getRestoredToMillis(int shard) {
+    long timeMillis = shards.get(shard).getRestoredToMillis();
+    if (shard >= base.manifest().shards().size()) {
+      return Math.max(timeMillis, shards.get(0).getAnnouncementMillis(shard));
+    }
+    return timeMillis == 0 ? base.getTimeMillis() : timeMillis;
+  }
+
+  /** With a wrong count, references would resolve on other shards, and be registered twice. */
+  private void requireFoundingShardCount() throws IOException {
+    int count = base.manifest().foundingShardCount();
+    if (!base.hasManifestChecksum()
+        && (count < 1
+            || count > base.manifest().shards().size()
+            || !IntStream.range(0, shards.size())
+                .allMatch(shard -> getLedger(shard).matchesFoundingShardCount(count)))) {
+      throw new IOException(
+          "the manifest of %s is damaged: its founding_shard_count %d contradicts the ledger"
+              .formatted(base.directory(), count));
+    }
   }
 
   private BackupContent summarizeContent(long entryCount) throws IOException {

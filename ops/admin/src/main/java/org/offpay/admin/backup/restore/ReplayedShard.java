@@ -6,7 +6,10 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +18,7 @@ import org.offpay.admin.backup.log.SavedLogReader;
 import org.offpay.io.CorruptStorageException;
 import org.offpay.ledger.CausalReplay;
 import org.offpay.ledger.Ledger;
+import org.offpay.ledger.api.query.ShardState;
 import org.offpay.storage.ShardStore;
 import org.offpay.storage.StoreLimits;
 import org.offpay.storage.engine.DatabaseEnvironment;
@@ -26,6 +30,10 @@ final class ReplayedShard implements Closeable {
   private final Ledger ledger;
   private @Nullable SavedLogReader log;
   private byte @Nullable [] nextEntry;
+  private @Nullable CorruptStorageException damage;
+
+  /** For each shard count that a replayed entry has left, the time of the first such entry. */
+  private final NavigableMap<Integer, Long> timesByShardCount = new TreeMap<>();
 
   /** A shard that {@code base} does not have starts empty. */
   ReplayedShard(DatabaseEnvironment environment, BaseBackup base, int shard, Path directory)
@@ -66,6 +74,8 @@ final class ReplayedShard implements Closeable {
         && CausalReplay.readTimeMillis(nextEntry) <= untilMillis
         && replay.tryApplyEntry(shard, nextEntry)) {
       store.requireHealthy();
+      ShardState state = ledger.getState();
+      timesByShardCount.putIfAbsent(state.shardCount(), state.timeMillis());
       entryCount++;
       readNextEntry();
     }
@@ -79,6 +89,17 @@ final class ReplayedShard implements Closeable {
         nextEntry == null ? 0 : CausalReplay.readTimeMillis(nextEntry));
   }
 
+  /** Returns the damage at which the replay has ended. */
+  Optional<CorruptStorageException> findDamage() {
+    return Optional.ofNullable(damage);
+  }
+
+  /** Returns when this shard learned of {@code addedShard}, or the maximum if it has not. */
+  long getAnnouncementMillis(int addedShard) {
+    Map.Entry<Integer, Long> announcement = timesByShardCount.higherEntry(addedShard);
+    return announcement == null ? Long.MAX_VALUE : announcement.getValue();
+  }
+
   void saveSnapshot(Path directory) throws IOException {
     Files.createDirectories(directory);
     ledger.flush(() -> store.saveSnapshot(directory)).join();
@@ -88,10 +109,8 @@ final class ReplayedShard implements Closeable {
     try {
       nextEntry = requireNonNull(log).readEntry();
     } catch (CorruptStorageException e) {
-      throw new IOException(
-          "the log of shard %d is usable only with --until %s"
-              .formatted(shard, Instant.ofEpochMilli(ledger.getState().timeMillis() - 1)),
-          e);
+      nextEntry = null;
+      damage = e;
     }
   }
 

@@ -55,9 +55,7 @@ class SavedLogTest {
     for (SavedSegment segment : SavedSegment.listSegments(directory)) {
       byte[] content = Files.readAllBytes(segment.file());
       for (int bit = 0; bit < content.length * Byte.SIZE; bit++) {
-        byte[] damaged = content.clone();
-        damaged[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
-        Files.write(segment.file(), damaged);
+        writeWithFlippedBit(segment.file(), content, bit);
         assertThatThrownBy(() -> readIndexes(1, 10))
             .hasMessageContaining(segment.file() + " is corrupt");
       }
@@ -66,6 +64,28 @@ class SavedLogTest {
       Files.write(segment.file(), content);
     }
     assertThat(readIndexes(1, 10)).hasSize(10);
+  }
+
+  @Test
+  void read_anyFlippedBitBeforeFirstIndex_returnsTheLaterEntries() throws IOException {
+    writeRun(1, 5);
+    Path file = SavedSegment.listSegments(directory).get(0).file();
+    byte[] content = Files.readAllBytes(file);
+    for (int bit = 0; bit < 2 * (SavedSegment.HEADER_BYTES + Long.BYTES) * Byte.SIZE; bit++) {
+      writeWithFlippedBit(file, content, bit);
+      assertThat(readIndexes(3, 5)).containsExactly(3L, 4L, 5L);
+    }
+  }
+
+  @Test
+  void openWriter_damagedSegmentAndNoCluster_keepsTheEntriesAfterTheDamage() throws IOException {
+    writeRun(1, 3);
+    Path file = SavedSegment.listSegments(directory).get(0).file();
+    writeWithFlippedBit(file, Files.readAllBytes(file), 0);
+
+    openWriter();
+
+    assertThat(readIndexes(2, 3)).containsExactly(2L, 3L);
   }
 
   @Test
@@ -129,5 +149,11 @@ class SavedLogTest {
 
   private static byte[] createEntry(long index) {
     return ByteBuffer.allocate(Long.BYTES).putLong(index).array();
+  }
+
+  private static void writeWithFlippedBit(Path file, byte[] content, int bit) throws IOException {
+    byte[] damaged = content.clone();
+    damaged[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+    Files.write(file, damaged);
   }
 }

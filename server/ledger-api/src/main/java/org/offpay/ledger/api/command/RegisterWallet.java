@@ -1,5 +1,8 @@
 package org.offpay.ledger.api.command;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.Limits;
 import org.offpay.protocol.WalletId;
@@ -23,6 +26,16 @@ public record RegisterWallet(
     if (publicKey != null) {
       Limits.requireLength("public_key", publicKey, Limits.PUBLIC_KEY_LENGTH);
     }
+  }
+
+  /**
+   * The hash is part of the stored format: a registration is found only on the shard that it
+   * selects.
+   */
+  public static int selectShard(String externalReference, int shardCount) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(externalReference.getBytes(UTF_8));
+    return (int) (checksum.getValue() % shardCount);
   }
 
   /** The wallet of the reference, and whether it was registered before. */

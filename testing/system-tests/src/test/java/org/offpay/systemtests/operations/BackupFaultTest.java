@@ -1,0 +1,168 @@
+package org.offpay.systemtests.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.offpay.admin.ClusterDirectory;
+import org.offpay.admin.backup.BackupDirectory;
+import org.offpay.admin.backup.BackupWriter;
+import org.offpay.admin.backup.restore.BackupContent;
+import org.offpay.admin.backup.restore.BackupRestorer;
+import org.offpay.admin.backup.restore.BackupRestorer.ReplicaInstaller;
+import org.offpay.admin.backup.restore.BackupVerifier;
+import org.offpay.admin.backup.restore.RestoreOptions;
+import org.offpay.admin.provision.ClusterLayout;
+import org.offpay.admin.provision.ClusterProvisioner;
+import org.offpay.io.FileIo;
+import org.offpay.localcluster.LocalClusterOptions;
+import org.offpay.node.NodeServer;
+import org.offpay.systemtests.support.FollowerProcess;
+import org.offpay.systemtests.support.TestCluster;
+
+class BackupFaultTest {
+  private static final int SHARD_COUNT = 2;
+
+  @RegisterExtension
+  final TestCluster test =
+      new TestCluster(
+          new LocalClusterOptions(1, 1),
+          (directory, layout) ->
+              ClusterProvisioner.createCluster(directory, layout.withShardCount(SHARD_COUNT)));
+
+  @TempDir private Path root;
+
+  @Test
+  void verify_damagedManifest_failsWithAndWithoutItsChecksumFile() throws IOException {
+    test.createWallet(1);
+    BackupWriter.writeBackup(test.getCluster().getAdmin(), getBackup().path());
+    Path file = getBackup().path().resolve("backup.json");
+    String manifest = Files.readString(file);
+
+    Files.writeString(file, manifest.replace("started_at_millis\" : 1", "started_at_millis\" : 3"));
+    assertThatThrownBy(this::verifyBackup).hasMessageContaining(file + " is corrupt");
+
+    Files.delete(getBackup().path().resolve("backup.checksum"));
+    Files.writeString(
+        file, manifest.replace("founding_shard_count\" : 2", "founding_shard_count\" : 1"));
+    assertThatThrownBy(this::verifyBackup).hasMessageContaining("founding_shard_count 1");
+    Files.writeString(file, manifest.replace("signed_ring\" : \"AQAA", "signed_ring\" : \"AQAC"));
+    assertThatThrownBy(this::verifyBackup).hasMessageContaining(file + " is damaged");
+    Files.writeString(file, manifest);
+    assertThat(verifyBackup().shardCount()).isEqualTo(SHARD_COUNT);
+  }
+
+  @Test
+  void restore_interruptedDuringInstallation_leavesNoServerAndCanBeRepeated() throws IOException {
+    BackupWriter.writeBackup(test.getCluster().getAdmin(), getBackup().path());
+    Path target = root.resolve("restored");
+    Path interrupted = root.resolve("interrupted");
+
+    // The copy is what a signal would leave at this point.
+    restoreBackup(
+        target,
+        Long.MAX_VALUE,
+        (node, data, shard, files) ->
+            FileUtils.copyDirectory(target.toFile(), interrupted.toFile()));
+
+    assertThat(interrupted.toFile().list()).containsExactly(".incomplete");
+    restoreBackup(interrupted, Long.MAX_VALUE, NodeServer::restoreReplica);
+    assertThat(interrupted.toFile().list()).contains("cluster.json").doesNotContain(".incomplete");
+    assertThat(interrupted.resolve("node-0/data/shard-1")).isNotEmptyDirectory();
+  }
+
+  @Test
+  void restore_logOfUnstartedShardOrDamagedLog_reachesTheReportedTime() throws IOException {
+    long savedUntilMillis;
+    try (FollowerProcess follower = new FollowerProcess(test.getCluster(), getBackup().path())) {
+      follower.waitUntilSaved();
+      long baseMillis = getBackup().listBases().get(0).getTimeMillis();
+      TestCluster.waitUntilAsserted(
+          () -> assertThat(follower.readSavedUntilMillis()).isGreaterThan(baseMillis + 5_000));
+      savedUntilMillis = follower.readSavedUntilMillis();
+    }
+
+    Files.createDirectory(getBackup().getLogDirectory(SHARD_COUNT));
+    assertThat(verifyBackup().restoredToMillis()).isGreaterThanOrEqualTo(savedUntilMillis);
+
+    Path segment = FileIo.listDirectory(getBackup().getLogDirectory(0)).get(0);
+    Files.write(segment, new byte[(int) Files.size(segment)]);
+    String message = catchThrowable(this::verifyBackup).getMessage();
+    assertThat(message).contains("usable only with --until ");
+    Instant until = Instant.parse(message.substring(message.lastIndexOf(' ') + 1));
+    BackupContent content =
+        restoreBackup(root.resolve("restored"), until.toEpochMilli(), NodeServer::restoreReplica);
+    assertThat(content.restoredToMillis()).isLessThan(savedUntilMillis);
+  }
+
+  @Test
+  void follow_onlyBaseIsDeleted_downloadsAnother() throws IOException {
+    try (FollowerProcess follower = new FollowerProcess(test.getCluster(), getBackup().path())) {
+      follower.waitUntilSaved();
+      FileUtils.deleteDirectory(getBackup().listBases().get(0).directory().toFile());
+      TestCluster.waitUntilAsserted(() -> assertThat(getBackup().listBases()).hasSize(1));
+    }
+  }
+
+  @Test
+  void follow_interruptedDownload_deletesItAtTheStart() throws IOException {
+    try (FollowerProcess follower = new FollowerProcess(test.getCluster(), getBackup().path())) {
+      follower.waitUntilSaved();
+    }
+    Path download = Files.createDirectory(getBackup().path().resolve("incomplete"));
+
+    try (FollowerProcess follower = new FollowerProcess(test.getCluster(), getBackup().path())) {
+      follower.waitUntilSaved();
+      assertThat(download).doesNotExist();
+    }
+  }
+
+  @Test
+  @SuppressWarnings("try")
+  void follow_backupIsBeingRead_deletesOldBasesOnlyAfterwards() throws IOException {
+    try (FollowerProcess follower =
+        new FollowerProcess(
+            test.getCluster(), getBackup().path(), "--base-interval=1s", "--keep-bases=1")) {
+      follower.waitUntilSaved();
+      Path base;
+      try (Closeable unused = getBackup().lockForReading()) {
+        base = getBackup().listBases().get(0).directory();
+        TestCluster.waitUntilAsserted(
+            () -> assertThat(getBackup().listBases()).hasSizeGreaterThan(2));
+        assertThat(base).exists();
+      }
+      TestCluster.waitUntilAsserted(() -> assertThat(base).doesNotExist());
+    }
+  }
+
+  private BackupDirectory getBackup() {
+    return new BackupDirectory(root.resolve("backup"));
+  }
+
+  private BackupContent verifyBackup() throws IOException {
+    return BackupVerifier.verifyBackup(getBackup(), root);
+  }
+
+  private BackupContent restoreBackup(Path target, long untilMillis, ReplicaInstaller installer)
+      throws IOException {
+    return new BackupRestorer(
+            getBackup(),
+            test.getCluster().getDirectory().getOfflineDirectory(),
+            new RestoreOptions(untilMillis, Duration.ZERO, 1, true),
+            installer)
+        .restoreCluster(
+            ClusterDirectory.of(target),
+            new ClusterLayout(List.of("127.0.0.1"), List.of("127.0.0.1"), 3, 3));
+  }
+}
