@@ -64,13 +64,18 @@ public record Currency(
     return convertNumber(text, stripCurrency(text), decimalSeparator);
   }
 
+  /** Returns whether {@code unit} is this currency's code or one of its symbols. */
+  public boolean hasUnit(String unit) {
+    return unit.equalsIgnoreCase(code) || CurrencySymbols.denotes(unit, code);
+  }
+
   private String stripCurrency(String text) {
     Matcher matcher = DECORATED_NUMBER.matcher(text);
     if (text.length() > MAX_AMOUNT_LENGTH || !matcher.matches()) {
       throw createError(text, "must be a non-negative number such as " + formatNumber(1250));
     }
     for (String unit : new String[] {matcher.group(1), matcher.group(3)}) {
-      if (unit != null && !unit.equalsIgnoreCase(code) && !CurrencySymbols.denotes(unit, code)) {
+      if (unit != null && !hasUnit(unit)) {
         throw createError(text, "is not in " + code);
       }
     }

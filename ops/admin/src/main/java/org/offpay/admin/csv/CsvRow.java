@@ -1,5 +1,7 @@
 package org.offpay.admin.csv;
 
+import static java.util.Objects.requireNonNull;
+
 import java.text.Normalizer;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +13,9 @@ public record CsvRow(
     long lineNumber,
     List<String> cells,
     boolean followsEmptyRow,
-    Map<String, Integer> indexesByColumn) {
+    Map<String, Integer> indexesByColumn,
+    List<String> headers,
+    PaddingRule paddingRule) {
   private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
   private static final Pattern FORMULA_ERROR = Pattern.compile("#(N/A|[A-Z/0]+[!?])");
 
@@ -23,9 +27,12 @@ public record CsvRow(
         : Normalizer.normalize(stripSpaces(cells.get(index)), Normalizer.Form.NFC);
   }
 
-  /** Returns a cell that identifies something, unless a spreadsheet has evidently generated it. */
+  /**
+   * Returns a cell that identifies something, not normalized, unless a spreadsheet has evidently
+   * generated it.
+   */
   public String getIdentifier(Column column) {
-    String text = getCell(column);
+    String text = getCell(column).isEmpty() ? "" : applyPaddingRule(column);
     Validation.checkReference(column.name(), text);
     refuseMatch(
         ROUNDED_NUMBER, column, text, "was rounded by a spreadsheet; format the column as text");
@@ -33,8 +40,30 @@ public record CsvRow(
     return text;
   }
 
+  private String applyPaddingRule(Column column) {
+    int index = requireNonNull(indexesByColumn.get(column.name()));
+    String cell = cells.get(index);
+    String trimmed = stripSpaces(cell);
+    if (paddingRule == PaddingRule.KEEP || cell.equals(trimmed)) {
+      return cell;
+    }
+    if (paddingRule == PaddingRule.TRIM || hasSeparatorSpacing(cell, headers.get(index))) {
+      return trimmed;
+    }
+    throw new IllegalArgumentException(
+        "%s '%s' has spaces around it. Pass --padded-references keep if the bank's systems send it so, and --padded-references trim if not"
+            .formatted(column, Validation.abbreviate(cell)));
+  }
+
+  /** Recognizes {@code a, b, c}: single spaces beside the separators, as in the header. */
+  private static boolean hasSeparatorSpacing(String cell, String header) {
+    int start = isSpace(header.charAt(0)) ? 1 : 0;
+    int end = cell.length() - (isSpace(header.charAt(header.length() - 1)) ? 1 : 0);
+    return cell.substring(start, end).equals(stripSpaces(cell));
+  }
+
   private static void refuseMatch(Pattern pattern, Column column, String text, String reason) {
-    if (pattern.matcher(text).matches()) {
+    if (pattern.matcher(stripSpaces(text)).matches()) {
       throw new IllegalArgumentException(column + " '" + text + "' " + reason);
     }
   }

@@ -17,19 +17,30 @@ import org.offpay.api.Validation;
 
 /**
  * A CSV file whose header and separator have been found: the header is the first row that names all
- * required columns under some separator. Rows above it, and empty rows, are skipped.
+ * required columns under the separator that gives it the most cells. Rows above it, and empty rows,
+ * are skipped.
  */
 public final class CsvTable {
   private static final String SEPARATORS = ",;\t|";
   private static final int MAX_TITLE_ROWS = 50;
 
   private final Path file;
+  private final Path content;
+  private final PaddingRule paddingRule;
   private final char separator;
   private final CsvRecord header;
   private final Map<String, Integer> indexesByColumn = new HashMap<>();
   private int columnCount;
 
-  private CsvTable(Path file, char separator, CsvRecord header, List<Column> columns) {
+  private CsvTable(
+      Path file,
+      Path content,
+      PaddingRule paddingRule,
+      char separator,
+      CsvRecord header,
+      List<Column> columns) {
+    this.content = content;
+    this.paddingRule = paddingRule;
     this.file = file;
     this.separator = separator;
     this.header = header;
@@ -44,19 +55,63 @@ public final class CsvTable {
 
   /** Finds the header of {@code file}, which is UTF-8 unless it has a byte order mark. */
   public static CsvTable open(Path file, List<Column> columns) throws IOException {
+    requireFile(file);
+    return open(file, file, columns, PaddingRule.REFUSE);
+  }
+
+  /** As {@link #open(Path, List)}, but reads {@code content}, a copy of {@code file}. */
+  public static CsvTable open(
+      Path file, Path content, List<Column> columns, PaddingRule paddingRule) throws IOException {
+    List<Column> required = columns.stream().filter(Column::isRequired).toList();
+    CsvRecord header = null;
+    char separator = 0;
+    for (int index = 0; index < SEPARATORS.length(); index++) {
+      CsvRecord candidate = findHeader(content, SEPARATORS.charAt(index), required).orElse(null);
+      if (candidate != null
+          && (header == null || candidate.getFieldCount() > header.getFieldCount())) {
+        header = candidate;
+        separator = SEPARATORS.charAt(index);
+      }
+    }
+    if (header == null) {
+      throw new IllegalArgumentException(
+          "%s: expected a CSV file in UTF-8 with a header row that names the columns %s"
+              .formatted(file, required));
+    }
+    return new CsvTable(file, content, paddingRule, separator, header, columns);
+  }
+
+  /** Throws {@code IllegalArgumentException} unless {@code file} is a regular file. */
+  public static void requireFile(Path file) {
     if (!Files.isRegularFile(file)) {
       throw new IllegalArgumentException(file + " does not exist or is not a regular file");
     }
-    List<Column> required = columns.stream().filter(Column::isRequired).toList();
-    for (int index = 0; index < SEPARATORS.length(); index++) {
-      Optional<CsvRecord> header = findHeader(file, SEPARATORS.charAt(index), required);
-      if (header.isPresent()) {
-        return new CsvTable(file, SEPARATORS.charAt(index), header.get(), columns);
-      }
+  }
+
+  /** Returns the non-empty rows above the header. */
+  public List<CsvRow> listTitleRows() throws IOException {
+    try (CsvReader<CsvRecord> reader = openReader(content, separator)) {
+      return reader.stream()
+          .takeWhile(record -> record.getStartingLineNumber() < header.getStartingLineNumber())
+          .filter(record -> hasText(record.getFields(), 0))
+          .map(record -> createRow(record, false))
+          .toList();
     }
-    throw new IllegalArgumentException(
-        "%s: expected a CSV file in UTF-8 with a header row that names the columns %s"
-            .formatted(file, required));
+  }
+
+  /** Returns the header of {@code column} as the file spells it; empty if the file lacks it. */
+  public String getHeader(Column column) {
+    return createRow(header, false).getCell(column);
+  }
+
+  private CsvRow createRow(CsvRecord record, boolean followsEmptyRow) {
+    return new CsvRow(
+        record.getStartingLineNumber(),
+        record.getFields(),
+        followsEmptyRow,
+        indexesByColumn,
+        header.getFields(),
+        paddingRule);
   }
 
   public boolean hasColumn(Column column) {
@@ -96,14 +151,14 @@ public final class CsvTable {
   /** Streams the rows without {@link #checkLayout}. */
   void scanRows(Consumer<CsvRow> consumer) throws IOException {
     boolean followsEmptyRow = false;
-    try (CsvReader<CsvRecord> reader = openReader(file, separator)) {
+    try (CsvReader<CsvRecord> reader = openReader(content, separator)) {
       for (CsvRecord record : reader) {
         long lineNumber = record.getStartingLineNumber();
         List<String> cells = record.getFields();
         if (lineNumber > header.getStartingLineNumber()
             && hasText(cells, 0)
             && !cells.equals(header.getFields())) {
-          consumer.accept(new CsvRow(lineNumber, cells, followsEmptyRow, indexesByColumn));
+          consumer.accept(createRow(record, followsEmptyRow));
         }
         followsEmptyRow = !hasText(cells, 0);
       }

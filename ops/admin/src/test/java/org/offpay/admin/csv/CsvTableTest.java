@@ -41,6 +41,12 @@ class CsvTableTest {
   }
 
   @Test
+  void readRows_oneColumnWithTrailingSemicolons_usesThatSeparator() throws IOException {
+    assertThat(readRows("external_reference;\nc-1;\nc-2;\n;\n".getBytes(UTF_8)))
+        .containsExactly("c-1=", "c-2=");
+  }
+
+  @Test
   void readRows_otherCharset_isDecodedOnlyWithByteOrderMark() throws IOException {
     String content = "external_reference\nZoë\n";
     assertThat(readRows(content.getBytes(StandardCharsets.UTF_16))).containsExactly("Zoë=");
@@ -56,6 +62,7 @@ class CsvTableTest {
         "1.23457E+15,x|rounded",
         "Exported in May|may be a note",
         "#REF!,x|formula error",
+        "b  ,x|--padded-references",
         ",x|external_reference must be",
         "b,\"x\"y|quote",
         "b,\"x|quote"

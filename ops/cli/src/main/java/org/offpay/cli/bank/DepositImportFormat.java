@@ -7,9 +7,8 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.offpay.admin.bank.BankSession;
 import org.offpay.admin.csv.Column;
-import org.offpay.api.bank.BatchItem;
-import org.offpay.api.bank.LookupResult;
 import org.offpay.api.bank.TransactionRequest;
+import org.offpay.cli.bank.ReferenceSpellings.Match;
 import org.offpay.client.BankCalls;
 
 /** Rows that each make one deposit to a registered wallet. */
@@ -30,16 +29,24 @@ record DepositImportFormat(BankSession bank) implements TransactionImportFormat 
   /** Sends no deposit to an unknown wallet, because the bank's refusal would be final. */
   @Override
   public List<RowOutcome> importRows(List<TransactionRequest> rows) throws IOException {
-    return makePlannedDeposits(bank, predictOutcomes(rows), rows::get);
+    List<Match> matches = TransactionImportFormat.lookUpRows(bank, rows);
+    return makePlannedDeposits(
+        bank,
+        planDeposits(rows, matches),
+        index -> TransactionImportFormat.createRequest(rows.get(index), matches.get(index)));
   }
 
   @Override
   public List<RowOutcome> predictOutcomes(List<TransactionRequest> rows) throws IOException {
-    List<BatchItem<LookupResult>> wallets = TransactionImportFormat.lookUpRows(bank, rows);
+    return planDeposits(rows, TransactionImportFormat.lookUpRows(bank, rows));
+  }
+
+  private List<RowOutcome> planDeposits(List<TransactionRequest> rows, List<Match> matches) {
     return IntStream.range(0, rows.size())
         .mapToObj(
             index ->
-                RowOutcome.predictTransaction(bank, wallets.get(index), rows.get(index).amount()))
+                RowOutcome.predictTransaction(
+                    bank, matches.get(index).found(), rows.get(index).amount()))
         .toList();
   }
 

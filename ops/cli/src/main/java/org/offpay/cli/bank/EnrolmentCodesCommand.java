@@ -47,6 +47,7 @@ final class EnrolmentCodesCommand extends BankApiCommand {
 
   @Mixin private CodeLifetimeOption lifetime;
 
+  @Mixin private PaddingOption padding;
   @Mixin private OutputOption output;
 
   private long refusedRowCount;
@@ -85,9 +86,19 @@ final class EnrolmentCodesCommand extends BankApiCommand {
     if (Files.exists(outputFile)) {
       throw new IllegalArgumentException("--output " + outputFile + " already exists");
     }
+    try (InputCopy input = InputCopy.create(inputFile)) {
+      processCopy(bank, input);
+    }
+  }
+
+  private void processCopy(BankSession bank, InputCopy input) throws IOException {
     ImportFile<String> file =
         new ImportFile<>(
-            inputFile, new ReferenceFormat(), bank.getCurrency(), bank.getCurrency()::parseAmount);
+            input,
+            padding.getRule(),
+            new ReferenceFormat(),
+            bank.getCurrency(),
+            bank.getCurrency()::parseAmount);
     ImportFileCheck<String> check = new ImportFileCheck<>(file, this::printNotice);
     check.checkRows();
     if (check.getErrorCount() > 0) {
@@ -128,7 +139,9 @@ final class EnrolmentCodesCommand extends BankApiCommand {
 
   private List<Answer> createCodes(BankSession bank, List<String> references) throws IOException {
     List<BatchItem<EnrolmentCode>> codes =
-        bank.executeBatch(BankCalls.createEnrolmentCodes(references, lifetime.getMillis()));
+        bank.executeBatch(
+            BankCalls.createEnrolmentCodes(
+                ReferenceSpellings.findWalletReferences(bank, references), lifetime.getMillis()));
     return IntStream.range(0, codes.size())
         .mapToObj(index -> new Answer(references.get(index), codes.get(index)))
         .toList();

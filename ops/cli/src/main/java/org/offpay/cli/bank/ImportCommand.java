@@ -53,17 +53,25 @@ abstract class ImportCommand<T> extends BankApiCommand {
       description = "Check each row against the ledger and report the result, but change nothing.")
   private boolean isDryRun;
 
+  @Mixin private PaddingOption padding;
   @Mixin private OutputOption output;
 
   abstract ImportFormat<T> createFormat(BankSession bank);
 
   @Override
   protected final void runCommand(BankSession bank) throws IOException {
+    try (InputCopy input = InputCopy.create(file)) {
+      importCopy(bank, input);
+    }
+  }
+
+  private void importCopy(BankSession bank, InputCopy input) throws IOException {
     ImportFormat<T> format = createFormat(bank);
     Currency currency = bank.getCurrency();
     ToLongFunction<String> amountParser = createAmountParser(currency);
     Long controlTotal = expectedTotal == null ? null : amountParser.applyAsLong(expectedTotal);
-    ImportFile<T> importFile = new ImportFile<>(file, format, currency, amountParser);
+    ImportFile<T> importFile =
+        new ImportFile<>(input, padding.getRule(), format, currency, amountParser);
     ImportFileCheck<T> check = new ImportFileCheck<>(importFile, this::printNotice);
     check.checkRows();
     check.checkTotal(controlTotal, currency);
@@ -79,12 +87,18 @@ abstract class ImportCommand<T> extends BankApiCommand {
           "nothing was imported, because of the errors above (%d in %s)"
               .formatted(check.getErrorCount(), file));
     }
+    input.requireUnchanged();
     if (!isDryRun) {
       importRows(importFile, format, progress);
     }
 
     ImportProgress.Summary summary = progress.getSummary(isDryRun);
     output.printResult(summary, summary.formatTable(currency, format.isDebit()));
+    if (summary.openRowCount() > 0) {
+      throw new IllegalStateException(
+          "%d of the rows are open after a restore and may still be applied, so keep their references and run the import again later; %d are refused; the others are imported"
+              .formatted(summary.openRowCount(), summary.refusedRowCount()));
+    }
     if (summary.refusedRowCount() > 0) {
       String message =
           isDryRun

@@ -2,16 +2,17 @@ package org.offpay.cli.bank;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.offpay.admin.csv.BatchPipeline;
 import org.offpay.admin.csv.Column;
 import org.offpay.admin.csv.CsvRow;
 import org.offpay.admin.csv.CsvTable;
+import org.offpay.admin.csv.PaddingRule;
 import org.offpay.api.Currency;
 import org.offpay.api.Validation;
 
@@ -22,6 +23,8 @@ import org.offpay.api.Validation;
  */
 final class ImportFile<T> {
   private static final Column CURRENCY = Column.optional("currency");
+
+  private static final Pattern CURRENCY_SYMBOL = Pattern.compile("\\p{Sc}");
 
   private final CsvTable table;
   private final RowFormat<T> format;
@@ -38,14 +41,28 @@ final class ImportFile<T> {
 
   private record ProcessedBatch<T, R>(List<ParsedRow<T>> rows, List<R> outcomes) {}
 
-  ImportFile(Path path, RowFormat<T> format, Currency currency, ToLongFunction<String> amountParser)
+  ImportFile(
+      InputCopy input,
+      PaddingRule paddingRule,
+      RowFormat<T> format,
+      Currency currency,
+      ToLongFunction<String> amountParser)
       throws IOException {
     List<Column> columns = new ArrayList<>(format.getColumns());
     columns.add(CURRENCY);
-    this.table = CsvTable.open(path, columns);
+    this.table = CsvTable.open(input.original(), input.path(), columns, paddingRule);
     this.format = format;
     this.currency = currency;
     this.amountParser = amountParser;
+    Column amountColumn = format.getAmountColumn();
+    String header = amountColumn == null ? "" : table.getHeader(amountColumn);
+    Validation.check(
+        CURRENCY_SYMBOL
+            .matcher(header)
+            .results()
+            .allMatch(symbol -> currency.hasUnit(symbol.group())),
+        "the header's currency must be " + currency.code(),
+        header);
   }
 
   CsvTable getTable() {

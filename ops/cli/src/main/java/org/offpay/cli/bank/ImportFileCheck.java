@@ -34,7 +34,7 @@ final class ImportFileCheck<T> {
   private long errorCount;
 
   /** 64 bits of a digest stand for the key, so millions of rows take little memory. */
-  private record KeyedRow<T>(ImportFile.ParsedRow<T> row, long keyDigest) {}
+  private record KeyedRow<T>(ImportFile.ParsedRow<T> row, long keyDigest, boolean hasTotalLabel) {}
 
   private record KeyedBatch<T>(List<KeyedRow<T>> rows, List<String> unknownColumns) {}
 
@@ -46,13 +46,14 @@ final class ImportFileCheck<T> {
   /** Reads the file. The other methods use what this one has read. */
   void checkRows() throws IOException {
     CsvTable table = file.getTable();
+    table.listTitleRows().forEach(this::checkTitleRow);
     BatchPipeline.processTable(
         table,
         rows ->
             new KeyedBatch<>(
                 rows.stream().map(this::parseRow).toList(), table.findUnknownColumns(rows)),
         batch -> {
-          batch.rows().forEach(keyed -> recordRow(keyed.row(), keyed.keyDigest()));
+          batch.rows().forEach(this::recordRow);
           unknownColumns.addAll(batch.unknownColumns());
         });
     if (rowCount == 0) {
@@ -108,25 +109,42 @@ final class ImportFileCheck<T> {
     return errorCount;
   }
 
+  /** Only an amount tells a row from a title, so any other skipped row is just announced. */
+  private void checkTitleRow(CsvRow cells) {
+    boolean hasRequiredCells =
+        file.getFormat().getColumns().stream()
+            .noneMatch(column -> column.isRequired() && cells.getCell(column).isEmpty());
+    if (hasRequiredCells && file.parseRow(cells).amount() > 0) {
+      reportError(
+          cells.lineNumber(),
+          "the row has an amount, but is above the header; move it below the header, or remove it");
+    } else if (hasRequiredCells) {
+      errorPrinter.accept(
+          "line " + cells.lineNumber() + ": skipped as a title, because it is above the header");
+    }
+  }
+
   private KeyedRow<T> parseRow(CsvRow cells) {
+    boolean hasTotalLabel = cells.cells().stream().anyMatch(RowAmounts::isTotalLabel);
     ImportFile.ParsedRow<T> row = file.parseRow(cells);
     T value = row.value();
     if (value == null) {
-      return new KeyedRow<>(row, 0);
+      return new KeyedRow<>(row, 0, hasTotalLabel);
     }
     byte[] key = file.getFormat().describeKey(value).getBytes(UTF_8);
-    return new KeyedRow<>(row, ByteBuffer.wrap(Sha256.computeDigest(key)).getLong());
+    return new KeyedRow<>(row, ByteBuffer.wrap(Sha256.computeDigest(key)).getLong(), hasTotalLabel);
   }
 
-  private void recordRow(ImportFile.ParsedRow<T> row, long keyDigest) {
+  private void recordRow(KeyedRow<T> keyed) {
+    ImportFile.ParsedRow<T> row = keyed.row();
     rowCount++;
-    amounts.addRow(row.lineNumber(), row.amount());
+    amounts.addRow(row.lineNumber(), row.amount(), keyed.hasTotalLabel());
     T value = row.value();
     if (value == null) {
       reportError(row.lineNumber(), requireNonNull(row.error()));
       return;
     }
-    long earlierLine = linesByKeyDigest.putIfAbsent(keyDigest, row.lineNumber());
+    long earlierLine = linesByKeyDigest.putIfAbsent(keyed.keyDigest(), row.lineNumber());
     if (earlierLine != 0) {
       reportError(
           row.lineNumber(),

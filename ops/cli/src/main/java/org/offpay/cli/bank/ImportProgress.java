@@ -2,6 +2,7 @@ package org.offpay.cli.bank;
 
 import java.util.function.Consumer;
 import org.offpay.api.Currency;
+import org.offpay.api.ErrorCode;
 import org.offpay.api.Problem;
 import org.offpay.cli.common.TextTable;
 
@@ -19,8 +20,9 @@ final class ImportProgress {
   private long newPayoutCount;
   private long newPayoutTotal;
   private long refusedRowCount;
+  private long openRowCount;
 
-  /** The result, or a dry run's prediction. Rows that an earlier attempt applied are not new. */
+  /** The result, or a dry run's prediction. Rows that an earlier run applied are not new. */
   record Summary(
       boolean dryRun,
       long rowCount,
@@ -30,7 +32,8 @@ final class ImportProgress {
       long newDepositTotal,
       long newPayoutCount,
       long newPayoutTotal,
-      long refusedRowCount) {
+      long refusedRowCount,
+      long openRowCount) {
     TextTable formatTable(Currency currency, boolean isDebit) {
       String suffix = dryRun ? " (dry run)" : "";
       TextTable table =
@@ -43,6 +46,9 @@ final class ImportProgress {
             .addRow("New wallets" + suffix, newWalletCount, "")
             .addRow(
                 "New deposits" + suffix, newDepositCount, currency.formatAmount(newDepositTotal));
+      }
+      if (openRowCount > 0) {
+        table.addRow("Open rows", openRowCount, "");
       }
       return table.addRow("Refused rows" + suffix, refusedRowCount, "");
     }
@@ -67,7 +73,11 @@ final class ImportProgress {
     }
     Problem refusal = outcome.refusal();
     if (refusal != null) {
-      refusedRowCount++;
+      if (refusal.hasCode(ErrorCode.WRITE_OPEN)) {
+        openRowCount++;
+      } else {
+        refusedRowCount++;
+      }
       noticePrinter.accept(describeRefusal(refusal, lineNumber));
     }
     if (++processedRowCount % ROWS_PER_NOTICE == 0) {
@@ -89,6 +99,7 @@ final class ImportProgress {
         newDepositTotal,
         newPayoutCount,
         newPayoutTotal,
-        refusedRowCount);
+        refusedRowCount,
+        openRowCount);
   }
 }

@@ -12,6 +12,7 @@ import org.offpay.api.bank.AccountStatus;
 import org.offpay.api.bank.BatchItem;
 import org.offpay.api.bank.LookupResult;
 import org.offpay.api.bank.TransactionRequest;
+import org.offpay.cli.bank.ReferenceSpellings.Match;
 import org.offpay.client.BankCalls;
 import org.offpay.protocol.WalletId;
 
@@ -49,16 +50,27 @@ final class PayoutImportFormat implements TransactionImportFormat {
    */
   @Override
   public List<RowOutcome> importRows(List<TransactionRequest> rows) throws IOException {
-    return bank.executeBatch(BankCalls.withdrawBatch(rows)).stream()
-        .map(RowOutcome.UNCHANGED::withAnswer)
+    List<Match> matches = TransactionImportFormat.lookUpRows(bank, rows);
+    List<TransactionRequest> requests =
+        IntStream.range(0, rows.size())
+            .mapToObj(
+                index -> TransactionImportFormat.createRequest(rows.get(index), matches.get(index)))
+            .toList();
+    var answers = bank.executeBatch(BankCalls.withdrawBatch(requests));
+    return IntStream.range(0, rows.size())
+        .mapToObj(
+            index ->
+                RowOutcome.predictTransaction(
+                        bank, matches.get(index).found(), -rows.get(index).amount())
+                    .withAnswer(answers.get(index)))
         .toList();
   }
 
   @Override
   public List<RowOutcome> predictOutcomes(List<TransactionRequest> rows) throws IOException {
-    List<BatchItem<LookupResult>> wallets = TransactionImportFormat.lookUpRows(bank, rows);
+    List<Match> matches = TransactionImportFormat.lookUpRows(bank, rows);
     return IntStream.range(0, rows.size())
-        .mapToObj(index -> predictPayout(wallets.get(index), rows.get(index).amount()))
+        .mapToObj(index -> predictPayout(matches.get(index).found(), rows.get(index).amount()))
         .toList();
   }
 

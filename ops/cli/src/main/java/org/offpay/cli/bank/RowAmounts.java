@@ -3,21 +3,40 @@ package org.offpay.cli.bank;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.offpay.api.Validation;
 import org.offpay.protocol.Protocol;
 
-/** The positive amounts of a file in order. Finds rows of totals by arithmetic, not by label. */
+/**
+ * The positive amounts of a file in order. Finds rows of totals by arithmetic; a label alone is no
+ * evidence.
+ */
 final class RowAmounts {
+  private static final Pattern TOTAL_LABEL =
+      Pattern.compile(
+          "(?iU)\\b((sub|grand)?tota(l|ls|le|al)|sum|suma|somme|(zwischen|gesamt)?summe|gesamt|итого)\\b|[合小総总][計计]");
+
+  /** Two amounts add up to the next one too often by chance. */
+  private static final int MIN_UNLABELLED_ROW_COUNT = 3;
+
+  private final BitSet labelledIndexes = new BitSet();
   private final LongList lineNumbers = new LongArrayList();
   private final LongList amounts = new LongArrayList();
   private long total;
 
-  void addRow(long lineNumber, long amount) {
+  static boolean isTotalLabel(String cell) {
+    return TOTAL_LABEL.matcher(cell).find();
+  }
+
+  void addRow(long lineNumber, long amount, boolean hasTotalLabel) {
     if (amount > 0) {
+      labelledIndexes.set(amounts.size(), hasTotalLabel);
       lineNumbers.add(lineNumber);
       amounts.add(amount);
       total += amount;
@@ -43,7 +62,49 @@ final class RowAmounts {
       addGrandTotal(indexes, 0, findSubtotals(1, count - 1, true));
       addGrandTotal(indexes, count - 1, findSubtotals(0, count - 2, true));
     }
+    indexes.addAll(findLabelledSums());
+    indexes.addAll(findRunningTotals());
     return indexes.stream().map(lineNumbers::getLong).toList();
+  }
+
+  /** Returns the labelled rows that equal the sum of unlabelled rows directly above or below. */
+  private List<Integer> findLabelledSums() {
+    long[] sumsBefore = new long[amounts.size() + 1];
+    for (int index = 0; index < amounts.size(); index++) {
+      sumsBefore[index + 1] =
+          sumsBefore[index] + (labelledIndexes.get(index) ? 0 : amounts.getLong(index));
+    }
+    return labelledIndexes.stream()
+        .filter(
+            index ->
+                Arrays.binarySearch(sumsBefore, sumsBefore[index] - amounts.getLong(index)) >= 0
+                    || Arrays.binarySearch(sumsBefore, sumsBefore[index] + amounts.getLong(index))
+                        >= 0)
+        .boxed()
+        .toList();
+  }
+
+  /** Returns the rows that are the total of all rows above them, with the subtotals among those. */
+  private List<Integer> findRunningTotals() {
+    List<Integer> candidates = new IntArrayList();
+    int confirmedCount = 0;
+    // A candidate replaces the rows that it sums, so these are the prefix sums without subtotals.
+    long[] sums = new long[amounts.size() + 1];
+    int depth = 0;
+    for (int index = 0; index < amounts.size(); index++) {
+      long amount = amounts.getLong(index);
+      int groupStart = Arrays.binarySearch(sums, 0, Math.max(0, depth - 1), sums[depth] - amount);
+      if (groupStart >= 0) {
+        depth = groupStart;
+        candidates.add(index);
+        if (groupStart == 0 && index >= MIN_UNLABELLED_ROW_COUNT) {
+          confirmedCount = candidates.size();
+        }
+      }
+      sums[depth + 1] = sums[depth] + amount;
+      depth++;
+    }
+    return candidates.subList(0, confirmedCount);
   }
 
   private void addGrandTotal(Set<Integer> indexes, int index, List<Integer> subtotalIndexes) {

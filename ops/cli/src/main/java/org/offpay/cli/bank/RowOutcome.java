@@ -12,7 +12,7 @@ import org.offpay.api.bank.Transaction;
 /**
  * What importing one row did, or would do.
  *
- * @param balanceChange negative for a payout; 0 if an earlier attempt applied the row
+ * @param balanceChange negative for a payout; 0 if an earlier run applied the row
  */
 record RowOutcome(boolean isNewWallet, long balanceChange, @Nullable Problem refusal) {
   static final RowOutcome UNCHANGED = new RowOutcome(false, 0, null);
@@ -43,12 +43,15 @@ record RowOutcome(boolean isNewWallet, long balanceChange, @Nullable Problem ref
                 bank.formatAmount(stored.amount())));
   }
 
-  /** Returns a copy with the bank's answer to the row's deposit or payout. */
+  /**
+   * Returns this prediction with the bank's answer to the row's deposit or payout. The answer's
+   * {@code repeated} is also true if a failover repeated this run's request, so it is not used.
+   */
   RowOutcome withAnswer(BatchItem<Transaction> answer) {
     Transaction applied = answer.result();
     return new RowOutcome(
         isNewWallet,
-        applied == null || applied.repeated() ? 0 : getBalanceChange(applied),
+        applied == null || equals(UNCHANGED) ? 0 : getBalanceChange(applied),
         answer.problem());
   }
 

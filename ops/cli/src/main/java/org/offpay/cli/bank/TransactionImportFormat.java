@@ -7,11 +7,9 @@ import java.util.List;
 import org.offpay.admin.bank.BankSession;
 import org.offpay.admin.csv.Column;
 import org.offpay.admin.csv.CsvRow;
-import org.offpay.api.bank.BatchItem;
 import org.offpay.api.bank.Lookup;
-import org.offpay.api.bank.LookupResult;
 import org.offpay.api.bank.TransactionRequest;
-import org.offpay.client.BankCalls;
+import org.offpay.cli.bank.ReferenceSpellings.Match;
 
 /** Rows that each name a registered wallet, an amount and the reference of a transaction. */
 interface TransactionImportFormat extends ImportFormat<TransactionRequest> {
@@ -36,14 +34,20 @@ interface TransactionImportFormat extends ImportFormat<TransactionRequest> {
         null, row.getIdentifier(WALLET_REFERENCE), amount, row.getIdentifier(getReferenceColumn()));
   }
 
-  static List<BatchItem<LookupResult>> lookUpRows(BankSession bank, List<TransactionRequest> rows)
+  static List<Match> lookUpRows(BankSession bank, List<TransactionRequest> rows)
       throws IOException {
-    return bank.executeBatch(
-        BankCalls.lookUpBatch(
-            rows.stream()
-                .map(
-                    row ->
-                        new Lookup(requireNonNull(row.walletReference()), row.externalReference()))
-                .toList()));
+    return ReferenceSpellings.findMatches(
+        bank,
+        rows.stream()
+            .map(row -> new Lookup(requireNonNull(row.walletReference()), row.externalReference()))
+            .toList());
+  }
+
+  static TransactionRequest createRequest(TransactionRequest row, Match match) {
+    return new TransactionRequest(
+        null,
+        match.references().walletReference(),
+        row.amount(),
+        match.references().transactionReference());
   }
 }

@@ -14,11 +14,12 @@ import org.offpay.api.bank.LookupResult;
 import org.offpay.api.bank.RegisteredWallet;
 import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.TransactionRequest;
+import org.offpay.cli.bank.ReferenceSpellings.Match;
 import org.offpay.client.BankCalls;
 
 /** Rows that each register a wallet and deposit its opening balance. */
 record WalletImportFormat(BankSession bank) implements ImportFormat<WalletImportFormat.NewWallet> {
-  private static final String OPENING_BALANCE_REFERENCE = "opening-balance";
+  static final String OPENING_BALANCE_REFERENCE = "opening-balance";
   private static final Column REFERENCE =
       Column.required("external_reference", "reference", "wallet_reference");
   private static final Column NAME = Column.optional("display_name", "name");
@@ -49,25 +50,29 @@ record WalletImportFormat(BankSession bank) implements ImportFormat<WalletImport
 
   @Override
   public List<RowOutcome> importRows(List<NewWallet> rows) throws IOException {
+    List<Match> matches = lookUpWallets(rows);
+    List<Registration> registrations =
+        IntStream.range(0, rows.size())
+            .mapToObj(
+                index ->
+                    new Registration(
+                        matches.get(index).references().walletReference(),
+                        rows.get(index).registration().displayName(),
+                        null))
+            .toList();
     List<BatchItem<RegisteredWallet>> wallets =
-        bank.executeBatch(
-            BankCalls.registerWallets(rows.stream().map(NewWallet::registration).toList()));
+        bank.executeBatch(BankCalls.registerWallets(registrations));
     List<RowOutcome> plan = new ArrayList<>();
-    List<Integer> existingIndexes = new ArrayList<>();
     for (int index = 0; index < rows.size(); index++) {
-      RegisteredWallet wallet = wallets.get(index).result();
-      plan.add(
-          wallet == null
-              ? new RowOutcome(false, 0, wallets.get(index).problem())
-              : planNewWallet(rows.get(index)));
-      if (wallet != null && wallet.repeated()) {
-        existingIndexes.add(index);
+      BatchItem<LookupResult> lookup = matches.get(index).found();
+      if (wallets.get(index).result() == null) {
+        plan.add(new RowOutcome(false, 0, wallets.get(index).problem()));
+      } else {
+        plan.add(
+            lookup.result() == null
+                ? planNewWallet(rows.get(index))
+                : planExistingWallet(rows.get(index), lookup));
       }
-    }
-    if (!existingIndexes.isEmpty()) {
-      var lookups = lookUpWallets(existingIndexes.stream().map(rows::get).toList()).iterator();
-      existingIndexes.forEach(
-          index -> plan.set(index, planExistingWallet(rows.get(index), lookups.next())));
     }
     return DepositImportFormat.makePlannedDeposits(
         bank,
@@ -81,21 +86,20 @@ record WalletImportFormat(BankSession bank) implements ImportFormat<WalletImport
 
   @Override
   public List<RowOutcome> predictOutcomes(List<NewWallet> rows) throws IOException {
-    List<BatchItem<LookupResult>> lookups = lookUpWallets(rows);
+    List<Match> matches = lookUpWallets(rows);
     return IntStream.range(0, rows.size())
-        .mapToObj(index -> predictOutcome(rows.get(index), lookups.get(index)))
+        .mapToObj(index -> predictOutcome(rows.get(index), matches.get(index).found()))
         .toList();
   }
 
-  private List<BatchItem<LookupResult>> lookUpWallets(List<NewWallet> rows) throws IOException {
-    return bank.executeBatch(
-        BankCalls.lookUpBatch(
-            rows.stream()
-                .map(
-                    row ->
-                        new Lookup(
-                            row.registration().externalReference(), OPENING_BALANCE_REFERENCE))
-                .toList()));
+  private List<Match> lookUpWallets(List<NewWallet> rows) throws IOException {
+    return ReferenceSpellings.findMatches(
+        bank,
+        rows.stream()
+            .map(
+                row ->
+                    new Lookup(row.registration().externalReference(), OPENING_BALANCE_REFERENCE))
+            .toList());
   }
 
   private RowOutcome predictOutcome(NewWallet row, BatchItem<LookupResult> lookup) {

@@ -24,6 +24,9 @@ class RowAmountsTest {
     "10 10 20 7 7 27, 3 5 6",
     "27 10 10 20 7 7, 1 4 6",
     "5 5 7 7 12, 2 4 5",
+    "10 20 5 35 7 42, 4 6",
+    "7 10 20 5 35 42, 5 6",
+    "10 20 5 35 7, 4",
     "100, ''",
     "0 0, ''",
     "100 100 100, ''",
@@ -54,10 +57,23 @@ class RowAmountsTest {
     assertThat(findLines(amounts)).containsAll(expectedLines);
   }
 
+  @ParameterizedTest
+  @CsvSource({"Subtotal north, 30, 4", "SUMME, 9, 4", "Total, 31, ''", "TotalEnergies, 30, ''"})
+  void findLinesWithTotals_labelledRow_needsLabelAndSum(
+      String label, long amount, String expectedLines) {
+    RowAmounts rows = new RowAmounts();
+    rows.addRow(1, 7, false);
+    rows.addRow(2, 10, false);
+    rows.addRow(3, 20, false);
+    rows.addRow(4, amount, RowAmounts.isTotalLabel(label));
+    rows.addRow(5, 9, false);
+    assertThat(rows.findLinesWithTotals()).isEqualTo(parseNumbers(expectedLines));
+  }
+
   private static List<Long> findLines(List<Long> amounts) {
     RowAmounts rows = new RowAmounts();
     for (int index = 0; index < amounts.size(); index++) {
-      rows.addRow(index + 1, amounts.get(index));
+      rows.addRow(index + 1, amounts.get(index), false);
     }
     return rows.findLinesWithTotals();
   }

@@ -260,6 +260,55 @@ class CsvImportTest {
         .contains("already exists");
   }
 
+  @Test
+  void importDeposits_rowAboveHeaderOrForeignSymbolInIt_appliesNothing() throws IOException {
+    registerWallet("sorted");
+    assertThat(
+            cluster
+                .runOffpay(
+                    "bank import-deposits", writeFile("sorted,1,a", DEPOSIT_HEADER, "sorted,2,b"))
+                .requireFailure())
+        .contains("line 1", "above the header");
+    assertThat(
+            cluster
+                .runOffpay(
+                    "bank import-deposits",
+                    writeFile("wallet_reference,Amount ($),deposit_reference", "sorted,2,b"))
+                .requireFailure())
+        .contains("currency must be EUR");
+    assertCredited(0);
+    cluster
+        .runOffpay(
+            "bank import-deposits",
+            writeFile(
+                "Deposits,2027", "wallet_reference,Amount (€),deposit_reference", "sorted,2,b"))
+        .requireSuccess();
+    assertCredited(200);
+  }
+
+  @Test
+  void import_referencesThatWereAppliedInAnySpelling_appliesNothingAgain() throws IOException {
+    String name = "Mu\u0308ller";
+    WalletId wallet =
+        cluster.callBank(BankCalls.registerWallet(new Registration(name, "", null))).wallet();
+    for (String reference : List.of("TX-1  ", "U\u0308-2", "Ü-3")) {
+      cluster.callBank(BankCalls.depositFunds(TransactionRequest.of(wallet, 100, reference)));
+    }
+    Path file =
+        writeFile(DEPOSIT_HEADER, name + ",1,TX-1  ", name + ",1,U\u0308-2", name + ",1,U\u0308-3");
+
+    assertThat(
+            cluster
+                .runOffpayJson("bank import-wallets", writeFile("external_reference", name))
+                .get("new_wallet_count")
+                .asLong())
+        .isZero();
+    assertThat(cluster.runOffpay("bank import-deposits", file).requireFailure())
+        .contains("line 2", "--padded-references");
+    cluster.runOffpay("bank import-deposits --padded-references=keep", file).requireSuccess();
+    assertCredited(300);
+  }
+
   private void assertCredited(long expectedAmount) throws IOException {
     assertThat(cluster.test.getBank().takeSnapshot().balanceTotal() - initialTotal)
         .isEqualTo(expectedAmount);
