@@ -95,6 +95,7 @@ final class Allowances {
             request.signingKeyId());
     long position = feed.append(new FeedEvent.AllowanceIssued(clock.getTimeMillis(), terms));
     feed.pin(position);
+    feed.recordAllowance(terms);
     AllowanceRow row = new AllowanceRow(terms);
     live.add(row);
     releaseQueue.add(createLiveKey(row), Cbor.encode(new AllowanceTermsRow(terms, position)));

@@ -21,7 +21,8 @@ import org.offpay.ledger.store.Archive;
  * Reads the archive between two indexes that were taken under the ledger's lock. Records are
  * immutable, so the reads themselves need no lock.
  */
-record ArchiveQueries(Archive archive, FeedPositions positions, long startIndex, long endIndex) {
+record ArchiveQueries(
+    Archive archive, FeedPositions positions, TimeRuns timeRuns, long startIndex, long endIndex) {
   /** Returns the record of the decision for the payment's serial, if there is one. */
   static byte @Nullable [] findDecision(Archive archive, PaymentView payment) {
     long position = archive.findSerial(payment.getPayer(), payment.getSerial());
@@ -56,7 +57,7 @@ record ArchiveQueries(Archive archive, FeedPositions positions, long startIndex,
 
   /** Serves the gateways of releases before 0.5.0. */
   @SuppressWarnings("NullAway") // javac 17 does not expose array annotations from class files.
-  FeedPage readStatement(ReadStatement query) {
+  FeedPage readStatement(ReadStatement query, long firstPostedSerial) {
     ScanStatement unfiltered =
         new ScanStatement(
             query.wallet(),
@@ -68,7 +69,7 @@ record ArchiveQueries(Archive archive, FeedPositions positions, long startIndex,
             null,
             false,
             query.limit());
-    return new StatementScan(this, unfiltered).readPage().page();
+    return new StatementScan(this, unfiltered, firstPostedSerial).readPage().page();
   }
 
   ListPayments.Result listPayments(ListPayments query) {

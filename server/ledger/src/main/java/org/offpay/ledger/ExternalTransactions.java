@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.LongSupplier;
 import org.offpay.ledger.api.Cbor;
+import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.ExternalTransaction;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.OpenWrite;
@@ -23,11 +24,21 @@ final class ExternalTransactions {
   private final RowStore rows;
   private final ShardClock clock;
   private final Wallets wallets;
+  private final ShardFormat format;
+  private final Registrations registrations;
   private final Feed feed;
   private final OpenWrites openWrites;
 
   ExternalTransactions(
-      RowStore rows, ShardClock clock, Wallets wallets, Feed feed, OpenWrites openWrites) {
+      RowStore rows,
+      ShardFormat format,
+      ShardClock clock,
+      Wallets wallets,
+      Registrations registrations,
+      Feed feed,
+      OpenWrites openWrites) {
+    this.format = format;
+    this.registrations = registrations;
     this.openWrites = openWrites;
     this.rows = rows;
     this.clock = clock;
@@ -134,6 +145,9 @@ final class ExternalTransactions {
     if (stored == null) {
       getRefusalRow(wallet, reference, kind, amount)
           .replayAnswer(new FindExternalTransaction(wallet, reference));
+      if (amount > 0 && format.isAtLeast(EntryFormat.V5)) {
+        registrations.replayRefusal(wallet, reference, openWrites);
+      }
       ExternalTransaction applied =
           openWrites.runAttempt(
               OpenWrite.ofTransaction(kind, wallet, null, reference, amount),

@@ -3,6 +3,7 @@ package org.offpay.ledger;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.EntryFormat;
@@ -33,6 +34,12 @@ final class Feed {
   /** Lets a reader tell the gap of a restore from missing records. */
   private static final long MIN_GAP_LENGTH = 1_000_000;
 
+  /**
+   * A statement page reads all of a payer's lower serials. Payments with higher ones, which few
+   * wallets reach, are in the payer's posting list too, so a page's cost is bounded.
+   */
+  static final long MIN_POSTED_SERIAL = 16_384;
+
   private final RowStore rows;
   private final ShardFormat format;
   private final Archive archive;
@@ -40,6 +47,7 @@ final class Feed {
   private final NavigableMap<String, FeedCursor> cursors = new TreeMap<>();
   private final byte[] paymentRecord = new byte[FeedCodec.RECORD_LENGTH];
   private FeedPositions positions;
+  private TimeRuns timeRuns;
   private long startPosition;
   private long endPosition;
 
@@ -52,6 +60,7 @@ final class Feed {
     this.archive = archive;
     this.pins = new RowQueue(rows, Table.ARCHIVE_PIN);
     this.positions = readPositions(rows);
+    this.timeRuns = TimeRuns.read(rows);
     this.startPosition = state.startPosition();
     this.endPosition = state.endPosition();
     this.expiredPosition = state.expiredPosition();
@@ -89,8 +98,36 @@ final class Feed {
     positions = readPositions(rows);
   }
 
+  /** Starts the first of the {@link TimeRuns}, and another when the shard's time moves back. */
+  void recordTimeChange(long previousMillis, long timeMillis) {
+    if ((timeRuns.starts().isEmpty() || timeMillis < previousMillis)
+        && format.isAtLeast(EntryFormat.V5)) {
+      rows.put(Table.TIME_RUN.createKey(endPosition), Cbor.encode(previousMillis));
+      timeRuns = TimeRuns.read(rows);
+    }
+  }
+
+  /** Notes a wallet's first allowance whose payments are posted from its issue on. */
+  void recordAllowance(AllowanceTerms terms) {
+    if (isPosted(terms.getLastSerial()) && getFirstPostedSerial(terms.wallet()) == Long.MAX_VALUE) {
+      rows.put(
+          Table.FIRST_POSTED_SERIAL.createKey(terms.wallet().value()),
+          Cbor.encode(Math.max(MIN_POSTED_SERIAL, terms.firstSerial())));
+    }
+  }
+
+  /** Returns the serial from which the posting list of {@code payer} has all of its payments. */
+  long getFirstPostedSerial(WalletId payer) {
+    Long serial = Rows.read(rows, Table.FIRST_POSTED_SERIAL.createKey(payer.value()), Long.class);
+    return serial == null ? Long.MAX_VALUE : serial;
+  }
+
+  private boolean isPosted(long serial) {
+    return serial >= MIN_POSTED_SERIAL && format.isAtLeast(EntryFormat.V5);
+  }
+
   ArchiveQueries openQueries() {
-    return new ArchiveQueries(archive, positions, startPosition, endPosition);
+    return new ArchiveQueries(archive, positions, timeRuns, startPosition, endPosition);
   }
 
   void addHandlers(RequestHandlers handlers) {
@@ -104,7 +141,7 @@ final class Feed {
     handlers.add(ReadFeedExtent.class, query -> new ReadFeedExtent.Result(positions, endPosition));
   }
 
-  /** Appends a decision. The payer's statement finds it through the serial index. */
+  /** Appends a decision, and indexes it for the statements of both parties. */
   void appendPayment(
       PaymentView payment, AllowanceRow allowance, long packedDecision, boolean isSettled) {
     payment.encodeRecord(packedDecision, paymentRecord);
@@ -115,6 +152,9 @@ final class Feed {
     archive.indexSerial(payment.getPayer(), payment.getSerial(), position);
     if (isSettled) {
       archive.indexWallet(payment.getPayee(), position);
+    }
+    if (isPosted(payment.getSerial()) && !(isSettled && payment.getPayee() == payment.getPayer())) {
+      archive.indexWallet(payment.getPayer(), position);
     }
   }
 

@@ -29,6 +29,7 @@ import org.offpay.ledger.api.query.ShardState;
 import org.offpay.ledger.api.query.SnapshotQuery;
 import org.offpay.ledger.store.Archive;
 import org.offpay.ledger.store.RowStore;
+import org.offpay.protocol.WalletId;
 
 /**
  * One replica of a shard's state. One thread applies the log; any thread may read. Reads of memory
@@ -50,9 +51,14 @@ public final class Ledger {
     this.rows = rows;
     this.archive = archive;
     scanHandlers.add(ReadFeed.class, query -> openArchive().readFeed(query));
-    scanHandlers.add(ReadStatement.class, query -> openArchive().readStatement(query));
     scanHandlers.add(
-        ScanStatement.class, query -> new StatementScan(openArchive(), query).readPage());
+        ReadStatement.class,
+        query -> openArchive().readStatement(query, getFirstPostedSerial(query.wallet())));
+    scanHandlers.add(
+        ScanStatement.class,
+        query ->
+            new StatementScan(openArchive(), query, getFirstPostedSerial(query.wallet()))
+                .readPage());
     scanHandlers.add(ReadNames.class, this::readNames);
     scanHandlers.add(ListDeniedAllowances.class, this::listDeniedAllowances);
     scanHandlers.add(ListPayments.class, query -> openArchive().listPayments(query));
@@ -224,6 +230,10 @@ public final class Ledger {
         query.deviceIds().stream()
             .map(id -> callLocked(() -> shard.devices.findName(query.deviceOwner(), id)).orElse(""))
             .toList());
+  }
+
+  private long getFirstPostedSerial(WalletId wallet) {
+    return callLocked(() -> shard.feed.getFirstPostedSerial(wallet));
   }
 
   private ArchiveQueries openArchive() {

@@ -1,5 +1,7 @@
 package org.offpay.ledger;
 
+import static org.offpay.ledger.api.command.RegisterWallet.HASH_BITS;
+
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import org.offpay.ledger.api.Cbor;
@@ -22,8 +24,6 @@ import org.offpay.protocol.crypto.Sha256;
 
 /** Assigns wallet ids to external references, and creates wallets. */
 final class Registrations {
-  /** The rest of a wallet's 48-bit number is its directory shard, which makes the id unique. */
-  private static final int HASH_BITS = 38;
 
   private final int shard;
   private final RowStore rows;
@@ -43,7 +43,7 @@ final class Registrations {
   record Registration(WalletId wallet, long argumentHash) {}
 
   static int getDirectoryShard(WalletId wallet) {
-    return (int) (wallet.value() >>> HASH_BITS) & (Limits.MAX_SHARD_COUNT - 1);
+    return RegisterWallet.getDirectoryShard(wallet);
   }
 
   /** Returns whether this shard, as the directory shard of {@code wallet}, has assigned the id. */
@@ -122,6 +122,19 @@ final class Registrations {
           }
           return answer.storeAnswer(command, refusal);
         });
+  }
+
+  /**
+   * Throws the refusal that a transaction got when it named {@code wallet} by its external
+   * reference. If another shard holds the registration, the gateway has asked that one.
+   */
+  void replayRefusal(WalletId wallet, String transactionReference, OpenWrites openWrites) {
+    if (wallets.contains(wallet)) {
+      String walletReference = wallets.getProfile(wallet).externalReference();
+      if (rows.get(Table.REGISTRATION.createKey(walletReference)) != null) {
+        resolve(new ResolveWalletReference(walletReference, transactionReference), openWrites);
+      }
+    }
   }
 
   WalletId find(FindRegistration query) {

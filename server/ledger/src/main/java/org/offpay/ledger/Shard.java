@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.Done;
+import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.TransferBatch;
 import org.offpay.ledger.api.WalletProfile;
@@ -122,7 +123,8 @@ final class Shard {
             evidence,
             stored.paymentCount());
     reimbursements = new Reimbursements(rows, clock, wallets, transfers, feed, openWrites);
-    transactions = new ExternalTransactions(rows, clock, wallets, feed, openWrites);
+    transactions =
+        new ExternalTransactions(rows, format, clock, wallets, registrations, feed, openWrites);
     claims = new ClaimRows(rows);
     addWalletHandlers();
     addKeyHandlers();
@@ -134,9 +136,11 @@ final class Shard {
 
   /** Expiry advances after the payments, so an entry never expires what it delivers. */
   EntryResult apply(LogEntry entry) {
-    cutIfEpochAdvances(entry.commands());
+    cutIfEpochAdvances(entry);
     format.advanceTo(entry.formatVersion());
+    long previousMillis = clock.getTimeMillis();
     clock.advanceTo(entry);
+    feed.recordTimeChange(previousMillis, clock.getTimeMillis());
     List<Reply> replies = new ArrayList<>(entry.commands().size());
     for (Command<?> command : entry.commands()) {
       if (!format.isAtLeast(command.getRequiredFormat())) {
@@ -194,10 +198,17 @@ final class Shard {
     return batch == null ? null : new ApplyTransfer(number, snapshotEpoch, batch);
   }
 
-  private void cutIfEpochAdvances(List<Command<?>> commands) {
+  private void cutIfEpochAdvances(LogEntry entry) {
+    long maxEpoch =
+        Math.max(format.getVersion(), entry.formatVersion()) >= EntryFormat.V5
+            ? CutSnapshot.MAX_EPOCH
+            : Long.MAX_VALUE;
+    if (snapshotEpoch > maxEpoch) {
+      snapshotEpoch = 0;
+    }
     long previousEpoch = snapshotEpoch;
-    for (Command<?> command : commands) {
-      if (command instanceof EpochCommand<?> marked) {
+    for (Command<?> command : entry.commands()) {
+      if (command instanceof EpochCommand<?> marked && marked.epoch() <= maxEpoch) {
         snapshotEpoch = Math.max(snapshotEpoch, marked.epoch());
       }
     }

@@ -1,10 +1,14 @@
 package org.offpay.ledger;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongComparators;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.ledger.api.feed.FeedEvent;
@@ -27,8 +31,11 @@ final class StatementScan {
   private final long wallet;
   private final long fromIndex;
   private final long toIndex;
+  private final boolean filtersTime;
+  private final long firstPostedSerial;
 
-  StatementScan(ArchiveQueries retained, ScanStatement query) {
+  StatementScan(ArchiveQueries retained, ScanStatement query, long firstPostedSerial) {
+    this.firstPostedSerial = firstPostedSerial;
     this.retained = retained;
     this.query = query;
     archive = retained.archive();
@@ -38,14 +45,15 @@ final class StatementScan {
     long end =
         Math.max(
             start, Math.min(retained.positions().toIndex(query.toPosition()), retained.endIndex()));
-    fromIndex = query.fromMillis() == 0 ? start : findIndex(query.fromMillis(), start, end);
-    toIndex =
-        query.toMillis() == Long.MAX_VALUE ? end : findIndex(query.toMillis(), fromIndex, end);
+    TimeRuns.IndexRange range = retained.timeRuns().findRange(archive, query, start, end);
+    fromIndex = range.fromIndex();
+    toIndex = range.toIndex();
+    filtersTime = !range.isExact();
   }
 
   ScanStatement.Result readPage() {
     int maxCount =
-        query.deviceId() == null && query.paymentIdPrefix() == null
+        query.deviceId() == null && query.paymentIdPrefix() == null && !filtersTime
             ? query.limit()
             : MAX_FILTERED_COUNT;
     long[] indexes = listIndexes(maxCount + 1);
@@ -55,7 +63,10 @@ final class StatementScan {
         examinedCount < Math.min(indexes.length, maxCount) && records.size() < query.limit();
         examinedCount++) {
       byte[] record = archive.read(indexes[examinedCount]);
-      if (record != null && matchesDevice(record) && matchesPaymentId(record)) {
+      if (record != null
+          && matchesTime(record)
+          && matchesDevice(record)
+          && matchesPaymentId(record)) {
         records.add(
             new FeedRecord(retained.positions().toPosition(indexes[examinedCount]), record));
       }
@@ -73,38 +84,25 @@ final class StatementScan {
         retained.positions().toCursor(toIndex));
   }
 
-  /** Returns the first index at or after {@code timeMillis}. A shard's times never decrease. */
-  private long findIndex(long timeMillis, long start, long end) {
-    long low = start;
-    long high = end;
-    while (low < high) {
-      long middle = (low + high) >>> 1;
-      byte[] record = archive.read(middle);
-      if (record == null || FeedCodec.decode(record).timeMillis() < timeMillis) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
-  }
-
   /** Returns the wallet's first {@code count} indexes in the query's direction. */
   private long[] listIndexes(int count) {
     LongStream postings =
         query.newestFirst()
             ? listLastPostings(count)
             : Arrays.stream(archive.listPostings(wallet, fromIndex, count));
-    long sign = query.newestFirst() ? -1 : 1;
-    return LongStream.concat(
-            Arrays.stream(archive.listSerials(wallet, 0, Long.MAX_VALUE)), postings)
-        .filter(index -> index >= fromIndex && index < toIndex)
-        .map(index -> sign * index)
-        .sorted()
-        .distinct()
-        .limit(count)
-        .map(index -> sign * index)
-        .toArray();
+    LongSortedSet first =
+        query.newestFirst()
+            ? new LongRBTreeSet(LongComparators.OPPOSITE_COMPARATOR)
+            : new LongRBTreeSet();
+    LongConsumer collector =
+        index -> {
+          if (index >= fromIndex && index < toIndex && first.add(index) && first.size() > count) {
+            first.remove(first.lastLong());
+          }
+        };
+    postings.forEach(collector);
+    archive.visitSerials(wallet, 0, firstPostedSerial, (serial, index) -> collector.accept(index));
+    return first.toLongArray();
   }
 
   /**
@@ -132,6 +130,14 @@ final class StatementScan {
       }
     }
     return found.longStream();
+  }
+
+  private boolean matchesTime(byte[] record) {
+    if (!filtersTime) {
+      return true;
+    }
+    long timeMillis = FeedCodec.decode(record).timeMillis();
+    return timeMillis >= query.fromMillis() && timeMillis < query.toMillis();
   }
 
   private boolean matchesPaymentId(byte[] record) {

@@ -103,6 +103,10 @@ enum Table {
   LATEST_FRAUD(57),
   /** Wallet, serial floor: the number of its refunds that were held since that restore. */
   HELD_REFUND_COUNT(58),
+  /** Wallet: the serial from which its posting list has all payments that it made. */
+  FIRST_POSTED_SERIAL(70),
+  /** Archive index: the start of one of the {@link TimeRuns}, with the shard's time before it. */
+  TIME_RUN(71),
   /** No fields: the state of the {@link ExpiryHold}. */
   EXPIRY_HOLD(21);
 

@@ -61,7 +61,7 @@ final class WalletRequests {
     LatestRequest latest = getLatest(wallet);
     long sequence = authorization.requestSequence();
     if (latest.matches(authorization)) {
-      return ShardCodec.decodeReply(command, latest.reply());
+      return replayReply(command, latest);
     }
     if (sequence <= latest.sequence()) {
       throw new RefusalException(
@@ -81,6 +81,17 @@ final class WalletRequests {
           Cbor.encode(new LatestRequest(sequence, authorization.requestDigest(), encodedReply)));
     }
     return ShardCodec.decodeReply(command, encodedReply);
+  }
+
+  /** The row has no type, but an allowance and a refund's result never decode as each other. */
+  private static <R> R replayReply(Command<R> command, LatestRequest latest) {
+    try {
+      return ShardCodec.decodeReply(command, latest.reply());
+    } catch (IllegalArgumentException otherResultType) {
+      throw new RefusalException(
+          RefusalCode.STALE_REQUEST_SEQUENCE,
+          "request_sequence " + latest.sequence() + " was used for another kind of write");
+    }
   }
 
   LatestRequest getLatest(WalletId wallet) {

@@ -9,6 +9,7 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.offpay.ledger.api.AllowanceTerms;
+import org.offpay.ledger.api.command.CutSnapshot;
 import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.command.Refund;
@@ -70,7 +71,7 @@ final class LedgerSimulation {
           .as("final money of %s", wallet)
           .isEqualTo(cluster.model.getMoney(wallet));
     }
-    cluster.groups.forEach(group -> group.assertReplicasHaveEqualRows(Long.MAX_VALUE));
+    cluster.groups.forEach(group -> group.assertReplicasHaveEqualRows(CutSnapshot.MAX_EPOCH));
   }
 
   /** Each seed scales the weights differently, so that some runs starve a kind of step. */

@@ -29,6 +29,7 @@ final class MemoryStore implements RowStore, Archive {
   private final NavigableMap<IndexKey, Long> postings = new TreeMap<>();
   private final List<Long> firstPositionsByGroup = new ArrayList<>();
   private long endPosition;
+  long visitedSerialCount;
 
   private record IndexKey(long wallet, long number) implements Comparable<IndexKey> {
     @Override
@@ -159,8 +160,11 @@ final class MemoryStore implements RowStore, Archive {
   }
 
   @Override
-  public long[] listSerials(long payer, long fromSerial, long toSerial) {
-    return listRange(serials, payer, fromSerial, toSerial).toArray();
+  public void visitSerials(long payer, long fromSerial, long toSerial, SerialVisitor visitor) {
+    Map<IndexKey, Long> entries =
+        serials.subMap(new IndexKey(payer, fromSerial), new IndexKey(payer, toSerial));
+    visitedSerialCount += entries.size();
+    entries.forEach((key, position) -> visitor.visitEntry(key.number(), position));
   }
 
   @Override

@@ -9,9 +9,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.command.CutSnapshot;
 import org.offpay.ledger.api.command.ReplaceKey;
 import org.offpay.ledger.api.command.RevokeDevice;
 import org.offpay.ledger.api.query.ReadFormerKey;
+import org.offpay.ledger.api.query.ReadSnapshotSummary;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.WalletId;
 
@@ -70,5 +72,20 @@ class ShardFormatTest {
   private void applyTick(int entryFormat) {
     shard.entryFormat = entryFormat;
     shard.advanceTo(shard.timeMillis + 1);
+  }
+
+  @Test
+  void apply_format5AfterAnOverflowingEpoch_takesSnapshotsAgain() {
+    TestShard upgraded = new TestShard(0, 1);
+    upgraded.entryFormat = EntryFormat.V4;
+    upgraded.call(new CutSnapshot(Long.MAX_VALUE));
+    assertThat(upgraded.ledger.getState().snapshotEpoch()).isEqualTo(Long.MAX_VALUE);
+
+    upgraded.entryFormat = EntryFormat.V5;
+    upgraded.call(new CutSnapshot(Long.MAX_VALUE));
+    long epoch = upgraded.ledger.getState().snapshotEpoch() + 1;
+    upgraded.call(new CutSnapshot(epoch));
+
+    assertThat(upgraded.call(new ReadSnapshotSummary(epoch)).shard()).isZero();
   }
 }

@@ -3,12 +3,16 @@ package org.offpay.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.offpay.ledger.api.AllowanceTerms;
+import org.offpay.ledger.api.EntryFormat;
+import org.offpay.ledger.api.command.AdvanceClock;
 import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.query.ScanStatement;
 import org.offpay.protocol.PaymentLayout;
@@ -83,6 +87,76 @@ class StatementScanTest {
                     isNewestFirst,
                     10)))
         .hasSize(2);
+  }
+
+  @Property(seed = "1")
+  void readPage_payerWithManyPayments_readsBoundedSerialsAndOmitsNothing(
+      @ForAll boolean isNewestFirst) {
+    TestShard shard = new TestShard(0, 1);
+    shard.entryFormat = EntryFormat.V4;
+    WalletId payer = shard.createWallet(10_000);
+    WalletId payee = shard.createWallet(0);
+    List<AllowanceTerms> allowances = new ArrayList<>();
+    int upgradeIndex = 6;
+    for (int index = 0; index < 40; index++) {
+      shard.entryFormat = index < upgradeIndex ? EntryFormat.V4 : EntryFormat.V5;
+      allowances.add(shard.call(shard.createIssue(payer, 3, 3, 4096, 0)));
+      shard.settle(TestPayment.create(allowances.get(index), 0, payee, 1));
+    }
+    Collections.shuffle(allowances, new Random(1));
+    for (AllowanceTerms terms : allowances) {
+      shard.settle(TestPayment.create(terms, 3, payer, 1));
+      shard.settle(TestPayment.create(terms, 2, payee, 1));
+      shard.settle(TestPayment.create(terms, 1, payer, 1));
+    }
+    shard.restart();
+    ScanStatement query =
+        new ScanStatement(
+            payer, 0, Long.MAX_VALUE, 0, Long.MAX_VALUE, null, null, isNewestFirst, 7);
+
+    shard.call(query);
+
+    assertThat(shard.store.visitedSerialCount).isEqualTo(4L * upgradeIndex);
+    assertThat(readPositions(shard, query))
+        .isEqualTo(
+            LongStream.range(0, shard.ledger.getState().feedEndPosition())
+                .boxed()
+                .sorted(Comparator.comparingLong(position -> isNewestFirst ? -position : position))
+                .toList());
+  }
+
+  @Property(seed = "1", tries = 200)
+  void readPage_periodAfterClockCorrections_returnsExactlyItsRecords(
+      @ForAll long seed, @ForAll boolean isNewestFirst, @ForAll boolean isUpgraded) {
+    Random random = new Random(seed);
+    TestShard shard = new TestShard(0, 1);
+    shard.entryFormat = isUpgraded ? EntryFormat.V4 : EntryFormat.V5;
+    WalletId wallet = shard.createWallet(0);
+    long fromMillis = TestShard.START_MILLIS + random.nextInt(60);
+    long toMillis =
+        fromMillis + random.nextInt(60) + (isUpgraded ? 0 : 3_600_000L * random.nextInt(2));
+    List<Long> expected = new ArrayList<>();
+    for (long position = 0; position < 60; position++) {
+      if (position == 30) {
+        shard.entryFormat = EntryFormat.V5;
+      }
+      long offsetMillis = position % 20 / 5 == 1 ? 3_600_000 : 0;
+      long timeMillis = TestShard.START_MILLIS + position + offsetMillis;
+      shard.call(new AdvanceClock(timeMillis, 1, position, false));
+      assertThat(shard.call(new Deposit(wallet, 1, "deposit-" + position)).timeMillis())
+          .isEqualTo(timeMillis);
+      if (timeMillis >= fromMillis && timeMillis < toMillis) {
+        expected.add(position);
+      }
+    }
+    shard.restart();
+
+    assertThat(
+            readPositions(
+                shard,
+                new ScanStatement(
+                    wallet, 0, Long.MAX_VALUE, fromMillis, toMillis, null, null, isNewestFirst, 4)))
+        .containsExactlyInAnyOrderElementsOf(expected);
   }
 
   /** Alternates bursts of the wallet's sales with gaps, which both resize the backward window. */

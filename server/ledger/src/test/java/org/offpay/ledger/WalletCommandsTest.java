@@ -8,15 +8,18 @@ import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.Document;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.WalletStatus;
 import org.offpay.ledger.api.command.Compensate;
 import org.offpay.ledger.api.command.CreateWallet;
 import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.command.PutDocument;
+import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.Refund;
 import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.command.ReplaceKey;
+import org.offpay.ledger.api.command.ResolveWalletReference;
 import org.offpay.ledger.api.command.SetWalletStatus;
 import org.offpay.ledger.api.command.Withdraw;
 import org.offpay.ledger.api.query.FindExternalTransaction;
@@ -188,5 +191,29 @@ class WalletCommandsTest {
         20,
         25,
         40);
+  }
+
+  @Test
+  void refuseRefund_sequenceAndDigestOfAnAllowance_isStale() {
+    WalletId wallet = shard.createWallet(100);
+    IssueAllowance issue = shard.createIssue(wallet, 10);
+    shard.call(issue);
+
+    shard.assertRefused(
+        new RecordRefusal.OfRefund(
+            wallet, issue.authorization(), new Reply.Refusal(RefusalCode.NOT_FOUND, "no payment")),
+        RefusalCode.STALE_REQUEST_SEQUENCE);
+    assertThat(shard.call(issue).ceiling()).isEqualTo(10);
+  }
+
+  @Test
+  void withdraw_referenceRefusedBeforeTheRegistration_staysRefused() {
+    shard.assertRefused(new ResolveWalletReference("stall-4", "payout-1"), RefusalCode.NOT_FOUND);
+    WalletId wallet = shard.call(new RegisterWallet("stall-4", 0, "", null)).wallet();
+    shard.call(new Deposit(wallet, 100, "opening"));
+
+    shard.assertRefused(new Withdraw(wallet, 20, "payout-1"), RefusalCode.NOT_FOUND);
+    shard.assertRefused(new Deposit(wallet, 20, "payout-1"), RefusalCode.NOT_FOUND);
+    assertThat(shard.readWallet(wallet).homeBalance()).isEqualTo(100);
   }
 }

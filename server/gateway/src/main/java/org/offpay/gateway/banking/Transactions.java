@@ -1,5 +1,6 @@
 package org.offpay.gateway.banking;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Optional;
@@ -16,11 +17,13 @@ import org.offpay.ledger.api.ExternalTransaction;
 import org.offpay.ledger.api.ExternalTransaction.Kind;
 import org.offpay.ledger.api.OpenWrite;
 import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.WalletStatus;
 import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.RecordRefusal;
+import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.command.ResolveWalletReference;
 import org.offpay.ledger.api.command.SetOrderedStatus;
 import org.offpay.ledger.api.command.SetWalletStatus;
@@ -124,17 +127,58 @@ public final class Transactions {
 
   private CompletableFuture<WalletId> resolveWallet(TransactionRequest request, Kind kind) {
     String walletReference = request.walletReference();
-    if (walletReference == null) {
-      return completedFuture(request.wallet());
+    if (walletReference != null) {
+      return resolveReference(walletReference, request, kind);
     }
+    WalletId wallet = requireNonNull(request.wallet());
+    if (RegisterWallet.getDirectoryShard(wallet) == wallet.shard()) {
+      return completedFuture(wallet);
+    }
+    // Only the directory shard knows whether the transaction was refused before the registration.
+    CompletableFuture<WalletId> resolution =
+        ledger
+            .callHomeShard(wallet, new ReadWallet(wallet))
+            .thenCompose(
+                state -> resolveReference(state.profile().externalReference(), request, kind));
+    return Futures.recoverRefusal(
+        resolution,
+        RefusalCode.UNKNOWN_WALLET,
+        () ->
+            decideTransaction(
+                    wallet,
+                    request.externalReference(),
+                    kind,
+                    request.amount(),
+                    () ->
+                        CompletableFuture.failedFuture(
+                            new RefusalException(
+                                RefusalCode.UNKNOWN_WALLET,
+                                "wallet " + wallet + " is not registered")))
+                .thenApply(Transaction::wallet));
+  }
+
+  private CompletableFuture<WalletId> resolveReference(
+      String walletReference, TransactionRequest request, Kind kind) {
     int shard = ledger.getDirectoryShard(walletReference);
     String reference = request.externalReference();
-    return FinalRefusals.listIfOpen(
-        ledger.callShard(shard, new ResolveWalletReference(walletReference, reference)),
-        ledger,
-        shard,
-        () -> OpenWrite.ofTransaction(kind, null, walletReference, reference, request.amount()),
-        RefusalCode.NOT_FOUND);
+    CompletableFuture<WalletId> resolution =
+        FinalRefusals.listIfOpen(
+            ledger.callShard(shard, new ResolveWalletReference(walletReference, reference)),
+            ledger,
+            shard,
+            () -> OpenWrite.ofTransaction(kind, null, walletReference, reference, request.amount()),
+            RefusalCode.NOT_FOUND);
+    // Before entry format 5, a request by id could apply a refused transaction. It is then applied.
+    Supplier<CompletableFuture<WalletId>> findApplied =
+        () ->
+            ledger
+                .findRegistration(walletReference)
+                .thenCompose(wallet -> findTransaction(wallet, reference))
+                .thenApply(Transaction::wallet);
+    return Futures.recoverRefusal(
+        resolution,
+        RefusalCode.NOT_FOUND,
+        () -> Futures.recoverRefusal(findApplied.get(), RefusalCode.NOT_FOUND, () -> resolution));
   }
 
   private CompletableFuture<Transaction> decideTransaction(

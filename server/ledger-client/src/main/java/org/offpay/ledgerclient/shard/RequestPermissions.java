@@ -112,6 +112,9 @@ final class RequestPermissions {
         || request instanceof SetSilentGateways) {
       return false;
     }
+    if (request instanceof CutSnapshot cut && !cut.isWithinLimit(System.currentTimeMillis())) {
+      return false;
+    }
     boolean isTransferStep =
         request instanceof ApplyTransfer
             || request instanceof AcknowledgeTransfer

@@ -1,5 +1,7 @@
 package org.offpay.ledger.store;
 
+import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,12 @@ import org.jspecify.annotations.Nullable;
 public interface Archive {
   /** The position that stands for no record. */
   long NO_POSITION = -1;
+
+  /** Receives entries of the serial index. */
+  @FunctionalInterface
+  interface SerialVisitor {
+    void visitEntry(long serial, long position);
+  }
 
   /** Appends a copy of {@code record} and returns its position. */
   long append(byte[] record);
@@ -50,7 +58,14 @@ public interface Archive {
   byte @Nullable [] findRecentDecision(long payer, long serial);
 
   /** Returns the positions for {@code fromSerial <= serial < toSerial}, in order of serial. */
-  long[] listSerials(long payer, long fromSerial, long toSerial);
+  default long[] listSerials(long payer, long fromSerial, long toSerial) {
+    Long2LongMap positionsBySerial = new Long2LongAVLTreeMap();
+    visitSerials(payer, fromSerial, toSerial, positionsBySerial::put);
+    return positionsBySerial.values().toLongArray();
+  }
+
+  /** Visits the same entries in constant memory, in any order and possibly more than once. */
+  void visitSerials(long payer, long fromSerial, long toSerial, SerialVisitor visitor);
 
   /**
    * Returns up to {@code limit} ascending positions of a posting list, from {@code fromPosition}.

@@ -1,7 +1,5 @@
 package org.offpay.storage.archive;
 
-import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -150,10 +148,9 @@ public final class DiskArchive implements Archive {
   }
 
   @Override
-  public long[] listSerials(long payer, long fromSerial, long toSerial) {
-    Long2LongMap positionsBySerial = new Long2LongAVLTreeMap();
+  public void visitSerials(long payer, long fromSerial, long toSerial, SerialVisitor visitor) {
     for (SerialGeneration generation : recentSerials.listNewestFirst()) {
-      generation.collectPositions(payer, fromSerial, toSerial, positionsBySerial);
+      generation.collectPositions(payer, fromSerial, toSerial, visitor);
     }
     storedSerials.scan(
         IndexCodec.encodeKey(payer, fromSerial),
@@ -164,12 +161,11 @@ public final class DiskArchive implements Archive {
               value,
               (serial, position) -> {
                 if (serial >= fromSerial && serial < toSerial) {
-                  positionsBySerial.put(serial, position);
+                  visitor.visitEntry(serial, position);
                 }
               });
           return true;
         });
-    return positionsBySerial.values().toLongArray();
   }
 
   @Override

@@ -1,7 +1,6 @@
 package org.offpay.storage.archive;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import org.offpay.ledger.store.Archive;
 import org.offpay.storage.engine.SortedFileWriter;
 
@@ -89,14 +88,13 @@ final class SerialGeneration {
     return table.findPosition(payer, serial);
   }
 
-  void collectPositions(
-      long payer, long fromSerial, long toSerial, Long2LongMap positionsBySerial) {
+  void collectPositions(long payer, long fromSerial, long toSerial, Archive.SerialVisitor visitor) {
     EntryColumns.Prefix prefix = entries.getPrefix();
     long[] payers = prefix.columns()[PAYER];
     long[] serials = prefix.columns()[SERIAL];
     for (int index = 0; index < prefix.count(); index++) {
       if (payers[index] == payer && serials[index] >= fromSerial && serials[index] < toSerial) {
-        positionsBySerial.put(serials[index], prefix.columns()[POSITION][index]);
+        visitor.visitEntry(serials[index], prefix.columns()[POSITION][index]);
       }
     }
   }

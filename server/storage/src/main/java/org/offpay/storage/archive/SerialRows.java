@@ -2,6 +2,7 @@ package org.offpay.storage.archive;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import org.offpay.ledger.store.Archive;
 import org.offpay.ledger.store.ByteCursor;
 import org.offpay.storage.engine.SortedFileWriter;
 
@@ -13,12 +14,6 @@ import org.offpay.storage.engine.SortedFileWriter;
  */
 final class SerialRows {
   private static final long BLOCK_MASK = 0xFF;
-
-  /** Receives the entries of a row. */
-  @FunctionalInterface
-  interface EntryVisitor {
-    void visitEntry(long serial, long position);
-  }
 
   private SerialRows() {}
 
@@ -56,7 +51,7 @@ final class SerialRows {
     }
   }
 
-  static void decodeRow(byte[] key, byte[] value, EntryVisitor visitor) {
+  static void decodeRow(byte[] key, byte[] value, Archive.SerialVisitor visitor) {
     long keySerial = IndexCodec.decodeKeyNumber(key);
     ByteCursor entries = new ByteCursor(value, 0);
     visitor.visitEntry(keySerial, entries.readVarint());

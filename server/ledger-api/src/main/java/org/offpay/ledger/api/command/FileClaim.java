@@ -34,6 +34,11 @@ public record FileClaim(
     if (formerOutcome == null) {
       Limits.requirePresent("allowance", allowance);
     }
+    if (allowance != null) {
+      Limits.requirePresent("the allowance's wallet", allowance.wallet());
+      Limits.requireLength("allowance_id", allowance.allowanceId(), Limits.ALLOWANCE_ID_LENGTH);
+      Limits.requireLength("payer_key", allowance.payerKey(), Limits.PUBLIC_KEY_LENGTH);
+    }
   }
 
   public Payment decodePayment() {

@@ -17,6 +17,9 @@ import org.offpay.protocol.WalletId;
 public record RegisterWallet(
     String externalReference, int homeShard, String displayName, byte @Nullable [] publicKey)
     implements Command<RegisterWallet.Result> {
+  /** The rest of a wallet's 48-bit number is its directory shard, which makes the id unique. */
+  public static final int HASH_BITS = 38;
+
   public RegisterWallet {
     Limits.requireText("external_reference", externalReference);
     Limits.requireShard("home_shard", homeShard);
@@ -36,6 +39,11 @@ public record RegisterWallet(
     CRC32C checksum = new CRC32C();
     checksum.update(externalReference.getBytes(UTF_8));
     return (int) (checksum.getValue() % shardCount);
+  }
+
+  /** Returns the shard that holds the registration of {@code wallet}. */
+  public static int getDirectoryShard(WalletId wallet) {
+    return (int) (wallet.value() >>> HASH_BITS) & (Limits.MAX_SHARD_COUNT - 1);
   }
 
   /** The wallet of the reference, and whether it was registered before. */
