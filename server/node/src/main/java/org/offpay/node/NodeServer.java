@@ -134,6 +134,7 @@ public final class NodeServer implements AutoCloseable {
         server, new ReplicaRouter(nodeId, replicas, () -> topology.getCurrent().version()));
     server.register(Service.VERDICT_CACHE, new EmptyVerdictCache());
     client.getDocuments().watchDocument(DocumentType.OPAQUE_KEY_RING, new byte[0]);
+    client.getDocuments().watchDocument(DocumentType.OPAQUE_POLICY, new byte[0]);
     server.register(Service.TOPOLOGY, client.getDocuments().createService());
     server.register(Service.ADMINISTRATION, addComponent(new AdminService(replicas)));
 

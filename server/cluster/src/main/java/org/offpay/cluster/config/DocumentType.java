@@ -13,6 +13,10 @@ public record DocumentType<T>(
   public static final DocumentType<byte[]> OPAQUE_KEY_RING =
       new DocumentType<>("key-ring", content -> content, content -> content);
 
+  /** The policy as a node holds it, for gateways that start while shard 0 is down. */
+  public static final DocumentType<byte[]> OPAQUE_POLICY =
+      new DocumentType<>("policy", content -> content, content -> content);
+
   /** Returns the type of a document that {@link ConfigCodec} encodes. */
   public static <T> DocumentType<T> ofJson(String name, Class<T> contentType) {
     return new DocumentType<>(

@@ -9,14 +9,19 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
+import org.offpay.api.Problem;
 import org.offpay.api.wallet.Consistency;
+import org.offpay.cluster.config.DocumentType;
+import org.offpay.cluster.config.Topology;
 import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.ledger.api.ShardRequest;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ShardState;
 import org.offpay.ledgerclient.LedgerClient;
+import org.offpay.ledgerclient.document.DocumentWatcher;
 import org.offpay.ledgerclient.shard.ShardUnavailableException;
 import org.offpay.protocol.BankSigner;
+import org.offpay.protocol.WalletId;
 import org.offpay.protocol.crypto.CryptoProvider;
 import org.offpay.protocol.keys.RestoreEpoch;
 import org.offpay.transport.Futures;
@@ -24,10 +29,32 @@ import org.offpay.transport.Futures;
 /** What every operation needs: the ledger, the bank's keys and threads for expensive work. */
 public record BankContext(
     LedgerClient ledger, Supplier<OnlineKeys> keys, CryptoProvider crypto, Executor workers) {
+  /** The answer of a gateway that no node has answered since its start. */
+  public static final Problem UNCONFIRMED =
+      Problem.of(
+          ErrorCode.UNAVAILABLE,
+          "this gateway has not read the bank's policy, keys and revocations since its start");
+
   private static final long AVAILABLE_TIMEOUT_MILLIS = 2_000;
 
   public OnlineKeys getKeys() {
     return keys.get();
+  }
+
+  DocumentWatcher<?> getKeyWatcher() {
+    return ledger.getDocuments().getWatcher(DocumentType.OPAQUE_KEY_RING.name());
+  }
+
+  /**
+   * Returns the newest known topology, or throws {@code unavailable} if it or the keys may be
+   * outdated.
+   */
+  public Topology requireRevocations() {
+    return getKeyWatcher()
+        .findConfirmed()
+        .flatMap(unused -> ledger.getTopologyWatcher().findConfirmed())
+        .orElseThrow(() -> new ApiException(UNCONFIRMED))
+        .value();
   }
 
   boolean isRestored() {
@@ -49,11 +76,16 @@ public record BankContext(
     return ledger.callShard(0, new ReadShard()).thenApply(ShardState::shardCount);
   }
 
-  /** With {@code AVAILABLE}, trusts this gateway's topology instead of depending on shard 0. */
-  CompletableFuture<Integer> readShardCount(Consistency consistency) {
+  /**
+   * With {@code AVAILABLE}, asks the shard of {@code wallet}, and trusts the topology if that is
+   * down.
+   */
+  CompletableFuture<Integer> readShardCount(WalletId wallet, Consistency consistency) {
+    int knownCount = ledger.getTopology().getActiveShardCount();
     return consistency == Consistency.STRONG
         ? readShardCount()
-        : CompletableFuture.completedFuture(ledger.getTopology().getActiveShardCount());
+        : readShard(Math.min(wallet.shard(), knownCount - 1), new ReadShard(), consistency)
+            .thenApply(state -> state.map(ShardState::shardCount).orElse(knownCount));
   }
 
   /** With {@code AVAILABLE}, returns nothing if {@code shard} does not answer in time. */

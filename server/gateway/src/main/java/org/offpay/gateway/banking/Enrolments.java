@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
@@ -22,6 +23,7 @@ import org.offpay.protocol.PayeeCertificate;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.sync.WalletVersions;
+import org.offpay.transport.Futures;
 
 /** Binds a phone's key to a wallet, and certifies that key to payers. */
 public final class Enrolments {
@@ -65,8 +67,17 @@ public final class Enrolments {
   }
 
   public CompletableFuture<PayeeIdentity> enrolWallet(EnrolmentRequest request) {
-    EnrolmentGrant grant =
-        EnrolmentGrant.parseCode(request.code(), bank.getKeys().getAcceptedEnrolmentKeys());
+    Supplier<EnrolmentGrant> parser =
+        () -> EnrolmentGrant.parseCode(request.code(), bank.getKeys().getAcceptedEnrolmentKeys());
+    // The code may be under a key that this gateway has missed.
+    return Futures.captureError(() -> completedFuture(parser.get()))
+        .exceptionallyCompose(
+            error -> bank.getKeyWatcher().refresh().thenApply(latest -> parser.get()))
+        .thenCompose(grant -> redeemGrant(grant, request));
+  }
+
+  private CompletableFuture<PayeeIdentity> redeemGrant(
+      EnrolmentGrant grant, EnrolmentRequest request) {
     WalletId wallet = grant.wallet();
     EnrolKey command =
         new EnrolKey(

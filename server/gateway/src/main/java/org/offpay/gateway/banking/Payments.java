@@ -75,7 +75,7 @@ public final class Payments {
   public CompletableFuture<RejectedPaymentPage> listRejected(RejectionQuery query) {
     WalletId payer = query.getFirstPayer();
     ListEvidence request = new ListEvidence(payer, query.fromSerial(), query.getAllowanceLimit());
-    return bank.readShardCount(query.consistency())
+    return bank.readShardCount(query.wallet(), query.consistency())
         .thenCompose(
             shardCount -> {
               if (payer.shard() >= shardCount) {

@@ -2,8 +2,10 @@ package org.offpay.gateway.banking;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.offpay.api.ApiException;
 import org.offpay.api.ApiJson;
 import org.offpay.api.Currency;
 import org.offpay.api.policy.Guarantee;
@@ -17,6 +19,7 @@ import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.command.PutDocument;
 import org.offpay.ledger.api.command.PutDocumentOnce;
 import org.offpay.ledger.api.query.ReadShard;
+import org.offpay.ledgerclient.document.ClusterDocuments;
 import org.offpay.ledgerclient.document.DocumentWatcher;
 import org.offpay.protocol.crypto.Sha256;
 import org.offpay.transport.Futures;
@@ -27,13 +30,14 @@ import org.offpay.transport.Futures;
  */
 public final class Policies {
   public static final DocumentType<Policy> DOCUMENT_TYPE =
-      DocumentType.ofJson("policy", Policy.class);
+      DocumentType.ofJson(DocumentType.OPAQUE_POLICY.name(), Policy.class);
 
   /** The shard that stores the document. */
   static final int SHARD = 0;
 
   private final BankContext bank;
   private final DocumentWatcher<Policy> document;
+  private final CompletableFuture<?> firstPoll;
 
   /** Every sync response has its version. */
   private volatile @Nullable CachedInfo cachedInfo;
@@ -46,20 +50,38 @@ public final class Policies {
         bank.getKeys().getRing().requiresTicketSupport()
             ? Policy.DEFAULT
             : Policy.DEFAULT_WITHOUT_TICKETS;
-    document = bank.ledger().getDocuments().watchDocument(DOCUMENT_TYPE, initial);
+    ClusterDocuments documents = bank.ledger().getDocuments();
+    document = documents.watchDocument(DOCUMENT_TYPE, initial);
+    documents.acceptProvisionalCopies(document);
+    firstPoll = documents.waitForFirstPoll();
   }
 
-  /** Returns the last version that this gateway has seen. It needs no shard. */
+  /** Completes within seconds of the gateway's start. Requests wait for it instead of failing. */
+  public CompletableFuture<?> waitForFirstPoll() {
+    return firstPoll;
+  }
+
+  /** Returns the newest known version, or throws {@code unavailable}. It needs no shard. */
   public Policy getCachedPolicy() {
-    return document.getValue();
+    return getCachedVersion().policy();
   }
 
   public VersionedPolicy getCachedVersion() {
-    DocumentWatcher.Versioned<Policy> cached = document.getCurrent();
+    DocumentWatcher.Versioned<Policy> cached =
+        document.findConfirmed().orElseThrow(() -> new ApiException(BankContext.UNCONFIRMED));
     return new VersionedPolicy(cached.version(), cached.value());
   }
 
   public BankInfo getBankInfo() {
+    return findBankInfo().orElseThrow(() -> new ApiException(BankContext.UNCONFIRMED));
+  }
+
+  /** Returns nothing until the cluster has confirmed this gateway's policy and keys. */
+  public Optional<BankInfo> findBankInfo() {
+    if (cachedInfo == null
+        && (document.findConfirmed().isEmpty() || bank.getKeyWatcher().findConfirmed().isEmpty())) {
+      return Optional.empty();
+    }
     OnlineKeys keys = bank.getKeys();
     Policy policy = getCachedPolicy();
     CachedInfo cached = cachedInfo;
@@ -75,7 +97,7 @@ public final class Policies {
                   policy.sealingTickets()));
       cachedInfo = cached;
     }
-    return cached.info();
+    return Optional.of(cached.info());
   }
 
   /** Reads the latest committed version. */

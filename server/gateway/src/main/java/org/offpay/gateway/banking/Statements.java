@@ -17,6 +17,7 @@ import org.offpay.api.history.StatementPage;
 import org.offpay.api.history.StatementQuery;
 import org.offpay.ledger.api.feed.FeedPage;
 import org.offpay.ledger.api.query.ScanStatement;
+import org.offpay.ledger.api.query.WalletState;
 import org.offpay.protocol.DeviceId;
 import org.offpay.protocol.WalletId;
 import org.offpay.transport.Futures;
@@ -41,6 +42,7 @@ public final class Statements {
             state ->
                 readPage(
                     wallet,
+                    state,
                     query,
                     new StatementView(
                         wallet, state.profile(), query, /* showsPayerNames= */ true)));
@@ -59,6 +61,7 @@ public final class Statements {
     WalletId wallet = caller.getWallet();
     return readPage(
         wallet,
+        caller.state(),
         query,
         new StatementView(wallet, caller.state().profile(), query, /* showsPayerNames= */ false));
   }
@@ -76,17 +79,14 @@ public final class Statements {
                 events.stream().map(event -> StatementEntry.of(wallet, event)).toList()));
   }
 
+  /** Takes the shard count from {@code state}, because this gateway's topology may be stale. */
   private CompletableFuture<StatementPage> readPage(
-      WalletId wallet, StatementQuery query, StatementView view) {
-    return bank.readShardCount(query.consistency())
-        .thenCompose(
-            count ->
-                readPage(
-                    wallet,
-                    query,
-                    count,
-                    (events, unavailableShards) ->
-                        view.describeEvents(bank, events, unavailableShards)));
+      WalletId wallet, WalletState state, StatementQuery query, StatementView view) {
+    return readPage(
+        wallet,
+        query,
+        state.getShardCount(),
+        (events, unavailableShards) -> view.describeEvents(bank, events, unavailableShards));
   }
 
   private CompletableFuture<StatementPage> readPage(

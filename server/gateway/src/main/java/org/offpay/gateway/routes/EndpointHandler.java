@@ -1,8 +1,12 @@
 package org.offpay.gateway.routes;
 
+import java.math.BigInteger;
+import java.security.cert.X509Certificate;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import javax.net.ssl.SSLException;
 import org.offpay.api.Access;
 import org.offpay.api.ApiException;
@@ -16,7 +20,6 @@ import org.offpay.gateway.budget.WorkClass;
 import org.offpay.gateway.http.RequestHandler;
 import org.offpay.gateway.http.ServerRequest;
 import org.offpay.gateway.http.ServerResponse;
-import org.offpay.transport.Futures;
 
 /** Authorizes and answers the requests of one endpoint. */
 final class EndpointHandler<Q> implements RequestHandler {
@@ -26,12 +29,15 @@ final class EndpointHandler<Q> implements RequestHandler {
   private final Endpoint<Q, ?> endpoint;
   private final BiFunction<ApiRequest<Q>, Executor, CompletableFuture<ServerResponse>> operation;
   private final TlsCredentials tls;
+  private final Function<Optional<BigInteger>, CompletableFuture<?>> callerCheck;
   private final boolean isPaged;
 
   EndpointHandler(
       Endpoint<Q, ?> endpoint,
       BiFunction<ApiRequest<Q>, Executor, CompletableFuture<ServerResponse>> operation,
-      TlsCredentials tls) {
+      TlsCredentials tls,
+      Function<Optional<BigInteger>, CompletableFuture<?>> callerCheck) {
+    this.callerCheck = callerCheck;
     this.endpoint = endpoint;
     this.operation = operation;
     this.tls = tls;
@@ -70,8 +76,22 @@ final class EndpointHandler<Q> implements RequestHandler {
       serverRequest.reserveBytes(
           Math.min(MAX_PAGE_BYTES, (long) request.getLimit() * PAGE_ITEM_BYTES));
     }
-    Futures.captureError(() -> operation.apply(request, serverRequest.getEventLoop()))
+    callerCheck
+        .apply(findSerialNumber(serverRequest))
+        .thenCompose(unused -> operation.apply(request, serverRequest.getEventLoop()))
         .exceptionally(error -> ServerResponse.ofProblem(ErrorMapping.toProblem(error)))
         .thenAccept(serverRequest::sendResponse);
+  }
+
+  private Optional<BigInteger> findSerialNumber(ServerRequest request) {
+    if (!endpoint.access().isBankListener()) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(
+          ((X509Certificate) request.getTlsSession().getPeerCertificates()[0]).getSerialNumber());
+    } catch (SSLException e) {
+      throw new ApiException(ErrorCode.UNAUTHENTICATED, "client certificate: " + e.getMessage());
+    }
   }
 }

@@ -36,9 +36,10 @@ public final class JsonApi implements AutoCloseable {
       TlsCredentials tls) {
 
     operations = BankOperations.create(new BankContext(ledger, keys, crypto, workers));
+    RevocationGuard guard = new RevocationGuard(operations);
     // A wallet's request costs less than its handshake, so it is not worth waking a worker.
-    publicRoutes = new RouteTable(eventLoop -> eventLoop, tls);
-    bankRoutes = new RouteTable(eventLoop -> workers, tls);
+    publicRoutes = new RouteTable(eventLoop -> eventLoop, tls, guard::checkCaller);
+    bankRoutes = new RouteTable(eventLoop -> workers, tls, guard::checkCaller);
     PublicRoutes.addRoutes(publicRoutes, operations, verifier);
     BankRoutes.addRoutes(bankRoutes, operations);
     publicRoutes.addDocumentRoute(workers);

@@ -2,8 +2,10 @@ package org.offpay.gateway.routes;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -19,9 +21,14 @@ final class RouteTable {
   private final List<Route> routes = new ArrayList<>();
   private final UnaryOperator<Executor> executorSelector;
   private final TlsCredentials tls;
+  private final Function<Optional<BigInteger>, CompletableFuture<?>> callerCheck;
 
   /** {@code executorSelector} maps a request's event loop to the executor of its work. */
-  RouteTable(UnaryOperator<Executor> executorSelector, TlsCredentials tls) {
+  RouteTable(
+      UnaryOperator<Executor> executorSelector,
+      TlsCredentials tls,
+      Function<Optional<BigInteger>, CompletableFuture<?>> callerCheck) {
+    this.callerCheck = callerCheck;
     this.executorSelector = executorSelector;
     this.tls = tls;
   }
@@ -48,7 +55,8 @@ final class RouteTable {
                   .thenComposeAsync(operation, executor)
                   .thenApplyAsync(encoder, executor);
             },
-            tls);
+            tls,
+            callerCheck);
     routes.add(new Route(endpoint.method(), endpoint.path(), endpoint.getMaxBodyBytes(), handler));
   }
 

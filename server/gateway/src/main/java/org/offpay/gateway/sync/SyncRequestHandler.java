@@ -4,6 +4,7 @@ import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.Problem;
 import org.offpay.api.PublicEndpoints;
+import org.offpay.gateway.banking.BankContext;
 import org.offpay.gateway.budget.WorkClass;
 import org.offpay.gateway.http.RequestHandler;
 import org.offpay.gateway.http.Route;
@@ -63,6 +64,9 @@ final class SyncRequestHandler implements RequestHandler {
 
   /** A request that achieved nothing gets an error status, on which every client backs off. */
   private ServerResponse createResponse(SyncRequest request, SyncService.Answer answer) {
+    if (request.packets().isEmpty() && !service.hasBankInfo()) {
+      return ServerResponse.ofProblem(BankContext.UNCONFIRMED);
+    }
     Problem problem = answer.section().problem();
     boolean isRefused = answer.retryAfterSeconds() > 0 || request.packets().isEmpty();
     if (isRefused && answer.results().stream().allMatch(UploadResult.Undecided.RETRY::equals)) {

@@ -9,6 +9,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -20,6 +21,7 @@ import org.offpay.api.Problem;
 import org.offpay.api.wallet.BankInfo;
 import org.offpay.api.wallet.SyncUpdates;
 import org.offpay.crypto.keyring.OnlineKeys;
+import org.offpay.gateway.banking.BankContext;
 import org.offpay.gateway.banking.BankOperations;
 import org.offpay.gateway.banking.SectionReader;
 import org.offpay.gateway.http.UploadHandler;
@@ -106,12 +108,11 @@ public final class SyncService {
     var signed = new SignatureWithHint(section.signature().toBytes(), section.hint());
     CompletableFuture<Boolean> signatureCheck =
         verifier.queueSignature(key, message, signed, /* waitsForPackets= */ !upload.isDone());
-    // A phone that lacks a restore epoch has a statement cursor of the lost ledger.
-    boolean mayReadStatement = !lacksBankInfo(request);
-    SectionTask task =
-        new SectionTask(
-            new SectionReader(bank, section, signatureCheck), holdings, mayReadStatement);
-    CompletableFuture<SectionAnswer> reads = task.run(upload);
+    SectionReader reader = new SectionReader(bank, section, signatureCheck);
+    CompletableFuture<SectionAnswer> reads =
+        bank.policies()
+            .waitForFirstPoll()
+            .thenCompose(unused -> readSection(request, reader, upload));
     CompletableFuture<SectionAnswer> timely = reads.copy();
     if (token != null) {
       limitWait(timely, DATAGRAM_TIMEOUT_MILLIS, loop);
@@ -119,6 +120,14 @@ public final class SyncService {
       upload.thenRun(() -> limitWait(timely, MAX_VERDICT_DELAY_MILLIS, loop));
     }
     return upload.thenCombine(timely, (done, answer) -> createAnswer(done, answer, reads));
+  }
+
+  private CompletableFuture<SectionAnswer> readSection(
+      SyncRequest request, SectionReader reader, CompletableFuture<Upload> upload) {
+    // A phone that lacks a restore epoch has a statement cursor of the lost ledger.
+    return hasBankInfo()
+        ? new SectionTask(reader, request.holdings(), !lacksBankInfo(request)).run(upload)
+        : completedFuture(SectionAnswer.refuse(BankContext.UNCONFIRMED));
   }
 
   /** Answers a request for which the byte budget has no room. */
@@ -141,7 +150,7 @@ public final class SyncService {
   }
 
   SyncResponse createResponse(SyncRequest request, @Nullable DatagramToken token, Answer answer) {
-    BankInfo info = getBankInfo();
+    Optional<BankInfo> info = bank.policies().findBankInfo();
     SectionAnswer section = answer.section();
     SyncRefusal refusal = section.createRefusal();
     boolean isOverloaded = refusal != null && refusal.reason() == SyncRefusal.Reason.OVERLOADED;
@@ -149,7 +158,7 @@ public final class SyncService {
         token != null
             ? new byte[0]
             : new SyncUpdates(
-                    lacksBankInfo(request, info) ? info : null,
+                    info.filter(known -> lacksBankInfo(request, known)).orElse(null),
                     section.denyList(),
                     section.identity(),
                     section.allowances(),
@@ -157,7 +166,7 @@ public final class SyncService {
                     section.problem())
                 .encode();
     return new SyncResponse(
-        requireNonNull(info.version()),
+        info.map(BankInfo::version).orElse(0L),
         (int) Math.max(answer.retryAfterSeconds(), isOverloaded ? 1 : 0),
         answer.results(),
         issueTokens(request.tokenCount(), token),
@@ -168,7 +177,7 @@ public final class SyncService {
   }
 
   boolean lacksBankInfo(SyncRequest request) {
-    return lacksBankInfo(request, getBankInfo());
+    return bank.policies().findBankInfo().filter(info -> lacksBankInfo(request, info)).isPresent();
   }
 
   private static Answer createAnswer(
@@ -230,8 +239,8 @@ public final class SyncService {
     return tokens;
   }
 
-  private BankInfo getBankInfo() {
-    return bank.policies().getBankInfo();
+  boolean hasBankInfo() {
+    return bank.policies().findBankInfo().isPresent();
   }
 
   private static boolean lacksBankInfo(SyncRequest request, BankInfo info) {

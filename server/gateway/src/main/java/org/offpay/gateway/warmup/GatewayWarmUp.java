@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import org.offpay.api.wallet.BankInfo;
 import org.offpay.cluster.config.Address;
 import org.offpay.cluster.monitoring.MonitoringServer;
 import org.offpay.cluster.tls.Identity;
@@ -17,6 +18,7 @@ import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.crypto.batch.BatchVerifier;
 import org.offpay.crypto.keyring.KeyRingDocument;
 import org.offpay.crypto.keyring.OnlineKeys;
+import org.offpay.gateway.banking.Policies;
 import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.http.Listeners;
 import org.offpay.gateway.http.Route;
@@ -75,7 +77,8 @@ public record GatewayWarmUp(
             new LedgerClient(
                 transport, LoopbackNode.createTopology(node.getAddress()), Map.of(), directory);
         RequestVerifier verifier = RequestVerifier.start(batchVerifier, ledger.getShardClient());
-        JsonApi api = new JsonApi(ledger, () -> keys, CRYPTO, verifier, credentials);
+        JsonApi api =
+            new JsonApi(ledger, watchKeys(ledger, keys)::getValue, CRYPTO, verifier, credentials);
         Spool spool = Spool.open(directory, 0, registry);
         PacketPipeline pipeline =
             new PacketPipeline(
@@ -93,12 +96,17 @@ public record GatewayWarmUp(
                 new Address(FREE_PORT.host(), port.getHttpsListener().getPort()),
                 new Address(FREE_PORT.host(), port.getDatagramPort()),
                 new SyntheticRequests(
-                    keys, api.getOperations().policies().getBankInfo(), walletKey))) {
+                    keys, readBankInfo(api.getOperations().policies()), walletKey))) {
       ledger.getShardClient().getStageTimers().registerMetrics(registry);
       int connectionCount =
           client.sendRequests(count -> count < CONNECTION_COUNT && !isCancelled.getAsBoolean());
       return 100 * connectionCount / CONNECTION_COUNT;
     }
+  }
+
+  private static BankInfo readBankInfo(Policies policies) {
+    policies.waitForFirstPoll().join();
+    return policies.getBankInfo();
   }
 
   private PublicPort openPort(

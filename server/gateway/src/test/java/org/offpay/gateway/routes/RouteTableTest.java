@@ -38,7 +38,8 @@ class RouteTableTest {
   private static final String FULL_PAGE_TARGET = STATEMENT_PATH + "?limit=1000";
 
   private final EventLoops eventLoops = new EventLoops("test", 1);
-  private final RouteTable routes = new RouteTable(eventLoop -> eventLoop, null);
+  private final RouteTable routes =
+      new RouteTable(eventLoop -> eventLoop, null, CompletableFuture::completedFuture);
   private final HttpClient client =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private int port;

@@ -17,6 +17,7 @@ import org.offpay.cluster.config.Topology;
 import org.offpay.io.CriticalThreads;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledgerclient.shard.ShardClient;
+import org.offpay.transport.Futures;
 import org.offpay.transport.NodeLink;
 import org.offpay.transport.Service;
 import org.offpay.transport.ServiceHandler;
@@ -31,6 +32,9 @@ public final class ClusterDocuments implements AutoCloseable {
 
   /** The topology is not signed, so only a long outage lets any node supply it. */
   private static final int TOPOLOGY_DISCOVERY_POLL_COUNT = 15;
+
+  /** Covers the first poll of the nodes and its timeout. */
+  private static final long STARTUP_TIMEOUT_MILLIS = 2 * POLL_INTERVAL_MILLIS + 1_000;
 
   private final ShardClient client;
   private final Path cacheDirectory;
@@ -73,17 +77,40 @@ public final class ClusterDocuments implements AutoCloseable {
     return (caller, payload) -> {
       DocumentDiscovery.Request request =
           Cbor.decode(ByteBufUtil.getBytes(payload), DocumentDiscovery.Request.class);
-      DocumentWatcher<?> watcher =
-          watchers.stream()
-              .filter(candidate -> candidate.getName().equals(request.getName()))
-              .findFirst()
-              .orElseThrow(
-                  () ->
-                      new IllegalArgumentException(
-                          "this node has no copy of document " + request.getName()));
+      DocumentWatcher<?> watcher = getWatcher(request.getName());
+      // Unlike the other initial documents, the default policy may never have been the bank's.
+      if (watcher.getName().equals(DocumentType.OPAQUE_POLICY.name())
+          && watcher.getCurrent().version() == 0
+          && watcher.findConfirmed().isEmpty()) {
+        throw new IllegalArgumentException("this node has not read the policy yet");
+      }
       return CompletableFuture.completedFuture(
           Cbor.encode(watcher.exportDocument(request.knownVersion())));
     };
+  }
+
+  /** Returns the watcher of the document {@code name}. */
+  public DocumentWatcher<?> getWatcher(String name) {
+    return watchers.stream()
+        .filter(candidate -> candidate.getName().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () -> new IllegalArgumentException("this server has no copy of document " + name));
+  }
+
+  /** Lets any node supply {@link DocumentWatcher#findConfirmed} while shard 0 does not answer. */
+  public void acceptProvisionalCopies(DocumentWatcher<?> watcher) {
+    discoveries.add(
+        new DocumentDiscovery(
+            watcher, /* minUnansweredPollCount= */ 1, watcher::offerProvisionalCopy));
+  }
+
+  /** Completes when the documents watched so far are confirmed, or their first poll has failed. */
+  public CompletableFuture<Boolean> waitForFirstPoll() {
+    return Futures.collectResults(
+            watchers.stream().map(DocumentWatcher::getFirstConfirmation).toList())
+        .thenApply(unused -> true)
+        .completeOnTimeout(false, STARTUP_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   private List<CompletableFuture<byte[]>> callNodes(

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.cluster.config.Topology;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Document;
+import org.offpay.transport.Futures;
 
 /**
  * Asks every node for its copy of a document while shard 0 does not answer. Runs on the document
@@ -43,11 +44,23 @@ final class DocumentDiscovery {
     unansweredPollCount = readCount == previousReadCount ? unansweredPollCount + 1 : 0;
     previousReadCount = readCount;
     if (unansweredPollCount >= minUnansweredPollCount) {
-      callNodes
-          .apply(Cbor.encode(new Request(watcher.getCurrent().version(), watcher.getName())))
-          .forEach(
-              call ->
-                  call.thenAccept(copy -> copyConsumer.accept(Cbor.decode(copy, Document.class))));
+      List<CompletableFuture<Boolean>> answers =
+          callNodes
+              .apply(Cbor.encode(new Request(watcher.getCurrent().version(), watcher.getName())))
+              .stream()
+              .map(
+                  call ->
+                      call.thenAccept(
+                              copy -> copyConsumer.accept(Cbor.decode(copy, Document.class)))
+                          .handle((unused, error) -> error == null))
+              .toList();
+      Futures.collectResults(answers)
+          .thenAccept(
+              results -> {
+                if (results.contains(true)) {
+                  watcher.confirmOfferedCopies();
+                }
+              });
     }
   }
 }

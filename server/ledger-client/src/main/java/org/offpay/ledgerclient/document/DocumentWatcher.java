@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -41,7 +42,11 @@ public final class DocumentWatcher<T> {
   private final Executor executor;
   private final List<Consumer<T>> listeners = new CopyOnWriteArrayList<>();
   private final AtomicLong completedReadCount = new AtomicLong();
+  private final CompletableFuture<Boolean> firstConfirmation = new CompletableFuture<>();
   private volatile Versioned<T> current;
+
+  /** The newest copy that nodes have supplied since shard 0 last answered. It is never cached. */
+  private volatile @Nullable Versioned<T> provisionalCopy;
 
   /** A cache without a checksum, until shard 0 has confirmed or replaced it. */
   private volatile @Nullable CachedDocument unverifiedCache;
@@ -80,6 +85,44 @@ public final class DocumentWatcher<T> {
 
   public Versioned<T> getCurrent() {
     return current;
+  }
+
+  /**
+   * Returns the newest known version, or nothing until shard 0 or other nodes have answered this
+   * process. Before that, the initial value or the cache may be arbitrarily old.
+   */
+  public Optional<Versioned<T>> findConfirmed() {
+    if (!firstConfirmation.isDone()) {
+      return Optional.empty();
+    }
+    Versioned<T> copy = provisionalCopy;
+    Versioned<T> latest = current;
+    return Optional.of(copy != null && copy.version() > latest.version() ? copy : latest);
+  }
+
+  CompletableFuture<Boolean> getFirstConfirmation() {
+    return firstConfirmation;
+  }
+
+  /** Confirms the document once the copies that were offered before this call are adopted. */
+  void confirmOfferedCopies() {
+    executor.execute(() -> firstConfirmation.complete(true));
+  }
+
+  /** Keeps an unsigned copy for {@link #findConfirmed} until shard 0 answers again. */
+  void offerProvisionalCopy(Document document) {
+    byte[] content = document.content();
+    executor.execute(
+        () -> {
+          Versioned<T> known = provisionalCopy;
+          if (content != null && (known == null || document.version() > known.version())) {
+            try {
+              provisionalCopy = new Versioned<>(document.version(), type.decoder().apply(content));
+            } catch (RuntimeException e) {
+              logger.warn("Ignoring a node's copy of document {}: {}", type.name(), e.getMessage());
+            }
+          }
+        });
   }
 
   /**
@@ -219,6 +262,8 @@ public final class DocumentWatcher<T> {
             (latest, error) -> {
               startNextRead();
               if (error == null) {
+                provisionalCopy = null;
+                firstConfirmation.complete(true);
                 result.complete(latest);
               } else {
                 result.completeExceptionally(error);

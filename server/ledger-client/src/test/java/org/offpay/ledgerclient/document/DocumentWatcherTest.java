@@ -228,6 +228,33 @@ class DocumentWatcherTest {
         .isEqualTo(client.getTopology());
   }
 
+  @Test
+  void findConfirmed_restartWhileShardIsDown_needsTheNodesAndThenPrefersTheShard() {
+    storeDocument(1, "cached");
+    awaitResult(createWatcher().refresh());
+    cluster.leaders.set(0, -1);
+    DocumentWatcher<String> watcher = createWatcher();
+    DocumentDiscovery discovery = new DocumentDiscovery(watcher, 1, watcher::offerProvisionalCopy);
+
+    discovery.pollNodesIfDue(
+        request -> List.of(CompletableFuture.failedFuture(new IOException("unreachable"))));
+    assertThat(watcher.findConfirmed()).isEmpty();
+
+    CompletableFuture<byte[]> slowNode = new CompletableFuture<>();
+    discovery.pollNodesIfDue(
+        request ->
+            List.of(
+                CompletableFuture.completedFuture(Cbor.encode(new Document(1, null))), slowNode));
+    assertThat(watcher.findConfirmed()).isEmpty();
+    slowNode.complete(Cbor.encode(new Document(9, "copy".getBytes(UTF_8))));
+    assertThat(watcher.findConfirmed()).contains(new Versioned<>(9, "copy"));
+
+    storeDocument(2, "committed");
+    cluster.leaders.set(0, 0);
+    awaitResult(watcher.refresh());
+    assertThat(watcher.findConfirmed()).contains(new Versioned<>(2, "committed"));
+  }
+
   private Path getCacheFile() {
     return FileNames.getDocumentCacheFile(directory, TYPE.name());
   }

@@ -14,6 +14,8 @@ import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.offpay.admin.ServerId;
+import org.offpay.client.ApiClient;
+import org.offpay.client.PublicCalls;
 import org.offpay.cluster.config.Topology;
 import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.localcluster.LocalCluster;
@@ -72,6 +74,24 @@ class PolicyShardOutageTest {
     assertThat(cluster.runOffpay("bank show", customer.id()).requireSuccess())
         .contains("frozen", " 500 JPY or more")
         .containsPattern("Key +none");
+  }
+
+  @Test
+  void getKeys_gatewayStartsWithAnEmptyDisk_publishesTheBanksCurrency() throws IOException {
+    LocalCluster servers = cluster.test.getCluster();
+    ServerId gateway = ServerId.ofGateway(1);
+    servers.killServer(gateway);
+    servers.wipeDisk(gateway);
+    servers.startServer(gateway);
+
+    try (ApiClient client =
+        cluster
+            .gateways
+            .selectGateway(1)
+            .createPublicClient()
+            .withRetryTimeout(TestCluster.TIMEOUT)) {
+      assertThat(client.execute(PublicCalls.getKeys()).currency().code()).isEqualTo("JPY");
+    }
   }
 
   @Nested
