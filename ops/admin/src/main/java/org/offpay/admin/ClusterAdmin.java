@@ -3,6 +3,7 @@ package org.offpay.admin;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,8 +37,18 @@ public final class ClusterAdmin implements AutoCloseable {
     ledger = LedgerClient.connectAsOperator(directory.configFile());
   }
 
+  /** Also founds the shards of a new cluster whose nodes are running. */
   public static ClusterAdmin connect(ClusterDirectory directory) {
-    return new ClusterAdmin(directory);
+    ClusterAdmin admin = new ClusterAdmin(directory);
+    try {
+      if (!new PendingFoundings(directory).isEmpty()) {
+        admin.startWaitingShards();
+      }
+      return admin;
+    } catch (RuntimeException e) {
+      admin.close();
+      throw e;
+    }
   }
 
   public ClusterDirectory getDirectory() {
@@ -80,12 +91,27 @@ public final class ClusterAdmin implements AutoCloseable {
     }
     Versioned<Topology> current = ledger.getTopologyWatcher().getCurrent();
     CompletableFuture<List<ServerStatus>> servers = probeServers(current.value());
+    List<ShardStatus> shards = startWaitingShards();
+    return new ClusterStatus(current.version(), servers.join(), shards);
+  }
+
+  /**
+   * Founds the shards of a new cluster and confirms rebooted shards of one member.
+   *
+   * @return what the nodes reported before
+   */
+  public List<ShardStatus> startWaitingShards() {
     List<NodeStatus> nodes = readNodeStatuses();
     List<ShardStatus> shards =
-        current.value().shards().stream()
+        ledger.getTopology().shards().stream()
             .map(shard -> ShardStatus.fromReports(shard, nodes))
             .toList();
-    return new ClusterStatus(current.version(), servers.join(), shards);
+    try {
+      new ShardStarter(this).startShards(shards);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return shards;
   }
 
   /** Asks the nodes on which the topology places the shard. */

@@ -157,7 +157,15 @@ public final class ShardMover {
                   shard.preferredLeader()));
       admin.updateTopology(topology -> replaceShard(topology, shard));
     }
-    admin.waitForShard(shard.id(), STEP_TIMEOUT, ShardStatus::findMembershipProblem);
+    admin.waitForShard(
+        shard.id(),
+        STEP_TIMEOUT,
+        status -> {
+          if (shard.state() == ShardState.JOINING) {
+            new ShardStarter(admin).foundJoiningShard(status);
+          }
+          return status.findMembershipProblem();
+        });
   }
 
   private void requireReachable(List<Integer> nodeIds) {

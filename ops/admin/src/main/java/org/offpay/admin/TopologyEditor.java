@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNullElse;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.admin.provision.CertificateAuthority;
 import org.offpay.admin.provision.ClusterLayout;
 import org.offpay.admin.provision.ClusterProvisioner;
+import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.GatewayRole;
 import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.config.Topology.Gateway;
@@ -106,8 +108,11 @@ public final class TopologyEditor {
   /**
    * Removes a running or dead server and revokes its certificates. A node's replicas first move to
    * the other nodes. Repeating it completes an interrupted removal.
+   *
+   * @param discardsSpool whether a gateway is removed even if its spool is not known to be empty
    */
-  public void removeServer(ServerId server, ShardMover mover) throws IOException {
+  public void removeServer(ServerId server, ShardMover mover, boolean discardsSpool)
+      throws IOException {
     List<String> serialNumbers = authority.listSerialNumbers(server.toString());
     Topology current = admin.fetchTopology();
     UnaryOperator<Topology> change;
@@ -121,7 +126,9 @@ public final class TopologyEditor {
         throw new IllegalArgumentException(server + " is the only gateway: add another first");
       }
       requireBothApis(remove(current.gateways(), gateway));
-      requireEmptySpool(gateway);
+      if (!discardsSpool) {
+        requireEmptySpool(gateway);
+      }
       new KeyOperations(admin).updateRing(editor -> editor.removeGateway(server.toString()));
       change = topology -> topology.withGateways(remove(topology.gateways(), gateway));
     }
@@ -169,11 +176,20 @@ public final class TopologyEditor {
 
   /** A removed gateway can no longer deliver the packets that it answered with "pending". */
   private void requireEmptySpool(Gateway gateway) {
+    MonitoringClient monitoring = admin.getMonitoring();
+    Address address = gateway.getMonitoringAddress();
+    // A gateway serves its metrics before it has opened its spool, and is ready only afterwards.
+    Optional<String> problem = monitoring.findReadinessProblem(address).join();
     double spoolBytes =
-        admin
-            .getMonitoring()
-            .readMetric(gateway.getMonitoringAddress(), "offpay_gateway_spool_size_bytes")
-            .orElse(0.0);
+        (problem.isEmpty()
+                ? monitoring.readMetric(address, "offpay_gateway_spool_size_bytes")
+                : Optional.<Double>empty())
+            .orElseThrow(
+                () ->
+                    new IllegalStateException(
+                        "cannot check the spool of %s (%s): repeat this once it is ready, or pass --discard-spool if it is lost or stolen"
+                            .formatted(
+                                ServerId.ofGateway(gateway.id()), problem.orElse("no response"))));
     if (spoolBytes > 0) {
       throw new IllegalStateException(
           "%s still has %.0f bytes of undecided packets in its spool: repeat this later"

@@ -9,8 +9,8 @@ import java.time.Duration;
  * @param groupId identifies the group within the cluster
  * @param directory holds the log, metadata and snapshots; owned by the group, and on the same file
  *     system as any file that the state machine hard-links
- * @param membership the desired membership at start. The members of a group that has no log
- *     anywhere found it together; otherwise a replica without data waits for the leader.
+ * @param membership the desired membership at start
+ * @param isNewGroup whether members without any log found the group without an operator's consent
  * @param snapshotLogBytes a snapshot is saved after this many bytes of entries
  * @param snapshotInterval a snapshot is also saved this long after the last, if entries were
  *     applied
@@ -19,11 +19,12 @@ public record GroupOptions(
     int groupId,
     Path directory,
     Membership membership,
+    boolean isNewGroup,
     long snapshotLogBytes,
     Duration snapshotInterval) {
 
   /** Uses the production snapshot triggers. */
-  public GroupOptions(int groupId, Path directory, Membership membership) {
-    this(groupId, directory, membership, 128L << 20, Duration.ofMinutes(10));
+  public GroupOptions(int groupId, Path directory, Membership membership, boolean isNewGroup) {
+    this(groupId, directory, membership, isNewGroup, 128L << 20, Duration.ofMinutes(10));
   }
 }

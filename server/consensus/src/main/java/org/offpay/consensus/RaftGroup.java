@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import org.offpay.ledgerclient.admin.RecoveryConsent;
 
 /**
  * The local replica of one Raft group. Thread-safe; only {@link #close} blocks.
@@ -79,13 +80,14 @@ public interface RaftGroup<P extends Proposal> extends AutoCloseable {
   /** Saves a snapshot and compacts the log now. */
   CompletableFuture<Void> takeSnapshot();
 
-  /**
-   * Operator override: ends a recovery's wait for unreachable members. Committed entries that only
-   * those members hold may be lost.
-   *
-   * @return whether the replica was waiting
-   */
-  boolean overrideRecovery();
+  /** Returns the operator's consent that would end this replica's wait, if there is one. */
+  Optional<RecoveryConsent> findAwaitedConsent();
+
+  /** Ends the wait for {@code consent}, and returns false if the replica does not wait for it. */
+  boolean grantConsent(RecoveryConsent consent);
+
+  /** Returns whether the group has had {@link RecoveryConsent#EXPORT_ONLY}, which is permanent. */
+  boolean isExportOnly();
 
   /** Stops the replica and keeps its data. */
   @Override

@@ -81,7 +81,11 @@ public final class RaftHost implements AutoCloseable {
                 () -> 0),
             senderId -> self,
             options ->
-                new GroupOptions(LOOPBACK_GROUP_ID, options.directory(), options.membership()));
+                new GroupOptions(
+                    LOOPBACK_GROUP_ID,
+                    options.directory(),
+                    options.membership(),
+                    /* isNewGroup= */ true));
     host.registerServices(server);
     return host;
   }

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.consensus.network.MessageType;
 import org.offpay.io.Checksums;
+import org.offpay.ledgerclient.admin.RecoveryConsent;
 import org.offpay.ledgerclient.shard.ReplicaRole;
 
 class RecoveryTest extends ClusterTestBase {
@@ -56,9 +57,48 @@ class RecoveryTest extends ClusterTestBase {
   void overrideRecovery_floorIsUnreachable_allowsAnElection() throws IOException {
     recoverNode2WithoutCatchingUp();
 
-    assertThat(node2.getGroup().overrideRecovery()).isTrue();
+    assertThat(node2.getGroup().grantConsent(RecoveryConsent.RESUME)).isFalse();
+    assertThat(node2.getGroup().grantConsent(RecoveryConsent.EXPORT_ONLY)).isTrue();
 
     cluster.commitValues(1);
+    assertThat(node3.getGroup().isExportOnly()).isTrue();
+  }
+
+  @Test
+  void grantConsent_majorityLost_makesEveryMemberExportOnlyAcrossRestarts() throws IOException {
+    commitOnNodes1And2AndRollBackNode2();
+    node2.start();
+    node3.start();
+    cluster.waitUntil(() -> node2.getGroup().findAwaitedConsent().isPresent());
+
+    assertThat(node2.getGroup().grantConsent(RecoveryConsent.RESUME)).isFalse();
+    assertThat(node2.getGroup().grantConsent(RecoveryConsent.EXPORT_ONLY)).isTrue();
+
+    cluster.commitValues(1);
+    node3.kill();
+    node3.start();
+    node1.start();
+    cluster.waitUntil(
+        () -> cluster.listStartedNodes().stream().allMatch(node -> node.getGroup().isExportOnly()));
+  }
+
+  @Test
+  void start_allDisksReplaced_doesNotFoundTheGroupAgain() throws IOException {
+    cluster.startNodes(3);
+    for (TestNode node : cluster.listStartedNodes()) {
+      node.kill();
+      node.wipeDisk();
+      node.deleteRecoveryRecord();
+    }
+
+    cluster.listStartedNodes().forEach(TestNode::start);
+
+    cluster.waitUntil(
+        () -> node1.getStatus().detail().contains("none of nodes [1, 2, 3] has a log"));
+    int queryCount = cluster.network.getRequestCount(MessageType.REPORT_STATE);
+    cluster.waitUntil(
+        () -> cluster.network.getRequestCount(MessageType.REPORT_STATE) > queryCount + 30);
+    assertThat(cluster.listStartedNodes()).allMatch(node -> node.hasRole(ReplicaRole.RECOVERING));
   }
 
   @Test
@@ -90,16 +130,17 @@ class RecoveryTest extends ClusterTestBase {
   @Test
   void overrideRecovery_rebootedWhileAnotherMemberIsDown_endsTheWait() throws IOException {
     cluster.startNodes(3);
-    assertThat(node2.getGroup().overrideRecovery()).isFalse();
+    assertThat(node2.getGroup().grantConsent(RecoveryConsent.RESUME)).isFalse();
     node3.kill();
     node2.kill();
     node2.deleteRecoveryRecord();
     node2.start();
     cluster.waitUntil(() -> node2.getStatus().awaitedNodeIds().equals(List.of(3)));
 
-    assertThat(node2.getGroup().overrideRecovery()).isTrue();
+    assertThat(node2.getGroup().grantConsent(RecoveryConsent.RESUME)).isTrue();
 
     cluster.commitValues(1);
+    assertThat(node2.getGroup().isExportOnly()).isFalse();
   }
 
   @Test

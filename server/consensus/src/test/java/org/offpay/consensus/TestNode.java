@@ -65,6 +65,7 @@ final class TestNode {
             GROUP_ID,
             directory,
             cluster.membership,
+            /* isNewGroup= */ process == null,
             cluster.snapshotLogBytes,
             cluster.snapshotInterval);
     process = new NodeProcess(host, host.startGroup(options, stateMachine), stateMachine);

@@ -53,7 +53,8 @@ final class TlsCluster implements AutoCloseable {
     List<Integer> nodeIds =
         IntStream.range(0, NODE_COUNT).mapToObj(i -> (groupId + i) % NODE_COUNT).toList();
     Path groupDirectory = directory.resolve("node-" + nodeId).resolve("group-" + groupId);
-    return new GroupOptions(groupId, groupDirectory, new Membership(nodeIds));
+    return new GroupOptions(
+        groupId, groupDirectory, new Membership(nodeIds), /* isNewGroup= */ true);
   }
 
   void deleteRecoveryRecords() throws IOException {

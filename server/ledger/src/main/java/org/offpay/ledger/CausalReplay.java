@@ -85,6 +85,35 @@ public final class CausalReplay {
     return OptionalInt.empty();
   }
 
+  /**
+   * Describes a pair of shards that disagree on the transfers between them, as after one has lost
+   * commits. The totals can balance nevertheless, if equal amounts are missing in both directions.
+   */
+  public Optional<String> findTransferMismatch() {
+    List<long[]> appliedSequences =
+        ledgers.stream()
+            .map(ledger -> ledger.callWithShard(shard -> shard.transfers.getAppliedSequences()))
+            .toList();
+    for (int source = 0; source < ledgers.size(); source++) {
+      for (OutboxStatus outbox :
+          ledgers.get(source).callWithShard(shard -> shard.transfers.listOutboxes())) {
+        long[] sequences = appliedSequences.get(outbox.destinationShard());
+        long applied = source < sequences.length ? sequences[source] : 0;
+        if (applied < outbox.acknowledgedSequence() || !hasReleased(outbox, applied)) {
+          return Optional.of(
+              "shard %d has applied %d transfer batches of shard %d, which has sealed %d and has acknowledgements for %d"
+                  .formatted(
+                      outbox.destinationShard(),
+                      applied,
+                      source,
+                      outbox.sealedSequence(),
+                      outbox.acknowledgedSequence()));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
   private boolean isApplied(Cause cause) {
     return cause.shard() < ledgers.size()
         && ledgers.get(cause.shard()).callWithShard(cause.condition()::test);

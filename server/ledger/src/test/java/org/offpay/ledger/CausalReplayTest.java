@@ -112,6 +112,23 @@ class CausalReplayTest {
   }
 
   @Test
+  void findTransferMismatch_sourceOrDestinationLostATransfer_namesThePair() {
+    TestShard source = shards.get(0);
+    source.settle(TestPayment.create(allowances.get(0), 0, allowances.get(1).wallet(), 10));
+    source.call(new SealOutbox(1));
+    source.call(shards.get(1).call(source.ledger.getNextTransfer(1)));
+    List<Ledger> ledgers = shards.stream().map(shard -> shard.ledger).toList();
+
+    assertThat(new CausalReplay(ledgers).findTransferMismatch()).isEmpty();
+    for (int shard = 0; shard < 2; shard++) {
+      List<Ledger> rolledBack = new ArrayList<>(ledgers);
+      rolledBack.set(shard, new TestShard(shard, SHARD_COUNT).ledger);
+      assertThat(new CausalReplay(rolledBack).findTransferMismatch().orElseThrow())
+          .contains("shard 1 has applied", "of shard 0");
+    }
+  }
+
+  @Test
   void findDeadlockedShard_entriesThatWaitForEachOther_namesOne() {
     for (int shard = 0; shard < 2; shard++) {
       shards.get(shard).call(new AcknowledgeTransfer(1 - shard, 1, 0));

@@ -11,6 +11,8 @@ import org.offpay.cluster.tls.Identity;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledgerclient.admin.AdminRequest;
 import org.offpay.ledgerclient.admin.NodeAdminClient;
+import org.offpay.ledgerclient.admin.RecoveryConsent;
+import org.offpay.ledgerclient.admin.RecoveryWait;
 import org.offpay.node.proposal.AdmissionLimit;
 import org.offpay.node.replica.LogExport;
 import org.offpay.node.replica.ReplicaBackup;
@@ -50,7 +52,13 @@ final class AdminService implements ServiceHandler, AutoCloseable {
                     new IllegalArgumentException(
                         "this node runs no replica of shard " + request.shard()));
     if (request instanceof AdminRequest.OverrideRecovery) {
-      return CompletableFuture.completedFuture(Cbor.encode(replica.getGroup().overrideRecovery()));
+      if (!replica.getGroup().grantConsent(RecoveryConsent.RESUME)) {
+        throw new IllegalArgumentException(
+            "shard "
+                + request.shard()
+                + " cannot resume: repeat the command with this node's release");
+      }
+      return CompletableFuture.completedFuture(Cbor.encode(true));
     }
     if (request instanceof AdminRequest.ReadLog read) {
       return LogExport.readChunk(replica.getGroup(), read.fromIndex(), executor)
@@ -60,10 +68,28 @@ final class AdminService implements ServiceHandler, AutoCloseable {
       return replica.getBackup().listFiles(list.epoch(), executor).thenApply(Cbor::encode);
     }
     try {
+      if (request instanceof AdminRequest.GetRecoveryWait) {
+        return CompletableFuture.completedFuture(Cbor.encode(getWait(request.shard(), replica)));
+      }
+      if (request instanceof AdminRequest.EndRecoveryWait end) {
+        RecoveryWait wait = getWait(request.shard(), replica);
+        RecoveryConsent consent = wait.consent();
+        return CompletableFuture.completedFuture(
+            Cbor.encode(
+                consent != null
+                    && wait.equals(end.expectedWait())
+                    && replica.getGroup().grantConsent(consent)));
+      }
       return CompletableFuture.completedFuture(accessBackup(replica.getBackup(), request));
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  private RecoveryWait getWait(int shard, ShardReplica replica) throws IOException {
+    RecoveryConsent consent = replica.getGroup().findAwaitedConsent().orElse(null);
+    return new RecoveryWait(
+        consent, consent == RecoveryConsent.FOUND ? replicas.getOrCreateFoundingId(shard) : "");
   }
 
   private static byte[] accessBackup(ReplicaBackup backup, AdminRequest request)

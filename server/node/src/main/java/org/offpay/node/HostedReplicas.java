@@ -1,5 +1,7 @@
 package org.offpay.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -80,6 +83,15 @@ final class HostedReplicas implements AutoCloseable {
     return Optional.ofNullable(replicas.get(shard));
   }
 
+  /** Returns the random id of the shard's directory. It lasts until the shard has a log. */
+  String getOrCreateFoundingId(int shard) throws IOException {
+    Path file = dataDirectory.getReplicaDirectory(shard).getFoundingIdFile();
+    if (Files.notExists(file)) {
+      DurableFiles.write(file, UUID.randomUUID().toString().getBytes(UTF_8));
+    }
+    return Files.readString(file);
+  }
+
   /** Returns the latest time of a running replica, or 0. */
   long getLatestTimeMillis() {
     return replicas.values().stream()
@@ -101,8 +113,14 @@ final class HostedReplicas implements AutoCloseable {
       if (!scheduler.isShutdown() && dataDirectory.repairIdentity()) {
         LOGGER.warn("Rewrote a damaged identity file in {}", dataDirectory.getPath());
       }
+      for (ReplicaStatus status : listStatuses()) {
+        if (status.commitIndex() > 0) {
+          Files.deleteIfExists(
+              dataDirectory.getReplicaDirectory(status.shard()).getFoundingIdFile());
+        }
+      }
     } catch (IOException e) {
-      LOGGER.error("Cannot rewrite a damaged identity file in {}", dataDirectory.getPath(), e);
+      LOGGER.error("Cannot update the identity files in {}", dataDirectory.getPath(), e);
     }
   }
 

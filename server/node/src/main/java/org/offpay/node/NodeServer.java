@@ -22,6 +22,7 @@ import org.offpay.io.CriticalThreads;
 import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.ledgerclient.admin.NodeAdminClient;
 import org.offpay.ledgerclient.document.DocumentWatcher;
+import org.offpay.ledgerclient.document.TopologyAnnouncer;
 import org.offpay.ledgerclient.shard.ShardServer;
 import org.offpay.node.replica.BootClock;
 import org.offpay.node.replica.ReplicaResources;
@@ -136,6 +137,10 @@ public final class NodeServer implements AutoCloseable {
     client.getDocuments().watchDocument(DocumentType.OPAQUE_KEY_RING, new byte[0]);
     client.getDocuments().watchDocument(DocumentType.OPAQUE_POLICY, new byte[0]);
     server.register(Service.TOPOLOGY, client.getDocuments().createService());
+    server.register(
+        Service.TOPOLOGY_OFFER,
+        addComponent(new TopologyAnnouncer(nodeId, client.getShardClient(), topology))
+            .createService());
     server.register(Service.ADMINISTRATION, addComponent(new AdminService(replicas)));
 
     PrometheusMeterRegistry registry = MonitoringServer.createRegistry();

@@ -50,7 +50,10 @@ class NodeServerTest {
   @BeforeEach
   void startCluster() throws IOException {
     nodes = new TestNodes(directory.resolve("cluster"), 4, 2);
-    nodes.startNodes(0, 1, 2);
+    nodes.launchNodes(0, 1, 2);
+    nodes.foundShard(0);
+    nodes.foundShard(1);
+    nodes.waitUntilReady(0, 1, 2);
     payer = nodes.createPayer(0, Limits.MAX_DURATION_MILLIS);
     payee = nodes.registerWallet(1);
   }
@@ -173,6 +176,7 @@ class NodeServerTest {
                         new Topology.Shard(2, List.of(0, 1, 3), 0, Topology.ShardState.JOINING))))
         .join();
 
+    nodes.foundShard(2);
     waitUntil(() -> nodes.getStatus(3).leadsShard(0) && nodes.getStatus(0).leadsShard(2));
     waitUntil(() -> Files.notExists(nodes.getDataDirectory(0).resolve("shard-0")));
     assertThat(settlePayments(0, 100)).isEqualTo(decisions);

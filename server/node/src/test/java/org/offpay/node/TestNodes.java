@@ -33,8 +33,12 @@ import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.ShardRequest;
 import org.offpay.ledgerclient.LedgerClient;
+import org.offpay.ledgerclient.admin.NodeAdminClient;
+import org.offpay.ledgerclient.admin.RecoveryConsent;
+import org.offpay.ledgerclient.admin.RecoveryWait;
 import org.offpay.ledgerclient.shard.NodeStatus;
 import org.offpay.ledgerclient.shard.PaymentSource;
+import org.offpay.ledgerclient.shard.ReplicaRole;
 import org.offpay.localcluster.network.PortAllocator;
 import org.offpay.node.warmup.SyntheticPayer;
 import org.offpay.protocol.WalletId;
@@ -101,7 +105,7 @@ final class TestNodes implements AutoCloseable {
     return getDirectory(nodeId).resolve("data");
   }
 
-  void startNodes(int... nodeIds) {
+  void launchNodes(int... nodeIds) {
     IntStream.of(nodeIds)
         .parallel()
         .forEach(
@@ -113,6 +117,30 @@ final class TestNodes implements AutoCloseable {
                 throw new UncheckedIOException(e);
               }
             });
+  }
+
+  /** Gives every member the consent to found {@code shard}. */
+  void foundShard(int shard) {
+    for (int nodeId : operator.getTopology().getShard(shard).replicas()) {
+      NodeAdminClient admin = new NodeAdminClient(operator.getShardClient(), nodeId);
+      waitUntil(
+          () -> {
+            RecoveryWait wait = admin.getRecoveryWait(shard).join();
+            if (wait.consent() == RecoveryConsent.FOUND) {
+              admin.endRecoveryWait(shard, wait).join();
+            }
+            return getStatus(nodeId).findReplica(shard).orElseThrow().role()
+                != ReplicaRole.RECOVERING;
+          });
+    }
+  }
+
+  void startNodes(int... nodeIds) {
+    launchNodes(nodeIds);
+    waitUntilReady(nodeIds);
+  }
+
+  void waitUntilReady(int... nodeIds) {
     for (int nodeId : nodeIds) {
       waitUntil(() -> fetchMonitoringPage(nodeId, "/ready").equals("ready\n"));
     }

@@ -18,7 +18,9 @@ public enum Service {
   /** {@link #BALANCES} for release 0.5.0, whose empty replies have no sequence. */
   LEGACY_BALANCES(9),
   /** The queries of balance reads, in batches. */
-  BALANCES(10);
+  BALANCES(10),
+  /** A newer topology for a node that has not reached shard 0 since its start. */
+  TOPOLOGY_OFFER(12);
 
   private final int number;
 
@@ -34,7 +36,7 @@ public enum Service {
     return switch (this) {
       case SHARD, STATUS, TOPOLOGY -> true;
       case PAYMENTS, VERDICT_CACHE -> role.isGateway();
-      case RAFT, RECOVERY -> role == Role.NODE;
+      case RAFT, RECOVERY, TOPOLOGY_OFFER -> role == Role.NODE;
       case BALANCES, LEGACY_BALANCES -> role != Role.NODE;
       case ADMINISTRATION -> role == Role.OPERATOR;
     };

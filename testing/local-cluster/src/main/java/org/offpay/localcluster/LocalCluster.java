@@ -17,6 +17,7 @@ import org.offpay.admin.ServerId;
 import org.offpay.admin.provision.ClusterLayout;
 import org.offpay.admin.provision.ClusterProvisioner;
 import org.offpay.cluster.config.FileNames;
+import org.offpay.consensus.recovery.RecoveryRecords;
 import org.offpay.localcluster.network.ClusterNetwork;
 import org.offpay.localcluster.network.PortAllocator;
 import org.offpay.localcluster.process.ParentExitHook;
@@ -153,6 +154,17 @@ public final class LocalCluster implements Closeable {
     }
     SlowDiskAgent.setSyncDelay(
         directory.getServerDirectory(server).resolve(SYNC_DELAY_FILE), delay);
+  }
+
+  /** Kills the node and deletes its recovery records, as a power loss does. */
+  public void powerOffNode(ServerId node) throws IOException {
+    killServer(node);
+    Path records = RecoveryRecords.createClusterDirectory(directory.readConfig().clusterId());
+    for (int shard = 0;
+        records != null && shard < directory.readTopology().shards().size();
+        shard++) {
+      Files.deleteIfExists(RecoveryRecords.getRecordFile(records, node.index(), shard));
+    }
   }
 
   /** Kills the server and deletes its data. */

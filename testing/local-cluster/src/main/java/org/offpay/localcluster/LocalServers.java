@@ -86,7 +86,9 @@ public final class LocalServers {
     for (ServerId server : servers) {
       startServer(server, List.of());
     }
-    servers.forEach(this::waitUntilReady);
+    try (ClusterAdmin admin = ClusterAdmin.connect(directory)) {
+      servers.forEach(server -> waitUntilReady(server, admin::startWaitingShards));
+    }
   }
 
   /** Restarts one server at a time, each only while the cluster is healthy. */
@@ -105,6 +107,10 @@ public final class LocalServers {
 
   /** Waits for the server's {@code /ready} endpoint. Fails at once if any server has crashed. */
   public void waitUntilReady(ServerId server) {
+    waitUntilReady(server, () -> {});
+  }
+
+  private void waitUntilReady(ServerId server, Runnable retryAction) {
     Address address = server.getMonitoringAddress(directory.readTopology());
     MonitoringClient monitoring = new MonitoringClient(directory);
     Polling.waitForValue(
@@ -112,6 +118,7 @@ public final class LocalServers {
         () -> monitoring.findReadinessProblem(address).join(),
         problem -> {
           checkNoCrash();
+          problem.ifPresent(text -> retryAction.run());
           return problem.map(text -> server + " is not ready: " + text);
         });
   }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.UUID;
 import org.apache.commons.io.file.PathUtils;
 import org.offpay.admin.ClusterDirectory;
+import org.offpay.admin.PendingFoundings;
 import org.offpay.admin.ServerId;
 import org.offpay.cluster.config.ClusterConfig;
 import org.offpay.cluster.config.ConfigCodec;
@@ -50,6 +51,7 @@ public final class ClusterProvisioner {
         (offline, gateways) ->
             KeyFiles.initializeBank(offline, gateways, System.currentTimeMillis()),
         layout.shardCount());
+    new PendingFoundings(directory).addAllShards();
   }
 
   /** Creates a cluster with a new TLS authority in an absent or empty directory. */

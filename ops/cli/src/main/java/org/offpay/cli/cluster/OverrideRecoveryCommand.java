@@ -3,12 +3,10 @@ package org.offpay.cli.cluster;
 import java.util.List;
 import java.util.Map;
 import org.offpay.admin.ClusterAdmin;
+import org.offpay.admin.RecoveryOverride;
 import org.offpay.admin.ServerId;
 import org.offpay.cli.common.ClusterOption;
 import org.offpay.cli.common.OutputOption;
-import org.offpay.ledgerclient.admin.NodeAdminClient;
-import org.offpay.ledgerclient.shard.ReplicaStatus;
-import org.offpay.ledgerclient.shard.ShardClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -27,6 +25,12 @@ public final class OverrideRecoveryCommand implements Runnable {
       description = "Confirm that payments held only by the lost members may be lost.")
   private boolean isDataLossAccepted;
 
+  @Option(
+      names = "--export-only",
+      description =
+          "Confirm that shards without an intact majority serve only backups from now on, so the cluster must be restored.")
+  private boolean isExportOnlyAccepted;
+
   @Mixin private ClusterOption cluster;
   @Mixin private OutputOption output;
 
@@ -37,34 +41,33 @@ public final class OverrideRecoveryCommand implements Runnable {
       throw new IllegalArgumentException("NODE must be node-N, got " + node);
     }
     try (ClusterAdmin admin = cluster.connectAdmin()) {
-      ShardClient client = admin.getLedger().getShardClient();
-      List<ReplicaStatus> waiting =
-          client.getNodeStatus(node.index()).join().replicas().stream()
-              .filter(replica -> !replica.awaitedNodeIds().isEmpty())
-              .toList();
-      requireConfirmation(node, waiting);
-      List<Integer> shardIds = waiting.stream().map(ReplicaStatus::shard).toList();
-      shardIds.forEach(
-          shardId -> new NodeAdminClient(client, node.index()).overrideRecovery(shardId).join());
+
+      RecoveryOverride override = new RecoveryOverride(admin, node);
+      requireConfirmation(override);
+      override.endWaits();
+      List<Integer> exportOnlyIds = override.listExportOnlyShards();
+      String text = node + " no longer waits in shards " + override.listShards() + ".";
+      if (!exportOnlyIds.isEmpty()) {
+        text +=
+            "\nShards "
+                + exportOnlyIds
+                + " are export-only. Run 'offpay backup create', then 'offpay backup restore'.";
+      }
       output.printResult(
-          Map.of("shards", shardIds), node + " no longer waits in shards " + shardIds + ".");
+          Map.of("shards", override.listShards(), "export_only_shards", exportOnlyIds), text);
     }
   }
 
-  private void requireConfirmation(ServerId node, List<ReplicaStatus> waiting) {
-    if (waiting.isEmpty()) {
-      throw new IllegalStateException(node + " is not waiting for any member");
+  private void requireConfirmation(RecoveryOverride override) {
+    if (!override.listExportOnlyShards().isEmpty() && !isExportOnlyAccepted) {
+      throw new IllegalArgumentException(
+          "%s, and shards %s have no intact majority, so they cannot resume: bring a lost disk back, restore a continuous backup, or pass --accept-data-loss --export-only to back up and restore what remains"
+              .formatted(override.describeWait(), override.listExportOnlyShards()));
     }
     if (!isDataLossAccepted) {
-      List<ServerId> awaited =
-          waiting.stream()
-              .flatMap(replica -> replica.awaitedNodeIds().stream())
-              .distinct()
-              .map(ServerId::ofNode)
-              .toList();
       throw new IllegalArgumentException(
-          "%s waits for %s, which may hold the only copy of settled payments: start them, or pass --accept-data-loss"
-              .formatted(node, awaited));
+          override.describeWait()
+              + ", which may hold the only copy of settled payments: start them, or pass --accept-data-loss if no running member's disk is an old copy");
     }
   }
 }

@@ -70,11 +70,16 @@ public final class TopologyCommand {
       description = "Remove a server and revoke its certificates. A node's replicas move first.")
   void removeServer(
       @Mixin ClusterOption cluster,
-      @Parameters(paramLabel = "SERVER", description = "node-N or gateway-N") String name)
+      @Parameters(paramLabel = "SERVER", description = "node-N or gateway-N") String name,
+      @Option(
+              names = "--discard-spool",
+              description =
+                  "Remove a lost or stolen gateway, although payments in its spool may never settle.")
+          boolean discardsSpool)
       throws IOException {
     ServerId server = ServerId.parse(name);
     try (ClusterAdmin admin = cluster.connectAdmin()) {
-      new TopologyEditor(admin).removeServer(server, createMover(admin));
+      new TopologyEditor(admin).removeServer(server, createMover(admin), discardsSpool);
       printLine("Removed " + server + ". Stop its process and delete its directory.");
     }
   }

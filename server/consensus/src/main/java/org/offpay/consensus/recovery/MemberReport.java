@@ -40,6 +40,16 @@ public record MemberReport(
     output.writeBoolean(isMembershipCommitted);
   }
 
+  /** Returns whether the replica may have acknowledged more than {@code longestTail}. */
+  boolean mayHaveLostEntriesAfter(EntryId longestTail) {
+    if (promisedTail.equals(EntryId.NONE) && !longestTail.equals(EntryId.NONE)) {
+      // Only a voter of an interrupted founding has a term and no log. A leader appends no second
+      // entry before its first is committed, so until then no index exceeds its term.
+      return term == 0 || longestTail.index() > longestTail.term();
+    }
+    return longestTail.isBehind(promisedTail);
+  }
+
   /** Returns whether this report shows that a replica whose log ends at {@code tail} has left. */
   public boolean provesRemoval(int nodeId, EntryId tail) {
     return isMembershipCommitted && !members.contains(nodeId) && !logTail.isBehind(tail);

@@ -1,7 +1,6 @@
 package org.offpay.consensus.recovery;
 
-import static java.util.Objects.requireNonNull;
-
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.Membership;
 import org.offpay.consensus.format.EntryId;
 import org.offpay.consensus.format.Members;
+import org.offpay.ledgerclient.admin.RecoveryConsent;
 
 /**
  * Decides from successive rounds of {@link MemberReport}s when a replica may take part in Raft, and
@@ -22,14 +22,27 @@ import org.offpay.consensus.format.Members;
  * that this replica supported before it lost its disk, from a member that has not answered yet.
  */
 public final class RecoveryRounds {
+  /**
+   * A group in this term or a later one may have lost commits, and serves only backups. As a term,
+   * the mark is durable before any election, and reaches every member that joins or returns.
+   */
+  public static final long EXPORT_ONLY_TERM = 1_000_000_000_000L;
+
   /** The outcome of a round. */
   public sealed interface Step {}
 
   /** The round was complete, and the next one must confirm it. */
   public record Confirm() implements Step {}
 
-  /** The rounds start again. {@code problem} is for operators. */
-  public record Wait(List<Integer> awaitedNodeIds, String problem) implements Step {}
+  /**
+   * The rounds start again.
+   *
+   * @param problem for operators
+   * @param consent ends the wait; null if none can
+   */
+  public record Wait(
+      List<Integer> awaitedNodeIds, String problem, @Nullable RecoveryConsent consent)
+      implements Step {}
 
   /** The replica may start once it has persisted {@code term} and {@code floor}. */
   public record Finish(long term, EntryId floor, Members members) implements Step {}
@@ -52,18 +65,25 @@ public final class RecoveryRounds {
    * Evaluates one round.
    *
    * @param reports by node id, including this replica's own
-   * @param isOverridden whether the operator accepts the loss of what absent members hold
+   * @param consent what the operator has stated, if anything
    */
   public Step evaluateRound(
-      Map<Integer, MemberReport> reports, Membership desired, boolean isOverridden) {
+      Map<Integer, MemberReport> reports, Membership desired, @Nullable RecoveryConsent consent) {
     Finish round = summarizeRound(reports.values(), desired);
     discoveredIds.addAll(round.members().getAllIds());
     Finish previous = previousRound;
-    Wait wait = isOverridden ? null : findWaitReason(reports, round);
-    previousRound = wait == null ? round : null;
+    Wait wait = findWaitReason(reports, round);
     if (wait != null) {
-      return wait;
+      if (!isWaitEnded(wait, round, consent)) {
+        previousRound = null;
+        return wait;
+      }
+      if (wait.consent() == RecoveryConsent.EXPORT_ONLY) {
+        round =
+            new Finish(Math.max(round.term(), EXPORT_ONLY_TERM), round.floor(), round.members());
+      }
     }
+    previousRound = round;
     if (previous == null || !previous.members().equals(round.members())) {
       return new Confirm();
     }
@@ -73,7 +93,12 @@ public final class RecoveryRounds {
         round.members());
   }
 
-  /** The longest log has the newest configuration. If there is no log, the group is founded. */
+  private static boolean isWaitEnded(Wait wait, Finish round, @Nullable RecoveryConsent consent) {
+    boolean isExportOnly = round.term() >= EXPORT_ONLY_TERM && !round.floor().equals(EntryId.NONE);
+    return wait.consent() != null && (wait.consent() == consent || isExportOnly);
+  }
+
+  /** The longest log has the newest configuration. */
   private static Finish summarizeRound(Collection<MemberReport> reports, Membership desired) {
     MemberReport longest = Collections.max(reports, Comparator.comparing(MemberReport::logTail));
     Members members =
@@ -83,25 +108,57 @@ public final class RecoveryRounds {
   }
 
   private @Nullable Wait findWaitReason(Map<Integer, MemberReport> reports, Finish round) {
-    List<Integer> memberIds = round.members().getAllIds();
-    List<Integer> missingIds = memberIds.stream().filter(id -> !reports.containsKey(id)).toList();
+    Members members = round.members();
+    List<Integer> missingIds = new ArrayList<>();
+    List<Integer> lossIds = new ArrayList<>();
+    List<Integer> intactIds = new ArrayList<>();
+    for (int nodeId : members.getAllIds()) {
+      MemberReport report = reports.get(nodeId);
+      if (report == null) {
+        missingIds.add(nodeId);
+      } else {
+        (report.mayHaveLostEntriesAfter(round.floor()) ? lossIds : intactIds).add(nodeId);
+      }
+    }
+    boolean hasLog = !round.floor().equals(EntryId.NONE);
+    boolean canElect = hasLog && members.isQuorum(reports.keySet());
     // A quorum shows that no commit or election has depended on a replica outside the group,
     // so the replacement of a dead member does not wait for that member.
-    if (!round.members().contains(localNodeId) && round.members().isQuorum(reports.keySet())) {
+    if (canElect && !members.contains(localNodeId)) {
       return null;
     }
     if (!missingIds.isEmpty()) {
-      return new Wait(missingIds, "it waits for an answer from nodes " + missingIds);
+      RecoveryConsent consent =
+          members.isQuorum(intactIds) ? RecoveryConsent.RESUME : RecoveryConsent.EXPORT_ONLY;
+      return new Wait(
+          missingIds, "it waits for an answer from nodes " + missingIds, canElect ? consent : null);
     }
-    List<Integer> lossIds =
-        memberIds.stream()
-            .filter(id -> round.floor().isBehind(requireNonNull(reports.get(id)).promisedTail()))
-            .toList();
-    if (round.members().isQuorum(lossIds)) {
+    if (!hasLog) {
+      return lossIds.isEmpty()
+          ? new Wait(
+              List.of(),
+              "none of nodes %s has a log; it waits for a member with one, or for the operator command that founds a new shard"
+                  .formatted(intactIds),
+              RecoveryConsent.FOUND)
+          : new Wait(
+              List.of(),
+              "nodes %s have lost entries, and no member has a log; it waits for a restored disk"
+                  .formatted(lossIds),
+              null);
+    }
+    // After a joint configuration, a majority of its new members commits alone.
+    if (Members.of(members.currentIds()).isQuorum(lossIds)) {
       return new Wait(
           List.of(),
-          "nodes %s, a majority, have lost entries after %s, which no member holds; it waits for a restored disk or an operator override"
-              .formatted(lossIds, round.floor()));
+          "nodes %s, a majority, may have lost entries after %s, which no member holds; it waits for a restored disk or an operator override"
+              .formatted(lossIds, round.floor()),
+          RecoveryConsent.EXPORT_ONLY);
+    }
+    if (members.getAllIds().equals(List.of(localNodeId))) {
+      return new Wait(
+          List.of(),
+          "its log names no other member; it waits for 'offpay status' to confirm that the shard has not grown since",
+          RecoveryConsent.SOLE_MEMBER);
     }
     return null;
   }

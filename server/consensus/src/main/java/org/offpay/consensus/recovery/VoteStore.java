@@ -79,9 +79,11 @@ public final class VoteStore implements RaftMetaStorage, Closeable {
     saveState(new VoterState(highestTerm, localNodeId, floor));
   }
 
-  /** Discards the entries between the local log and the floor. */
+  /** Discards the entries between the local log and the floor, if the group is export-only. */
   public synchronized void clearFloor() throws IOException {
-    saveState(state.withFloor(EntryId.NONE));
+    if (state.term() >= RecoveryRounds.EXPORT_ONLY_TERM) {
+      saveState(state.withFloor(EntryId.NONE));
+    }
   }
 
   /** Rewrites a damaged file from memory, and returns whether it did. */

@@ -32,9 +32,9 @@ import org.offpay.consensus.log.CommittedEntries;
 import org.offpay.consensus.network.RequestHeader;
 import org.offpay.consensus.recovery.MemberReport;
 import org.offpay.consensus.recovery.RecoveryRounds;
-import org.offpay.consensus.recovery.VoteStore;
 import org.offpay.io.CorruptStorageException;
 import org.offpay.io.CriticalThreads;
+import org.offpay.ledgerclient.admin.RecoveryConsent;
 import org.offpay.ledgerclient.shard.ReplicaRole;
 import org.offpay.transport.RpcException;
 import org.slf4j.Logger;
@@ -210,18 +210,33 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
   }
 
   @Override
-  public boolean overrideRecovery() {
+  public Optional<RecoveryConsent> findAwaitedConsent() {
     boolean isWaitingForFloor =
         findRunning().filter(replica -> replica.getLeaderId().isEmpty()).isPresent()
             && !startup.getStorage().getVotes().hasReachedFloor();
-    if (isWaitingForFloor) {
-      VoteStore votes = startup.getStorage().getVotes();
-      context.workers().execute(() -> context.failureHandler().runOrFail(votes::clearFloor));
-    } else if (!startup.overrideWait()) {
+    return Optional.ofNullable(
+        isWaitingForFloor ? RecoveryConsent.EXPORT_ONLY : startup.getProgress().consent());
+  }
+
+  @Override
+  public boolean grantConsent(RecoveryConsent consent) {
+    if (!findAwaitedConsent().equals(Optional.of(consent))) {
       return false;
     }
-    logger.warn("An operator has overridden the recovery of group {}", getGroupId());
+    logger.info("An operator has given consent {} to group {}", consent, getGroupId());
+    ActiveReplica<P> replica = findRunning().orElse(null);
+    if (replica == null) {
+      startup.setConsent(consent);
+    } else if (consent == RecoveryConsent.EXPORT_ONLY) {
+      context.workers().execute(() -> context.failureHandler().runOrFail(replica::discardFloor));
+    }
     return true;
+  }
+
+  @Override
+  public boolean isExportOnly() {
+    return active != null
+        && startup.getStorage().getVotes().getTerm() >= RecoveryRounds.EXPORT_ONLY_TERM;
   }
 
   @Override

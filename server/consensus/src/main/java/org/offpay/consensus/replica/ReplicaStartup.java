@@ -21,6 +21,7 @@ import org.offpay.consensus.recovery.MemberReport;
 import org.offpay.consensus.recovery.RecoveryRounds;
 import org.offpay.consensus.recovery.StateQuery;
 import org.offpay.consensus.snapshot.SnapshotIntegrity;
+import org.offpay.ledgerclient.admin.RecoveryConsent;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,8 +40,7 @@ final class ReplicaStartup implements Closeable {
   private volatile @Nullable ReplicaStorage storage;
   private volatile @Nullable MemberReport localReport;
   private volatile RecoveryRounds.Wait progress = createProgress("it is verifying its files");
-  private volatile boolean isWaiting;
-  private volatile boolean isOverridden;
+  private volatile @Nullable RecoveryConsent consent;
 
   ReplicaStartup(ReplicaContext context, Supplier<Membership> desiredMembership) {
     this.context = context;
@@ -77,13 +77,9 @@ final class ReplicaStartup implements Closeable {
     return progress;
   }
 
-  /** Returns whether the recovery was waiting. */
-  boolean overrideWait() {
-    boolean wasWaiting = isWaiting;
-    if (wasWaiting) {
-      isOverridden = true;
-    }
-    return wasWaiting;
+  /** The consent lapses if the next rounds find another reason to wait. */
+  void setConsent(RecoveryConsent consent) {
+    this.consent = consent;
   }
 
   @Override
@@ -143,22 +139,31 @@ final class ReplicaStartup implements Closeable {
     progress = createProgress(cause + "; it is asking the other members");
     RecoveryRounds rounds = new RecoveryRounds(context.host().nodeId());
     while (!stopRequest.isDone()) {
-      RecoveryRounds.Step step = runRound(rounds);
-      isWaiting = step instanceof RecoveryRounds.Wait;
+      RecoveryConsent roundConsent = consent;
+      RecoveryRounds.Step step = runRound(rounds, roundConsent);
       if (step instanceof RecoveryRounds.Finish finish) {
         logger.info(
             "The replica of group {} has its recovery floor at {}", groupId, finish.floor());
+        progress = createProgress("it is saving its recovery floor");
         saveFloor(finish);
         return Optional.of(finish.members());
       } else if (step instanceof RecoveryRounds.Wait wait) {
-        progress = new RecoveryRounds.Wait(wait.awaitedNodeIds(), cause + "; " + wait.problem());
+        progress =
+            new RecoveryRounds.Wait(
+                wait.awaitedNodeIds(), cause + "; " + wait.problem(), wait.consent());
+        if (wait.consent() == RecoveryConsent.FOUND && context.options().isNewGroup()) {
+          consent = RecoveryConsent.FOUND;
+        } else if (roundConsent != null) {
+          consent = null;
+        }
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_DELAY_MILLIS));
       }
     }
     return Optional.empty();
   }
 
-  private RecoveryRounds.Step runRound(RecoveryRounds rounds) {
+  private RecoveryRounds.Step runRound(
+      RecoveryRounds rounds, @Nullable RecoveryConsent roundConsent) {
     MemberReport local = requireNonNull(localReport);
     Membership desired = desiredMembership.get();
     CompletableFuture<Map<Integer, MemberReport>> responses =
@@ -167,7 +172,7 @@ final class ReplicaStartup implements Closeable {
     CompletableFuture.anyOf(responses, stopRequest).join();
     Map<Integer, MemberReport> reports = new HashMap<>(responses.getNow(Map.of()));
     reports.put(context.host().nodeId(), local);
-    return rounds.evaluateRound(reports, desired, isOverridden && responses.isDone());
+    return rounds.evaluateRound(reports, desired, responses.isDone() ? roundConsent : null);
   }
 
   private void saveFloor(RecoveryRounds.Finish finish) throws IOException {
@@ -184,6 +189,6 @@ final class ReplicaStartup implements Closeable {
   }
 
   private static RecoveryRounds.Wait createProgress(String description) {
-    return new RecoveryRounds.Wait(List.of(), description);
+    return new RecoveryRounds.Wait(List.of(), description, null);
   }
 }

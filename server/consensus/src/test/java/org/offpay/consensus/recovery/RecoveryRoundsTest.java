@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,6 +16,7 @@ import org.offpay.consensus.recovery.RecoveryRounds.Confirm;
 import org.offpay.consensus.recovery.RecoveryRounds.Finish;
 import org.offpay.consensus.recovery.RecoveryRounds.Step;
 import org.offpay.consensus.recovery.RecoveryRounds.Wait;
+import org.offpay.ledgerclient.admin.RecoveryConsent;
 
 class RecoveryRoundsTest {
   private static final Membership DESIRED = new Membership(List.of(1, 2, 3));
@@ -52,12 +54,46 @@ class RecoveryRoundsTest {
   }
 
   @Test
-  void evaluateRound_noLogAnywhere_foundsTheGroupOnlyWithEveryMember() {
-    assertThat(evaluateRound(Map.of(2, EMPTY))).isInstanceOf(Wait.class);
-    evaluateRound(Map.of(2, EMPTY, 3, EMPTY));
+  void evaluateRound_noLogAnywhere_foundsTheGroupOnlyWithEveryMemberAndConsent() {
+    assertThat(evaluateRound(Map.of(2, EMPTY), RecoveryConsent.FOUND)).isInstanceOf(Wait.class);
+    assertThat(evaluateRound(Map.of(2, EMPTY, 3, EMPTY))).isInstanceOf(Wait.class);
+    evaluateRound(Map.of(2, EMPTY, 3, EMPTY), RecoveryConsent.FOUND);
 
-    assertThat(evaluateRound(Map.of(2, EMPTY, 3, EMPTY)))
+    assertThat(evaluateRound(Map.of(2, EMPTY, 3, EMPTY), RecoveryConsent.FOUND))
         .isEqualTo(new Finish(0, EntryId.NONE, MEMBERS));
+  }
+
+  @Test
+  void evaluateRound_majorityOfEmptyDisks_waits() {
+    assertThat(evaluateRound(Map.of(2, EMPTY, 3, HOLDER))).isInstanceOf(Wait.class);
+    MemberReport onlyVoteFile =
+        new MemberReport(2, EntryId.NONE, EntryId.NONE, Members.NONE, false);
+    assertThat(evaluateRound(Map.of(2, onlyVoteFile, 3, HOLDER))).isInstanceOf(Wait.class);
+  }
+
+  @Test
+  void evaluateRound_foundingInterruptedAfterTheFirstElection_continues() {
+    MemberReport voter = new MemberReport(1, EntryId.NONE, EntryId.NONE, Members.NONE, false);
+
+    assertThat(evaluateRound(Map.of(2, voter, 3, createReport(1, 1, MEMBERS))))
+        .isInstanceOf(Confirm.class);
+  }
+
+  @Test
+  void evaluateRound_logNamesNoOtherMember_waits() {
+    MemberReport oldCopy = createReport(1, 50, Members.of(List.of(1)));
+
+    assertThat(rounds.evaluateRound(Map.of(1, oldCopy), new Membership(List.of(1)), null))
+        .isInstanceOf(Wait.class);
+  }
+
+  @Test
+  void evaluateRound_overrideWithoutIntactMajority_finishesOnlyAsExportOnly() {
+    assertThat(evaluateRound(Map.of(2, HOLDER), RecoveryConsent.RESUME)).isInstanceOf(Wait.class);
+    evaluateRound(Map.of(2, HOLDER), RecoveryConsent.EXPORT_ONLY);
+
+    assertThat(evaluateRound(Map.of(2, HOLDER), RecoveryConsent.EXPORT_ONLY))
+        .isEqualTo(new Finish(RecoveryRounds.EXPORT_ONLY_TERM, HOLDER.logTail(), MEMBERS));
   }
 
   @ParameterizedTest
@@ -79,9 +115,14 @@ class RecoveryRoundsTest {
   }
 
   private Step evaluateRound(Map<Integer, MemberReport> peerReports) {
+    return evaluateRound(peerReports, null);
+  }
+
+  private Step evaluateRound(
+      Map<Integer, MemberReport> peerReports, @Nullable RecoveryConsent consent) {
     Map<Integer, MemberReport> reports = new HashMap<>(peerReports);
     reports.put(1, EMPTY);
-    return rounds.evaluateRound(reports, DESIRED, false);
+    return rounds.evaluateRound(reports, DESIRED, consent);
   }
 
   private static MemberReport createReport(long term, long lastIndex, Members members) {

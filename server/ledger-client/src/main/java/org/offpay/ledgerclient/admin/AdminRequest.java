@@ -16,12 +16,14 @@ public sealed interface AdminRequest {
           ReadBackupFile.class,
           DeleteBackup.class,
           GetBackupLogIndex.class,
-          ReadLog.class);
+          ReadLog.class,
+          GetRecoveryWait.class,
+          EndRecoveryWait.class);
 
   /** Returns the shard of the replica that the request is for. */
   int shard();
 
-  /** See {@link NodeAdminClient#overrideRecovery}. */
+  /** {@link RecoveryConsent#RESUME} from the tools of release 0.6.0. */
   record OverrideRecovery(int shard) implements AdminRequest {}
 
   /** See {@link NodeAdminClient#prepareBackup}. */
@@ -41,6 +43,12 @@ public sealed interface AdminRequest {
 
   /** See {@link NodeAdminClient#readLog}. */
   record ReadLog(int shard, long fromIndex) implements AdminRequest {}
+
+  /** See {@link NodeAdminClient#getRecoveryWait}. */
+  record GetRecoveryWait(int shard) implements AdminRequest {}
+
+  /** See {@link NodeAdminClient#endRecoveryWait}. */
+  record EndRecoveryWait(int shard, RecoveryWait expectedWait) implements AdminRequest {}
 
   /** Encodes {@code request} for the wire. */
   static byte[] encode(AdminRequest request) {

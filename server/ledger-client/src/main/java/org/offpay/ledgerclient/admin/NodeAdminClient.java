@@ -18,6 +18,8 @@ public final class NodeAdminClient {
   /** Short, so that a paused leader delays a backup follower little more than an election does. */
   private static final long LOG_TIMEOUT_MILLIS = 5_000;
 
+  private static final long RECOVERY_TIMEOUT_MILLIS = 10_000;
+
   private final ShardClient client;
   private final int nodeId;
 
@@ -30,12 +32,15 @@ public final class NodeAdminClient {
     return nodeId;
   }
 
-  /**
-   * Ends a recovering replica's wait for unreachable members, and returns whether it was waiting.
-   * Committed entries that only those members hold may be lost.
-   */
-  public CompletableFuture<Boolean> overrideRecovery(int shard) {
-    return call(new AdminRequest.OverrideRecovery(shard))
+  /** Returns the consent for which the replica waits. */
+  public CompletableFuture<RecoveryWait> getRecoveryWait(int shard) {
+    return call(new AdminRequest.GetRecoveryWait(shard), RECOVERY_TIMEOUT_MILLIS)
+        .thenApply(response -> Cbor.decode(response, RecoveryWait.class));
+  }
+
+  /** Gives the consent of {@code expectedWait}, and returns false if the replica's wait differs. */
+  public CompletableFuture<Boolean> endRecoveryWait(int shard, RecoveryWait expectedWait) {
+    return call(new AdminRequest.EndRecoveryWait(shard, expectedWait), RECOVERY_TIMEOUT_MILLIS)
         .thenApply(response -> Cbor.decode(response, Boolean.class));
   }
 

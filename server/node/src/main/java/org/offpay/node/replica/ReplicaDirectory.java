@@ -14,6 +14,11 @@ public record ReplicaDirectory(Path path) {
     return path.resolve("store");
   }
 
+  /** Identifies this directory to the operator who founds the shard. */
+  public Path getFoundingIdFile() {
+    return path.resolve("founding-id");
+  }
+
   /** Holds a backup until the operator has downloaded it or the replica restarts. */
   Path getBackupDirectory() {
     return path.resolve("backup");

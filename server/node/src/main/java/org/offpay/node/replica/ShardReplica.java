@@ -37,7 +37,10 @@ import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.ShardRequest;
 import org.offpay.ledger.api.command.AdvanceClock;
 import org.offpay.ledger.api.command.Command;
+import org.offpay.ledger.api.command.CutSnapshot;
+import org.offpay.ledger.api.query.GetDocument;
 import org.offpay.ledger.api.query.Query;
+import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ScanQuery;
 import org.offpay.ledger.api.query.ShardState;
 import org.offpay.ledger.api.query.SnapshotQuery;
@@ -47,6 +50,7 @@ import org.offpay.ledgerclient.shard.ReplicaStatus;
 import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.ledgerclient.shard.ShardHandler;
 import org.offpay.node.proposal.AdmissionLimit;
+import org.offpay.node.proposal.EntryTiming;
 import org.offpay.node.proposal.ProposedEntry;
 import org.offpay.node.proposal.Proposer;
 import org.offpay.storage.engine.StorageException;
@@ -68,6 +72,9 @@ public final class ShardReplica implements AutoCloseable {
 
   /** Bounds how long screening a frame can occupy the network thread. */
   private static final int MAX_INLINE_CHECK_PAYMENTS = 1024;
+
+  private static final String EXPORT_ONLY_DETAIL =
+      "the shard is export-only after a recovery override: create a backup, and restore it";
 
   private final int shard;
   private final ReplicaResources resources;
@@ -115,7 +122,10 @@ public final class ShardReplica implements AutoCloseable {
       group =
           host.startGroup(
               new GroupOptions(
-                  shard, directory.getRaftDirectory(), createMembership(topology.getShard(shard))),
+                  shard,
+                  directory.getRaftDirectory(),
+                  createMembership(topology.getShard(shard)),
+                  /* isNewGroup= */ false),
               stateMachine);
     } catch (RuntimeException e) {
       stateMachine.close();
@@ -133,7 +143,7 @@ public final class ShardReplica implements AutoCloseable {
             stateMachine::getLedger,
             shardClient::getTopology,
             new InheritedTime(shard, shardClient));
-    proposer.start("proposer-" + shard, group, this::selectEntryFormat, timekeeper::createTiming);
+    proposer.start("proposer-" + shard, group, this::selectEntryFormat, this::createTiming);
     scheduler = CriticalThreads.createScheduler("transfers-" + shard);
     transferSender =
         new TransferSender(shard, stateMachine::getLedger, this::executeTransferStep, scheduler);
@@ -143,6 +153,7 @@ public final class ShardReplica implements AutoCloseable {
 
   /** See {@link ShardHandler#decidePayments}. Copies of recorded payments do not reach the log. */
   public CompletableFuture<long[]> decidePayments(ByteBuffer payments) {
+    requireCompleteHistory();
     return serveCall(
         paymentLimit,
         payments.remaining(),
@@ -158,6 +169,9 @@ public final class ShardReplica implements AutoCloseable {
 
   /** See {@link ShardHandler#executeRequest}. */
   public CompletableFuture<Reply> executeRequest(ShardRequest<?> request, byte[] encoded) {
+    if (!isNeededForBackup(request)) {
+      requireCompleteHistory();
+    }
     if (request instanceof Command<?> command) {
       return serveCall(commandLimit, encoded.length, () -> submitCommand(command, encoded));
     }
@@ -184,6 +198,7 @@ public final class ShardReplica implements AutoCloseable {
 
   /** Executes queries that need no scan, after one read barrier. */
   public CompletableFuture<List<Reply>> executeQueries(List<Query<?>> queries) {
+    requireCompleteHistory();
     return serveCall(
         queryLimit,
         queries.size() * BATCHED_QUERY_BYTES,
@@ -251,7 +266,7 @@ public final class ShardReplica implements AutoCloseable {
         status.appliedIndex(),
         status.caughtUp() && !isFormatChangePending(),
         status.awaitedNodeIds(),
-        status.detail(),
+        status.detail().isEmpty() && group.isExportOnly() ? EXPORT_ONLY_DETAIL : status.detail(),
         state.paymentCount(),
         state.creditCount(),
         state.outboxAgeMillis(),
@@ -287,6 +302,28 @@ public final class ShardReplica implements AutoCloseable {
     return format >= EntryFormat.V3
         && group.isLeader()
         && stateMachine.getLedger().getAppliedFormatVersion() < format;
+  }
+
+  /** An export-only shard keeps its time, from which a restore tells phones what may be lost. */
+  private EntryTiming createTiming(long majorityTimeMillis) {
+    return group.isExportOnly()
+        ? new EntryTiming(stateMachine.getLedger().getClockState().timeMillis(), List.of())
+        : timekeeper.createTiming(majorityTimeMillis);
+  }
+
+  private static boolean isNeededForBackup(ShardRequest<?> request) {
+    return request instanceof CutSnapshot
+        || request instanceof SnapshotQuery<?>
+        || request instanceof ReadShard
+        || request instanceof GetDocument;
+  }
+
+  /** A shard that has lost commits would reuse their serials, transfer sequences and key ids. */
+  private void requireCompleteHistory() {
+    if (group.isExportOnly()) {
+      throw new RpcException(
+          RpcException.Reason.OVERLOADED, "shard " + shard + ": " + EXPORT_ONLY_DETAIL);
+    }
   }
 
   /** A format that is in the log already stays in use while a member is down. */
@@ -390,7 +427,9 @@ public final class ShardReplica implements AutoCloseable {
     try {
       if (group.isLeader()) {
         proposer.requestTick();
-        transferSender.flushPendingOutboxes();
+        if (!group.isExportOnly()) {
+          transferSender.flushPendingOutboxes();
+        }
       }
       backup.deleteIfAbandoned(resources.auditExecutor);
     } catch (RuntimeException e) {

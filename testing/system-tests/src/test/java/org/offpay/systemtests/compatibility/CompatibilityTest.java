@@ -123,7 +123,8 @@ class CompatibilityTest {
               ports.allocatePorts(ClusterLayout.GATEWAY_PORT_COUNT).toString(), null);
       assertThatThrownBy(() -> client.execute(activation))
           .hasMessageContaining("gateways [" + added.index() + "]");
-      topology.removeServer(added, new ShardMover(cluster.getAdmin(), line -> {}));
+      topology.removeServer(
+          added, new ShardMover(cluster.getAdmin(), line -> {}), /* discardsSpool= */ true);
     }
     bank.getBankApi().execute(activation);
 

@@ -13,6 +13,7 @@ import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.admin.ClusterDirectory;
+import org.offpay.admin.PendingFoundings;
 import org.offpay.admin.ServerId;
 import org.offpay.admin.provision.ClusterLayout;
 import org.offpay.admin.provision.ClusterProvisioner;
@@ -74,6 +75,7 @@ class FixtureGenerator {
         layout,
         (offline, gateways) -> KeyFiles.initializeBank(offline, gateways, keyStartMillis),
         layout.shardCount());
+    new PendingFoundings(directory).addAllShards();
   }
 
   private RecordedAnswers writeBackup(LocalCluster cluster) throws IOException {

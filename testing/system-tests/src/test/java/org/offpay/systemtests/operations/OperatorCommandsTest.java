@@ -37,9 +37,10 @@ class OperatorCommandsTest {
     SampleWallet payee = test.createWallet(1);
     SamplePayment payment = payer.createPayment(0, payee, 100);
     Verdict receipt = test.settlePayment(payment);
+    // The recovery record of node 1 survives, and shows that node 2 holds all that it had.
+    cluster.wipeDisk(ServerId.ofNode(1));
     cluster.waitUntilCaughtUp(ServerId.ofNode(2));
     cluster.killServer(ServerId.ofNode(0));
-    cluster.wipeDisk(ServerId.ofNode(1));
     cluster.startServer(ServerId.ofNode(1));
     waitUntilAsserted(
         () ->
@@ -92,6 +93,20 @@ class OperatorCommandsTest {
                 .get("healthy")
                 .asBoolean())
         .isTrue();
+  }
+
+  @Test
+  void removeGateway_spoolCannotBeRead_needsTheDiscardOption() throws IOException {
+    test.runCommand(
+        "topology",
+        "add-gateway",
+        ports.allocatePorts(ClusterLayout.GATEWAY_PORT_COUNT).toString());
+
+    assertThat(test.tryCommand("topology", "remove", "gateway-1").requireFailure())
+        .contains("cannot check the spool of gateway-1");
+    assertThat(test.getCluster().getAdmin().fetchTopology().gateways()).hasSize(2);
+    test.runCommand("topology", "remove", "gateway-1", "--discard-spool");
+    assertThat(test.getCluster().getAdmin().fetchTopology().gateways()).hasSize(1);
   }
 
   @Test

@@ -21,6 +21,7 @@ import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.localcluster.network.PortAllocator;
 import org.offpay.localcluster.sample.SamplePayment;
+import org.offpay.protocol.Verdict;
 import org.offpay.systemtests.support.TestCluster;
 
 /** Starts with one node, so that replacing it moves every replica of shard 0. */
@@ -63,6 +64,20 @@ class TopologyDiscoveryTest {
         GatewayConfig.read(directory).withPeerAddresses(Map.of(NEW_NODE.index(), newAddress)));
 
     assertRestartedGatewaySettles();
+  }
+
+  @Test
+  void start_firstNodeHasAnEmptyDisk_recoversFromTheNodeAddedSince() throws IOException {
+    addNewNode();
+    test.runCommand("topology", "rebalance");
+    Verdict receipt = test.settlePayment(payment);
+    cluster.powerOffNode(OLD_NODE);
+    cluster.wipeDisk(OLD_NODE);
+    cluster.wipeDisk(GATEWAY);
+
+    cluster.getServers().startAll();
+
+    assertThat(test.uploadPayment(payment)).isEqualTo(receipt);
   }
 
   private Address addNewNode() throws IOException {

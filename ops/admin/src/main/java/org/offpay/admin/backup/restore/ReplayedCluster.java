@@ -83,6 +83,7 @@ final class ReplayedCluster implements Closeable {
             .max()
             .orElseThrow());
     requireFoundingShardCount();
+    requireMatchingTransfers();
     BackupContent content = summarizeContent(entryCount);
     long expectedMillis = Math.min(untilMillis, progress.savedUntilMillis());
     if (untilMillis > base.getTimeMillis()
@@ -155,6 +156,17 @@ final class ReplayedCluster implements Closeable {
         error.initCause(damage.get());
         throw error;
       }
+    }
+  }
+
+  private void requireMatchingTransfers() throws IOException {
+    Optional<String> mismatch =
+        new CausalReplay(shards.stream().map(ReplayedShard::getLedger).toList())
+            .findTransferMismatch();
+    if (mismatch.isPresent()) {
+      throw new IOException(
+          "%s: a shard in %s has lost commits, so restore an earlier or a continuous backup"
+              .formatted(mismatch.get(), base.directory()));
     }
   }
 
