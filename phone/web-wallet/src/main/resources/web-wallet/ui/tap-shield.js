@@ -6,26 +6,34 @@ const DOUBLE_TAP_MILLIS = 500;
  * finger. The rest of that screen responds at once.
  */
 export class TapShield {
-  #element = Object.assign(document.createElement("div"), { className: "tap-shield" });
-  /** @type {MouseEvent | undefined} */
-  #lastTap;
-  /** @type {ReturnType<typeof setTimeout> | undefined} */
-  #removalTimer;
+  /**
+   * The shield of the latest tap, until its interval ends.
+   * @type {HTMLElement | undefined}
+   */
+  #element;
 
   constructor() {
-    // With a listener the shield is a tap target, so touch adjustment does not prefer a button.
-    this.#element.addEventListener("click", (event) => event.preventDefault());
-    addEventListener("click", (event) => (this.#lastTap = event), { capture: true });
+    addEventListener("click", (event) => this.#recordTap(event), { capture: true });
   }
 
   coverLastTap() {
-    // A click from the keyboard has no position, and its `detail` is 0.
-    if (!this.#lastTap?.detail) return;
-    const { clientX, clientY, timeStamp } = this.#lastTap;
-    Object.assign(this.#element.style, { left: `${clientX}px`, top: `${clientY}px` });
+    if (!this.#element) return;
+    document.querySelector(".tap-shield")?.remove();
     document.documentElement.append(this.#element);
-    clearTimeout(this.#removalTimer);
-    const remainingMillis = timeStamp + DOUBLE_TAP_MILLIS - performance.now();
-    this.#removalTimer = setTimeout(() => this.#element.remove(), remainingMillis);
+  }
+
+  /** @param {MouseEvent} tap */
+  #recordTap({ clientX, clientY, detail }) {
+    const element = Object.assign(document.createElement("div"), { className: "tap-shield" });
+    Object.assign(element.style, { left: `${clientX}px`, top: `${clientY}px` });
+    // With a listener the shield is a tap target, so touch adjustment does not prefer a button.
+    element.addEventListener("click", (event) => event.preventDefault());
+    // A click from the keyboard has no position, and its `detail` is 0.
+    this.#element = detail ? element : undefined;
+    // The interval starts now, because a busy page gets both taps long after their time stamps.
+    setTimeout(() => {
+      element.remove();
+      if (this.#element === element) this.#element = undefined;
+    }, DOUBLE_TAP_MILLIS);
   }
 }
