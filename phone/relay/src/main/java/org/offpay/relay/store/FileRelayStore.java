@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
+import org.offpay.client.LockFile;
 import org.offpay.protocol.encoding.ByteWriter;
 
 /**
@@ -29,20 +29,12 @@ public final class FileRelayStore implements RelayStore, Closeable {
   private static final int RECORD_HEADER_LENGTH = 2 * Integer.BYTES;
 
   private final Path file;
-  private final FileChannel lockChannel;
+  private final LockFile lock;
 
   /** Opens {@code file}, and blocks while another process has it open. */
   public FileRelayStore(Path file) throws IOException {
     this.file = file.toAbsolutePath();
-    lockChannel =
-        FileChannel.open(
-            resolveSibling(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    try {
-      lockChannel.lock();
-    } catch (IOException | OverlappingFileLockException e) {
-      lockChannel.close();
-      throw new IOException("cannot lock relay store " + file + ": " + e, e);
-    }
+    lock = LockFile.lockStore(file, /* waitsForOtherProcess= */ true);
   }
 
   /** Reads {@code file} without its lock. Changes to the returned store are not saved. */
@@ -84,7 +76,7 @@ public final class FileRelayStore implements RelayStore, Closeable {
 
   @Override
   public void close() throws IOException {
-    lockChannel.close();
+    lock.close();
   }
 
   private Path resolveSibling(String suffix) {

@@ -7,13 +7,13 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import org.offpay.client.LockFile;
 import org.offpay.protocol.Protocol;
 import org.offpay.protocol.crypto.Sha256;
 import org.offpay.protocol.encoding.ByteReader;
@@ -32,20 +32,12 @@ final class TransactionLog implements Closeable {
   private static final int HEADER_LENGTH = 3 * Long.BYTES;
 
   private final Path file;
-  private final FileChannel lockChannel;
+  private final LockFile lock;
   private long lengthBytes;
 
   TransactionLog(Path file) throws IOException {
     this.file = file.toAbsolutePath();
-    lockChannel = new RandomAccessFile(file + ".lock", "rw").getChannel();
-    try {
-      if (lockChannel.tryLock() == null) {
-        throw new OverlappingFileLockException();
-      }
-    } catch (IOException | OverlappingFileLockException e) {
-      close();
-      throw new IOException("wallet store " + file + " is open elsewhere", e);
-    }
+    lock = LockFile.lockStore(file, /* waitsForOtherProcess= */ false);
   }
 
   List<byte[]> readRecords() throws IOException {
@@ -84,7 +76,7 @@ final class TransactionLog implements Closeable {
 
   @Override
   public void close() throws IOException {
-    lockChannel.close();
+    lock.close();
   }
 
   private List<byte[]> parseRecords(ByteReader reader, int fileLength) {
@@ -136,7 +128,7 @@ final class TransactionLog implements Closeable {
   }
 
   private void requireOpen() throws IOException {
-    if (!lockChannel.isOpen()) {
+    if (!lock.isHeld()) {
       throw new IOException("wallet store " + file + " is closed");
     }
   }
