@@ -23,6 +23,11 @@ public record ApiCall<R>(
   /** Decodes the body of a successful response. */
   public interface Decoder<R> {
     R decode(byte[] responseBody) throws IOException;
+
+    /** Returns whether {@code result} lacks a part that another gateway may be able to answer. */
+    default boolean isPartial(R result) {
+      return false;
+    }
   }
 
   /**

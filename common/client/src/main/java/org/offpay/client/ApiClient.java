@@ -19,8 +19,8 @@ import org.offpay.api.ErrorCode;
 
 /**
  * Sends calls to one listener of a cluster's gateways, and blocks. It stays with one gateway until
- * that fails or is silent, then tries the others in turn, as {@link RetrySchedule} prescribes. Safe
- * for concurrent use.
+ * that fails, is silent or leaves a packet undecided, then tries the others in turn, as {@link
+ * RetrySchedule} prescribes. Safe for concurrent use.
  */
 public final class ApiClient implements Closeable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
@@ -87,7 +87,9 @@ public final class ApiClient implements Closeable {
               gateways.size());
       try {
         R result = hedged.execute();
-        preferredIndex = wrapIndex(firstIndex + hedged.getFinishedIndex());
+        // A gateway that is cut off from a shard still answers an upload with status 200.
+        boolean isPartial = call.decoder().isPartial(result);
+        preferredIndex = wrapIndex(firstIndex + hedged.getFinishedIndex() + (isPartial ? 1 : 0));
         return result;
       } catch (IOException e) {
         nextIndex = wrapIndex(firstIndex + hedged.getAttemptCount());

@@ -12,6 +12,7 @@ import org.offpay.api.wallet.EnrolmentRequest;
 import org.offpay.api.wallet.PayeeIdentity;
 import org.offpay.protocol.Protocol;
 import org.offpay.protocol.WalletKey;
+import org.offpay.protocol.sync.SyncRefusal;
 import org.offpay.protocol.sync.SyncRequest;
 import org.offpay.protocol.sync.SyncResponse;
 import org.offpay.protocol.upload.UploadCodec;
@@ -50,7 +51,19 @@ public final class PublicCalls {
         PublicEndpoints.SYNC_PATH,
         UPLOAD_HEADERS,
         request.encode(),
-        response -> SyncResponse.decode(request, response));
+        new ApiCall.Decoder<SyncResponse>() {
+          @Override
+          public SyncResponse decode(byte[] responseBody) {
+            return SyncResponse.decode(request, responseBody);
+          }
+
+          @Override
+          public boolean isPartial(SyncResponse response) {
+            SyncRefusal refusal = response.refusal();
+            return hasUndecided(response.results())
+                || (refusal != null && refusal.reason() == SyncRefusal.Reason.UNAVAILABLE);
+          }
+        });
   }
 
   /** Uploads packets. The results are in their order; the caller verifies each verdict. */
@@ -61,10 +74,22 @@ public final class PublicCalls {
         PublicEndpoints.PACKETS_PATH,
         UPLOAD_HEADERS,
         UploadCodec.encodeRequest(packets),
-        response -> {
-          List<UploadResult> results = UploadCodec.decodeResponse(response);
-          Protocol.requireRange("result count", results.size(), packetCount, packetCount);
-          return results;
+        new ApiCall.Decoder<List<UploadResult>>() {
+          @Override
+          public List<UploadResult> decode(byte[] responseBody) {
+            List<UploadResult> results = UploadCodec.decodeResponse(responseBody);
+            Protocol.requireRange("result count", results.size(), packetCount, packetCount);
+            return results;
+          }
+
+          @Override
+          public boolean isPartial(List<UploadResult> results) {
+            return hasUndecided(results);
+          }
         });
+  }
+
+  private static boolean hasUndecided(List<UploadResult> results) {
+    return results.stream().anyMatch(result -> result instanceof UploadResult.Undecided);
   }
 }

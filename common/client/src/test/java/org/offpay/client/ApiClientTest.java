@@ -27,7 +27,10 @@ import org.offpay.api.Problem;
 import org.offpay.api.policy.Policy;
 import org.offpay.api.policy.VersionedPolicy;
 import org.offpay.api.wallet.DenyListUpdate;
+import org.offpay.protocol.sync.SyncRequest;
+import org.offpay.protocol.sync.SyncResponse;
 import org.offpay.protocol.upload.UploadCodec;
+import org.offpay.protocol.upload.UploadResult;
 
 class ApiClientTest {
   private static final VersionedPolicy POLICY = new VersionedPolicy(3, Policy.DEFAULT);
@@ -194,6 +197,30 @@ class ApiClientTest {
 
     try (ApiClient both = new ApiClient(List.of(address, address), ClientTls.trustPlatform())) {
       assertThat(both.execute(BankCalls.getPolicy())).isEqualTo(POLICY);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PENDING,false", "RETRY,false", "PENDING,true", "RETRY,true"})
+  void execute_undecidedPacket_sendsNextCallToAnotherGateway(
+      UploadResult.Undecided result, boolean isSync) throws IOException {
+    List<byte[]> packets = List.of(new byte[100]);
+    SyncRequest request = new SyncRequest(packets, 0, null, null);
+    ApiCall<?> call =
+        isSync ? PublicCalls.synchronize(request) : PublicCalls.uploadPackets(packets);
+    byte[] body =
+        isSync
+            ? new SyncResponse(0, 0, List.of(result), List.of(), null, null, null, new byte[0])
+                .encode()
+            : UploadCodec.encodeResponse(List.of(result));
+    gateway.enqueue(new MockResponse.Builder().body(new Buffer().write(body)).build());
+    URI address = gateway.url("/").uri();
+
+    try (ApiClient both = new ApiClient(List.of(address, address), ClientTls.trustPlatform())) {
+      both.setPreferredIndex(0);
+      both.execute(call);
+
+      assertThat(both.getPreferredIndex()).isOne();
     }
   }
 
