@@ -6,7 +6,7 @@ import org.offpay.protocol.Protocol;
 /**
  * The bounds of what a relay holds for other phones. The wallet's own packets do not count.
  *
- * @param packetRetention how long a packet is carried without a verdict
+ * @param packetRetention how long a packet without a verdict keeps its space in a full store
  */
 public record RelayLimits(
     int maxPacketCount,

@@ -24,8 +24,8 @@ import org.offpay.relay.store.StoredVerdict.Relevance;
 
 /**
  * What a relay holds, and the rules by which that changes. A carried packet leaves only by a
- * verified verdict or by the relay's own clock, never on a peer's word. Callers hold this object's
- * monitor.
+ * verified verdict or drop day, or from a full store after its retention; never by the relay's
+ * clock alone or on a peer's word. Callers hold this object's monitor.
  */
 final class RelayState {
   private static final long MAINTENANCE_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(30);
@@ -124,6 +124,7 @@ final class RelayState {
       return false;
     }
     commitRecord(packet);
+    packets.evictPackets(options.limits().maxPacketCount());
     return true;
   }
 
@@ -204,6 +205,13 @@ final class RelayState {
         .forEach(
             packet -> commitRecord(packet.withCopyBudget(packet.copyBudget(), maintainedAtMillis)));
     packets.listPackets(this::isExpired).forEach(packets::removePacket);
+    // A corrected clock looks like elapsed time, so the age only ends a packet's right to its
+    // space.
+    long packetRetentionMillis = options.limits().packetRetention().toMillis();
+    packets
+        .listPackets(packet -> computeAgeMillis(packet.storedAtMillis()) >= packetRetentionMillis)
+        .forEach(packets::markEvictable);
+    packets.evictPackets(options.limits().maxPacketCount());
     long renewalMillis = options.routing().renewalInterval().toMillis();
     for (StoredPacket packet : packets.listPackets(StoredPacket::isOwn)) {
       if (computeAgeMillis(packet.storedAtMillis()) >= renewalMillis) {
@@ -227,9 +235,7 @@ final class RelayState {
   /** The clock may be fast, so the drop day counts only once a verdict shows that it has come. */
   private boolean isExpired(StoredPacket packet) {
     return !packet.isOwn()
-        && (Math.min(getTimeMillis(), latestVerdictTimeMillis) >= packet.header().getDropAtMillis()
-            || computeAgeMillis(packet.storedAtMillis())
-                >= options.limits().packetRetention().toMillis());
+        && Math.min(getTimeMillis(), latestVerdictTimeMillis) >= packet.header().getDropAtMillis();
   }
 
   private void applyRecord(RelayRecord record) {

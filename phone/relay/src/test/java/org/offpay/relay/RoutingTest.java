@@ -17,6 +17,9 @@ import org.offpay.relay.routing.Forwarding;
 import org.offpay.relay.routing.Routing;
 
 class RoutingTest {
+  private static final RelayLimits ONE_PACKET =
+      new RelayLimits(1, 1, 10, Duration.ofDays(3), Duration.ofDays(1));
+
   private static final Duration RENEWAL_INTERVAL = Duration.ofHours(2);
   private static final Routing SPRAY =
       new Routing(Forwarding.SPRAY_AND_WAIT, 8, RENEWAL_INTERVAL, Duration.ZERO);
@@ -99,14 +102,30 @@ class RoutingTest {
   }
 
   @Test
-  void maintenance_clockMovedPastRetention_dropsOnlyCarriedPackets() throws IOException {
-    Relay relay = createOwner(SPRAY);
-    offerPackets(relay, "peer", fixture.createPackets(5));
+  void maintenance_clockMovedPastRetention_replacesOnlyCarriedPackets() throws IOException {
+    Relay relay = fixture.createRelay(ONE_PACKET);
+    relay.addOwnPacket(packet);
+    offerPackets(relay, "peer", fixture.createPackets(1));
+    List<byte[]> later = fixture.createPackets(1);
+    assertThat(offerPackets(relay, "peer", later)).isZero();
 
-    fixture.advanceClock(RelayLimits.DEFAULT.packetRetention());
-    runContact(relay, fixture.createRelay(SPRAY));
+    fixture.advanceClock(ONE_PACKET.packetRetention());
+    offerPackets(relay, "peer", later);
 
-    assertThat(relay.listPackets()).containsExactly(packet);
+    assertThat(relay.listPackets()).containsExactly(packet, later.get(0));
+  }
+
+  @Test
+  void maintenance_slowClockCorrected_keepsEveryPacket() throws IOException {
+    Relay relay = fixture.createRelay(SPRAY);
+    offerPackets(relay, "peer", List.of(packet));
+    fixture.advanceClock(Duration.ofDays(-400));
+    offerPackets(relay, "peer", fixture.createPackets(1));
+
+    fixture.advanceClock(Duration.ofDays(400));
+    offerPackets(relay, "peer", fixture.createPackets(1));
+
+    assertThat(relay.listPackets()).hasSize(3);
   }
 
   @Test
@@ -126,16 +145,17 @@ class RoutingTest {
   @Test
   void maintenance_fastClockCorrected_keepsPacketsForOneMoreRetention() throws IOException {
     fixture.advanceClock(Duration.ofDays(30));
-    Relay relay = fixture.createRelay(SPRAY);
+    Relay relay = fixture.createRelay(ONE_PACKET);
     offerPackets(relay, "peer", List.of(packet));
+    List<byte[]> later = fixture.createPackets(1);
 
     fixture.advanceClock(Duration.ofDays(-30));
-    runContact(relay, fixture.createRelay(SPRAY));
+    offerPackets(relay, "peer", later);
     assertThat(relay.listPackets()).containsExactly(packet);
 
-    fixture.advanceClock(RelayLimits.DEFAULT.packetRetention());
-    runContact(relay, fixture.createRelay(SPRAY));
-    assertThat(relay.listPackets()).isEmpty();
+    fixture.advanceClock(ONE_PACKET.packetRetention());
+    offerPackets(relay, "peer", later);
+    assertThat(relay.listPackets()).containsExactly(later.get(0));
   }
 
   private Relay createOwner(Routing routing) {
