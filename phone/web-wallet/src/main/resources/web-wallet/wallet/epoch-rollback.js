@@ -148,7 +148,7 @@ async function resealPacket(record, bank) {
   if (!sealingKey || record.verdict || record.isOnStatement || isDeclined(record)) return record;
   const packet = await sealPacket(bank.keys.bankId, {
     payment: record.payment,
-    allowance: { uploadDeadlineMillis: record.uploadDeadlineMillis ?? 0 },
+    allowance: { uploadDeadlineMillis: record.uploadDeadlineMillis ?? sealingKey.notAfterMillis },
     sealSeed: generateBytes(32),
     sealingKey,
   });

@@ -13,7 +13,7 @@ import org.offpay.protocol.peer.AcceptanceStatus;
  * The facts that this wallet holds about a payment. Records are never deleted.
  *
  * @param number counts this wallet's payments from 1
- * @param uploadDeadlineMillis the packet must reach the bank by this time; 0 if there never was one
+ * @param uploadDeadlineMillis the packet must reach the bank by this time; 0 if it is unknown
  * @param acceptanceStatus the payee's decision; null until this phone has made or verified it
  * @param packet empty once the payment has a receipt or a rejection
  * @param onStatement whether the bank's statement lists the payment as settled

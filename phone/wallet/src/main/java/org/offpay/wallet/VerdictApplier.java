@@ -101,8 +101,10 @@ record VerdictApplier(Device device, StoreTransaction rows) {
     new BankClock(device.clock(), rows).observePastTime(verdict.decidedAtMillis());
     if (updated.state() == PaymentState.REJECTED && record.direction() == Direction.RECEIVED) {
       AllowanceId allowanceId = record.getPayment().allowanceId();
-      Schema.RECEIVED_USAGE.put(
-          rows, allowanceId, Schema.RECEIVED_USAGE.get(rows, allowanceId).withRejection());
+      // A payment that is known only from the statement has no usage row.
+      ReceivedUsage usage =
+          Schema.RECEIVED_USAGE.find(rows, allowanceId).orElse(ReceivedUsage.NONE);
+      Schema.RECEIVED_USAGE.put(rows, allowanceId, usage.withRejection());
     }
     return new PaymentHistory(rows)
         .putPayment(
@@ -135,13 +137,14 @@ record VerdictApplier(Device device, StoreTransaction rows) {
     byte[] packet =
         keys.findCurrentKey(
                 KeyPurpose.SEALING, new BankClock(device.clock(), rows).estimateTimeMillis())
-            .map(key -> new PacketSealer(device.crypto(), keys.getBankId(), key))
             .map(
-                sealer ->
-                    sealer.sealPayment(
-                        record.signedPayment(),
-                        deadlineMillis,
-                        SecretBytes.generate(device.random())))
+                key ->
+                    new PacketSealer(device.crypto(), keys.getBankId(), key)
+                        .sealPayment(
+                            record.signedPayment(),
+                            // Relays would drop a packet with the unknown deadline 0 at once.
+                            deadlineMillis == 0 ? key.notAfterMillis() : deadlineMillis,
+                            SecretBytes.generate(device.random())))
             .orElse(new byte[0]);
     return new PaymentHistory(rows).putPayment(record.withPacket(packet, deadlineMillis));
   }

@@ -148,6 +148,9 @@ record WalletText(Currency currency) {
   }
 
   private static String formatDeadline(PaymentRecord record, long nowMillis) {
+    if (record.uploadDeadlineMillis() == 0) {
+      return "unknown";
+    }
     return formatTime(record.uploadDeadlineMillis())
         + (nowMillis > record.uploadDeadlineMillis() ? " (missed)" : "");
   }
