@@ -4,6 +4,7 @@ import java.util.List;
 import org.offpay.api.ApiJson;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.IssuedAllowance;
+import org.offpay.api.wallet.RefundId;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.api.wallet.RefundResult;
 import org.offpay.client.ApiCall;
@@ -121,6 +122,12 @@ record BankWrite(long sequence, Operation<?> operation) {
 
   boolean isRefundOf(PaymentId paymentId) {
     return operation instanceof Refund refund && refund.request().paymentId().equals(paymentId);
+  }
+
+  /** Encodes what the bank recognizes a repetition by. */
+  byte[] encodeIdentity() {
+    RefundId id = operation instanceof Refund refund ? refund.request().refundId() : null;
+    return id != null ? id.toBytes() : new ByteWriter().writeInt64(sequence).toBytes();
   }
 
   static BankWrite readFrom(ByteReader reader) {

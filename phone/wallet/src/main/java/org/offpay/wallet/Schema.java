@@ -59,6 +59,7 @@ final class Schema {
   static final Cell<Long> SIGNED_COUNT = createLongCell(12);
   static final Cell<Cursor> STATEMENT_CURSOR =
       new Cell<>(13, Schema::encodeJson, reader -> readJson(reader, Cursor.class));
+  // Only releases before 0.7.0 write it.
   static final Cell<UnreportedAnswer> UNREPORTED_ANSWER =
       new Cell<>(14, UnreportedAnswer::encode, UnreportedAnswer::readFrom);
   static final Cell<WalletDevice> ADDED_DEVICE =
@@ -87,6 +88,9 @@ final class Schema {
       createSums(24, key -> key.getBytes(UTF_8));
   static final WalletTable<PaymentId, Long> STATEMENT_REFUND_TOTALS =
       createSums(25, PaymentId::toBytes);
+  static final WalletTable<BankWrite, UnreportedAnswer> UNREPORTED_ANSWERS =
+      new WalletTable<>(
+          26, BankWrite::encodeIdentity, UnreportedAnswer::encode, UnreportedAnswer::readFrom);
 
   static final WalletTable<AllowanceId, TicketBooks.StoredBook> TICKET_BOOKS =
       new WalletTable<>(

@@ -30,13 +30,16 @@ record WriteSender(Device device, WalletClient client, PaymentUploader uploader)
     Optional<UnreportedAnswer> unreported =
         device
             .store()
-            .runTransaction(this::takeUnreportedAnswer)
-            .filter(answer -> answer.write().operation().matchesRequest(request));
-    if (unreported.isPresent()) {
+            .runTransaction(rows -> new UnreportedAnswers(device, rows).findAnswer(request));
+    if (unreported.isPresent() && !unreported.get().write().operation().hasId()) {
+      markReported(unreported.get().write());
       return Optional.of(ApiJson.readResponse(unreported.get().answerJson(), answerType));
     }
+    // A restore may have lost the refund since it was answered, so only the bank can answer.
     Optional<BankWrite.Refund> open =
-        device.store().runTransaction(rows -> findOpenRefund(rows, request));
+        unreported.isPresent()
+            ? unreported.map(answer -> (BankWrite.Refund) answer.write().operation())
+            : device.store().runTransaction(rows -> findOpenRefund(rows, request));
     if (open.isPresent()) {
       resumeUnansweredWrite();
       return Optional.of(answerType.cast(sendNew(rows -> open.get(), 0, RefundResult.class)));
@@ -118,13 +121,12 @@ record WriteSender(Device device, WalletClient client, PaymentUploader uploader)
 
   private Object sendForCaller(BankWrite write) throws IOException {
     Object answer = sendStored(write, write.operation());
-    device.updateStore(
-        rows ->
-            Schema.UNREPORTED_ANSWER
-                .find(rows)
-                .filter(unreported -> unreported.write().sequence() == write.sequence())
-                .ifPresent(unreported -> Schema.UNREPORTED_ANSWER.delete(rows)));
+    markReported(write);
     return answer;
+  }
+
+  private void markReported(BankWrite write) {
+    device.updateStore(rows -> new UnreportedAnswers(device, rows).deleteAnswer(write));
   }
 
   private <R> R sendStored(BankWrite write, Operation<R> operation) throws IOException {
@@ -137,12 +139,12 @@ record WriteSender(Device device, WalletClient client, PaymentUploader uploader)
           write,
           rows -> {
             operation.storeAnswer(device, rows, answer);
-            keepUnreportedAnswer(rows, write, answer);
+            keepUnreportedAnswer(rows, write, ApiJson.write(answer));
           });
       return answer;
     } catch (ApiException e) {
       if (isDefiniteRefusal(operation, e)) {
-        finishWrite(write, rows -> storeRefusal(rows, operation, e));
+        finishWrite(write, rows -> storeRefusal(rows, write, e));
       }
       throw e;
     }
@@ -163,11 +165,10 @@ record WriteSender(Device device, WalletClient client, PaymentUploader uploader)
             });
   }
 
-  /** The refund of a declined payment has no caller, and must not displace a caller's answer. */
-  private void keepUnreportedAnswer(StoreTransaction rows, BankWrite write, Object answer) {
+  /** The refund of a declined payment has no caller. */
+  private void keepUnreportedAnswer(StoreTransaction rows, BankWrite write, byte[] answerJson) {
     if (!isAutomatic(rows, write.operation())) {
-      Schema.UNREPORTED_ANSWER.put(
-          rows, new UnreportedAnswer(write, estimateTimeMillis(rows), ApiJson.write(answer)));
+      new UnreportedAnswers(device, rows).putAnswer(write, answerJson);
     }
   }
 
@@ -179,14 +180,15 @@ record WriteSender(Device device, WalletClient client, PaymentUploader uploader)
             .isPresent();
   }
 
-  private static void storeRefusal(
-      StoreTransaction rows, Operation<?> operation, ApiException refusal) {
-    if (operation instanceof BankWrite.Refund refund && refund.hasId()) {
+  private void storeRefusal(StoreTransaction rows, BankWrite write, ApiException refusal) {
+    if (write.operation() instanceof BankWrite.Refund refund && refund.hasId()) {
       RefundId id = requireNonNull(refund.request().refundId());
       if (refusal.hasCode(ErrorCode.WRITE_OPEN)) {
         Schema.LOST_REFUNDS.put(rows, id, refund.request());
+        keepUnreportedAnswer(rows, write, new byte[0]);
       } else {
         Schema.LOST_REFUNDS.delete(rows, id);
+        new UnreportedAnswers(device, rows).deleteAnswer(write);
       }
     }
   }
@@ -210,23 +212,7 @@ record WriteSender(Device device, WalletClient client, PaymentUploader uploader)
         .findFirst();
   }
 
-  private Optional<UnreportedAnswer> takeUnreportedAnswer(StoreTransaction rows) {
-    Optional<UnreportedAnswer> answer = findRecentAnswer(rows);
-    Schema.UNREPORTED_ANSWER.delete(rows);
-    return answer;
-  }
-
-  private Optional<UnreportedAnswer> findRecentAnswer(StoreTransaction rows) {
-    return Schema.UNREPORTED_ANSWER
-        .find(rows)
-        .filter(answer -> answer.isRecentAt(estimateTimeMillis(rows)));
-  }
-
   private Optional<BankWrite> findUnansweredWrite() {
     return device.store().runTransaction(Schema.UNANSWERED_WRITE::find);
-  }
-
-  private long estimateTimeMillis(StoreTransaction rows) {
-    return new BankClock(device.clock(), rows).estimateTimeMillis();
   }
 }

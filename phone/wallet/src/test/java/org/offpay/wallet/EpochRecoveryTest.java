@@ -1,17 +1,40 @@
 package org.offpay.wallet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.Verdict;
 import org.offpay.wallet.store.MemoryWalletStore;
 
 /** What the shared scenarios cannot express, because the web wallet has no separate relay. */
 class EpochRecoveryTest {
   @AutoClose private final TestBank bank = new TestBank();
+
+  @Test
+  void refundPayment_openThenCompletedBySynchronization_isNotPaidAgain() throws IOException {
+    TestPhone payer = TestPhone.createWithCounter(bank, "ann", new MemoryWalletStore());
+    TestPhone seller = TestPhone.createWithCounter(bank, "shop", new MemoryWalletStore());
+    bank.createBackup();
+    payer.loadAmount(1_000);
+    PaymentId paymentId = payer.payAmount(seller, 100).payment().computeId();
+    seller.online.synchronize();
+    bank.restoreBackup();
+    bank.ledger.keepsRefundsOpen = true;
+    assertThatThrownBy(() -> seller.online.refundPayment(paymentId, 30))
+        .hasMessageContaining("write_open");
+    seller.online.synchronize();
+    bank.ledger.payClaims();
+    seller.online.synchronize();
+
+    seller.online.refundPayment(paymentId, 30);
+
+    assertThat(bank.getBalanceChange(seller.wallet.getId())).isEqualTo(70);
+  }
 
   @Test
   void synchronize_ownRelayReturnsSurvivingReceiptInDoubt_confirmsItWithTheBank()

@@ -73,6 +73,29 @@ class OnlineWalletTest extends TwoPhoneFixture {
   }
 
   @Test
+  void refundPayment_repeatedAfterOtherWritesAndDays_refundsOnce() throws IOException {
+    PaymentId first = payer.payAmount(payee, 300).payment().computeId();
+    PaymentId second = payer.payAmount(payee, 400).payment().computeId();
+    payee.online.synchronize();
+    dropAnswer(() -> payee.online.refundPayment(first, 100));
+    payee.online.refundPayment(second, 30);
+    payee.loadAmount(5);
+    bank.timeMillis = TestBank.START_MILLIS + 7 * TestBank.DAY_MILLIS;
+
+    assertThat(payee.online.refundPayment(first, 100).refundedTotal()).isEqualTo(100);
+    assertThat(payee.online.refundPayment(first, 100).refundedTotal()).isEqualTo(200);
+  }
+
+  @Test
+  void loadAllowance_repeatedAfterAnotherLoad_locksMoneyOnce() throws IOException {
+    dropAnswer(() -> payee.loadAmount(500));
+    payee.loadAmount(70);
+    payee.loadAmount(500);
+
+    assertEscrow(payee, 570);
+  }
+
+  @Test
   void loadAllowance_emptyStoreWithSurvivingKey_neverResumesOldAllowance() throws IOException {
     payer.payAmount(payee, 100);
     TestPhone reset = new TestPhone(bank, "Payer");

@@ -158,12 +158,15 @@ final class TestLedger {
     return settledPayments.containsKey(id) ? Outcome.SETTLED : Outcome.OVERSPEND;
   }
 
+  /** As in the recovery period of a restored ledger. */
+  volatile boolean keepsRefundsOpen;
+
   synchronized RefundResult refundPayment(WalletId payee, RefundRequest request) {
     PaymentId id = request.paymentId();
     Payment payment = settledPayments.get(id);
     if (payment == null || !payment.payee().wallet().equals(payee)) {
       throw new ApiException(
-          request.repeated() == null ? ErrorCode.PAYMENT_NOT_ELIGIBLE : ErrorCode.WRITE_OPEN,
+          request.repeated() == null && !keepsRefundsOpen ? ErrorCode.PAYMENT_NOT_ELIGIBLE : ErrorCode.WRITE_OPEN,
           id.toString());
     }
     long total = sumEvents(EventType.REFUND, id) + request.amount();
