@@ -44,6 +44,7 @@ tests:
       - { series: 'offpay_gateway_spool_age_seconds', values: 0+60x10 }
       - { series: 'offpay_gateway_spool_errors_total', values: 3+1x10 }
       - { series: 'offpay_shard_expiry_hold_seconds{shard="2"}', values: 0+60x10 }
+      - { series: 'offpay_shard_silent_gateway_id{shard="2"}', values: 0+0x10 }
       - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="0.25"}', values: 0+90x10 }
       - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="0.5"}', values: 0+100x10 }
       - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="+Inf"}', values: 0+100x10 }
@@ -74,6 +75,8 @@ tests:
           - { labels: '{alertname="OffpaySpoolAgeHigh"}', value: 1 }
           - { labels: '{alertname="OffpaySpoolErrors"}', value: 1 }
           - { labels: '{alertname="OffpayExpiryHeld"}', value: 1 }
+          - { labels: '{alertname="OffpayGatewayHoldsExpiry"}', value: 1 }
+          - { labels: '{alertname="OffpayTimeUnconfirmed"}', value: 1 }
           - { labels: '{alertname="OffpayClockGap"}', value: 2 }
           - { labels: '{alertname="OffpayOutboxAgeHigh"}', value: 1 }
           - { labels: '{alertname="OffpayUploadLatencyHigh"}', value: 1 }

@@ -50,6 +50,19 @@ groups:
         annotations:
           summary: "A gateway has kept shard {{ $labels.shard }} from releasing escrow for {{ $value | humanizeDuration }}."
 
+      - alert: OffpayGatewayHoldsExpiry
+        expr: offpay_shard_silent_gateway_id >= 0 and offpay_shard_expiry_hold_seconds > 300
+        labels: { severity: warning }
+        annotations:
+          summary: "Shard {{ $labels.shard }} releases no escrow without a report from gateway-{{ $value }}. Start or reconnect it, or run 'offpay topology remove' for it."
+
+      - alert: OffpayTimeUnconfirmed
+        expr: offpay_shard_clock_gap_seconds > 60 <= 600
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} ahead of the confirmed time of shard {{ $labels.shard }}. Correct it, or run 'offpay confirm-time'."
+
       - alert: OffpayClockGap
         expr: abs(offpay_shard_clock_gap_seconds) > 600
         labels: { severity: critical }

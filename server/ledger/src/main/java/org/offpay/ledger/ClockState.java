@@ -1,6 +1,7 @@
 package org.offpay.ledger;
 
 import java.util.concurrent.TimeUnit;
+import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.command.AdvanceClock;
 
 /**
@@ -17,6 +18,12 @@ public record ClockState(long timeMillis, long confirmedMillis, long bootId, lon
   /** A gap closes by 1 ms in this many. */
   private static final long SLEW_PERIOD_MILLIS = 20;
 
+  /**
+   * From format 5, the confirmed time gains at most 1 ms in this many on the uptime. That covers an
+   * oscillator's drift. Any faster, it would follow clocks that are wrong.
+   */
+  private static final long DRIFT_PERIOD_MILLIS = 10_000;
+
   /** A wall clock that is at most this far behind is waited for. */
   private static final long MAX_AWAITED_LAG_MILLIS = TimeUnit.MINUTES.toMillis(1);
 
@@ -28,11 +35,15 @@ public record ClockState(long timeMillis, long confirmedMillis, long bootId, lon
 
   /** Returns the correction that a clock may make between two uptimes. */
   public static long computeSlewMillis(long fromUptimeMillis, long toUptimeMillis) {
-    return Math.max(0, toUptimeMillis / SLEW_PERIOD_MILLIS - fromUptimeMillis / SLEW_PERIOD_MILLIS);
+    return countPeriods(fromUptimeMillis, toUptimeMillis, SLEW_PERIOD_MILLIS);
   }
 
-  /** Returns the state after {@code reading}. */
-  public ClockState advance(AdvanceClock reading) {
+  private static long countPeriods(long fromMillis, long toMillis, long periodMillis) {
+    return Math.max(0, toMillis / periodMillis - fromMillis / periodMillis);
+  }
+
+  /** Returns the state after {@code reading}, by the rules of entry format {@code format}. */
+  public ClockState advance(AdvanceClock reading, int format) {
     long wallMillis = reading.wallMillis();
     if (confirmedMillis == 0) {
       long startMillis = Math.max(timeMillis, wallMillis);
@@ -45,8 +56,12 @@ public record ClockState(long timeMillis, long confirmedMillis, long bootId, lon
     long minStepMillis =
         Math.max(0, Math.min(elapsedMillis, MAX_UNVERIFIED_INTERVAL_MILLIS) - slewMillis);
     long wallStepMillis = wallMillis - confirmedMillis;
+    long gainMillis =
+        format >= EntryFormat.V5
+            ? countPeriods(startUptimeMillis, reading.uptimeMillis(), DRIFT_PERIOD_MILLIS)
+            : slewMillis;
     long maxStepMillis =
-        elapsedMillis + (wallStepMillis - elapsedMillis > MAX_GRADUAL_GAP_MILLIS ? 0 : slewMillis);
+        elapsedMillis + (wallStepMillis - elapsedMillis > MAX_GRADUAL_GAP_MILLIS ? 0 : gainMillis);
     long allowedStepMillis =
         reading.isConfirmed() ? wallStepMillis : Math.min(wallStepMillis, maxStepMillis);
     long nextConfirmedMillis = confirmedMillis + Math.max(minStepMillis, allowedStepMillis);

@@ -139,7 +139,7 @@ final class Shard {
     cutIfEpochAdvances(entry);
     format.advanceTo(entry.formatVersion());
     long previousMillis = clock.getTimeMillis();
-    clock.advanceTo(entry);
+    clock.advanceTo(entry, format.getVersion());
     feed.recordTimeChange(previousMillis, clock.getTimeMillis());
     List<Reply> replies = new ArrayList<>(entry.commands().size());
     for (Command<?> command : entry.commands()) {

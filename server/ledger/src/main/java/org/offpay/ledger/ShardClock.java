@@ -44,11 +44,11 @@ final class ShardClock {
   }
 
   /** Applies the entry's {@link AdvanceClock} commands or, if it has none, its time. */
-  void advanceTo(LogEntry entry) {
+  void advanceTo(LogEntry entry, int format) {
     ClockState next = state;
     for (Command<?> command : entry.commands()) {
       if (command instanceof AdvanceClock reading) {
-        next = next.advance(reading);
+        next = next.advance(reading, format);
       }
     }
     if (entry.commands().stream().noneMatch(AdvanceClock.class::isInstance)) {

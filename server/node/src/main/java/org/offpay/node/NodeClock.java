@@ -1,14 +1,20 @@
 package org.offpay.node;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Objects;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.offpay.cluster.config.ConfigCodec;
 import org.offpay.cluster.config.ConfigException;
+import org.offpay.io.Checksums;
 import org.offpay.io.DurableFiles;
 import org.offpay.ledger.ClockState;
+import org.offpay.node.replica.TimeLowerBound;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,14 +27,40 @@ final class NodeClock implements InstantSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeClock.class);
   private static final long MAX_UNSAVED_CHANGE_MILLIS = 100;
 
-  record Boot(long bootId, long bootTimeMillis) {}
+  /** A file of release 0.6.0 has neither {@code minBootTimeMillis} nor {@code checksum}. */
+  record Boot(
+      long bootId,
+      long bootTimeMillis,
+      @Nullable Long minBootTimeMillis,
+      @Nullable Integer checksum) {
+    static Boot create(long bootId, long bootTimeMillis, long minBootTimeMillis) {
+      ByteBuffer fields =
+          ByteBuffer.allocate(3 * Long.BYTES)
+              .putLong(bootId)
+              .putLong(bootTimeMillis)
+              .putLong(minBootTimeMillis);
+      return new Boot(
+          bootId, bootTimeMillis, minBootTimeMillis, Checksums.computeCrc32c(fields.flip()));
+    }
 
+    boolean isIntact() {
+      return minBootTimeMillis == null
+          ? checksum == null
+          : equals(create(bootId, bootTimeMillis, minBootTimeMillis));
+    }
+  }
+
+  private final TimeLowerBound lowerBound = new TimeLowerBound();
   private final Path file;
   private final InstantSource wallClock;
   private final long bootId;
   private final LongSupplier uptimeMillis;
+
+  /** 0 from a start with a damaged file until a shard has supplied its time. */
   private volatile long bootTimeMillis;
+
   private long savedBootTimeMillis;
+  private long savedMinBootTimeMillis;
   private long updateUptimeMillis;
 
   NodeClock(Path file, InstantSource wallClock, long bootId, LongSupplier uptimeMillis) {
@@ -37,10 +69,13 @@ final class NodeClock implements InstantSource {
     this.bootId = bootId;
     this.uptimeMillis = uptimeMillis;
     updateUptimeMillis = uptimeMillis.getAsLong();
-    savedBootTimeMillis = readBootTimeMillis();
-    bootTimeMillis =
-        savedBootTimeMillis == 0 ? wallClock.millis() - updateUptimeMillis : savedBootTimeMillis;
+    bootTimeMillis = loadBootTimeMillis();
     saveIfChangedOrDamaged();
+  }
+
+  /** Returns the bound that the node's replicas share. It is saved with the boot time. */
+  TimeLowerBound getLowerBound() {
+    return lowerBound;
   }
 
   @Override
@@ -48,9 +83,12 @@ final class NodeClock implements InstantSource {
     return Instant.ofEpochMilli(millis());
   }
 
+  /** Returns 0 while the cap is unknown. */
   @Override
   public long millis() {
-    return Math.min(wallClock.millis(), bootTimeMillis + uptimeMillis.getAsLong());
+    return bootTimeMillis == 0
+        ? 0
+        : Math.min(wallClock.millis(), bootTimeMillis + uptimeMillis.getAsLong());
   }
 
   /**
@@ -60,6 +98,9 @@ final class NodeClock implements InstantSource {
    * @param shardTimeMillis the latest time of this node's shards, or 0 if it knows none
    */
   void updateCap(long shardTimeMillis) {
+    if (bootTimeMillis == 0 && shardTimeMillis == 0) {
+      return;
+    }
     long nowUptimeMillis = uptimeMillis.getAsLong();
     long wallMillis = wallClock.millis();
     long capMillis = bootTimeMillis + nowUptimeMillis;
@@ -77,22 +118,46 @@ final class NodeClock implements InstantSource {
     saveIfChangedOrDamaged();
   }
 
-  /** Returns 0 unless the file is intact and from this boot. */
-  private long readBootTimeMillis() {
+  /** Returns 0 if the file is damaged, because the wall clock may have stepped since the boot. */
+  private long loadBootTimeMillis() {
+    long wallBootTimeMillis = wallClock.millis() - updateUptimeMillis;
+    if (Files.notExists(file)) {
+      return wallBootTimeMillis;
+    }
+    String problem = "checksum mismatch";
     try {
       Boot boot = ConfigCodec.read(file, Boot.class);
-      return boot.bootId() == bootId ? boot.bootTimeMillis() : 0;
+      if (boot.isIntact()) {
+        if (boot.bootId() != bootId) {
+          return wallBootTimeMillis;
+        }
+        lowerBound.recordTime(Objects.requireNonNullElse(boot.minBootTimeMillis(), 0L), 0);
+        return boot.bootTimeMillis();
+      }
     } catch (ConfigException e) {
-      return 0;
+      problem = e.toString();
     }
+    LOGGER.warn(
+        "{} is damaged, so this node takes the time from its shards. To trust its clock instead, delete the file and restart it. Cause: {}",
+        file,
+        problem);
+    return 0;
   }
 
   private void saveIfChangedOrDamaged() {
-    if (Math.abs(bootTimeMillis - savedBootTimeMillis) > MAX_UNSAVED_CHANGE_MILLIS) {
+    if (bootTimeMillis == 0) {
+      return;
+    }
+    long minBootTimeMillis = lowerBound.getTimeMillis(0);
+    if (Math.abs(bootTimeMillis - savedBootTimeMillis) > MAX_UNSAVED_CHANGE_MILLIS
+        || minBootTimeMillis - savedMinBootTimeMillis > MAX_UNSAVED_CHANGE_MILLIS) {
       savedBootTimeMillis = bootTimeMillis;
+      savedMinBootTimeMillis = minBootTimeMillis;
     }
     try {
-      DurableFiles.repairFile(file, ConfigCodec.encode(new Boot(bootId, savedBootTimeMillis)));
+      DurableFiles.repairFile(
+          file,
+          ConfigCodec.encode(Boot.create(bootId, savedBootTimeMillis, savedMinBootTimeMillis)));
     } catch (IOException e) {
       LOGGER.warn("Cannot save the boot time in {}: {}", file, e.toString());
     }

@@ -117,6 +117,11 @@ final class NodeMetrics {
             replica -> replica.getExpiryHoldMillis() / MILLIS_PER_SECOND),
         addGauge(
             shard,
+            "silent.gateway.id",
+            "A gateway that holds a leader's expiry because it does not report, or -1",
+            ShardReplica::getSilentGatewayId),
+        addGauge(
+            shard,
             "clock.gap.seconds",
             "How far this node's wall clock is ahead of the shard's confirmed time",
             replica -> replica.getClockGapMillis() / MILLIS_PER_SECOND),

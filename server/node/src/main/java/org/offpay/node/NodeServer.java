@@ -123,7 +123,13 @@ public final class NodeServer implements AutoCloseable {
     HostedReplicas.ReplicaFactory replicaFactory =
         (shard, current, replicaDirectory) ->
             new ShardReplica(
-                shard, current, replicaDirectory, host, client.getShardClient(), resources);
+                shard,
+                current,
+                replicaDirectory,
+                host,
+                client.getShardClient(),
+                resources,
+                clock.getLowerBound());
     HostedReplicas replicas =
         addComponent(new HostedReplicas(nodeId, dataDirectory, topology::getValue, replicaFactory));
     warmUp.stopUnderLoad(replicas::listStatuses);

@@ -10,12 +10,15 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.ledger.ClockState;
+import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.command.AdvanceClock;
 
 /** Three {@link NodeClock}s and their shard's {@link ClockState}, in virtual time. */
@@ -73,13 +76,34 @@ class ClockSimulationTest {
   }
 
   @Test
-  void time_smallLastingStep_isApproachedGradually() {
+  void time_smallLastingStep_movesTheShardTimeGraduallyAndTheConfirmedTimeByDriftOnly() {
     Arrays.fill(offsetsMillis, 5_000);
 
     runSeconds(20);
-    assertThat(state.confirmedMillis() - trueMillis).isBetween(900L, 1_000L);
+    assertThat(state.timeMillis() - trueMillis).isBetween(900L, 1_000L);
     runSeconds(100);
-    assertThat(state.confirmedMillis() - trueMillis).isEqualTo(5_000);
+    assertThat(state.timeMillis() - trueMillis).isEqualTo(5_000);
+    assertThat(state.confirmedMillis() - trueMillis).isEqualTo(12);
+  }
+
+  @Test
+  void advance_format4_slewsAsInRelease060() {
+    ClockState start = new ClockState(trueMillis, trueMillis, 1, 0);
+    AdvanceClock reading = new AdvanceClock(trueMillis + 60_000, 1, 1_000, false);
+
+    assertThat(start.advance(reading, EntryFormat.V4).confirmedMillis())
+        .isEqualTo(trueMillis + 1_050);
+  }
+
+  @Test
+  void time_processesRestartAfterAnOutageWithAnotherLeader_isConfirmedAtOnce() {
+    trueMillis += 60_000;
+    IntStream.range(0, NODE_COUNT).forEach(this::startProcess);
+    leaderIndex = 1;
+
+    runSeconds(1);
+
+    assertTimesAreTrue();
   }
 
   @Test
@@ -90,7 +114,8 @@ class ClockSimulationTest {
     runSeconds(100);
     assertThat(state.timeMillis()).isEqualTo(trueMillis);
     assertThat(state.confirmedMillis()).isLessThanOrEqualTo(outageStartMillis + 100_000);
-    state = state.advance(createReading(trueMillis, true));
+    state = state.advance(createReading(trueMillis, true), EntryFormat.V5);
+    recordAppliedTime();
     runSeconds(1);
     assertTimesAreTrue();
   }
@@ -100,7 +125,8 @@ class ClockSimulationTest {
     Arrays.fill(offsetsMillis, DAY_MILLIS);
     runSeconds(5);
 
-    state = state.advance(createReading(trueMillis + DAY_MILLIS, true));
+    state = state.advance(createReading(trueMillis + DAY_MILLIS, true), EntryFormat.V5);
+    recordAppliedTime();
     runSeconds(30);
 
     assertThat(state.confirmedMillis()).isEqualTo(trueMillis + DAY_MILLIS);
@@ -117,11 +143,13 @@ class ClockSimulationTest {
 
     Arrays.fill(offsetsMillis, 0);
     runSeconds(200);
-    assertTimesAreTrue();
-
+    // No monotonic clock has measured the outage, or the second before the first entry after it.
+    assertThat(state.timeMillis()).isEqualTo(trueMillis);
+    assertThat(state.confirmedMillis()).isBetween(trueMillis - 7_000, trueMillis);
     Arrays.fill(offsetsMillis, DAY_MILLIS);
     runSeconds(10);
-    assertTimesAreTrue();
+    assertThat(state.timeMillis()).isEqualTo(trueMillis);
+    assertThat(state.confirmedMillis()).isBetween(trueMillis - 7_000, trueMillis);
   }
 
   @Test
@@ -131,14 +159,34 @@ class ClockSimulationTest {
     ClockState next =
         state.advance(
             new AdvanceClock(
-                trueMillis, reading.bootId(), reading.uptimeMillis() + DAY_MILLIS, false));
+                trueMillis, reading.bootId(), reading.uptimeMillis() + DAY_MILLIS, false),
+            EntryFormat.V5);
 
     assertThat(next.confirmedMillis()).isCloseTo(trueMillis, within(2_000L));
   }
 
+  @ParameterizedTest
+  @CsvSource({"1800,1900", "boot_id,boot_"})
+  void nodeClock_damagedFileAndSteppedClock_takesTheTimeFromItsShards(
+      String original, String damaged) throws IOException {
+    Path file = directory.resolve("clock-0");
+    Files.writeString(file, Files.readString(file).replace(original, damaged));
+    offsetsMillis[0] = DAY_MILLIS;
+
+    startProcess(0);
+
+    assertThat(clocks[0].millis()).isZero();
+    clocks[0].updateCap(state.timeMillis());
+    assertThat(clocks[0].millis()).isEqualTo(trueMillis);
+  }
+
   @Test
-  void nodeClock_damagedFile_startsFromWallClock() throws IOException {
-    Files.writeString(directory.resolve("clock-0"), "{\"boot_");
+  void nodeClock_fileOfRelease060_keepsItsCap() throws IOException {
+    Files.writeString(
+        directory.resolve("clock-0"),
+        "{\"format_version\": 1, \"boot_id\": %1$d, \"boot_time_millis\": %1$d}"
+            .formatted(bootTimesMillis[0]));
+    offsetsMillis[0] = DAY_MILLIS;
 
     startProcess(0);
 
@@ -189,9 +237,24 @@ class ClockSimulationTest {
       Arrays.stream(clocks).forEach(clock -> clock.updateCap(state.timeMillis()));
       long majorityMillis =
           Arrays.stream(clocks).mapToLong(NodeClock::millis).sorted().toArray()[1];
-      ClockState next = state.advance(createReading(majorityMillis, false));
+      ClockState next = state;
+      for (AdvanceClock reading :
+          clocks[leaderIndex]
+              .getLowerBound()
+              .createReadings(state, createReading(majorityMillis, false), EntryFormat.V5)) {
+        next = next.advance(reading, EntryFormat.V5);
+      }
       assertThat(next.confirmedMillis()).isBetween(state.confirmedMillis(), next.timeMillis());
       state = next;
+      recordAppliedTime();
+    }
+  }
+
+  private void recordAppliedTime() {
+    for (int index = 0; index < NODE_COUNT; index++) {
+      clocks[index]
+          .getLowerBound()
+          .recordTime(state.confirmedMillis(), trueMillis - bootTimesMillis[index]);
     }
   }
 

@@ -86,6 +86,10 @@ final class SnapshotDownload {
           verifiedFiles.setLevel(file, Level.CHECKSUM);
         }
       }
+    } catch (IOException e) {
+      // Other writers may have filled the volume, and the replica needs space to restart.
+      FileUtils.deleteQuietly(requireNonNull(filesDirectory.getParent()).toFile());
+      throw e;
     }
     // A release before 0.5.0 may have given damaged bytes a valid checksum.
     for (SnapshotFile file : manifest.files().values()) {

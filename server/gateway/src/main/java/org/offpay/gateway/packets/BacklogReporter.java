@@ -14,8 +14,8 @@ import org.offpay.transport.Scheduler;
 
 /**
  * Tells each shard when this gateway received its oldest undecided packet that may be for that
- * shard. The time is the shard's, derived from its responses, so neither this gateway's wall clock
- * nor a delayed report can make it too late. Runs on the client's scheduler.
+ * shard. The time is the shard's confirmed time, derived from its responses, so neither this
+ * gateway's wall clock nor a delayed report can make it too late. Runs on the client's scheduler.
  */
 final class BacklogReporter {
   private static final long INTERVAL_MILLIS = 1_000;

@@ -3,8 +3,8 @@ package org.offpay.ledger.api;
 /**
  * Tells a shard's leader how far expiry may advance as far as one gateway is concerned.
  *
- * @param oldestReceivedAtMillis a lower bound, in the shard's time, of when the gateway received or
- *     will receive any undecided packet for this shard
+ * @param oldestReceivedAtMillis a lower bound, in the shard's confirmed time, of when the gateway
+ *     received or will receive any undecided packet for this shard
  */
 public record ReportBacklog(int gatewayId, long oldestReceivedAtMillis)
     implements ShardRequest<ReportBacklog.Result> {
@@ -20,6 +20,6 @@ public record ReportBacklog(int gatewayId, long oldestReceivedAtMillis)
         * Math.min(MAX_IDLE_INTERVAL_SECONDS, 1 + (gatewayCount - 1) / MAX_IDLE_REPORTS_PER_SECOND);
   }
 
-  /** The shard's time, or a lower bound of it. */
+  /** The shard's confirmed time, or a lower bound of it. */
   public record Result(long timeMillis) {}
 }

@@ -1,6 +1,11 @@
 package org.offpay.node.replica;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.offpay.ledger.api.query.ReadConfirmedTime;
 import org.offpay.ledgerclient.shard.ShardClient;
 import org.slf4j.Logger;
@@ -14,29 +19,49 @@ final class InheritedTime {
   private static final Logger LOGGER = LoggerFactory.getLogger(InheritedTime.class);
   private static final long TIMEOUT_MILLIS = 15_000;
 
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final int shard;
-  private final ShardClient shardClient;
+  private final boolean isAdded;
+  private final Supplier<CompletableFuture<Long>> timeReader;
 
   /** The confirmed time of shard 0 minus this machine's uptime, or 0 if it has not been fetched. */
   private long bootTimeMillis;
 
   InheritedTime(int shard, ShardClient shardClient) {
-    this.shard = shard;
-    this.shardClient = shardClient;
+    this(
+        shard,
+        shard >= shardClient.getTopology().foundingShardCount(),
+        () -> shardClient.call(0, new ReadConfirmedTime(), TIMEOUT_MILLIS));
   }
 
-  /** Blocks. Call it only before the shard's first entry, when no wallet can be waiting. */
-  void fetchIfAdded() {
-    if (bootTimeMillis != 0 || shard < shardClient.getTopology().foundingShardCount()) {
-      return;
+  InheritedTime(int shard, boolean isAdded, Supplier<CompletableFuture<Long>> timeReader) {
+    this.shard = shard;
+    this.isAdded = isAdded;
+    this.timeReader = timeReader;
+  }
+
+  /**
+   * Blocks until shard 0 answers, or returns false once {@code isLeader} is false. Call it only
+   * before the shard has a confirmed time.
+   */
+  boolean fetchIfAdded(BooleanSupplier isLeader) {
+    while (isAdded && bootTimeMillis == 0) {
+      if (!isLeader.getAsBoolean()) {
+        return false;
+      }
+      try {
+        long confirmedMillis = timeReader.get().join();
+        if (confirmedMillis != 0) {
+          bootTimeMillis = confirmedMillis - BootClock.SYSTEM.getUptimeMillis();
+          break;
+        }
+      } catch (CompletionException e) {
+        LOGGER.warn("Shard {} waits for the time of shard 0: {}", shard, e.getMessage());
+      }
+      LockSupport.parkNanos(RETRY_DELAY_NANOS);
     }
-    try {
-      long confirmedMillis = shardClient.call(0, new ReadConfirmedTime(), TIMEOUT_MILLIS).join();
-      bootTimeMillis =
-          confirmedMillis == 0 ? 0 : confirmedMillis - BootClock.SYSTEM.getUptimeMillis();
-    } catch (CompletionException e) {
-      LOGGER.warn("Cannot read the time of shard 0, so shard {} trusts its clocks", shard, e);
-    }
+    return true;
   }
 
   /** Returns the time at {@code uptimeMillis}, or 0 if it has not been fetched. */

@@ -40,6 +40,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
   private final DatabaseEnvironment environment;
   private final Path storeDirectory;
   private final Proposer proposer;
+  private final TimeLowerBound timeLowerBound;
   private volatile ShardStore store;
   private volatile Ledger ledger;
   private volatile ShardState state;
@@ -52,8 +53,10 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
       int foundingShardCount,
       DatabaseEnvironment environment,
       Path storeDirectory,
-      Proposer proposer)
+      Proposer proposer,
+      TimeLowerBound timeLowerBound)
       throws IOException {
+    this.timeLowerBound = timeLowerBound;
     this.shard = shard;
     this.foundingShardCount = foundingShardCount;
     this.environment = environment;
@@ -113,6 +116,8 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
 
   @Override
   public void finishBatch() {
+    timeLowerBound.recordTime(
+        ledger.getClockState().confirmedMillis(), BootClock.SYSTEM.getUptimeMillis());
     state = ledger.getState();
     if (isLeader && ledger.isMaintenanceDue()) {
       proposer.requestTick();

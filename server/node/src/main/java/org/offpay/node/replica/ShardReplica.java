@@ -99,7 +99,8 @@ public final class ShardReplica implements AutoCloseable {
       ReplicaDirectory directory,
       RaftHost host,
       ShardClient shardClient,
-      ReplicaResources resources)
+      ReplicaResources resources,
+      TimeLowerBound timeLowerBound)
       throws IOException {
     this.shard = shard;
     this.resources = resources;
@@ -117,7 +118,8 @@ public final class ShardReplica implements AutoCloseable {
             topology.foundingShardCount(),
             resources.databaseEnvironment,
             directory.getStoreDirectory(),
-            proposer);
+            proposer,
+            timeLowerBound);
     try {
       group =
           host.startGroup(
@@ -142,7 +144,8 @@ public final class ShardReplica implements AutoCloseable {
             group,
             stateMachine::getLedger,
             shardClient::getTopology,
-            new InheritedTime(shard, shardClient));
+            new InheritedTime(shard, shardClient),
+            timeLowerBound);
     proposer.start("proposer-" + shard, group, this::selectEntryFormat, this::createTiming);
     scheduler = CriticalThreads.createScheduler("transfers-" + shard);
     transferSender =
@@ -241,6 +244,11 @@ public final class ShardReplica implements AutoCloseable {
         : 0;
   }
 
+  /** Returns the id of a gateway that holds expiry because it does not report, or -1. */
+  public int getSilentGatewayId() {
+    return timekeeper.listSilentGatewayIds().stream().findFirst().orElse(-1);
+  }
+
   /** Returns how far this node's wall clock is ahead of the confirmed time of a current replica. */
   public long getClockGapMillis() {
     long confirmedMillis = stateMachine.getLedger().getClockState().confirmedMillis();
@@ -266,11 +274,15 @@ public final class ShardReplica implements AutoCloseable {
         status.appliedIndex(),
         status.caughtUp() && !isFormatChangePending(),
         status.awaitedNodeIds(),
-        status.detail().isEmpty() && group.isExportOnly() ? EXPORT_ONLY_DETAIL : status.detail(),
+        status.detail().isEmpty() ? describeShardProblem() : status.detail(),
         state.paymentCount(),
         state.creditCount(),
         state.outboxAgeMillis(),
         status.syncMillis());
+  }
+
+  private String describeShardProblem() {
+    return group.isExportOnly() ? EXPORT_ONLY_DETAIL : timekeeper.describeSilentGateways();
   }
 
   private CompletableFuture<PaymentScreening> screenPayments(byte[] payments) {
@@ -425,6 +437,7 @@ public final class ShardReplica implements AutoCloseable {
 
   private void runPeriodicTasks() {
     try {
+      timekeeper.resetSilenceUnlessLeader();
       if (group.isLeader()) {
         proposer.requestTick();
         if (!group.isExportOnly()) {

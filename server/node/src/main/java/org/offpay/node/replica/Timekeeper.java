@@ -3,7 +3,6 @@ package org.offpay.node.replica;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.offpay.cluster.config.Topology;
 import org.offpay.consensus.RaftGroup;
@@ -17,18 +16,15 @@ import org.offpay.ledger.api.ReportBacklog;
 import org.offpay.ledger.api.command.AdvanceClock;
 import org.offpay.ledger.api.command.AdvanceExpiry;
 import org.offpay.ledger.api.command.Command;
-import org.offpay.ledger.api.command.SetSilentGateways;
 import org.offpay.node.proposal.EntryTiming;
 
 /** Creates the commands with which a leader advances its shard's times. Thread-safe. */
 final class Timekeeper {
-  private static final long MAX_HOLD_MILLIS =
-      TimeUnit.SECONDS.toMillis(Long.getLong("offpay.expiry.maxHoldSeconds", 3_600));
-
   private final RaftGroup<?> group;
   private final Supplier<Ledger> ledgerSource;
   private final Supplier<Topology> topologySource;
   private final InheritedTime inheritedTime;
+  private final TimeLowerBound lowerBound;
   private final GatewayBacklogs backlogs = new GatewayBacklogs();
   private volatile long expiryLimitMillis;
 
@@ -36,7 +32,9 @@ final class Timekeeper {
       RaftGroup<?> group,
       Supplier<Ledger> ledgerSource,
       Supplier<Topology> topologySource,
-      InheritedTime inheritedTime) {
+      InheritedTime inheritedTime,
+      TimeLowerBound lowerBound) {
+    this.lowerBound = lowerBound;
     this.group = group;
     this.ledgerSource = ledgerSource;
     this.topologySource = topologySource;
@@ -55,11 +53,13 @@ final class Timekeeper {
     Ledger ledger = ledgerSource.get();
     ClockState applied = ledger.getClockState();
     int format = ledger.getAppliedFormatVersion();
-    if (isLeader && applied.timeMillis() == 0) {
-      inheritedTime.fetchIfAdded();
+    boolean startsConfirmedTime =
+        applied.confirmedMillis() == 0 && (applied.timeMillis() == 0 || format >= EntryFormat.V4);
+    if (isLeader && startsConfirmedTime && !inheritedTime.fetchIfAdded(group::isLeader)) {
+      return new EntryTiming(applied.timeMillis(), List.of());
     }
     AdvanceClock reading = createReading(majorityTimeMillis, false);
-    List<Command<?>> commands = new ArrayList<>();
+    List<AdvanceClock> readings = new ArrayList<>();
     ClockState start = applied;
     long inheritedMillis = inheritedTime.getTimeMillis(reading.uptimeMillis());
     if (applied.confirmedMillis() == 0 && inheritedMillis != 0) {
@@ -69,36 +69,77 @@ final class Timekeeper {
       }
       AdvanceClock inherited =
           new AdvanceClock(inheritedMillis, reading.bootId(), reading.uptimeMillis(), false);
-      commands.add(inherited);
-      start = applied.advance(inherited);
+      readings.add(inherited);
+      start = applied.advance(inherited, format);
     }
-    commands.add(reading);
-    long timeMillis = start.advance(reading).timeMillis();
-
+    readings.addAll(lowerBound.createReadings(start, reading, format));
+    long timeMillis = applyReadings(applied, readings, format).timeMillis();
+    List<Command<?>> commands = new ArrayList<>(readings);
     if (isLeader && format >= EntryFormat.V3) {
-      List<Integer> recordedSilentIds = ledger.getSilentGatewayIds();
-      GatewayBacklogs.Hold hold =
-          backlogs.computeHold(
-              topologySource.get().gateways().stream().map(Topology.Gateway::id).toList(),
-              recordedSilentIds,
-              applied.timeMillis(),
-              timeMillis,
-              reading.uptimeMillis());
-      expiryLimitMillis = hold.limitMillis();
-      commands.add(new AdvanceExpiry(hold.limitMillis(), MAX_HOLD_MILLIS));
-      if (!hold.silentGatewayIds().equals(recordedSilentIds)) {
-        commands.add(new SetSilentGateways(hold.silentGatewayIds()));
-      }
+      long limitMillis = backlogs.computeLimitMillis(listGatewayIds(), reading.uptimeMillis());
+      expiryLimitMillis = limitMillis;
+      commands.add(new AdvanceExpiry(limitMillis, /* maxHoldMillis= */ Long.MAX_VALUE));
     }
     commands.removeIf(command -> command.getRequiredFormat() > format);
     return new EntryTiming(timeMillis, commands);
   }
 
+  /** Answers with the confirmed time, because that is what the gateway's later reports limit. */
   ReportBacklog.Result recordReport(ReportBacklog report) {
+    Ledger ledger = ledgerSource.get();
+    ClockState applied = ledger.getClockState();
+    int format = ledger.getAppliedFormatVersion();
     AdvanceClock reading = createReading(group.getMajorityTimeMillis(), false);
-    long timeMillis = ledgerSource.get().getClockState().advance(reading).timeMillis();
-    backlogs.recordReport(report, timeMillis, reading.uptimeMillis());
-    return new ReportBacklog.Result(timeMillis);
+    // A report is a confirmed time plus the gateway's uptime since, so it spans the nodes' reboots.
+    // The bound on the gap excludes a time that release 0.6.0 derived from clocks that are ahead.
+    if (report.oldestReceivedAtMillis()
+        <= applied.confirmedMillis() + ClockState.MAX_GRADUAL_GAP_MILLIS) {
+      lowerBound.recordTime(
+          Math.max(0, Math.min(report.oldestReceivedAtMillis(), reading.wallMillis())),
+          reading.uptimeMillis());
+    }
+    long confirmedMillis =
+        applied.confirmedMillis() == 0
+            ? applied.timeMillis()
+            : applyReadings(applied, lowerBound.createReadings(applied, reading, format), format)
+                .confirmedMillis();
+    backlogs.recordReport(report, confirmedMillis, reading.uptimeMillis());
+    return new ReportBacklog.Result(confirmedMillis);
+  }
+
+  /** Called about once a second, whatever the replica's role. */
+  void resetSilenceUnlessLeader() {
+    if (!group.isLeader()) {
+      backlogs.resetSilence();
+    }
+  }
+
+  /** Returns the gateways that hold expiry because they have stopped reporting to this leader. */
+  List<Integer> listSilentGatewayIds() {
+    return backlogs.listSilentIds(listGatewayIds(), BootClock.SYSTEM.getUptimeMillis());
+  }
+
+  /** For operators; empty unless a gateway is silent. */
+  String describeSilentGateways() {
+    List<String> names = listSilentGatewayIds().stream().map(id -> "gateway-" + id).toList();
+    return names.isEmpty()
+        ? ""
+        : "no escrow is released without a report from "
+            + String.join(", ", names)
+            + "; start or reconnect each, or run 'offpay topology remove' for it";
+  }
+
+  private List<Integer> listGatewayIds() {
+    return topologySource.get().gateways().stream().map(Topology.Gateway::id).toList();
+  }
+
+  private static ClockState applyReadings(
+      ClockState start, List<AdvanceClock> readings, int format) {
+    ClockState state = start;
+    for (AdvanceClock reading : readings) {
+      state = state.advance(reading, format);
+    }
+    return state;
   }
 
   /** Returns the command that confirms this node's wall clock, or refuses {@code request}. */

@@ -21,6 +21,7 @@ import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.node.replica.ReplicaDirectory;
 import org.offpay.node.replica.ReplicaResources;
 import org.offpay.node.replica.ShardReplica;
+import org.offpay.node.replica.TimeLowerBound;
 import org.offpay.transport.NodeLinks;
 import org.offpay.transport.RpcServer;
 import org.offpay.transport.Transport;
@@ -62,7 +63,14 @@ final class LoopbackShard implements Closeable {
       RaftHost host = RaftHost.createLoopback(memberId, servers.get(memberId), links, self);
       Path path = Files.createDirectories(directory.resolve("member-" + memberId));
       ShardReplica replica =
-          new ShardReplica(0, topology, new ReplicaDirectory(path), host, client, resources);
+          new ShardReplica(
+              0,
+              topology,
+              new ReplicaDirectory(path),
+              host,
+              client,
+              resources,
+              new TimeLowerBound());
       components.push(replica::close);
       replicas.add(replica);
     }

@@ -250,7 +250,8 @@ class TransferSenderTest {
           2,
           environment,
           directory.resolve("store-" + shard),
-          new Proposer(Runnable::run, new StageTimers()));
+          new Proposer(Runnable::run, new StageTimers()),
+          new TimeLowerBound());
     }
   }
 }

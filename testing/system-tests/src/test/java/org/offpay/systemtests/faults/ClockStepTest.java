@@ -16,6 +16,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.admin.MonitoringClient;
 import org.offpay.admin.ServerId;
+import org.offpay.ledger.api.query.ReadConfirmedTime;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ShardState;
 import org.offpay.localcluster.LocalCluster;
@@ -108,6 +109,7 @@ class ClockStepTest {
   void expiry_machinesBootWithLaterClocks_waitsForConfirmation() throws IOException {
     clocks.rebootServers(STEP);
     waitUntilExpiryAdvances();
+    assertPausedGatewayHoldsExpiry();
     assertThat(readState().timeMillis())
         .isCloseTo(System.currentTimeMillis() + STEP.toMillis(), TOLERANCE_MILLIS);
     test.settlePayment(payer.createPayment(paymentCount++, payee, 1));
@@ -130,6 +132,25 @@ class ClockStepTest {
     assertThat(test.uploadPayment(payer.createPayment(paymentCount, payee, 1)).outcome())
         .isIn(Outcome.EXPIRED, Outcome.RETIRED);
     assertThat(test.sumMetric(ServerId.ofNode(0), GAP_METRIC)).isBetween(-600.0, 600.0);
+  }
+
+  private void assertPausedGatewayHoldsExpiry() throws IOException {
+    cluster.pauseServer(GATEWAY);
+    try {
+      long pauseMillis = System.currentTimeMillis();
+      waitUntilAsserted(
+          () ->
+              assertThat(
+                      cluster
+                          .getAdmin()
+                          .getLedger()
+                          .callShard(SHARD, new ReadConfirmedTime())
+                          .join())
+                  .isGreaterThan(pauseMillis + 2_000));
+      assertThat(readState().expiryTimeMillis()).isLessThanOrEqualTo(pauseMillis);
+    } finally {
+      cluster.resumeServer(GATEWAY);
+    }
   }
 
   /** Covers a signed request, a new allowance, and a payment and a copy from before the step. */

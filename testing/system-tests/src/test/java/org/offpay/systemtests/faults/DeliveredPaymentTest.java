@@ -40,7 +40,7 @@ import org.offpay.systemtests.support.TestCluster;
 class DeliveredPaymentTest {
   private static final Duration ALLOWANCE_LIFETIME = Duration.ofSeconds(10);
   private static final Duration REPLAY_DELAY = Duration.ofSeconds(8);
-  private static final int MAX_HOLD_SECONDS = 5;
+  private static final int MIN_HOLD_SECONDS = 30;
   private static final String HOLD_METRIC = "offpay_shard_expiry_hold_seconds";
   private static final long AMOUNT = 100;
   private static final ServerId NODE = ServerId.ofNode(0);
@@ -77,45 +77,30 @@ class DeliveredPaymentTest {
     }
 
     @Test
-    void escrow_gatewayStaysDown_isReleasedAfterCapAndHoldIsReported() throws IOException {
-      cluster.killServer(NODE);
-      cluster
-          .getServers()
-          .startServer(NODE, List.of("-Doffpay.expiry.maxHoldSeconds=" + MAX_HOLD_SECONDS));
-      cluster.waitUntilCaughtUp(NODE);
-      cluster.killServer(GATEWAY);
-      SamplePayer payer = createShortLivedPayer();
-
-      waitUntilAsserted(() -> assertThat(readAvailableFunds().escrow()).isZero());
-
-      assertThat(readShardTimeMillis() - payer.allowance().uploadDeadlineMillis())
-          .isGreaterThanOrEqualTo(Duration.ofSeconds(MAX_HOLD_SECONDS).toMillis());
-      assertThat(test.sumMetric(NODE, HOLD_METRIC)).isGreaterThanOrEqualTo(MAX_HOLD_SECONDS);
-      cluster.startServer(GATEWAY);
-      waitUntilAsserted(
-          () -> assertThat(test.sumMetric(NODE, HOLD_METRIC)).isLessThan(MAX_HOLD_SECONDS));
-    }
-
-    @Test
-    void escrow_idleGatewayStaysDownAcrossRestartOfShard_isReleasedAfterShortHold()
-        throws IOException {
-      List<String> options = List.of("-Doffpay.expiry.silentHoldSeconds=" + MAX_HOLD_SECONDS);
-      cluster.killServer(NODE);
-      cluster.getServers().startServer(NODE, options);
-      cluster.waitUntilCaughtUp(NODE);
-      long startMillis = readShardTimeMillis() + REPLAY_DELAY.toMillis();
+    void escrow_idleGatewayStaysDown_isHeldAndReportedUntilItReturns() throws IOException {
+      long startMillis = readShardTimeMillis();
       waitUntilAsserted(
           () -> assertThat(readShardState().expiryTimeMillis()).isGreaterThan(startMillis));
       cluster.killServer(GATEWAY);
-      long killMillis = System.currentTimeMillis();
+      SamplePayer payer = createShortLivedPayer();
+      waitPastDeadline(payer);
+
       waitUntilAsserted(
-          () -> assertThat(readShardState().expiryTimeMillis()).isGreaterThan(killMillis));
+          () ->
+              assertThat(cluster.getAdmin().readStatus().listProblems())
+                  .anyMatch(
+                      problem ->
+                          problem.contains(
+                              "no escrow is released without a report from gateway-1")));
+      assertThat(test.sumMetric(NODE, "offpay_shard_silent_gateway_id")).isEqualTo(1);
+      waitUntilAsserted(
+          () -> assertThat(test.sumMetric(NODE, HOLD_METRIC)).isGreaterThan(MIN_HOLD_SECONDS));
+      assertThat(readAvailableFunds().escrow()).isEqualTo(ESCROW_AMOUNT);
 
-      createShortLivedPayer();
-      cluster.killServer(NODE);
-      cluster.getServers().startServer(NODE, options);
+      cluster.startServer(GATEWAY);
 
-      waitUntilAsserted(() -> assertThat(readAvailableFunds().escrow()).isZero());
+      waitUntilAsserted(() -> assertThat(readAvailableFunds().balance()).isEqualTo(ESCROW_AMOUNT));
+      waitUntilAsserted(() -> assertThat(test.sumMetric(NODE, HOLD_METRIC)).isLessThan(5));
     }
 
     @Test

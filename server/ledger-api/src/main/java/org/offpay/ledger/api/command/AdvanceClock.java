@@ -9,7 +9,8 @@ import org.offpay.ledger.api.EntryFormat;
  *
  * @param wallMillis the time that a majority of the members' clocks has reached, or 0
  * @param bootId identifies the origin of {@code uptimeMillis}
- * @param isConfirmed whether an operator has confirmed {@code wallMillis}
+ * @param isConfirmed whether {@code wallMillis} has certainly passed, according to an operator or
+ *     to a monotonic clock
  */
 public record AdvanceClock(long wallMillis, long bootId, long uptimeMillis, boolean isConfirmed)
     implements Command<Done> {

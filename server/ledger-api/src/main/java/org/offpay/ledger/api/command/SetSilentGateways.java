@@ -5,8 +5,8 @@ import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.EntryFormat;
 
 /**
- * Records, for later leaders, the gateways that reported no backlog and then stopped reporting
- * while the shard was available. Only the leader issues this command.
+ * Records the gateways for which a leader of release 0.6.0 holds expiry only briefly. Later
+ * releases apply this command, but never issue it.
  */
 public record SetSilentGateways(List<Integer> gatewayIds) implements Command<Done> {
   @Override
