@@ -27,12 +27,16 @@ public final class CriticalThreads {
           try {
             reporter.uncaughtException(thread, error);
           } finally {
-            if (thread instanceof CriticalThread) {
+            if (isCritical(thread)) {
               // Not exit: a shutdown hook could wait for the thread that has failed.
               Runtime.getRuntime().halt(HALT_EXIT_CODE);
             }
           }
         });
+  }
+
+  public static boolean isCritical(Thread thread) {
+    return thread instanceof CriticalThread;
   }
 
   public static Thread startThread(String name, Runnable task) {

@@ -29,11 +29,13 @@ public final class RpcServer implements AutoCloseable {
   private final List<Consumer<Identity>> disconnectListeners = new CopyOnWriteArrayList<>();
   private final Map<ServerConnection, Identity> callers = new ConcurrentHashMap<>();
   private final Transport transport;
+  private final EventLoopWatchdog watchdog;
   private final Address address;
   private volatile IntFunction<Optional<Address>> relayTargets = nodeId -> Optional.empty();
 
   RpcServer(Transport transport, Address listenAddress) throws IOException {
     this.transport = transport;
+    watchdog = new EventLoopWatchdog(transport.serverEventLoops);
     ChannelFuture binding =
         transport
             .bind(
@@ -70,8 +72,14 @@ public final class RpcServer implements AutoCloseable {
     relayTargets = links::findAddress;
   }
 
-  /** Returns the share of the connected gateways that reach this server only through a relay. */
+  /**
+   * Returns the share of the connected gateways that reach this server only through a relay. It is
+   * 1 while a thread that serves them is blocked, because they cannot report that.
+   */
   public double getRelayedGatewayShare() {
+    if (watchdog.isStalled()) {
+      return 1;
+    }
     Map<Identity, Boolean> isRelayedByGateway = new HashMap<>();
     callers.forEach(
         (connection, caller) -> {

@@ -29,7 +29,6 @@ import java.io.IOException;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -63,7 +62,7 @@ public final class Transport implements AutoCloseable {
   private final Set<Connection> clientConnections = ConcurrentHashMap.newKeySet();
 
   /** Name resolution and file reads: at most one task per link and one reload at a time. */
-  private final ExecutorService blockingExecutor =
+  final ThreadPoolExecutor blockingExecutor =
       new ThreadPoolExecutor(
           0,
           Integer.MAX_VALUE,
@@ -201,7 +200,7 @@ public final class Transport implements AutoCloseable {
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .disableResolver()
             .handler(createInitializer(addHandlers));
-    blockingExecutor.execute(
+    Runnable connect =
         () -> {
           ChannelFuture connection = bootstrap.connect(address.resolve());
           connection.addListener(
@@ -212,7 +211,13 @@ public final class Transport implements AutoCloseable {
                   result.setFailure(connection.cause());
                 }
               });
-        });
+        };
+    try {
+      blockingExecutor.execute(connect);
+    } catch (OutOfMemoryError e) {
+      // The JVM's error at a limit on threads. The caller expects the result after its return.
+      eventLoop.execute(() -> result.setFailure(e));
+    }
     return result;
   }
 

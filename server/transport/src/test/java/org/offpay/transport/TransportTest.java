@@ -28,6 +28,8 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
@@ -425,5 +427,33 @@ class TransportTest {
     RpcException error = awaitFailure(response, RpcException.class);
     assertThat(error).hasMessageContaining(message);
     assertThat(error.getReason()).isEqualTo(reason);
+  }
+
+  @Test
+  void call_threadCreationFailsOnce_connectsAgain() {
+    ThreadPoolExecutor executor = clientTransport.blockingExecutor;
+    executor.setKeepAliveTime(1, TimeUnit.NANOSECONDS);
+    waitUntil(() -> executor.getPoolSize() == 1);
+    ThreadFactory factory = executor.getThreadFactory();
+    executor.setThreadFactory(
+        task -> {
+          executor.setThreadFactory(factory);
+          throw new OutOfMemoryError("unable to create native thread");
+        });
+
+    NodeLink newLink = clientTransport.createLink(0, server.getAddress());
+
+    waitUntil(() -> isEchoed(newLink));
+    assertThat(executor.getThreadFactory()).isSameAs(factory);
+  }
+
+  @Test
+  void getRelayedGatewayShare_serverThreadIsBlocked_countsAllGateways() {
+    CompletableFuture<Void> resumed = network.pauseTransport(serverTransport);
+    waitUntil(() -> server.getRelayedGatewayShare() == 1);
+
+    resumed.complete(null);
+
+    waitUntil(() -> server.getRelayedGatewayShare() == 0);
   }
 }

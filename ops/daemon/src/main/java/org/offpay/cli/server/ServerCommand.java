@@ -1,9 +1,11 @@
 package org.offpay.cli.server;
 
+import ch.qos.logback.classic.LoggerContext;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.offpay.cli.logging.NonBlockingAppender;
 import org.offpay.cluster.config.FileNames;
 import org.offpay.io.CriticalThreads;
 import org.slf4j.LoggerFactory;
@@ -29,12 +31,36 @@ abstract class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    CriticalThreads.haltOnUncaughtException(ServerCommand::logUncaughtException);
-    AutoCloseable server =
-        startServer(
-            directory,
-            Objects.requireNonNullElse(dataDirectory, directory.resolve(FileNames.DATA_DIRECTORY)));
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> closeServer(server), "shutdown"));
+    NonBlockingAppender log =
+        NonBlockingAppender.install((LoggerContext) LoggerFactory.getILoggerFactory());
+    CriticalThreads.haltOnUncaughtException(
+        (thread, error) -> {
+          logUncaughtException(thread, error);
+          if (CriticalThreads.isCritical(thread)) {
+            log.stop();
+          }
+        });
+    AutoCloseable server;
+    try {
+      server =
+          startServer(
+              directory,
+              Objects.requireNonNullElse(
+                  dataDirectory, directory.resolve(FileNames.DATA_DIRECTORY)));
+    } catch (Exception | Error e) {
+      // The log ends here, so the JVM must report an error that nothing catches.
+      Thread.setDefaultUncaughtExceptionHandler(null);
+      log.stop();
+      throw e;
+    }
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  closeServer(server);
+                  log.stop();
+                },
+                "shutdown"));
     // Never returns: the JVM halts after the shutdown hook.
     Thread.currentThread().join();
     return ExitCode.OK;

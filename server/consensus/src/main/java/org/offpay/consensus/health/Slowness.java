@@ -5,7 +5,7 @@ public enum Slowness {
   DISK("its fsyncs are slow"),
   PAUSES("its process pauses or lacks CPU"),
   NETWORK("its links to the other replicas are slow or cut"),
-  GATEWAYS("most gateways reach it only through another node"),
+  GATEWAYS("most gateways reach it only through another node, or not at all"),
   STATE_MACHINE("its ledger has stalled"),
   NO_PROGRESS("it could not commit entries");
 

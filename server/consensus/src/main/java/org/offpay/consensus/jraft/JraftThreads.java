@@ -30,7 +30,7 @@ public final class JraftThreads {
           if (JraftInternals.isProposalThread(Thread.currentThread())) {
             task.run();
           } else {
-            super.execute(task);
+            submitWithRetries(() -> super.execute(task));
           }
         }
       };
@@ -41,6 +41,21 @@ public final class JraftThreads {
   }
 
   private JraftThreads() {}
+
+  /**
+   * Repeats {@code submission}, which passes a task to a pool, while the process cannot create a
+   * thread. The library starts each timer from the previous one's task, so a lost task ends it.
+   */
+  private static void submitWithRetries(Runnable submission) {
+    try {
+      submission.run();
+    } catch (OutOfMemoryError e) {
+      SCHEDULER.schedule(
+          () -> submitWithRetries(submission),
+          JraftOptions.HEARTBEAT_INTERVAL_MILLIS,
+          TimeUnit.MILLISECONDS);
+    }
+  }
 
   /**
    * Returns the time until the next multiple of {@code periodMillis}. Periodic work that starts at

@@ -63,10 +63,20 @@ public final class JraftTimerFactory extends DefaultRaftTimerFactory {
       @Override
       public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
         long intervalMillis = JraftOptions.HEARTBEAT_INTERVAL_MILLIS;
+        Runnable retryingTask =
+            () -> {
+              try {
+                task.run();
+              } catch (OutOfMemoryError e) {
+                // No thread could be created for the heartbeat, which would have scheduled the
+                // next.
+                schedule(task, intervalMillis, TimeUnit.MILLISECONDS);
+              }
+            };
         return unit.toMillis(delay) > intervalMillis
-            ? super.schedule(task, delay, unit)
+            ? super.schedule(retryingTask, delay, unit)
             : super.schedule(
-                task, JraftThreads.getTickDelayNanos(intervalMillis), TimeUnit.NANOSECONDS);
+                retryingTask, JraftThreads.getTickDelayNanos(intervalMillis), TimeUnit.NANOSECONDS);
       }
     };
   }
