@@ -10,4 +10,13 @@ public final class CorruptStorageException extends IOException {
   public CorruptStorageException(Path file, String problem) {
     super(file + " is corrupt: " + problem);
   }
+
+  public CorruptStorageException(Path file, long offset, IOException readError) {
+    super(file + " is unreadable at offset " + offset + ": " + readError.getMessage(), readError);
+  }
+
+  /** Returns whether a read failed, so that the stored bytes are unknown rather than wrong. */
+  public boolean isUnreadable() {
+    return getCause() != null;
+  }
 }

@@ -10,9 +10,12 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.offpay.io.Checksums;
 import org.offpay.io.CorruptStorageException;
 import org.offpay.io.FileIo;
@@ -20,6 +23,8 @@ import org.offpay.io.FileIo;
 /** Converts small values to and from bytes. */
 public final class Encoding {
   private static final int FORMAT_VERSION = 1;
+  private static final int MAX_READ_ATTEMPTS = 3;
+  private static final long READ_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** The bytes that {@link #encodeChecksummed} adds to a value. */
   public static final int ENVELOPE_BYTES = 3 * Integer.BYTES;
@@ -75,11 +80,11 @@ public final class Encoding {
    */
   public static <T> T readChecksummed(Path file, Decoder<T> decoder) throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
-      int valueBytes = FileIo.readFully(channel, Integer.BYTES, Integer.BYTES).getInt();
+      int valueBytes = readStoredBytes(file, channel, Integer.BYTES, Integer.BYTES).getInt();
       if (valueBytes < 0 || valueBytes > channel.size()) {
         throw new CorruptStorageException(file, "invalid value_length " + valueBytes);
       }
-      ByteBuffer buffer = FileIo.readFully(channel, 0, ENVELOPE_BYTES + valueBytes);
+      ByteBuffer buffer = readStoredBytes(file, channel, 0, ENVELOPE_BYTES + valueBytes);
       int checksumOffset = buffer.limit() - Integer.BYTES;
       if (buffer.getInt(checksumOffset)
           != Checksums.computeCrc32c(buffer.slice(0, checksumOffset))) {
@@ -93,6 +98,26 @@ public final class Encoding {
       return decode(buffer.slice(2 * Integer.BYTES, valueBytes), decoder);
     } catch (EOFException | NoSuchFileException e) {
       throw new CorruptStorageException(file, "missing or truncated");
+    }
+  }
+
+  /**
+   * Reads from the open {@code file}. A device error that repeats is an unreadable sector, and
+   * becomes the cause of a {@link CorruptStorageException}.
+   */
+  public static ByteBuffer readStoredBytes(
+      Path file, FileChannel channel, long offset, int byteCount) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return FileIo.readFully(channel, offset, byteCount);
+      } catch (EOFException | ClosedChannelException e) {
+        throw e;
+      } catch (IOException e) {
+        if (attempt == MAX_READ_ATTEMPTS) {
+          throw new CorruptStorageException(file, offset, e);
+        }
+        LockSupport.parkNanos(READ_RETRY_DELAY_NANOS);
+      }
     }
   }
 }

@@ -7,12 +7,12 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.RaftGroup;
 import org.offpay.consensus.format.Encoding;
 import org.offpay.consensus.format.Members;
 import org.offpay.io.Checksums;
-import org.offpay.io.FileIo;
 
 /**
  * The stored form of an entry: {@code checksum:i32 payload_length:i32 term:i64 index:i64 type:u8
@@ -47,10 +47,10 @@ record LogRecord(ByteBuffer header, ByteBuffer payload) {
   }
 
   /** Returns the record at {@code offset}, or null unless it is intact and holds {@code index}. */
-  static @Nullable LogRecord read(FileChannel channel, long offset, long index, int salt)
+  static @Nullable LogRecord read(Path file, FileChannel channel, long offset, long index, int salt)
       throws IOException {
     try {
-      ByteBuffer header = FileIo.readFully(channel, offset, HEADER_BYTES);
+      ByteBuffer header = Encoding.readStoredBytes(file, channel, offset, HEADER_BYTES);
       int payloadBytes = header.getInt(LENGTH_OFFSET);
       if (header.getLong(INDEX_OFFSET) != index
           || payloadBytes < 0
@@ -58,7 +58,8 @@ record LogRecord(ByteBuffer header, ByteBuffer payload) {
         return null;
       }
       LogRecord record =
-          new LogRecord(header, FileIo.readFully(channel, offset + HEADER_BYTES, payloadBytes));
+          new LogRecord(
+              header, Encoding.readStoredBytes(file, channel, offset + HEADER_BYTES, payloadBytes));
       return record.computeChecksum(salt) == header.getInt(0) ? record : null;
     } catch (EOFException e) {
       return null;

@@ -186,7 +186,7 @@ final class Segment implements Closeable {
   }
 
   private @Nullable LogRecord readRecord(long index) throws IOException {
-    return LogRecord.read(channel, getOffset(index), index, header.salt());
+    return LogRecord.read(file, channel, getOffset(index), index, header.salt());
   }
 
   private synchronized int getOffset(long index) {

@@ -218,6 +218,9 @@ public final class SegmentedLog implements Closeable {
     try {
       segment = Segment.open(file, visitor);
     } catch (CorruptStorageException e) {
+      if (e.isUnreadable()) {
+        throw e; // It may hold entries, so it is set aside instead of deleted.
+      }
       logger.warn("Deleting the last log segment, which has no valid header: {}", e.getMessage());
       Segment.deleteFile(file);
       return;

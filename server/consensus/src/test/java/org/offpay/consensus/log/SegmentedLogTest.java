@@ -168,4 +168,18 @@ class SegmentedLogTest {
     entry.setData(ByteBuffer.wrap(data));
     return entry;
   }
+
+  @Test
+  void load_lastSegmentIsUnreadable_reportsDamageAndKeepsIt(@TempDir Path logDirectory)
+      throws IOException {
+    // A directory opens like a file, and then fails every read.
+    Path segment = Files.createDirectory(logDirectory.resolve("0000000000000000001.log"));
+
+    try (SegmentedLog unreadable = new SegmentedLog(logDirectory, 1 << 20, Disk.VOLATILE)) {
+      assertThatThrownBy(() -> unreadable.load(0, entry -> {}))
+          .isInstanceOf(CorruptStorageException.class)
+          .hasMessageContaining(segment.toString());
+    }
+    assertThat(segment).exists();
+  }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -55,8 +56,8 @@ final class DocumentCache {
     if (!Files.exists(file)) {
       return Optional.empty();
     }
-    byte[] bytes = ConfigCodec.readBytes(file);
     try {
+      byte[] bytes = ConfigCodec.readBytes(file);
       CachedDocument cached = ConfigCodec.decode(bytes, CachedDocument.class, file.toString());
       if (cached.checksum() == null) {
         type.decodeFileContent(file, cached.content());
@@ -68,6 +69,9 @@ final class DocumentCache {
       }
       return Optional.of(cached);
     } catch (ConfigException e) {
+      if (e.getCause() instanceof FileSystemException) {
+        throw e; // The file could not be opened, which says nothing about its content.
+      }
       logger.error("Ignoring a damaged cache: {}", e.getMessage());
       renameDamagedFile();
       return Optional.empty();
