@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +30,7 @@ import org.offpay.node.replica.ReplicaResources;
 import org.offpay.node.replica.ReplicaRestore;
 import org.offpay.node.replica.ShardReplica;
 import org.offpay.node.warmup.WarmUp;
+import org.offpay.storage.StoreLimits;
 import org.offpay.transport.NodeLinks;
 import org.offpay.transport.RpcServer;
 import org.offpay.transport.Service;
@@ -129,7 +131,8 @@ public final class NodeServer implements AutoCloseable {
                 host,
                 client.getShardClient(),
                 resources,
-                clock.getLowerBound());
+                clock.getLowerBound(),
+                selectStoreLimits(shard, current.getShardsOn(nodeId)));
     HostedReplicas replicas =
         addComponent(new HostedReplicas(nodeId, dataDirectory, topology::getValue, replicaFactory));
     warmUp.stopUnderLoad(replicas::listStatuses);
@@ -165,6 +168,12 @@ public final class NodeServer implements AutoCloseable {
                     ? findReadinessProblem(replicas)
                     : Optional.of("warming up")));
     LOGGER.info("Node {} listens on {}", nodeId, server.getAddress());
+  }
+
+  private static StoreLimits selectStoreLimits(int shard, List<Topology.Shard> hostedShards) {
+    int replicaIndex = (int) hostedShards.stream().filter(hosted -> hosted.id() < shard).count();
+    return StoreLimits.fitToHeap(
+        replicaIndex, hostedShards.size(), Runtime.getRuntime().maxMemory());
   }
 
   private static Optional<String> findReadinessProblem(HostedReplicas replicas) {

@@ -15,4 +15,31 @@ public record StoreLimits(
     long segmentBytes) {
   /** An index generation holds the payments of a whole Raft snapshot interval. */
   public static final StoreLimits DEFAULT = new StoreLimits(24 << 20, 1_200_000, 4096, 64 << 20);
+
+  /** The heap that a replica with the default limits gets. */
+  private static final long DEFAULT_REPLICA_HEAP_BYTES = 128 << 20;
+
+  /** A replica also needs heap that no limit here reduces. */
+  private static final long MIN_REPLICA_HEAP_BYTES = 8 << 20;
+
+  /**
+   * Returns the limits at which {@code replicaCount} replicas fit in {@code heapBytes}.
+   *
+   * @param replicaIndex the position of the new replica among them
+   * @throws IllegalStateException if the replicas before that one exhaust the heap
+   */
+  public static StoreLimits fitToHeap(int replicaIndex, int replicaCount, long heapBytes) {
+    if ((replicaIndex + 1) * MIN_REPLICA_HEAP_BYTES > heapBytes) {
+      throw new IllegalStateException(
+          "a heap of %d MiB is too small for %d replicas; restart the node with at least OFFPAY_JAVA_OPTS=-Xmx%dm, or add nodes"
+              .formatted(
+                  heapBytes >> 20, replicaCount, (replicaCount * MIN_REPLICA_HEAP_BYTES) >> 20));
+    }
+    int divisor = (int) (1 + (replicaCount * DEFAULT_REPLICA_HEAP_BYTES - 1) / heapBytes);
+    return new StoreLimits(
+        DEFAULT.rowGenerationBytes / divisor,
+        DEFAULT.indexGenerationEntries / divisor,
+        Math.max(1, DEFAULT.archiveChunkRecords / divisor),
+        DEFAULT.segmentBytes);
+  }
 }

@@ -48,7 +48,9 @@ public final class JraftLogStorage implements LogStorage {
 
   /** The log's owner closes it. */
   @Override
-  public void shutdown() {}
+  public void shutdown() {
+    recentEntries.clear();
+  }
 
   @Override
   public long getFirstLogIndex() {

@@ -211,6 +211,7 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
 
   @Override
   public void close() throws IOException {
+    logStorage.shutdown(); // The library omits this after a failure.
     IOUtils.close(log, record, votes);
   }
 

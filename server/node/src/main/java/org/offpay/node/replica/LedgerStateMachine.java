@@ -39,6 +39,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
   private final int foundingShardCount;
   private final DatabaseEnvironment environment;
   private final Path storeDirectory;
+  private final StoreLimits storeLimits;
   private final Proposer proposer;
   private final TimeLowerBound timeLowerBound;
   private volatile ShardStore store;
@@ -54,15 +55,17 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
       DatabaseEnvironment environment,
       Path storeDirectory,
       Proposer proposer,
-      TimeLowerBound timeLowerBound)
+      TimeLowerBound timeLowerBound,
+      StoreLimits storeLimits)
       throws IOException {
+    this.storeLimits = storeLimits;
     this.timeLowerBound = timeLowerBound;
     this.shard = shard;
     this.foundingShardCount = foundingShardCount;
     this.environment = environment;
     this.storeDirectory = storeDirectory;
     this.proposer = proposer;
-    openLedger(ShardStore.createEmpty(environment, StoreLimits.DEFAULT, storeDirectory));
+    openLedger(ShardStore.createEmpty(environment, storeLimits, storeDirectory));
   }
 
   /** Returns the current ledger. Loading a snapshot replaces it, so callers do not keep it. */
@@ -148,8 +151,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
   @Override
   public void loadSnapshot(Path directory) throws IOException {
     store.close();
-    openLedger(
-        ShardStore.restoreSnapshot(environment, StoreLimits.DEFAULT, storeDirectory, directory));
+    openLedger(ShardStore.restoreSnapshot(environment, storeLimits, storeDirectory, directory));
   }
 
   @Override

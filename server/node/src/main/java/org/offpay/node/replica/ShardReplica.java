@@ -53,6 +53,7 @@ import org.offpay.node.proposal.AdmissionLimit;
 import org.offpay.node.proposal.EntryTiming;
 import org.offpay.node.proposal.ProposedEntry;
 import org.offpay.node.proposal.Proposer;
+import org.offpay.storage.StoreLimits;
 import org.offpay.storage.engine.StorageException;
 import org.offpay.transport.Futures;
 import org.offpay.transport.ResponseBatch;
@@ -100,7 +101,8 @@ public final class ShardReplica implements AutoCloseable {
       RaftHost host,
       ShardClient shardClient,
       ReplicaResources resources,
-      TimeLowerBound timeLowerBound)
+      TimeLowerBound timeLowerBound,
+      StoreLimits storeLimits)
       throws IOException {
     this.shard = shard;
     this.resources = resources;
@@ -119,7 +121,8 @@ public final class ShardReplica implements AutoCloseable {
             resources.databaseEnvironment,
             directory.getStoreDirectory(),
             proposer,
-            timeLowerBound);
+            timeLowerBound,
+            storeLimits);
     try {
       group =
           host.startGroup(

@@ -22,6 +22,7 @@ import org.offpay.node.replica.ReplicaDirectory;
 import org.offpay.node.replica.ReplicaResources;
 import org.offpay.node.replica.ShardReplica;
 import org.offpay.node.replica.TimeLowerBound;
+import org.offpay.storage.StoreLimits;
 import org.offpay.transport.NodeLinks;
 import org.offpay.transport.RpcServer;
 import org.offpay.transport.Transport;
@@ -70,7 +71,8 @@ final class LoopbackShard implements Closeable {
               host,
               client,
               resources,
-              new TimeLowerBound());
+              new TimeLowerBound(),
+              StoreLimits.DEFAULT);
       components.push(replica::close);
       replicas.add(replica);
     }

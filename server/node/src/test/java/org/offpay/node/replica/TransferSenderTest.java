@@ -41,6 +41,7 @@ import org.offpay.ledger.api.query.WalletState;
 import org.offpay.node.proposal.Proposer;
 import org.offpay.node.warmup.SyntheticPayer;
 import org.offpay.protocol.WalletId;
+import org.offpay.storage.StoreLimits;
 import org.offpay.storage.engine.DatabaseEnvironment;
 
 /**
@@ -251,7 +252,8 @@ class TransferSenderTest {
           environment,
           directory.resolve("store-" + shard),
           new Proposer(Runnable::run, new StageTimers()),
-          new TimeLowerBound());
+          new TimeLowerBound(),
+          StoreLimits.DEFAULT);
     }
   }
 }
