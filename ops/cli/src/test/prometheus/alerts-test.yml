@@ -44,7 +44,7 @@ tests:
       - { series: 'offpay_gateway_spool_age_seconds', values: 0+60x10 }
       - { series: 'offpay_gateway_spool_errors_total', values: 3+1x10 }
       - { series: 'offpay_shard_expiry_hold_seconds{shard="2"}', values: 0+60x10 }
-      - { series: 'offpay_shard_silent_gateway_id{shard="2"}', values: 0+0x10 }
+      - { series: 'offpay_shard_limiting_gateway_id{shard="2"}', values: 0+0x10 }
       - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="0.25"}', values: 0+90x10 }
       - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="0.5"}', values: 0+100x10 }
       - { series: 'offpay_gateway_upload_duration_seconds_bucket{le="+Inf"}', values: 0+100x10 }

@@ -51,10 +51,10 @@ groups:
           summary: "A gateway has kept shard {{ $labels.shard }} from releasing escrow for {{ $value | humanizeDuration }}."
 
       - alert: OffpayGatewayHoldsExpiry
-        expr: offpay_shard_silent_gateway_id >= 0 and offpay_shard_expiry_hold_seconds > 300
+        expr: offpay_shard_limiting_gateway_id and offpay_shard_expiry_hold_seconds > 300
         labels: { severity: warning }
         annotations:
-          summary: "Shard {{ $labels.shard }} releases no escrow without a report from gateway-{{ $value }}. Start or reconnect it, or run 'offpay topology remove' for it."
+          summary: "Shard {{ $labels.shard }} releases no escrow because of gateway-{{ $value }}. Start or reconnect it, or run 'offpay topology remove' for it."
 
       - alert: OffpayTimeUnconfirmed
         expr: offpay_shard_clock_gap_seconds > 60 <= 600

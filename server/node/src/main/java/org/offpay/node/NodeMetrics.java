@@ -117,9 +117,9 @@ final class NodeMetrics {
             replica -> replica.getExpiryHoldMillis() / MILLIS_PER_SECOND),
         addGauge(
             shard,
-            "silent.gateway.id",
-            "A gateway that holds a leader's expiry because it does not report, or -1",
-            ShardReplica::getSilentGatewayId),
+            "limiting.gateway.id",
+            "The gateway that holds a leader's expiry back furthest",
+            ShardReplica::findLimitingGatewayId),
         addGauge(
             shard,
             "clock.gap.seconds",

@@ -1,5 +1,6 @@
 package org.offpay.node.replica;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,11 @@ final class GatewayBacklogs {
       limitMillis = Math.min(limitMillis, getOldestMillis(id));
     }
     return limitMillis;
+  }
+
+  /** Returns the gateway with the earliest report, or 0 if there is none. */
+  synchronized int findLimitingId(List<Integer> gatewayIds) {
+    return gatewayIds.stream().min(Comparator.comparingLong(this::getOldestMillis)).orElse(0);
   }
 
   /** Gateways report only to the leader, so a follower calls this. */

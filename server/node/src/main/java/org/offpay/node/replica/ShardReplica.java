@@ -247,9 +247,9 @@ public final class ShardReplica implements AutoCloseable {
         : 0;
   }
 
-  /** Returns the id of a gateway that holds expiry because it does not report, or -1. */
-  public int getSilentGatewayId() {
-    return timekeeper.listSilentGatewayIds().stream().findFirst().orElse(-1);
+  /** Returns the gateway that holds a leader's expiry back furthest. */
+  public int findLimitingGatewayId() {
+    return timekeeper.findLimitingGatewayId();
   }
 
   /** Returns how far this node's wall clock is ahead of the confirmed time of a current replica. */

@@ -114,14 +114,16 @@ final class Timekeeper {
     }
   }
 
-  /** Returns the gateways that hold expiry because they have stopped reporting to this leader. */
-  List<Integer> listSilentGatewayIds() {
-    return backlogs.listSilentIds(listGatewayIds(), BootClock.SYSTEM.getUptimeMillis());
+  int findLimitingGatewayId() {
+    return backlogs.findLimitingId(listGatewayIds());
   }
 
   /** For operators; empty unless a gateway is silent. */
   String describeSilentGateways() {
-    List<String> names = listSilentGatewayIds().stream().map(id -> "gateway-" + id).toList();
+    List<String> names =
+        backlogs.listSilentIds(listGatewayIds(), BootClock.SYSTEM.getUptimeMillis()).stream()
+            .map(id -> "gateway-" + id)
+            .toList();
     return names.isEmpty()
         ? ""
         : "no escrow is released without a report from "

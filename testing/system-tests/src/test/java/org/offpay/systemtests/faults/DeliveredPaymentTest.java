@@ -92,7 +92,7 @@ class DeliveredPaymentTest {
                       problem ->
                           problem.contains(
                               "no escrow is released without a report from gateway-1")));
-      assertThat(test.sumMetric(NODE, "offpay_shard_silent_gateway_id")).isEqualTo(1);
+      assertThat(test.sumMetric(NODE, "offpay_shard_limiting_gateway_id")).isEqualTo(1);
       waitUntilAsserted(
           () -> assertThat(test.sumMetric(NODE, HOLD_METRIC)).isGreaterThan(MIN_HOLD_SECONDS));
       assertThat(readAvailableFunds().escrow()).isEqualTo(ESCROW_AMOUNT);
