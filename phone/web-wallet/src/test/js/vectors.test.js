@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { findCurrentSealingKey, verifyBankSignature } from "#web-wallet/protocol/bank-keys.js";
-import { encodeHex, encodeUtf8 } from "#web-wallet/protocol/bytes.js";
+import { decodeHex, encodeHex, encodeUtf8 } from "#web-wallet/protocol/bytes.js";
 import { decodeValue, I64 } from "#web-wallet/protocol/codec.js";
 import * as messages from "#web-wallet/protocol/messages.js";
 import { formatMessage, parseMessage } from "#web-wallet/protocol/peer-text.js";
@@ -148,4 +148,16 @@ test("parseMessage_anyCaseAndWhitespace_equalsTheVector", () => {
   assert.deepEqual(parseMessage(`\ufeff ${text.toLowerCase().replace(/.{20}/g, "$&\r\n")}`), {
     acknowledgement,
   });
+});
+
+test("decodePayment_timeBeyond53Bits_encodesToTheSameBytes", () => {
+  const original = encodeHex(PAYMENT.encode(proof.payment));
+  const time = encodeHex(I64.encode(Number(proof.payment.createdAtMillis)));
+  for (const extremeTime of ["8000000000000001", "7ffffffffffffffd"]) {
+    const changed = original.replace(time, extremeTime);
+    const stored = structuredClone(decodeValue(PAYMENT, decodeHex(changed)));
+
+    assert.notEqual(changed, original);
+    assert.equal(encodeHex(PAYMENT.encode(stored)), changed);
+  }
 });

@@ -77,15 +77,20 @@ export const defineBytes = (length) => ({
 export const defineHex = (length) => mapCodec(defineBytes(length), encodeHex, decodeHex);
 
 /** @param {number} length in bytes. Only 8 bytes have a sign. */
-function defineInteger(length) {
-  const codec = mapCodec(
+function defineBigInteger(length) {
+  return mapCodec(
     defineHex(length),
-    (hex) => Number(BigInt.asIntN(64, BigInt(`0x${hex}`))),
+    (hex) => BigInt.asIntN(64, BigInt(`0x${hex}`)),
     (value) =>
-      BigInt.asUintN(8 * length, BigInt(value))
+      BigInt.asUintN(8 * length, value)
         .toString(16)
         .padStart(2 * length, "0"),
   );
+}
+
+/** @param {number} length in bytes */
+function defineInteger(length) {
+  const codec = mapCodec(defineBigInteger(length), Number, (value) => BigInt(value));
   return restrictCodec(codec, "an integer of at most 53 bits", Number.isSafeInteger);
 }
 
@@ -93,6 +98,13 @@ export const U8 = defineInteger(1);
 export const U16 = defineInteger(2);
 export const U32 = defineInteger(4);
 export const I64 = defineInteger(8);
+
+/** For a field whose range nobody checks. A value beyond 53 bits stays a `bigint`. */
+export const UNRESTRICTED_I64 = mapCodec(
+  defineBigInteger(8),
+  (value) => (Number.isSafeInteger(Number(value)) ? Number(value) : value),
+  (value) => BigInt(value),
+);
 
 export const BOOLEAN = mapCodec(restrictRange(U8, 0, 1), Boolean, Number);
 

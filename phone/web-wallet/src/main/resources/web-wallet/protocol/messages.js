@@ -14,6 +14,7 @@ import {
   U16,
   U32,
   U8,
+  UNRESTRICTED_I64,
   VERSION,
 } from "./codec.js";
 import { concatBytes, encodeUtf8 } from "./bytes.js";
@@ -149,7 +150,7 @@ export const PAYMENT = defineSigned(
     payerKey: WALLET_KEY,
     payee: ADDRESS,
     amount: AMOUNT,
-    createdAtMillis: I64,
+    createdAtMillis: UNRESTRICTED_I64,
     requestId: RANDOM_ID,
     nonce: defineBytes(16),
   }),

@@ -205,7 +205,7 @@ async function adoptPayment(store, entry, deviceNames) {
     const deviceName = deviceNames[getDeviceId(payment.requestId)];
     if (deviceName === undefined) return undefined;
     // The payer chooses createdAtMillis, but no sale is later than its settlement.
-    const soldAtMillis = Math.min(Math.max(0, payment.createdAtMillis), entry.time_millis);
+    const soldAtMillis = Math.min(Math.max(0, Number(payment.createdAtMillis)), entry.time_millis);
     return { ...(await createPaymentFacts("received", payment, soldAtMillis)), deviceName };
   }
   const facts = await createPaymentFacts("received", payment, stored.storedAtMillis);
