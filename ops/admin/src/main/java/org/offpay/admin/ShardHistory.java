@@ -32,6 +32,9 @@ public record ShardHistory(Path offlineDirectory) {
   /** Big-endian ids. The format has a checksum and marks its end. */
   private static final String IDS_FILE = "wallet-ids.gz";
 
+  /** Exists from the saving of a count until the ids that were assigned before it are saved. */
+  private static final String INCOMPLETE_FILE = "wallet-ids.incomplete";
+
   private static final long SCAN_TIMEOUT_MILLIS = 60_000;
 
   private record ShardCount(int shardCount) {}
@@ -40,6 +43,10 @@ public record ShardHistory(Path offlineDirectory) {
   public int readShardCount() {
     Path file = offlineDirectory.resolve(COUNT_FILE);
     return Files.exists(file) ? ConfigCodec.read(file, ShardCount.class).shardCount() : 0;
+  }
+
+  public boolean isComplete() {
+    return !Files.exists(offlineDirectory.resolve(INCOMPLETE_FILE));
   }
 
   public void forEachWalletId(Consumer<WalletId> action) throws IOException {
@@ -68,7 +75,10 @@ public record ShardHistory(Path offlineDirectory) {
     }
   }
 
-  void saveShardCount(int shardCount) throws IOException {
+  /** Saves the wallets' ids first, because a restore that has only the count would change them. */
+  void saveShardCount(int shardCount, LedgerClient ledger) throws IOException {
+    saveWalletIds(ledger);
+    DurableFiles.write(offlineDirectory.resolve(INCOMPLETE_FILE), new byte[0]);
     ConfigCodec.write(offlineDirectory.resolve(COUNT_FILE), new ShardCount(shardCount));
   }
 
@@ -83,6 +93,7 @@ public record ShardHistory(Path offlineDirectory) {
       }
     }
     DurableFiles.write(offlineDirectory.resolve(IDS_FILE), content.toByteArray());
+    Files.deleteIfExists(offlineDirectory.resolve(INCOMPLETE_FILE));
   }
 
   private static void writeWalletIds(

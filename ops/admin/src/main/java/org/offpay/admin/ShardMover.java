@@ -2,6 +2,7 @@ package org.offpay.admin;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -19,9 +20,11 @@ import org.offpay.cluster.config.Topology.ShardState;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.ShardRequest;
 import org.offpay.ledger.api.command.SetFeedCursor;
+import org.offpay.ledger.api.command.SetFeedStart;
 import org.offpay.ledger.api.command.SetShardCount;
 import org.offpay.ledger.api.feed.FeedCursor;
 import org.offpay.ledger.api.query.ListFeedConsumers;
+import org.offpay.ledger.api.query.ReadRestoreStatus;
 import org.offpay.ledgerclient.document.ClusterDocuments;
 import org.offpay.ledgerclient.shard.NodeStatus;
 
@@ -57,19 +60,46 @@ public final class ShardMover {
         "shard count", shardCount, topology.shards().size(), Limits.MAX_SHARD_COUNT);
     ShardHistory history = new ShardHistory(admin.getDirectory().requireOfflineDirectory());
     applyPlacement(topology, topology.nodes(), shardCount);
-    history.saveShardCount(shardCount);
+
     // Balance reads must include a new shard's outbox before it can hold a payer.
     for (int shardId = 0; shardId < shardCount; shardId++) {
       callShard(shardId, new SetShardCount(shardCount));
     }
+    ReadRestoreStatus.Result restore = callShard(0, new ReadRestoreStatus());
     for (int shardId = topology.getActiveShardCount(); shardId < shardCount; shardId++) {
+      if (restore.serialFloor() > 0) {
+        callShard(shardId, new SetFeedStart(restore.serialFloor()));
+      }
       copyFeedConsumers(shardId);
-      Shard shard = admin.fetchTopology().getShard(shardId);
-      applyStep(new Shard(shardId, shard.replicas(), shard.preferredLeader(), ShardState.ACTIVE));
     }
+    if (topology.getActiveShardCount() < shardCount || history.readShardCount() < shardCount) {
+      history.saveShardCount(shardCount, admin.getLedger());
+    }
+    // In one step, so that no wallet id is assigned under a count in between.
+    admin.updateTopology(current -> activateShards(current, shardCount));
     // Until then, a gateway may assign wallet ids under an earlier shard count.
     waitForTopologyPolls();
     history.saveWalletIds(admin.getLedger());
+    if (restore.isRecovering()) {
+      progressListener.accept(
+          "Added shards take wallets only from %s on, so that repeated registrations keep their ids. If the old cluster had these shards, restore again with --shards."
+              .formatted(Instant.ofEpochMilli(restore.recoveryEndMillis())));
+    }
+  }
+
+  private static Topology activateShards(Topology topology, int shardCount) {
+    return topology.withShards(
+        topology.shards().stream()
+            .map(
+                shard ->
+                    shard.id() < shardCount
+                        ? new Shard(
+                            shard.id(),
+                            shard.replicas(),
+                            shard.preferredLeader(),
+                            ShardState.ACTIVE)
+                        : shard)
+            .toList());
   }
 
   /**

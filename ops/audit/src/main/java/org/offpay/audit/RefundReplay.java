@@ -24,7 +24,7 @@ final class RefundReplay {
   private final Cursor oldestCursor;
   private final Violations violations;
   private final Set<Map.Entry<WalletId, RefundId>> refundIds = new HashSet<>();
-  private final Set<String> compensatedIds = new HashSet<>();
+  private final Map<String, List<LedgerEvent>> compensationsByPaymentId = new HashMap<>();
   private final Map<PaymentKey, List<LedgerEvent>> refundsByPayer = new HashMap<>();
   private final Map<PaymentKey, LedgerEvent> compensationsByPayee = new HashMap<>();
 
@@ -55,25 +55,83 @@ final class RefundReplay {
   }
 
   void applyCompensation(LedgerEvent compensation) {
-    violations.checkEvent(
-        compensatedIds.add(compensation.reference()), compensation, "is paid twice");
-    compensationsByPayee.put(PaymentKey.ofRecipient(compensation), compensation);
+    compensationsByPaymentId
+        .computeIfAbsent(compensation.reference(), id -> new ArrayList<>())
+        .add(compensation);
   }
 
   /** Call it once, after the last event. */
   void checkAgainstPayments(PaymentLog payments) throws IOException {
+    compensationsByPaymentId.values().forEach(this::checkCompensations);
     payments.readEntries(this::checkPayment);
     // A compensation from the payer's own balance pays a restore claim, and can be refunded.
     compensationsByPayee.forEach(
         (key, claim) ->
             checkRefunds(
-                removeRefunds(claim.wallet(), key.idPrefix()), key.wallet(), claim.amount()));
+                removeRefunds(claim.wallet(), key.idPrefix()), key.wallet(), sumPayouts(claim)));
     refundsByPayer.forEach(
         (key, refunds) -> {
           boolean mayBePastRetention = oldestCursor.getPosition(key.wallet().shard()) > 0;
           refunds.forEach(
               refund -> violations.checkEvent(mayBePastRetention, refund, "has no payment"));
         });
+  }
+
+  /**
+   * A payment is paid once. Only a claim can follow a compensation: it repays exactly that to the
+   * guarantee wallet, and any rest to the same payee.
+   */
+  private void checkCompensations(List<LedgerEvent> events) {
+    for (LedgerEvent compensation : events) {
+      for (LedgerEvent repayment : events) {
+        List<LedgerEvent> rest = new ArrayList<>(events);
+        rest.remove(compensation);
+        if (rest.remove(repayment) && isRepaid(compensation, repayment, rest)) {
+          compensationsByPayee.put(PaymentKey.ofRecipient(compensation), repayment);
+          return;
+        }
+      }
+    }
+    LedgerEvent last = events.get(events.size() - 1);
+    violations.checkEvent(
+        events.size() == 1 || mayFollowDeletedCompensation(events), last, "is paid twice");
+    compensationsByPayee.put(PaymentKey.ofRecipient(last), last);
+  }
+
+  private static boolean isRepaid(
+      LedgerEvent compensation, LedgerEvent repayment, List<LedgerEvent> rest) {
+    return compensation.wallet().equals(repayment.recipient())
+        && compensation.amount() == repayment.amount()
+        && rest.size() <= 1
+        && rest.stream()
+            .allMatch(
+                event ->
+                    event.wallet().equals(repayment.wallet())
+                        && Objects.equals(event.recipient(), compensation.recipient()));
+  }
+
+  /**
+   * Returns whether {@code events} are a claim's payouts whose compensation may be past retention.
+   */
+  private boolean mayFollowDeletedCompensation(List<LedgerEvent> events) {
+    LedgerEvent repayment = events.get(0);
+    return oldestCursor.getPosition(requireNonNull(repayment.recipient()).shard()) > 0
+        && events.size() <= 2
+        && events.stream()
+            .skip(1)
+            .allMatch(
+                rest ->
+                    rest.wallet().equals(repayment.wallet())
+                        && rest.position() == repayment.position() + 1
+                        && !Objects.equals(rest.recipient(), repayment.recipient()));
+  }
+
+  /** Returns all that the wallet of {@code payout} has paid for its payment. */
+  private long sumPayouts(LedgerEvent payout) {
+    return requireNonNull(compensationsByPaymentId.get(payout.reference())).stream()
+        .filter(event -> event.wallet().equals(payout.wallet()))
+        .mapToLong(LedgerEvent::amount)
+        .sum();
   }
 
   private void checkPayment(PaymentLog.SettledPayment payment) {

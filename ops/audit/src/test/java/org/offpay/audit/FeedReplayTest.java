@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.EventType;
 import org.offpay.api.history.LedgerEvent;
@@ -172,6 +173,22 @@ class FeedReplayTest {
     addTransfer(EventType.COMPENSATION, PAYER, PAYEE, 1, feed.get(2).reference(), null);
 
     assertThat(auditRows(48, 70, 32)).contains("is paid twice", "is for a payment that settled");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void checkCompensations_followedByClaim_isViolationUnlessExactlyRepaid(long repaid)
+      throws IOException {
+    String paymentId = computeId(signPayment(7, 5));
+    WalletId guarantee = WalletId.of(0, 77);
+    addTransfer(EventType.COMPENSATION, guarantee, PAYEE, 2, paymentId, null);
+    addTransfer(EventType.COMPENSATION, PAYER, guarantee, repaid, paymentId, null);
+    addTransfer(EventType.COMPENSATION, PAYER, PAYEE, 5 - repaid, paymentId, null);
+
+    String found = auditRows(45, 70, 35);
+
+    assertThat(found.isEmpty()).as(found).isEqualTo(repaid == 2);
+    assertThat(found.contains("is paid twice")).isEqualTo(repaid != 2);
   }
 
   @Test

@@ -11,12 +11,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.ClaimRows.Claim;
 import org.offpay.ledger.api.AllowanceTerms;
-import org.offpay.ledger.api.ClaimState.Standing;
 import org.offpay.ledger.api.command.AcknowledgeTransfer;
 import org.offpay.ledger.api.command.ApplyTransfer;
 import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.CompensateClaim;
 import org.offpay.ledger.api.command.CreateWallet;
+import org.offpay.ledger.api.command.PayCompensatedClaim;
 import org.offpay.ledger.api.command.Refund;
 import org.offpay.ledger.api.command.RefundById;
 import org.offpay.ledger.api.command.RefundInstruction;
@@ -148,6 +148,11 @@ public final class CausalReplay {
               isDecidedOrRetired(home, claim.payer(), claim.serial())
                   || isCompensable(home, claim));
     }
+    if (command instanceof PayCompensatedClaim claim) {
+      return new Cause(
+          claim.guarantee().shard(),
+          home -> home.reimbursements.isCompensationClosed(claim.payout().paymentId()));
+    }
     if (command instanceof RefundById refund) {
       RefundInstruction instruction = refund.instruction();
       return new Cause(instruction.payer().shard(), home -> isPaymentApplied(home, instruction));
@@ -175,7 +180,7 @@ public final class CausalReplay {
     Claim claim =
         home.claims.findClaim(
             command.payer(), command.serial(), new PaymentId(command.payout().paymentId()));
-    return claim != null && claim.standing() == Standing.COMPENSABLE;
+    return claim != null && claim.mayBeCompensated();
   }
 
   private static boolean isPaymentApplied(Shard home, RefundInstruction refund) {

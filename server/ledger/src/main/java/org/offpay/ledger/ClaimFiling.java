@@ -1,9 +1,11 @@
 package org.offpay.ledger;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.ClaimRows.Claim;
 import org.offpay.ledger.ClaimRows.ClaimedAllowance;
+import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.ClaimState.Standing;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.EntryFormat;
@@ -45,10 +47,18 @@ record ClaimFiling(
     OpenWrite write =
         OpenWrite.ofCommand(
             OpenWriteType.CLAIM, payment.payer(), reference, payment.amount(), command);
-    if (payment.payer().shard() != shard) {
-      throw keepOpen(write, "the shard of payer " + payment.payer() + " does not exist");
-    }
-    return openWrites.runAttempt(write, () -> decideClaim(command, write));
+    // The cancellation of a claim does not bind one with other evidence.
+    List<Object> request =
+        List.of(payment.computeId().toString(), String.valueOf(command.formerOutcome()));
+    return openWrites.runRequest(
+        write,
+        request,
+        () -> {
+          if (payment.payer().shard() != shard) {
+            throw keepOpen(write, "the shard of payer " + payment.payer() + " does not exist");
+          }
+          return decideClaim(command, write);
+        });
   }
 
   /** The filing of a gateway of release 0.5.0, which sends no terms. */
@@ -89,14 +99,19 @@ record ClaimFiling(
     Claim known = findKnownClaim(excluded);
     AllowanceRow allowance = findAllowance(payment);
     if (known != null) {
-      if (!known.standing().isRejected()) {
+      if (!known.standing().isRejected() || (known.row().hasReceipt() && hasFormat5())) {
         throw createNotEligible(excluded, "has a claim, which 'offpay bank claims pay' pays");
       }
+      requireOfflineChecks(excluded, allowance);
       claims.putClaim(known.withStanding(Standing.COMPENSABLE));
       return allowance == null || !allowance.isDecided(payment.serial());
     }
     if (allowance == null) {
-      return isSkipped(payment) && lostClaims.tryRejectConflict(excluded);
+      if (!isSkipped(payment)) {
+        return false;
+      }
+      requireOfflineChecks(excluded, null);
+      return lostClaims.tryRejectConflict(excluded);
     }
     if (!restore.precedesRestore(payment.serial())) {
       return false;
@@ -111,6 +126,47 @@ record ClaimFiling(
     }
     openWrites.runAttempt(write, () -> claims.putClaim(excluded));
     return false;
+  }
+
+  /** Refuses a payment that its payee should have declined, or may have had to. */
+  private void requireOfflineChecks(Claim claim, @Nullable AllowanceRow allowance) {
+    if (!hasFormat5()) {
+      return;
+    }
+    Payment payment = claim.payment();
+    ClaimedAllowance claimed = claims.findAllowance(payment);
+    AllowanceTerms claimedTerms = claimed == null ? null : claimed.terms();
+    AllowanceTerms terms = allowance == null ? claimedTerms : allowances.getTerms(allowance);
+    if (terms == null) {
+      throw createNotEligible(
+          claim,
+          "is under an allowance whose terms are unknown until a payee's phone files them with a claim");
+    }
+    if (payment.createdAtMillis() > terms.expiresAtMillis()
+        || payment.amount() > terms.maxPaymentAmount()) {
+      throw createNotEligible(
+          claim, "is dated after its allowance's expiry, or exceeds its amount per payment");
+    }
+  }
+
+  /**
+   * Only a verdict shows that the payment was signed in time. No gateway spools a claim, so the
+   * expiry hold does not apply.
+   */
+  private void requireTimelyClaim(FileClaim command, Claim filed) {
+    AllowanceTerms terms = command.allowance();
+    if (hasFormat5()
+        && command.formerOutcome() == null
+        && terms != null
+        && clock.getConfirmedTimeMillis()
+            > Math.max(terms.uploadDeadlineMillis(), restore.getPoint().graceEndMillis())) {
+      throw createNotEligible(
+          filed, "has no receipt, and its allowance's upload deadline has passed");
+    }
+  }
+
+  private boolean hasFormat5() {
+    return openWrites.format().isAtLeast(EntryFormat.V5);
   }
 
   private boolean isOpenConflict(OpenWrite write) {
@@ -130,8 +186,11 @@ record ClaimFiling(
     Claim known = findKnownClaim(filed);
     AllowanceRow allowance = findAllowance(filed.payment());
     if (allowance == null && isSkipped(filed.payment()) && !filed.payment().isUnload()) {
+      if (known == null) {
+        requireTimelyClaim(command, filed);
+      }
       return lostClaims.fileClaim(
-          command, known == null ? filed : mergeClaims(known, filed), known == null);
+          command, known == null ? filed : mergeLostClaims(known, filed), known == null);
     }
     if (known != null) {
       return claims.putClaim(mergeClaims(known, filed));
@@ -200,6 +259,15 @@ record ClaimFiling(
       AllowanceRow allowance, Payment payment, boolean mayBeOverspend) {
     return allowance.isDecided(payment.serial())
         || (mayBeOverspend && !allowance.released && !allowance.canPay(payment.amount()));
+  }
+
+  /** Under a lost allowance, a receipt takes back its serial even after a compensation request. */
+  private Claim mergeLostClaims(Claim known, Claim filed) {
+    Claim merged = mergeClaims(known, filed);
+    boolean gainsReceipt = merged.row().hasReceipt() && !known.row().hasReceipt();
+    return gainsReceipt && known.mayBeCompensated() && hasFormat5()
+        ? merged.withStanding(Standing.REINSTATED)
+        : merged;
   }
 
   /** A receipt outranks a rejection, and both outrank the allowance alone. */

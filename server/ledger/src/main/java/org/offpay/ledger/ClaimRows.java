@@ -35,6 +35,14 @@ record ClaimRows(RowStore rows) {
       return (row.hasReceipt() || isPaid()) && !standing.isRejected();
     }
 
+    boolean mayBeCompensated() {
+      return standing == Standing.COMPENSABLE || standing == Standing.REINSTATED;
+    }
+
+    boolean isOwedByPayer() {
+      return standing != Standing.DISPLACED && standing != Standing.COMPENSABLE;
+    }
+
     Claim withStanding(Standing newStanding) {
       return new Claim(row, payment, paymentId, newStanding);
     }

@@ -3,6 +3,7 @@ package org.offpay.ledger;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Done;
@@ -13,6 +14,7 @@ import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.command.RemoveFeedConsumer;
 import org.offpay.ledger.api.command.SetFeedCursor;
+import org.offpay.ledger.api.command.SetFeedStart;
 import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.ledger.api.feed.FeedCursor;
 import org.offpay.ledger.api.feed.FeedEvent;
@@ -130,8 +132,21 @@ final class Feed {
     return new ArchiveQueries(archive, positions, timeRuns, startPosition, endPosition);
   }
 
-  void addHandlers(RequestHandlers handlers) {
-    handlers.add(SetFeedCursor.class, this::setCursor);
+  void addConsumer(String name) {
+    cursors.putIfAbsent(name, new FeedCursor(name, startPosition));
+  }
+
+  /** {@code registrationListener} gets the name of each new consumer. */
+  void addHandlers(RequestHandlers handlers, Consumer<String> registrationListener) {
+    handlers.add(SetFeedCursor.class, command -> setCursor(command, registrationListener));
+    handlers.add(
+        SetFeedStart.class,
+        command -> {
+          if (endPosition == 0 && positions.gaps().isEmpty()) {
+            skipPositions(command.position());
+          }
+          return new Done();
+        });
     handlers.add(RemoveFeedConsumer.class, this::removeConsumer);
     handlers.add(
         ListFeedConsumers.class,
@@ -211,12 +226,13 @@ final class Feed {
     }
   }
 
-  private FeedCursor setCursor(SetFeedCursor command) {
+  private FeedCursor setCursor(SetFeedCursor command, Consumer<String> registrationListener) {
     Limits.requireRange("position", command.position(), 0, positions.toPosition(endPosition));
     long index = positions.toIndex(command.position());
     FeedCursor previous = cursors.get(command.consumer());
     if (previous == null) {
       requireRegistrable(command.consumer());
+      registrationListener.accept(command.consumer());
     }
     long minPosition = previous == null ? startPosition : previous.position();
     FeedCursor cursor = new FeedCursor(command.consumer(), Math.max(minPosition, index));
@@ -230,6 +246,7 @@ final class Feed {
 
   private Done removeConsumer(RemoveFeedConsumer command) {
     cursors.remove(command.consumer());
+    new SuspendedConsumers(rows).resumeConsumer(command.consumer());
     closeName(
         command.consumer(),
         new Reply.Refusal(

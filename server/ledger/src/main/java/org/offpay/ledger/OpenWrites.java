@@ -1,10 +1,14 @@
 package org.offpay.ledger;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.EntryFormat;
+import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.OpenWrite;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
@@ -14,6 +18,7 @@ import org.offpay.ledger.api.command.CloseOpenWrite;
 import org.offpay.ledger.api.query.ListOpenWrites;
 import org.offpay.ledger.store.RowStore;
 import org.offpay.protocol.OpenWriteType;
+import org.offpay.protocol.crypto.Sha256;
 
 /**
  * Keeps a write undecided where it would be refused for good, during the recovery period after a
@@ -26,7 +31,9 @@ record OpenWrites(RowStore rows, ShardFormat format, ShardClock clock, RestoreSt
     handlers.add(
         AddOpenWrite.class,
         command -> {
-          addWrite(command.write(), command.cause());
+          if (!isClosedCompensation(command.write())) {
+            addWrite(command.write(), command.cause());
+          }
           return new Done();
         });
     handlers.add(CloseOpenWrite.class, this::closeWrite);
@@ -47,14 +54,83 @@ record OpenWrites(RowStore rows, ShardFormat format, ShardClock clock, RestoreSt
       return attempt.get();
     }
     byte[] id = write.computeId();
+    replayCancellation(id);
+    R result = attempt.get();
+    closeWrite(new CloseOpenWrite(id, false));
+    return result;
+  }
+
+  /**
+   * As {@link #runAttempt}, for a write whose id a new request can share. All attempts of one
+   * request have an equal {@code request}, so a cancellation binds only those that were open.
+   */
+  <R> R runRequest(OpenWrite write, Object request, Supplier<R> attempt) {
+    if (!isEnabled() || !format.isAtLeast(EntryFormat.V5)) {
+      return runAttempt(write, attempt);
+    }
+    requireNotCancelled(write, request);
+    // The requests of a write that an earlier release opened stay unknown.
+    boolean recordsRequests =
+        findWrite(write) == null || !listOpenRequests(write.computeId()).isEmpty();
+    try {
+      return runAttempt(write, attempt);
+    } catch (RefusalException e) {
+      if (e.getCode() == RefusalCode.WRITE_OPEN && recordsRequests) {
+        rows.put(Table.OPEN_REQUEST.createKey(computeRequestId(write, request)), Table.NO_VALUE);
+      }
+      throw e;
+    }
+  }
+
+  void requireNotCancelled(OpenWrite write, Object request) {
+    if (isEnabled()) {
+      replayCancellation(write.computeId());
+      replayCancellation(computeRequestId(write, request));
+    }
+  }
+
+  void removeCancellation(OpenWrite write) {
+    byte[] key = Table.CANCELLED_WRITE.createKey(write.computeId());
+    if (isEnabled() && rows.get(key) != null) {
+      rows.delete(key);
+    }
+  }
+
+  private void replayCancellation(byte[] id) {
     Reply.Refusal refusal =
         Rows.read(rows, Table.CANCELLED_WRITE.createKey(id), Reply.Refusal.class);
     if (refusal != null) {
       throw new RefusalException(refusal.code(), refusal.message());
     }
-    R result = attempt.get();
-    closeWrite(new CloseOpenWrite(id, false));
-    return result;
+  }
+
+  private static byte[] computeRequestId(OpenWrite write, Object request) {
+    byte[] digest = Sha256.computeDigest(Cbor.encode(request));
+    return ByteBuffer.allocate(OpenWrite.ID_LENGTH + digest.length)
+        .put(write.computeId())
+        .put(digest)
+        .array();
+  }
+
+  /** Returns the ids of the requests that got {@code WRITE_OPEN} under the write {@code id}. */
+  private List<byte[]> listOpenRequests(byte[] id) {
+    byte[] fromKey = Table.OPEN_REQUEST.createKey(id);
+    byte[] toKey = Arrays.copyOf(fromKey, fromKey.length + Limits.DIGEST_LENGTH + 1);
+    Arrays.fill(toKey, fromKey.length, toKey.length, (byte) 0xFF);
+    return Rows.list(
+        rows,
+        fromKey,
+        toKey,
+        Integer.MAX_VALUE,
+        (key, value) -> Arrays.copyOfRange(key, 1, key.length));
+  }
+
+  /** A gateway lists a compensation in a second step, which a cancellation can precede. */
+  private boolean isClosedCompensation(OpenWrite write) {
+    return format.isAtLeast(EntryFormat.V5)
+        && write.kind() == OpenWriteType.COMPENSATION
+        && findWrite(write) == null
+        && listOpenRequests(write.computeId()).isEmpty();
   }
 
   /** Returns the stored write that has the id of {@code write}. */
@@ -139,16 +215,48 @@ record OpenWrites(RowStore rows, ShardFormat format, ShardClock clock, RestoreSt
 
   private boolean closeWrite(CloseOpenWrite command) {
     OpenWrite.Entry entry = findEntry(command.id());
+    List<byte[]> requestIds = listOpenRequests(command.id());
+    requestIds.forEach(requestId -> rows.delete(Table.OPEN_REQUEST.createKey(requestId)));
     if (entry == null) {
       return false;
     }
     rows.delete(Table.OPEN_WRITE.createKey(command.id()));
-    // The ids of the others do not tell a retry from a later request that must be able to succeed.
     OpenWriteType kind = entry.write().kind();
     if (command.cancels() && (kind.isTransaction() || kind == OpenWriteType.REFUND)) {
       rows.put(Table.CANCELLED_WRITE.createKey(command.id()), Cbor.encode(entry.cause()));
+    } else if (command.cancels() && format.isAtLeast(EntryFormat.V5)) {
+      cancelRequests(entry.write(), requestIds);
     }
     return true;
+  }
+
+  /** The refusal's code is one that no gateway takes for a reason to open the write again. */
+  private void cancelRequests(OpenWrite write, List<byte[]> requestIds) {
+    String remedy =
+        switch (write.kind()) {
+          case COMPENSATION -> requestIds.isEmpty() ? "" : "; use a new external_reference";
+          case KEY_REPLACEMENT -> "; set a new key instead";
+          case DEVICE -> "; use another device name";
+          default -> "";
+        };
+    byte[] refusal =
+        Cbor.encode(
+            new Reply.Refusal(
+                RefusalCode.REFERENCE_CONFLICT, "an operator has cancelled this request" + remedy));
+    List<byte[]> ids =
+        switch (write.kind()) {
+          // A device whose revocation is refused must never be added.
+          case DEVICE ->
+              List.of(
+                  write.computeId(),
+                  write
+                      .withReference(write.reference().replaceFirst("^revoke ", "add "))
+                      .computeId());
+          case KEY_REPLACEMENT ->
+              requestIds.isEmpty() ? List.of(computeRequestId(write, write.details())) : requestIds;
+          default -> requestIds.isEmpty() ? List.of(write.computeId()) : requestIds;
+        };
+    ids.forEach(id -> rows.put(Table.CANCELLED_WRITE.createKey(id), refusal));
   }
 
   private ListOpenWrites.Result listWrites(ListOpenWrites query) {

@@ -6,6 +6,7 @@ import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.OpenWrite;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
+import org.offpay.ledger.api.command.CloseCompensation;
 import org.offpay.ledger.api.command.Compensate;
 import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.Refund;
@@ -63,6 +64,7 @@ final class Reimbursements {
   /** A refusal binds one claim, so a payee can claim again once the guarantee wallet is funded. */
   Done checkClaim(CheckClaim claim) {
     AnswerRow.ofDigest(rows, Table.REFUSED_CLAIM, claim).replayAnswer(claim);
+    openWrites.requireNotCancelled(describeWrite(claim), claim);
     return new Done();
   }
 
@@ -84,6 +86,18 @@ final class Reimbursements {
         new CheckClaim(payout.paymentId(), reference), () -> payCompensation(payout));
   }
 
+  long closeCompensation(CloseCompensation command) {
+    rows.put(Table.CLOSED_COMPENSATION.createKey(command.paymentId()), Table.NO_VALUE);
+    openWrites.removeWrite(describeWrite(new CheckClaim(command.paymentId(), "")));
+    Compensate.Result paid =
+        Rows.read(rows, Table.COMPENSATION.createKey(command.paymentId()), Compensate.Result.class);
+    return paid == null ? 0 : paid.amount();
+  }
+
+  boolean isCompensationClosed(byte[] paymentId) {
+    return rows.get(Table.CLOSED_COMPENSATION.createKey(paymentId)) != null;
+  }
+
   private Compensate.Result decideClaimOnce(
       CheckClaim claim, Supplier<Compensate.Result> decision) {
     checkClaim(claim);
@@ -92,7 +106,12 @@ final class Reimbursements {
     if (stored != null) {
       return new Compensate.Result(stored.amount(), stored.timeMillis(), true);
     }
-    Compensate.Result result = openWrites.runAttempt(describeWrite(claim), decision);
+    if (isCompensationClosed(claim.paymentId())) {
+      throw new RefusalException(
+          RefusalCode.PAYMENT_NOT_ELIGIBLE,
+          "payment " + new PaymentId(claim.paymentId()) + " has a receipt, and is paid as a claim");
+    }
+    Compensate.Result result = openWrites.runRequest(describeWrite(claim), claim, decision);
     rows.put(key, Cbor.encode(result));
     return result;
   }
@@ -131,10 +150,19 @@ final class Reimbursements {
   void moveMoney(FeedEvent event, byte[] record, WalletId recipient) {
 
     wallets.getUnfrozenProfile(event.wallet());
+    requireReachable(recipient);
+    transferFunds(event, record, recipient);
+  }
+
+  void requireReachable(WalletId recipient) {
     if (!transfers.canReach(recipient.value())) {
       throw new RefusalException(
           RefusalCode.UNKNOWN_WALLET, "the shard of wallet " + recipient + " does not exist");
     }
+  }
+
+  /** Debits even a frozen wallet. The caller has checked that {@code recipient} is reachable. */
+  void transferFunds(FeedEvent event, byte[] record, WalletId recipient) {
     wallets.updateAccount(event.wallet(), account -> account.debit(event.amount()));
     transfers.countTransfer(event.wallet(), event.amount());
     transfers.addCredit(recipient.value(), event.amount());

@@ -1,22 +1,27 @@
 package org.offpay.ledger;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.ClaimRows.Claim;
 import org.offpay.ledger.ClaimRows.ClaimedAllowance;
 import org.offpay.ledger.api.ClaimState;
 import org.offpay.ledger.api.ClaimState.Standing;
 import org.offpay.ledger.api.EntryFormat;
+import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.OpenWrite;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.RestoreClaim;
+import org.offpay.ledger.api.command.CloseCompensation;
 import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.ExcludePayment;
 import org.offpay.ledger.api.command.FileClaim;
 import org.offpay.ledger.api.command.FileRestoreClaim;
 import org.offpay.ledger.api.command.PayClaim;
+import org.offpay.ledger.api.command.PayCompensatedClaim;
 import org.offpay.ledger.api.command.PayRestoreClaim;
 import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.ledger.api.feed.FeedEvent;
@@ -39,12 +44,16 @@ record RestoreClaims(
     RestoreState restore,
     ExternalTransactions transactions,
     Reimbursements reimbursements,
-    Transfers transfers,
     OpenWrites openWrites) {
+  private record Share(WalletId recipient, long amount) {}
+
   void addHandlers(RequestHandlers handlers) {
     handlers.add(FileClaim.class, command -> describeClaim(filing.fileClaim(command)));
     handlers.add(ExcludePayment.class, filing::excludePayment);
-    handlers.add(PayClaim.class, command -> describeClaim(payClaim(command)));
+    handlers.add(PayClaim.class, command -> describeClaim(payClaim(command, null)));
+    handlers.add(CloseCompensation.class, reimbursements::closeCompensation);
+    handlers.add(
+        PayCompensatedClaim.class, command -> describeClaim(payClaim(command.payout(), command)));
     handlers.add(
         ListClaims.class,
         query ->
@@ -61,7 +70,8 @@ record RestoreClaims(
                         command.serial(),
                         command.paymentId(),
                         command.coversShortfall(),
-                        true))
+                        true),
+                    null)
                 .row());
     handlers.add(
         ListRestoreClaims.class,
@@ -69,7 +79,7 @@ record RestoreClaims(
             new ListRestoreClaims.Result(claims.listPage(query).stream().map(Claim::row).toList()));
   }
 
-  private Claim payClaim(PayClaim command) {
+  private Claim payClaim(PayClaim command, @Nullable PayCompensatedClaim compensation) {
     PaymentId paymentId = new PaymentId(command.paymentId());
     Claim claim = claims.findClaim(command.wallet(), command.serial(), paymentId);
     if (claim == null) {
@@ -81,7 +91,16 @@ record RestoreClaims(
     if (format.isAtLeast(EntryFormat.V4)) {
       requirePayable(claim, command.overridesHold());
     }
-    long coveredAmount = transferAmount(claim, command.coversShortfall());
+    if (claim.mayBeCompensated() != (compensation != null)) {
+      throw new RefusalException(
+          RefusalCode.PAYMENT_NOT_ELIGIBLE,
+          "payment "
+              + paymentId
+              + (compensation == null ? " may have been" : " was not")
+              + " compensated");
+    }
+    long coveredAmount =
+        transferAmount(claim, command.coversShortfall(), splitAmount(claim, compensation));
     RestoreClaim row = claim.row();
     return claims.putClaim(
         new Claim(
@@ -113,13 +132,32 @@ record RestoreClaims(
     }
   }
 
+  /** Returns what each recipient gets of the claim's amount. */
+  private static List<Share> splitAmount(Claim claim, @Nullable PayCompensatedClaim compensation) {
+    List<Share> shares = new ArrayList<>();
+    long remaining = claim.payment().amount();
+    if (compensation != null && compensation.compensatedAmount() > 0) {
+      Limits.requireRange("compensated_amount", compensation.compensatedAmount(), 0, remaining);
+      shares.add(new Share(compensation.guarantee(), compensation.compensatedAmount()));
+      remaining -= compensation.compensatedAmount();
+    }
+    if (remaining > 0) {
+      shares.add(new Share(claim.payment().payee().wallet(), remaining));
+    }
+    return shares;
+  }
+
   /** Returns the amount that the bank has deposited. */
-  private long transferAmount(Claim claim, boolean coversShortfall) {
+  private long transferAmount(Claim claim, boolean coversShortfall, List<Share> shares) {
     WalletId payer = claim.payment().payer();
-    WalletId payee = claim.payment().payee().wallet();
     long amount = claim.payment().amount();
     // The deposit must not precede a refusal of the transfer.
-    wallets.getUnfrozenProfile(payer);
+    if (format.isAtLeast(EntryFormat.V5)) {
+      // A claim stands for a payment from escrow, which no freeze stops.
+      wallets.getProfile(payer);
+    } else {
+      wallets.getUnfrozenProfile(payer);
+    }
     long payerShare = computePayerShare(claim);
     if (payerShare < amount && !coversShortfall) {
       throw new RefusalException(
@@ -127,19 +165,27 @@ record RestoreClaims(
           "other payments have used the claim's serial or its allowance's ceiling, so the bank must cover it");
     }
     long advance = Math.max(0, payerShare - wallets.getAccount(payer).balance());
-    long coveredAmount =
-        coversShortfall && transfers.canReach(payee.value()) ? amount - payerShare + advance : 0;
+    shares.forEach(share -> reimbursements.requireReachable(share.recipient()));
+    long coveredAmount = coversShortfall ? amount - payerShare + advance : 0;
     if (coveredAmount > 0) {
       transactions.deposit(new Deposit(payer, coveredAmount, "claim:" + claim.paymentId()));
     }
-    FeedEvent.Compensated event =
-        new FeedEvent.Compensated(
-            clock.getTimeMillis(), payer, amount, payee, claim.paymentId().toBytes());
-    byte[] record =
-        format.isAtLeast(EntryFormat.V4)
-            ? FeedCodec.encodeClaimPayout(event, claim.payment().requestId().toBytes())
-            : FeedCodec.encode(event);
-    reimbursements.moveMoney(event, record, payee);
+    // Refuses before the first share has moved.
+    Account unused = wallets.getAccount(payer).debit(amount);
+    for (Share share : shares) {
+      FeedEvent.Compensated event =
+          new FeedEvent.Compensated(
+              clock.getTimeMillis(),
+              payer,
+              share.amount(),
+              share.recipient(),
+              claim.paymentId().toBytes());
+      byte[] record =
+          format.isAtLeast(EntryFormat.V4)
+              ? FeedCodec.encodeClaimPayout(event, claim.payment().requestId().toBytes())
+              : FeedCodec.encode(event);
+      reimbursements.transferFunds(event, record, share.recipient());
+    }
     // The payer's money may only be late: it can come from a write that has yet to be repeated.
     if (advance > 0 && format.isAtLeast(EntryFormat.V4)) {
       openWrites.addWrite(
@@ -157,14 +203,14 @@ record RestoreClaims(
   }
 
   private long computePayerShare(Claim claim) {
-    if (claim.standing() == Standing.DISPLACED) {
+    if (!claim.isOwedByPayer()) {
       return 0;
     }
     ClaimedAllowance allowance = claims.findAllowance(claim.payment());
     long remaining = allowance == null ? Long.MAX_VALUE : allowance.capacity();
     for (Claim other :
         allowance == null ? List.<Claim>of() : claims.listAllowance(allowance.terms())) {
-      if (other.isPaid() && other.standing() != Standing.DISPLACED) {
+      if (other.isPaid() && other.isOwedByPayer()) {
         remaining = Math.max(0, remaining - other.payment().amount());
       }
     }
@@ -176,6 +222,10 @@ record RestoreClaims(
    * receipt.
    */
   private ClaimState describeClaim(Claim claim) {
+    if (claim.mayBeCompensated() && claim.row().hasReceipt() && format.isAtLeast(EntryFormat.V5)) {
+      return new ClaimState(
+          claim.row(), claim.isOwedByPayer() ? Standing.PAYABLE : Standing.DISPLACED, 0);
+    }
     if (claim.standing() != Standing.PAYABLE || claim.isSecured()) {
       return new ClaimState(claim.row(), claim.standing(), 0);
     }

@@ -21,9 +21,11 @@ public record RestorePoint(long serialFloor, long graceEndMillis) {
   long getRecoveryEndMillis() {
     return serialFloor == 0
         ? 0
-        : Math.max(
-            graceEndMillis,
-            serialFloor / MAX_SERIALS_PER_MILLISECOND + MIN_RECOVERY_PERIOD.toMillis());
+        : Math.max(graceEndMillis, getRestoredAtMillis() + MIN_RECOVERY_PERIOD.toMillis());
+  }
+
+  long getRestoredAtMillis() {
+    return serialFloor / MAX_SERIALS_PER_MILLISECOND;
   }
 
   /** The floor follows from the time, because a counter would be restored along with the ledger. */

@@ -2,12 +2,15 @@ package org.offpay.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.command.RegisterWallet;
+import org.offpay.ledger.api.feed.FeedCursor;
 import org.offpay.ledger.api.query.GetDocument;
 import org.offpay.ledger.api.query.Query;
 import org.offpay.ledger.api.query.ReadSnapshotSummary;
@@ -75,6 +78,35 @@ public record RestoredLedger(Ledger ledger) {
     shard.restore.writePoint(point);
     // No shard averages one record in a microsecond, so this also exceeds every lost position.
     shard.feed.skipPositions(point.serialFloor());
+    // Likewise for snapshots, so that no export continues in the restored ledger.
+    shard.skipSnapshotEpochs(point.getRestoredAtMillis());
+    if (ledger.getState().shard() == 0) {
+      SuspendedConsumers suspended = new SuspendedConsumers(ledger.getRows());
+      listFeedConsumers().forEach(name -> suspended.suspendConsumer(name, point.serialFloor()));
+    }
+  }
+
+  public List<String> listFeedConsumers() {
+    return getShard().feed.getState().cursors().stream().map(FeedCursor::consumer).toList();
+  }
+
+  /** Makes the shard retain its feed for each of {@code names} that it does not know yet. */
+  public void addFeedConsumers(List<String> names) {
+    names.forEach(getShard().feed::addConsumer);
+  }
+
+  /**
+   * Returns the shard count under which the ledger assigned ids if {@code activeCount} were active.
+   */
+  public int getHomeShardCount(int activeCount) {
+    return getShard().findHomeShardCount().orElse(activeCount);
+  }
+
+  /**
+   * Assigns wallet ids under {@code shardCount} for the recovery period, even if shards are added.
+   */
+  public void setHomeShardCount(int shardCount) {
+    ledger.getRows().put(Table.HOME_SHARD_COUNT.createKey(), Cbor.encode(shardCount));
   }
 
   static <R> R runQuery(Ledger ledger, Query<R> query) {

@@ -2,6 +2,7 @@ package org.offpay.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.EntryFormat;
@@ -32,6 +33,7 @@ import org.offpay.ledger.api.command.RefundById;
 import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.command.ReplaceKey;
 import org.offpay.ledger.api.command.ResolveWalletReference;
+import org.offpay.ledger.api.command.ResumeFeedConsumer;
 import org.offpay.ledger.api.command.RevokeDevice;
 import org.offpay.ledger.api.command.SealOutbox;
 import org.offpay.ledger.api.command.SetShardCount;
@@ -51,6 +53,7 @@ import org.offpay.ledger.api.query.ReadConfirmedTime;
 import org.offpay.ledger.api.query.ReadEntryFormat;
 import org.offpay.ledger.api.query.ReadFormerKey;
 import org.offpay.ledger.api.query.ReadPendingCredits;
+import org.offpay.ledger.api.query.ReadRestoreStatus;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ReadStatusCause;
 import org.offpay.ledger.api.query.ReadSyncState;
@@ -85,7 +88,7 @@ final class Shard {
   final LiveAllowances live;
   private final FraudEvidence evidence;
   private final ExternalTransactions transactions;
-  private final Reimbursements reimbursements;
+  final Reimbursements reimbursements;
   private final OpenWrites openWrites;
   private long snapshotEpoch;
 
@@ -175,6 +178,28 @@ final class Shard {
             feed.getState(),
             transfers.getState())
         .write(rows);
+  }
+
+  void skipSnapshotEpochs(long minEpoch) {
+    snapshotEpoch = Math.max(snapshotEpoch, minEpoch);
+  }
+
+  /** Returns the shard count of lost registrations, for as long as they may be repeated. */
+  Optional<Integer> findHomeShardCount() {
+    return openWrites.isRecovering()
+        ? Optional.ofNullable(Rows.read(rows, Table.HOME_SHARD_COUNT.createKey(), Integer.class))
+        : Optional.empty();
+  }
+
+  private RegisterWallet selectHomeShard(RegisterWallet command) {
+    return findHomeShardCount().map(command::withShardCount).orElse(command);
+  }
+
+  /** The restore may have lost the consumer's registration along with events that it has read. */
+  private void suspendIfRecovering(String consumer) {
+    if (number == 0 && format.isAtLeast(EntryFormat.V5) && openWrites.isRecovering()) {
+      new SuspendedConsumers(rows).suspendConsumer(consumer, restore.getPoint().serialFloor());
+    }
   }
 
   ShardState getState() {
@@ -297,7 +322,7 @@ final class Shard {
   private void addBankHandlers() {
     handlers.add(
         RegisterWallet.class,
-        command -> registrations.register(command, transfers.getShardCount()));
+        command -> registrations.register(selectHomeShard(command), transfers.getShardCount()));
     handlers.add(CreateWallet.class, registrations::create);
     handlers.add(FindRegistration.class, registrations::find);
     handlers.add(
@@ -311,7 +336,7 @@ final class Shard {
     handlers.add(ListEvidence.class, evidence::list);
     handlers.add(ReadStatusCause.class, query -> wallets.getStatusCause(query.wallet()));
 
-    feed.addHandlers(handlers);
+    feed.addHandlers(handlers, this::suspendIfRecovering);
   }
 
   private void addRecoveryHandlers() {
@@ -336,10 +361,19 @@ final class Shard {
             restore,
             transactions,
             reimbursements,
-            transfers,
             openWrites)
         .addHandlers(handlers);
     openWrites.addHandlers(handlers);
+    SuspendedConsumers suspended = new SuspendedConsumers(rows);
+    handlers.add(ResumeFeedConsumer.class, command -> suspended.resumeConsumer(command.consumer()));
+    handlers.add(
+        ReadRestoreStatus.class,
+        query ->
+            new ReadRestoreStatus.Result(
+                restore.getPoint().serialFloor(),
+                openWrites.isRecovering(),
+                restore.getPoint().getRecoveryEndMillis(),
+                suspended.listConsumers()));
   }
 
   private void addClusterHandlers() {

@@ -91,10 +91,18 @@ enum Table {
   CLAIMED_ALLOWANCE(51),
   /** Id: the {@code OpenWrite.Entry}. */
   OPEN_WRITE(52),
-  /** Id: the refusal of a cancelled open write. */
+  /** Id, optionally the digest of a request: the refusal of a cancelled open write. */
   CANCELLED_WRITE(53),
   /** Wallet, serial floor: the number of its refunds that were opened since that restore. */
   OPEN_REFUND_COUNT(54),
+  /** Write id, digest of a request: marks a request that is open under that write. */
+  OPEN_REQUEST(80),
+  /** Payment id: marks a payment that is paid as a claim, and so no longer compensated. */
+  CLOSED_COMPENSATION(81),
+  /** Consumer name: the serial floor of the first restore that it has not allowed for. */
+  SUSPENDED_CONSUMER(82),
+  /** No fields: the shard count under which the cluster assigned wallet ids before its restore. */
+  HOME_SHARD_COUNT(83),
   /** Archive index: the feed position of the first record after a restore. */
   FEED_GAP(55),
   /** Wallet: the bank's latest status change, on a restored shard. */

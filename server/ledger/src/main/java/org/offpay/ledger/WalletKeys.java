@@ -162,6 +162,12 @@ final class WalletKeys {
   }
 
   DeviceRecord revokeDevice(RevokeDevice command) {
+    // No cancellation may leave an existing device irrevocable.
+    if (rows.get(Table.DEVICE.createKey(command.name(), command.wallet().value())) != null) {
+      openWrites.removeCancellation(
+          OpenWrite.ofCommand(
+              OpenWriteType.DEVICE, command.wallet(), "revoke " + command.name(), 0, command));
+    }
     return runOnceRegistered(
         OpenWriteType.DEVICE,
         command.wallet(),
@@ -230,8 +236,9 @@ final class WalletKeys {
       Command<R> command,
       Supplier<R> attempt) {
     OpenWrite write = OpenWrite.ofCommand(kind, wallet, reference, 0, command);
-    return openWrites.runAttempt(
+    return openWrites.runRequest(
         write,
+        write.details(),
         () -> {
           if (!wallets.contains(wallet)) {
             openWrites.deferUnknownWallet(write);

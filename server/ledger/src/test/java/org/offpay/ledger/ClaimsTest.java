@@ -12,13 +12,20 @@ import org.offpay.ledger.api.ClaimState.Standing;
 import org.offpay.ledger.api.Evidence;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.WalletStatus;
+import org.offpay.ledger.api.command.CloseCompensation;
+import org.offpay.ledger.api.command.Compensate;
+import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.ExcludePayment;
 import org.offpay.ledger.api.command.FileClaim;
 import org.offpay.ledger.api.command.PayClaim;
+import org.offpay.ledger.api.command.PayCompensatedClaim;
+import org.offpay.ledger.api.command.SetWalletStatus;
+import org.offpay.ledger.api.command.Withdraw;
 import org.offpay.ledger.api.query.ListEvidence;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.PaymentLayout;
+import org.offpay.protocol.WalletId;
 
 class ClaimsTest {
   private final RestoredShard restored = new RestoredShard();
@@ -171,6 +178,111 @@ class ClaimsTest {
     assertThat(restored.listOpenWrites()).isEmpty();
     assertThat(restored.readBalance(restored.payee)).isEqualTo(60);
     assertFraud(outcome);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 15, 40})
+  void payCompensatedClaim_displacedReceipt_givesThePayeeItsAmountOnce(long compensated) {
+    WalletId guarantee = shard.createWallet(100);
+    TestPayment genuine = restored.createPayment(restored.surviving, 0, 40);
+    shard.settle(restored.createPayment(restored.surviving, 0, 5));
+    shard.call(createExclusion(genuine));
+    PayClaim payout = createPayout(genuine, true, false);
+    if (compensated > 0) {
+      shard.call(createCompensation(guarantee, payout, compensated));
+    }
+
+    assertThat(fileClaim(genuine, Outcome.SETTLED).standing()).isEqualTo(Standing.DISPLACED);
+    assertThat(shard.call(new CloseCompensation(payout.paymentId()))).isEqualTo(compensated);
+    if (compensated == 0) {
+      shard.assertRefused(
+          createCompensation(guarantee, payout, 40), RefusalCode.PAYMENT_NOT_ELIGIBLE);
+    }
+    shard.call(new PayCompensatedClaim(payout, guarantee, compensated));
+    shard.call(new PayCompensatedClaim(payout, guarantee, compensated));
+
+    assertThat(restored.readBalance(restored.payee)).isEqualTo(45);
+    assertThat(restored.readBalance(guarantee)).isEqualTo(100);
+    assertThat(restored.readBalance(restored.payer)).isEqualTo(900);
+  }
+
+  @Test
+  void payCompensatedClaim_lostAllowance_takesPrecedenceAndDebitsAllOrNothing() {
+    WalletId guarantee = shard.createWallet(100);
+    TestPayment doubleSpend = restored.createPayment(restored.lost, 0, 30);
+    TestPayment genuine = restored.createPayment(restored.lost, 0, 60);
+    fileClaim(doubleSpend, null);
+    fileClaim(genuine, null);
+    shard.call(createExclusion(genuine));
+    PayClaim payout = createPayout(genuine, false, false);
+    shard.call(createCompensation(guarantee, payout, 10));
+    shard.call(new Withdraw(restored.payer, 850, "cash"));
+
+    assertThat(fileClaim(genuine, Outcome.SETTLED).standing()).isEqualTo(Standing.PAYABLE);
+    assertThat(fileClaim(doubleSpend, null).standing()).isEqualTo(Standing.REJECTED);
+    shard.assertRefused(
+        new PayCompensatedClaim(payout, guarantee, 10), RefusalCode.INSUFFICIENT_FUNDS);
+    shard.call(new Deposit(restored.payer, 10, "salary"));
+    shard.call(new PayCompensatedClaim(payout, guarantee, 10));
+
+    assertThat(restored.readBalance(restored.payee)).isEqualTo(60);
+    assertThat(restored.readBalance(guarantee)).isEqualTo(100);
+  }
+
+  @Test
+  void excludePayment_lostAllowance_requiresItsTermsAndThePayeesOfflineChecks() {
+    fileClaim(restored.createPayment(restored.lost, 0, 1), Outcome.SETTLED);
+    TestPayment eligible = restored.createPayment(restored.lost, 0, 100);
+    shard.assertRefused(createExclusion(eligible), RefusalCode.PAYMENT_NOT_ELIGIBLE);
+    fileClaim(restored.createPayment(restored.lost, 1, 1), null);
+
+    TestPayment expired =
+        restored
+            .createPayment(restored.lost, 0, 2)
+            .withField(PaymentLayout.CREATED_AT_OFFSET, restored.lost.expiresAtMillis() + 1);
+    shard.assertRefused(createExclusion(expired), RefusalCode.PAYMENT_NOT_ELIGIBLE);
+    shard.assertRefused(
+        createExclusion(restored.createPayment(restored.lost, 0, 101)),
+        RefusalCode.PAYMENT_NOT_ELIGIBLE);
+    assertThat(shard.call(createExclusion(eligible))).isTrue();
+  }
+
+  @Test
+  void fileClaim_afterUploadDeadlineAndGracePeriod_needsAReceipt() {
+    shard.advanceTo(restored.lost.uploadDeadlineMillis() + 1);
+    TestPayment timely = restored.createPayment(restored.lost, 0, 10);
+    fileClaim(timely, null);
+    shard.advanceTo(shard.timeMillis + RestoredShard.GRACE_PERIOD.toMillis());
+    TestPayment late = restored.createPayment(restored.lost, 1, 20);
+
+    shard.assertRefused(
+        new FileClaim(encodePayment(late), null, restored.lost, true, 1),
+        RefusalCode.PAYMENT_NOT_ELIGIBLE);
+    assertThat(fileClaim(timely, null).standing()).isEqualTo(Standing.PAYABLE);
+    assertThat(fileClaim(late, Outcome.SETTLED).standing()).isEqualTo(Standing.PAYABLE);
+  }
+
+  @Test
+  void payClaim_frozenPayer_paysAsFromEscrow() {
+    TestPayment payment = restored.createPayment(restored.lost, 0, 60);
+    fileClaim(payment, Outcome.SETTLED);
+    shard.call(new SetWalletStatus(restored.payer, WalletStatus.FROZEN, "freeze"));
+
+    shard.call(createPayout(payment, false, false));
+
+    assertThat(restored.readBalance(restored.payee)).isEqualTo(60);
+    shard.assertRefused(new Withdraw(restored.payer, 1, "cash"), RefusalCode.WALLET_FROZEN);
+  }
+
+  private Compensate createCompensation(WalletId guarantee, PayClaim payout, long amount) {
+    return new Compensate(
+        guarantee,
+        payout.paymentId(),
+        restored.lost.allowanceId(),
+        restored.payee,
+        amount,
+        100,
+        100);
   }
 
   private ClaimState fileClaim(TestPayment payment, Outcome formerOutcome) {

@@ -3,6 +3,7 @@ package org.offpay.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.ExternalTransaction;
@@ -10,14 +11,22 @@ import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.OpenWrite;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.Reply;
+import org.offpay.ledger.api.command.AddDevice;
+import org.offpay.ledger.api.command.AddOpenWrite;
 import org.offpay.ledger.api.command.CloseOpenWrite;
+import org.offpay.ledger.api.command.Command;
+import org.offpay.ledger.api.command.Compensate;
+import org.offpay.ledger.api.command.CompensateClaim;
 import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.HoldRefund;
 import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.RefundById;
 import org.offpay.ledger.api.command.RefundInstruction;
+import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.command.ReplaceKey;
+import org.offpay.ledger.api.command.RevokeDevice;
 import org.offpay.ledger.api.command.Withdraw;
+import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.RequestId;
 import org.offpay.protocol.WalletId;
 
@@ -123,6 +132,58 @@ class OpenWritesTest {
 
     assertThat(shard.readWallet(payee).profile().publicKey()).isEqualTo(key);
     assertThat(shard.readWallet(payee).profile().keyVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void cancel_openCompensation_refusesItsRequestsButNoNewOne() {
+    byte[] paymentId = new byte[Limits.DIGEST_LENGTH];
+    AddOpenWrite listing =
+        new AddOpenWrite(
+            OpenWrite.ofCompensation(new PaymentId(paymentId), 5, new byte[0]), NO_FUNDS);
+    for (String reference : List.of("first", "second")) {
+      shard.assertRefused(
+          new RecordRefusal.OfClaim(paymentId, reference, NO_FUNDS), RefusalCode.WRITE_OPEN);
+    }
+    shard.call(listing);
+
+    cancelOpenWrites();
+    shard.call(listing);
+
+    assertThat(restored.listOpenWrites()).isEmpty();
+    Compensate payout =
+        new Compensate(restored.payer, paymentId, restored.lost.allowanceId(), payee, 5, 5, 5);
+    for (String reference : List.of("first", "second")) {
+      shard.assertRefused(
+          new CompensateClaim(payout, reference, restored.payer, 0),
+          RefusalCode.REFERENCE_CONFLICT);
+    }
+    assertThat(shard.call(new CompensateClaim(payout, "new", restored.payer, 0)).amount())
+        .isEqualTo(5);
+  }
+
+  @Test
+  void cancel_keyAndDevicesOfLostWallet_refusesThemAfterItsRegistration() {
+    RegisterWallet registration = new RegisterWallet("lost", 0, "", null);
+    WalletId wallet = new TestShard(0, 1).call(registration).wallet();
+    List<Command<?>> commands =
+        List.of(
+            new ReplaceKey(wallet, 0, key),
+            new AddDevice(wallet, "till", true, null),
+            new RevokeDevice(wallet, "gate"));
+    commands.forEach(command -> shard.assertRefused(command, RefusalCode.WRITE_OPEN));
+
+    cancelOpenWrites();
+    shard.call(registration);
+
+    commands.forEach(command -> shard.assertRefused(command, RefusalCode.REFERENCE_CONFLICT));
+    shard.assertRefused(new AddDevice(wallet, "gate", true, null), RefusalCode.REFERENCE_CONFLICT);
+    assertThat(shard.call(new ReplaceKey(wallet, 0, null)).keyVersion()).isOne();
+  }
+
+  private void cancelOpenWrites() {
+    restored
+        .listOpenWrites()
+        .forEach(write -> shard.call(new CloseOpenWrite(write.computeId(), true)));
   }
 
   private RecordRefusal.OfTransaction refuseWithdrawal(String reference) {

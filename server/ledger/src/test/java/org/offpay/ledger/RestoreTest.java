@@ -4,18 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.command.CutSnapshot;
 import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.FileRestoreClaim;
 import org.offpay.ledger.api.command.PayRestoreClaim;
 import org.offpay.ledger.api.command.RegisterWallet;
+import org.offpay.ledger.api.command.ResumeFeedConsumer;
+import org.offpay.ledger.api.command.SetFeedCursor;
+import org.offpay.ledger.api.command.SetFeedStart;
 import org.offpay.ledger.api.command.Withdraw;
+import org.offpay.ledger.api.feed.FeedCursor;
 import org.offpay.ledger.api.query.ListAllowances;
+import org.offpay.ledger.api.query.ListFeedConsumers;
 import org.offpay.ledger.api.query.ListRestoreClaims;
+import org.offpay.ledger.api.query.ReadFeed;
+import org.offpay.ledger.api.query.ReadRestoreStatus;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Payment;
 import org.offpay.protocol.PaymentLayout;
@@ -118,6 +127,56 @@ class RestoreTest {
 
     assertThat(shard.call(new RegisterWallet("lost", 1, "", null)).wallet()).isEqualTo(original);
     assertThat(shard.call(new RegisterWallet("new", 1, "", null)).wallet().shard()).isOne();
+  }
+
+  @Test
+  void register_shardAddedDuringRecovery_usesItOnlyAfterwards() {
+    restoreBackup(ledger -> ledger.setHomeShardCount(1));
+
+    assertThat(shard.call(new RegisterWallet("lost", 1, "", null)).wallet().shard()).isZero();
+    shard.advanceTo(shard.timeMillis + Duration.ofDays(7).toMillis());
+    assertThat(shard.call(new RegisterWallet("new", 1, "", null)).wallet().shard()).isOne();
+  }
+
+  @Test
+  void restore_savedOrLostConsumer_isSuspendedUntilItResumes() {
+    restoreBackup(ledger -> ledger.addFeedConsumers(List.of("saved")));
+    assertThat(shard.call(new ListFeedConsumers()).cursors())
+        .containsExactly(new FeedCursor("saved", 0));
+    shard.call(new SetFeedCursor("saved", 0));
+    shard.call(new SetFeedCursor("lost", 0));
+    shard.advanceTo(shard.timeMillis + Duration.ofDays(7).toMillis());
+    shard.call(new SetFeedCursor("new", 0));
+
+    assertThat(listSuspendedConsumers()).containsExactly("lost", "saved");
+    shard.call(new ResumeFeedConsumer("saved"));
+    assertThat(listSuspendedConsumers()).containsExactly("lost");
+  }
+
+  @Test
+  void restore_lostSnapshot_skipsItsEpoch() {
+    shard.call(new CutSnapshot(1_000));
+
+    restoreBackup(ledger -> {});
+
+    assertThat(shard.ledger.getState().snapshotEpoch()).isGreaterThan(1_000);
+  }
+
+  @Test
+  void setFeedStart_addedShard_refusesTheCursorsOfALostOne() {
+    TestShard added = new TestShard(1, 2);
+
+    added.call(new SetFeedStart(5_000_000));
+    added.createWallet(1);
+
+    added.assertRefused(new ReadFeed(1, 10), RefusalCode.CURSOR_LOST);
+    assertThat(added.call(new ReadFeed(0, 10)).records()).hasSize(1);
+  }
+
+  private List<String> listSuspendedConsumers() {
+    return shard.call(new ReadRestoreStatus()).consumers().stream()
+        .map(ReadRestoreStatus.SuspendedConsumer::name)
+        .toList();
   }
 
   private void restoreBackup(Consumer<RestoredLedger> change) {

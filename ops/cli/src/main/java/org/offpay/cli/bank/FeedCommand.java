@@ -3,6 +3,8 @@ package org.offpay.cli.bank;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.offpay.admin.bank.BankSession;
+import org.offpay.api.ApiException;
+import org.offpay.api.ErrorCode;
 import org.offpay.api.Validation;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.EventPage;
@@ -75,13 +77,18 @@ final class FeedCommand {
       if (cursorText != null) {
         return Cursor.parse(cursorText);
       }
-      return consumer == null
-          ? null
-          : bank.execute(BankCalls.commitCursor(consumer, null)).consumers().stream()
+      if (consumer == null) {
+        return null;
+      }
+      FeedConsumer found =
+          bank.execute(BankCalls.commitCursor(consumer, null)).consumers().stream()
               .filter(registered -> registered.name().equals(consumer))
               .findFirst()
-              .orElseThrow()
-              .cursor();
+              .orElseThrow();
+      if (found.lostFrom() != null) {
+        throw new ApiException(ErrorCode.CURSOR_LOST, describeLoss(found));
+      }
+      return found.cursor();
     }
   }
 
@@ -137,6 +144,15 @@ final class FeedCommand {
         table.addRow(consumer.name(), consumer.lag(), consumer.cursor());
       }
       output.printResult(consumers, table);
+      consumers.consumers().stream()
+          .filter(consumer -> consumer.lostFrom() != null)
+          .forEach(consumer -> printNotice(describeLoss(consumer)));
     }
+  }
+
+  private static String describeLoss(FeedConsumer consumer) {
+    return ("consumer %1$s may have read events that a restore lost: discard those from cursor %2$s on,"
+            + " then run 'offpay bank feed commit %1$s %3$s'")
+        .formatted(consumer.name(), consumer.lostFrom(), consumer.resumeCursor());
   }
 }

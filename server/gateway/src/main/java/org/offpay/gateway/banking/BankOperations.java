@@ -27,7 +27,7 @@ public record BankOperations(
     WalletService wallets = new WalletService(context);
     WalletDevices devices = new WalletDevices(context.ledger());
     Payments payments = new Payments(context);
-    Claims claims = new Claims(context);
+    Claims claims = new Claims(context, policies);
     Transactions transactions = new Transactions(context);
     PaymentRefunds refunds = new PaymentRefunds(context, payments, claims);
     Compensations compensations = new Compensations(context, policies, payments);

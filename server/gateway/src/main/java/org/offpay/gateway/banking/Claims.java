@@ -16,13 +16,17 @@ import org.offpay.api.claim.ClaimPage;
 import org.offpay.api.claim.ClaimPayout;
 import org.offpay.api.claim.ClaimRequest;
 import org.offpay.api.claim.ClaimStanding;
+import org.offpay.api.policy.Guarantee;
 import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.ClaimState;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.RestoreClaim;
+import org.offpay.ledger.api.command.CloseCompensation;
+import org.offpay.ledger.api.command.Debit;
 import org.offpay.ledger.api.command.FileClaim;
 import org.offpay.ledger.api.command.PayClaim;
+import org.offpay.ledger.api.command.PayCompensatedClaim;
 import org.offpay.ledger.api.query.ListClaims;
 import org.offpay.ledger.api.query.ListRestoreClaims;
 import org.offpay.ledger.api.query.ReadWallet;
@@ -41,7 +45,7 @@ import org.offpay.protocol.keys.RestoreEpoch;
 import org.offpay.transport.Futures;
 
 /** Verifies, lists and pays the claims for payments that a restore from backup lost. */
-public record Claims(BankContext bank) {
+public record Claims(BankContext bank, Policies policies) {
   /** Needs no credential: the request holds the bank's and the payer's signatures. */
   public CompletableFuture<Claim> fileClaim(ClaimRequest request) {
     Payment payment = request.signedPayment().payment();
@@ -125,8 +129,15 @@ public record Claims(BankContext bank) {
                             ErrorCode.NOT_FOUND,
                             "payment " + payout.paymentId() + " has no claim")))
         // The restore may have lost the payee's registration too.
-        .thenCompose(claim -> readPayee(claim.decodePayment()))
-        .thenCompose(existingPayee -> debitPayer(payout))
+        .thenCompose(claim -> readPayee(claim.decodePayment()).thenApply(existingPayee -> claim))
+        .thenCompose(
+            claim ->
+                claim.hasReceipt()
+                    ? Futures.recoverRefusal(
+                        debitPayer(payout, command -> command),
+                        RefusalCode.PAYMENT_NOT_ELIGIBLE,
+                        () -> payCompensatedClaim(payout))
+                    : debitPayer(payout, command -> command))
         .thenApply(Claims::describeClaim);
   }
 
@@ -146,18 +157,43 @@ public record Claims(BankContext bank) {
     return bank.ledger().callHomeShard(payee, new ReadWallet(payee));
   }
 
+  /** The compensation is closed first, so that its amount can no longer change. */
+  private CompletableFuture<ClaimState> payCompensatedClaim(ClaimPayout payout) {
+    return policies
+        .readPolicy()
+        .thenCompose(
+            latest -> {
+              Guarantee guarantee = latest.policy().guarantee();
+              if (guarantee == null) {
+                throw new RefusalException(
+                    RefusalCode.POLICY_VIOLATION, "the policy names no guarantee wallet");
+              }
+              return bank.ledger()
+                  .callHomeShard(
+                      guarantee.wallet(), new CloseCompensation(payout.paymentId().toBytes()))
+                  .thenCompose(
+                      amount ->
+                          debitPayer(
+                              payout,
+                              command ->
+                                  new PayCompensatedClaim(command, guarantee.wallet(), amount)));
+            });
+  }
+
   /** The first attempt collects the payer's credits in transit, which reduce the shortfall. */
-  private CompletableFuture<ClaimState> debitPayer(ClaimPayout payout) {
+  private CompletableFuture<ClaimState> debitPayer(
+      ClaimPayout payout, Function<PayClaim, Debit<ClaimState>> createDebit) {
     Function<Boolean, CompletableFuture<ClaimState>> attempt =
         coversShortfall ->
             bank.ledger()
                 .executeDebit(
-                    new PayClaim(
-                        payout.payer(),
-                        payout.serial(),
-                        payout.paymentId().toBytes(),
-                        coversShortfall,
-                        Boolean.TRUE.equals(payout.overrideHold())));
+                    createDebit.apply(
+                        new PayClaim(
+                            payout.payer(),
+                            payout.serial(),
+                            payout.paymentId().toBytes(),
+                            coversShortfall,
+                            Boolean.TRUE.equals(payout.overrideHold()))));
     return payout.coverShortfall()
         ? Futures.recoverRefusal(
             attempt.apply(false), RefusalCode.INSUFFICIENT_FUNDS, () -> attempt.apply(true))

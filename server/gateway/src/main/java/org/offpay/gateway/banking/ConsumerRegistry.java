@@ -1,5 +1,7 @@
 package org.offpay.gateway.banking;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -13,9 +15,12 @@ import org.offpay.api.history.Cursor;
 import org.offpay.api.history.FeedConsumers;
 import org.offpay.api.history.FeedConsumers.FeedConsumer;
 import org.offpay.ledger.api.command.RemoveFeedConsumer;
+import org.offpay.ledger.api.command.ResumeFeedConsumer;
 import org.offpay.ledger.api.command.SetFeedCursor;
 import org.offpay.ledger.api.feed.FeedCursor;
 import org.offpay.ledger.api.query.ListFeedConsumers;
+import org.offpay.ledger.api.query.ReadRestoreStatus;
+import org.offpay.ledger.api.query.ReadRestoreStatus.SuspendedConsumer;
 import org.offpay.transport.Futures;
 
 /** The feed's consumers. Each shard stores its own component of a consumer's cursor. */
@@ -30,7 +35,12 @@ public final class ConsumerRegistry {
     return bank.callAllShards(new ListFeedConsumers())
         .thenCompose(
             cursors ->
-                FeedExtents.readExtents(bank).thenApply(extents -> mergeCursors(cursors, extents)));
+                FeedExtents.readExtents(bank)
+                    .thenCompose(
+                        extents ->
+                            listSuspended(extents)
+                                .thenApply(
+                                    suspended -> mergeCursors(cursors, extents, suspended))));
   }
 
   /** Checks the whole cursor first, because a shard never moves its component back. */
@@ -43,7 +53,27 @@ public final class ConsumerRegistry {
               PageRange.checkCursor(target, extents.listEndPositions());
               return setCursors(consumer, target, extents.shards().size());
             })
-        .thenCompose(committed -> listConsumers());
+        .thenCompose(committed -> listConsumers())
+        .thenCompose(
+            listed -> cursor == null ? completedFuture(listed) : resumeConsumer(consumer, listed));
+  }
+
+  /** A consumer that names a cursor which is not lost holds no lost event. */
+  private CompletableFuture<FeedConsumers> resumeConsumer(String name, FeedConsumers listed) {
+    return listed.consumers().stream()
+            .anyMatch(consumer -> consumer.name().equals(name) && consumer.lostFrom() != null)
+        ? bank.ledger()
+            .callShard(0, new ResumeFeedConsumer(name))
+            .thenCompose(done -> listConsumers())
+        : completedFuture(listed);
+  }
+
+  private CompletableFuture<List<SuspendedConsumer>> listSuspended(FeedExtents extents) {
+    return extents.shards().get(0).positions().gaps().isEmpty()
+        ? completedFuture(List.of())
+        : bank.ledger()
+            .callShard(0, new ReadRestoreStatus())
+            .thenApply(ReadRestoreStatus.Result::consumers);
   }
 
   public CompletableFuture<FeedConsumers> removeConsumer(String consumer) {
@@ -69,7 +99,9 @@ public final class ConsumerRegistry {
   }
 
   private static FeedConsumers mergeCursors(
-      List<ListFeedConsumers.Result> shards, FeedExtents extents) {
+      List<ListFeedConsumers.Result> shards,
+      FeedExtents extents,
+      List<SuspendedConsumer> suspended) {
     Map<String, List<Long>> positionsByName = new TreeMap<>();
     for (int shard = 0; shard < shards.size(); shard++) {
       for (FeedCursor cursor : shards.get(shard).cursors()) {
@@ -82,9 +114,25 @@ public final class ConsumerRegistry {
     List<FeedConsumer> consumers = new ArrayList<>();
     positionsByName.forEach(
         (name, positions) ->
-            consumers.add(
-                new FeedConsumer(
-                    name, new Cursor(positions), extents.countEventsAfter(new Cursor(positions)))));
+            consumers.add(describeConsumer(name, new Cursor(positions), extents, suspended)));
     return new FeedConsumers(consumers);
+  }
+
+  private static FeedConsumer describeConsumer(
+      String name, Cursor stored, FeedExtents extents, List<SuspendedConsumer> suspended) {
+    long lag = extents.countEventsAfter(stored);
+    for (SuspendedConsumer consumer : suspended) {
+      if (consumer.name().equals(name)) {
+        List<Long> lostFrom =
+            extents.shards().stream()
+                .map(shard -> shard.positions().getFirstLostPosition(consumer.serialFloor()))
+                .toList();
+        // A client that knows only this field must not read on as if nothing was lost.
+        List<Long> refused = new ArrayList<>(stored.positions());
+        refused.set(0, lostFrom.get(0) + 1);
+        return new FeedConsumer(name, new Cursor(refused), lag, new Cursor(lostFrom), stored);
+      }
+    }
+    return new FeedConsumer(name, stored, lag);
   }
 }

@@ -18,6 +18,7 @@ import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.command.PutDocument;
 import org.offpay.ledger.api.command.PutDocumentOnce;
+import org.offpay.ledger.api.query.ReadRestoreStatus;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledgerclient.document.ClusterDocuments;
 import org.offpay.ledgerclient.document.DocumentWatcher;
@@ -34,6 +35,8 @@ public final class Policies {
 
   /** The shard that stores the document. */
   static final int SHARD = 0;
+
+  private static final int MAX_LOST_VERSION_COUNT = 100;
 
   private final BankContext bank;
   private final DocumentWatcher<Policy> document;
@@ -110,10 +113,43 @@ public final class Policies {
   public CompletableFuture<VersionedPolicy> updatePolicy(VersionedPolicy requested) {
     byte[] requestDigest = Sha256.computeDigest(ApiJson.write(requested));
     return readPolicy()
+        .thenCompose(current -> skipLostVersions(current, requested))
         .thenCompose(
             current ->
                 storePolicy(
                     current, resolveTicketSetting(current.policy(), requested), requestDigest));
+  }
+
+  /**
+   * After a restore, stores the current policy again under each version that may have been lost, so
+   * that the latest update applies in any order. Returns the policy that is current afterwards.
+   */
+  private CompletableFuture<VersionedPolicy> skipLostVersions(
+      VersionedPolicy current, VersionedPolicy requested) {
+    if (requested.version() <= current.version()
+        || requested.version() - current.version() > MAX_LOST_VERSION_COUNT) {
+      return completedFuture(current);
+    }
+    return bank.ledger()
+        .callShard(SHARD, new ReadRestoreStatus())
+        .thenCompose(
+            status ->
+                status.isRecovering()
+                    ? repeatVersion(current)
+                        .thenCompose(latest -> skipLostVersions(latest, requested))
+                    : completedFuture(current));
+  }
+
+  private CompletableFuture<VersionedPolicy> repeatVersion(VersionedPolicy current) {
+    PutDocument copy =
+        new PutDocument(
+            DOCUMENT_TYPE.name(),
+            current.version(),
+            DOCUMENT_TYPE.encoder().apply(current.policy()));
+    return Futures.recoverRefusal(
+        bank.ledger().callShard(SHARD, copy).thenCompose(done -> readPolicy()),
+        RefusalCode.VERSION_CONFLICT,
+        this::readPolicy);
   }
 
   private CompletableFuture<VersionedPolicy> storePolicy(

@@ -17,10 +17,14 @@ public record ClaimState(RestoreClaim claim, Standing standing, long heldUntilMi
     DISPLACED,
     /** It is a double spend or an overspend. A receipt for it would still make it payable. */
     REJECTED,
-    /** It is rejected for good, because the guarantee wallet may have paid for it. */
+    /** It is rejected, and the guarantee wallet may have paid for it. */
     COMPENSABLE,
     /** The payment has settled, so nothing is recorded. */
-    SETTLED;
+    SETTLED,
+    /**
+     * It was {@link #COMPENSABLE} until its receipt was filed. It is reported as {@link #PAYABLE}.
+     */
+    REINSTATED;
 
     public boolean isRejected() {
       return this == REJECTED || this == COMPENSABLE;

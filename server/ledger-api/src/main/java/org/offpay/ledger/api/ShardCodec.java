@@ -9,6 +9,7 @@ import org.offpay.ledger.api.command.AddOpenWrite;
 import org.offpay.ledger.api.command.AdvanceClock;
 import org.offpay.ledger.api.command.AdvanceExpiry;
 import org.offpay.ledger.api.command.ApplyTransfer;
+import org.offpay.ledger.api.command.CloseCompensation;
 import org.offpay.ledger.api.command.CloseOpenWrite;
 import org.offpay.ledger.api.command.Compensate;
 import org.offpay.ledger.api.command.CompensateClaim;
@@ -23,6 +24,7 @@ import org.offpay.ledger.api.command.HoldRefund;
 import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.command.IssueCappedAllowance;
 import org.offpay.ledger.api.command.PayClaim;
+import org.offpay.ledger.api.command.PayCompensatedClaim;
 import org.offpay.ledger.api.command.PayRestoreClaim;
 import org.offpay.ledger.api.command.PutDocument;
 import org.offpay.ledger.api.command.PutDocumentOnce;
@@ -33,9 +35,11 @@ import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.command.RemoveFeedConsumer;
 import org.offpay.ledger.api.command.ReplaceKey;
 import org.offpay.ledger.api.command.ResolveWalletReference;
+import org.offpay.ledger.api.command.ResumeFeedConsumer;
 import org.offpay.ledger.api.command.RevokeDevice;
 import org.offpay.ledger.api.command.SealOutbox;
 import org.offpay.ledger.api.command.SetFeedCursor;
+import org.offpay.ledger.api.command.SetFeedStart;
 import org.offpay.ledger.api.command.SetOrderedStatus;
 import org.offpay.ledger.api.command.SetShardCount;
 import org.offpay.ledger.api.command.SetSilentGateways;
@@ -63,6 +67,7 @@ import org.offpay.ledger.api.query.ReadFeedExtent;
 import org.offpay.ledger.api.query.ReadFormerKey;
 import org.offpay.ledger.api.query.ReadNames;
 import org.offpay.ledger.api.query.ReadPendingCredits;
+import org.offpay.ledger.api.query.ReadRestoreStatus;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ReadSnapshotCredits;
 import org.offpay.ledger.api.query.ReadSnapshotDigest;
@@ -159,7 +164,12 @@ public final class ShardCodec {
           SetOrderedStatus.class,
           HoldRefund.class,
           CheckRevokedKey.class,
-          ReadConfirmedTime.class);
+          ReadConfirmedTime.class,
+          ReadRestoreStatus.class,
+          ResumeFeedConsumer.class,
+          SetFeedStart.class,
+          CloseCompensation.class,
+          PayCompensatedClaim.class);
 
   private static final ClassValue<Class<?>> RESULT_TYPES =
       new ClassValue<>() {

@@ -26,6 +26,7 @@ import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.Refund;
 import org.offpay.ledger.api.command.RefundById;
 import org.offpay.ledger.api.command.SealOutbox;
+import org.offpay.ledger.api.command.SetFeedStart;
 import org.offpay.ledger.api.command.SetShardCount;
 import org.offpay.ledger.api.command.SetSilentGateways;
 import org.offpay.ledger.api.query.CheckRevokedKey;
@@ -137,6 +138,7 @@ final class RequestPermissions {
   private static boolean changesCluster(ShardRequest<?> request) {
     return request instanceof SetShardCount
         || request instanceof ConfirmTime
+        || request instanceof SetFeedStart
         || (request instanceof PutDocumentOnce once && changesCluster(once.update()))
         || (request instanceof PutDocument put && OPERATOR_DOCUMENTS.contains(put.name()));
   }

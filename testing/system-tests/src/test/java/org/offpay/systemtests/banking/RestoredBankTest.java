@@ -32,6 +32,8 @@ import org.offpay.api.history.LedgerEvent;
 import org.offpay.api.history.StatementOrder;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.history.StatementQuery;
+import org.offpay.api.policy.Policy;
+import org.offpay.api.policy.VersionedPolicy;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.Consistency;
 import org.offpay.client.ApiCall;
@@ -118,9 +120,32 @@ class RestoredBankTest {
         .extracting(LedgerEvent::position)
         .doesNotContainAnyElementsOf(
             lostFeed.events().stream().map(LedgerEvent::position).toList());
+    FeedConsumer suspended =
+        cluster.callBank(BankCalls.commitCursor("core", null)).consumers().get(0);
+    assertThat(suspended.lostFrom()).isEqualTo(savedFeed.nextCursor());
+    assertRefused(ErrorCode.CURSOR_LOST, () -> readFeed(suspended.cursor()));
+    assertThat(cluster.runOffpay("bank feed read --consumer core").requireFailure())
+        .contains("cursor_lost", "feed commit core " + savedFeed.nextCursor());
+    cluster.callBank(BankCalls.commitCursor("core", suspended.resumeCursor()));
     assertThat(cluster.callBank(BankCalls.listConsumers()).consumers())
         .containsExactly(new FeedConsumer("core", savedFeed.nextCursor(), events.size()));
     cluster.runOffpay("audit --full").requireSuccess();
+  }
+
+  @Test
+  void updatePolicy_latestOfSeveralLostVersions_appliesAndOutranksTheEarlierOne()
+      throws IOException {
+    VersionedPolicy saved = cluster.callBank(BankCalls.getPolicy());
+    Policy earlier = saved.policy().withRetentionMillis(saved.policy().retentionMillis() + 1);
+    Policy latest = saved.policy().withRetentionMillis(saved.policy().retentionMillis() + 2);
+
+    cluster.callBank(BankCalls.updatePolicy(saved.version() + 2, latest));
+
+    assertRefused(
+        ErrorCode.VERSION_CONFLICT,
+        () -> cluster.callBank(BankCalls.updatePolicy(saved.version() + 1, earlier)));
+    assertThat(cluster.callBank(BankCalls.getPolicy()))
+        .isEqualTo(new VersionedPolicy(saved.version() + 3, latest));
   }
 
   @ParameterizedTest

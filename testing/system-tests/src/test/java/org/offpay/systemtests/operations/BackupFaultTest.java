@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.admin.ClusterDirectory;
+import org.offpay.admin.ShardHistory;
 import org.offpay.admin.backup.BackupDirectory;
 import org.offpay.admin.backup.BackupWriter;
 import org.offpay.admin.backup.restore.BackupContent;
@@ -25,6 +26,7 @@ import org.offpay.admin.backup.restore.BackupVerifier;
 import org.offpay.admin.backup.restore.RestoreOptions;
 import org.offpay.admin.provision.ClusterLayout;
 import org.offpay.admin.provision.ClusterProvisioner;
+import org.offpay.cluster.config.Topology;
 import org.offpay.io.FileIo;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.node.NodeServer;
@@ -144,6 +146,19 @@ class BackupFaultTest {
       }
       TestCluster.waitUntilAsserted(() -> assertThat(base).doesNotExist());
     }
+  }
+
+  @Test
+  void addShards_walletIdsCannotBeSaved_recordsAndActivatesNoShard() throws IOException {
+    Path offline = test.getCluster().getDirectory().getOfflineDirectory();
+    Files.createDirectories(offline.resolve("wallet-ids.gz/obstacle"));
+
+    test.tryCommand("topology", "add-shards", "--total=3").requireFailure();
+
+    assertThat(new ShardHistory(offline).readShardCount()).isZero();
+    Topology topology = test.getCluster().getAdmin().fetchTopology();
+    assertThat(topology.shards()).hasSize(3);
+    assertThat(topology.getActiveShardCount()).isEqualTo(SHARD_COUNT);
   }
 
   private BackupDirectory getBackup() {

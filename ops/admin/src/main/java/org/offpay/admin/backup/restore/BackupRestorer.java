@@ -24,6 +24,8 @@ import org.offpay.crypto.keyring.KeyRingDocument;
 import org.offpay.crypto.keyring.OfflineRing;
 import org.offpay.ledger.RestorePoint;
 import org.offpay.ledger.RestoredLedger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Creates a new cluster from a backup. It keeps the bank's keys, so receipts stay the same, and has
@@ -41,6 +43,8 @@ public record BackupRestorer(
    * one.
    */
   private static final Duration GROWTH_INTERVAL = Duration.ofSeconds(3);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(BackupRestorer.class);
 
   /** Installs a shard's files as a stopped node's replica. */
   public interface ReplicaInstaller {
@@ -124,15 +128,27 @@ public record BackupRestorer(
   private int prepareShards(ReplayedCluster cluster, BackupContent content, long nowMillis)
       throws IOException {
     ShardHistory history = new ShardHistory(offlineDirectory);
-    int shardCount =
-        Math.max(content.shardCount(), Math.max(history.readShardCount(), options.minShardCount()));
+    int activeCount =
+        Math.max(
+            cluster.getActiveShardCount(),
+            Math.max(history.readShardCount(), options.minShardCount()));
+    if (!history.isComplete()) {
+      LOGGER.warn(
+          "The last 'topology add-shards' did not finish: a wallet that was registered during it and is not in the backup may get another id");
+    }
+    int shardCount = Math.max(content.shardCount(), activeCount);
     cluster.addShards(shardCount);
     history.forEachWalletId(
         wallet ->
             cluster.getLedger(RestoredLedger.getDirectoryShard(wallet)).reserveWalletId(wallet));
     RestorePoint point = RestorePoint.create(nowMillis, options.gracePeriod());
+    int homeShardCount = cluster.getLedger(0).getHomeShardCount(activeCount);
+    List<String> consumers = cluster.getLedger(0).listFeedConsumers();
     for (int shard = 0; shard < shardCount; shard++) {
-      cluster.getLedger(shard).setRestorePoint(shardCount, point);
+      RestoredLedger ledger = cluster.getLedger(shard);
+      ledger.setHomeShardCount(homeShardCount);
+      ledger.addFeedConsumers(consumers);
+      ledger.setRestorePoint(shardCount, point);
     }
     // These name the old cluster's processes. Without them, the new cluster uses its version 0.
     cluster.getLedger(0).deleteDocument(Topology.DOCUMENT_NAME);

@@ -18,6 +18,8 @@ import org.offpay.admin.backup.BaseBackup;
 import org.offpay.admin.backup.ShardTasks;
 import org.offpay.admin.backup.log.SavedLogReader;
 import org.offpay.api.history.Cursor;
+import org.offpay.cluster.config.DocumentType;
+import org.offpay.cluster.config.Topology;
 import org.offpay.crypto.keyring.KeyRing;
 import org.offpay.crypto.keyring.KeyRingDocument;
 import org.offpay.io.CorruptStorageException;
@@ -103,6 +105,15 @@ final class ReplayedCluster implements Closeable {
 
   RestoredLedger getLedger(int shard) {
     return new RestoredLedger(shards.get(shard).getLedger());
+  }
+
+  /** Returns the number of shards that took new wallets, which excludes those being added. */
+  int getActiveShardCount() {
+    return getLedger(0)
+        .findDocument(Topology.DOCUMENT_NAME)
+        .map(DocumentType.TOPOLOGY.decoder())
+        .map(Topology::getActiveShardCount)
+        .orElse(base.manifest().shards().size());
   }
 
   /** Decodes the key rings of all bases and of the replayed ledger. */

@@ -7,7 +7,7 @@ import org.offpay.ledger.api.OpenWrite;
 /**
  * Removes an open write from the list. The result is false if it was not open.
  *
- * @param cancels whether its cause becomes the final answer of a transaction or a refund
+ * @param cancels whether every later attempt of it is refused
  */
 public record CloseOpenWrite(byte[] id, boolean cancels) implements Command<Boolean> {
   public CloseOpenWrite {

@@ -34,5 +34,8 @@ public sealed interface Command<R> extends ShardRequest<R>
         SetSilentGateways,
         SetFeedCursor,
         RemoveFeedConsumer,
+        ResumeFeedConsumer,
+        SetFeedStart,
+        CloseCompensation,
         SealOutbox,
         EpochCommand {}

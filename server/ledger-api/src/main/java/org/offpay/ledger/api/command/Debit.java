@@ -17,7 +17,8 @@ public sealed interface Debit<R> extends Command<R>
         IssueCappedAllowance,
         RefundById,
         PayRestoreClaim,
-        PayClaim {
+        PayClaim,
+        PayCompensatedClaim {
   WalletId wallet();
 
   /** Returns the final attempt of this command. */

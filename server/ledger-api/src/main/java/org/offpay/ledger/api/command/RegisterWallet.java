@@ -46,6 +46,12 @@ public record RegisterWallet(
     return (int) (wallet.value() >>> HASH_BITS) & (Limits.MAX_SHARD_COUNT - 1);
   }
 
+  /** Returns this registration with the home shard that it has under {@code shardCount}. */
+  public RegisterWallet withShardCount(int shardCount) {
+    return new RegisterWallet(
+        externalReference, selectShard(externalReference, shardCount), displayName, publicKey);
+  }
+
   /** The wallet of the reference, and whether it was registered before. */
   public record Result(WalletId wallet, boolean repeated) {}
 }

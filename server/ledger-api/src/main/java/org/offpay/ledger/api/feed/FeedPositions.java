@@ -30,6 +30,15 @@ public record FeedPositions(List<Gap> gaps) {
     return toPosition(index - 1) + 1;
   }
 
+  /** Returns the first position that the restore with {@code serialFloor} may have lost. */
+  public long getFirstLostPosition(long serialFloor) {
+    return gaps.stream()
+        .filter(gap -> gap.position() >= serialFloor)
+        .findFirst()
+        .map(gap -> toCursor(gap.index()))
+        .orElse(0L);
+  }
+
   /**
    * Returns the index of the next record of a cursor at {@code position}.
    *
@@ -44,7 +53,7 @@ public record FeedPositions(List<Gap> gaps) {
       } else if (position > lostPosition) {
         throw new RefusalException(
             RefusalCode.CURSOR_LOST,
-            "cursor position %d is from before a restore, which lost that shard's events from position %d on; discard them and continue there"
+            "cursor position %d is from before a restore, which lost that shard's events from position %d on; discard them and continue there, or at a registered consumer's resume_cursor"
                 .formatted(position, lostPosition));
       }
     }

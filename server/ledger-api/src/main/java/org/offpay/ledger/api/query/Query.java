@@ -30,4 +30,5 @@ public sealed interface Query<R> extends ShardRequest<R>
         ListEvidence,
         ListFeedConsumers,
         ReadFeedExtent,
+        ReadRestoreStatus,
         ScanQuery {}
