@@ -44,7 +44,7 @@ import org.offpay.gateway.warmup.BackgroundWarmUp;
 import org.offpay.gateway.warmup.GatewayWarmUp;
 import org.offpay.gateway.web.WebWalletRoutes;
 import org.offpay.ledgerclient.LedgerClient;
-import org.offpay.ledgerclient.document.DocumentWatcher;
+import org.offpay.protocol.keys.RestoreEpoch;
 import org.offpay.transport.Transport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,6 +96,12 @@ public final class GatewayServer implements AutoCloseable {
     addResource(
         MonitoringServer.start(
             config.monitoringAddress(), directory, registry, () -> readinessProblem.get()));
+    KeyRingOpener opener =
+        new KeyRingOpener(NativeCryptoProvider.INSTANCE, KeyFiles.readWrappingKey(directory));
+    DocumentType<OnlineKeys> keyType = KeyRingDocument.createOpenedType(opener::openRing);
+    OnlineKeys initialKeys = keyType.readInitialValue(directory);
+    ForeignCaches.renameFiles(
+        directory, dataDirectory, !RestoreEpoch.listEpochs(initialKeys.getPublicKeys()).isEmpty());
     TlsCredentials credentials = TlsCredentials.load(directory);
     Transport transport = addResource(new Transport(credentials, 1));
     LedgerClient ledger =
@@ -105,7 +111,8 @@ public final class GatewayServer implements AutoCloseable {
                 DocumentType.TOPOLOGY.readInitialValue(directory),
                 config.peerAddresses(),
                 dataDirectory));
-    Cluster cluster = new LedgerCluster(ledger, watchKeys(ledger, directory));
+    Cluster cluster =
+        new LedgerCluster(ledger, ledger.getDocuments().watchSignedDocument(keyType, initialKeys));
     TicketSupport.announceSupport(ledger, cluster.getKeys().getRing(), config.gatewayId());
     CertificateMetrics.registerGauge(registry, credentials);
     KeyMetrics.registerGauges(registry, () -> cluster.getKeys().getRing());
@@ -183,13 +190,6 @@ public final class GatewayServer implements AutoCloseable {
                 publicPort));
     readinessProblem = () -> warmUp.isRunning() ? Optional.of("warming up") : Optional.empty();
     logger.info("{} serves the public API on {}", identity, config.publicListenAddress());
-  }
-
-  private static DocumentWatcher<OnlineKeys> watchKeys(LedgerClient ledger, Path directory) {
-    KeyRingOpener opener =
-        new KeyRingOpener(NativeCryptoProvider.INSTANCE, KeyFiles.readWrappingKey(directory));
-    DocumentType<OnlineKeys> type = KeyRingDocument.createOpenedType(opener::openRing);
-    return ledger.getDocuments().watchSignedDocument(type, type.readInitialValue(directory));
   }
 
   private <T extends AutoCloseable> T addResource(T resource) {

@@ -145,11 +145,17 @@ public final class NodeServer implements AutoCloseable {
     server.register(Service.VERDICT_CACHE, new EmptyVerdictCache());
     client.getDocuments().watchDocument(DocumentType.OPAQUE_KEY_RING, new byte[0]);
     client.getDocuments().watchDocument(DocumentType.OPAQUE_POLICY, new byte[0]);
-    server.register(Service.TOPOLOGY, client.getDocuments().createService());
     server.register(
         Service.TOPOLOGY_OFFER,
         addComponent(new TopologyAnnouncer(nodeId, client.getShardClient(), topology))
             .createService());
+    server.register(
+        Service.TOPOLOGY,
+        client
+            .getDocuments()
+            .createService(
+                query ->
+                    replicas.findReplica(0).map(replica -> replica.readAppliedDocument(query))));
     server.register(Service.ADMINISTRATION, addComponent(new AdminService(replicas)));
 
     PrometheusMeterRegistry registry = MonitoringServer.createRegistry();

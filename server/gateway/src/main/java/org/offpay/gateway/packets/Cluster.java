@@ -9,6 +9,11 @@ public interface Cluster {
   /** Returns the latest known key ring: the same instance until its version changes. */
   OnlineKeys getKeys();
 
+  /** Returns false while {@link #getKeys} may lack revocations from before the gateway's start. */
+  default boolean hasConfirmedKeys() {
+    return true;
+  }
+
   ShardClient getShardClient();
 
   /** Completes once the key ring and the topology are at least as new as they were at this call. */

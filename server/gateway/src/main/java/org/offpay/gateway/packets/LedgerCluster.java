@@ -16,6 +16,11 @@ public record LedgerCluster(LedgerClient ledger, DocumentWatcher<OnlineKeys> key
   }
 
   @Override
+  public boolean hasConfirmedKeys() {
+    return keyWatcher.findConfirmed().isPresent();
+  }
+
+  @Override
   public ShardClient getShardClient() {
     return ledger.getShardClient();
   }

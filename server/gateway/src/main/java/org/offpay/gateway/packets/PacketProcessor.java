@@ -163,6 +163,10 @@ record PacketProcessor(
   }
 
   private void signDecisions(ShardBatch batch, long[] decisions, long responseNanos) {
+    if (!cluster.hasConfirmedKeys()) {
+      deferTasks(batch.tasks(), new Partition(batch.shard()));
+      return;
+    }
     KnownDocuments known = confirmer.getKnownDocuments();
     OnlineKeys keys = known.keys();
     List<PacketTask> signed = new ArrayList<>(decisions.length);

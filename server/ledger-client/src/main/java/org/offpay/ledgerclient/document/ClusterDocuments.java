@@ -7,15 +7,19 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.DocumentType;
 import org.offpay.cluster.config.Topology;
 import org.offpay.io.CriticalThreads;
 import org.offpay.ledger.api.Cbor;
+import org.offpay.ledger.api.Document;
+import org.offpay.ledger.api.query.GetDocument;
 import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.transport.Futures;
 import org.offpay.transport.NodeLink;
@@ -42,11 +46,15 @@ public final class ClusterDocuments implements AutoCloseable {
   private final List<DocumentDiscovery> discoveries = new CopyOnWriteArrayList<>();
   private final ScheduledExecutorService executor = CriticalThreads.createScheduler("documents");
 
+  /** A hung disk must not delay a revocation. */
+  private final ScheduledExecutorService cacheExecutor =
+      CriticalThreads.createScheduler("document-caches");
+
   public ClusterDocuments(ShardClient client, Path cacheDirectory) {
     this.client = client;
     this.cacheDirectory = cacheDirectory;
     schedulePoll(() -> watchers.forEach(DocumentWatcher::refresh));
-    executor.scheduleWithFixedDelay(
+    cacheExecutor.scheduleWithFixedDelay(
         () -> watchers.forEach(watcher -> watcher.getCache().scrubFile()),
         SCRUB_INTERVAL_SECONDS,
         SCRUB_INTERVAL_SECONDS,
@@ -72,20 +80,39 @@ public final class ClusterDocuments implements AutoCloseable {
                         request -> callNodes(request, transport, peerAddresses))));
   }
 
-  /** Returns the handler of {@link Service#TOPOLOGY}, which serves the watched documents. */
-  public ServiceHandler createService() {
+  /**
+   * Returns the handler of {@link Service#TOPOLOGY}, which serves the watched documents. {@code
+   * replicaReader} reads this node's replica of shard 0, if it has one: the shard may have stopped
+   * before any process polled its last update.
+   */
+  public ServiceHandler createService(
+      Function<GetDocument, Optional<CompletableFuture<Document>>> replicaReader) {
     return (caller, payload) -> {
       DocumentDiscovery.Request request =
           Cbor.decode(ByteBufUtil.getBytes(payload), DocumentDiscovery.Request.class);
       DocumentWatcher<?> watcher = getWatcher(request.getName());
-      // Unlike the other initial documents, the default policy may never have been the bank's.
-      if (watcher.getName().equals(DocumentType.OPAQUE_POLICY.name())
-          && watcher.getCurrent().version() == 0
-          && watcher.findConfirmed().isEmpty()) {
-        throw new IllegalArgumentException("this node has not read the policy yet");
-      }
-      return CompletableFuture.completedFuture(
-          Cbor.encode(watcher.exportDocument(request.knownVersion())));
+      Document polled = watcher.exportDocument(request.knownVersion());
+      Optional<CompletableFuture<Document>> replicaRead =
+          replicaReader.apply(new GetDocument(request.getName(), request.knownVersion()));
+      return replicaRead
+          .orElseGet(() -> CompletableFuture.completedFuture(polled))
+          .orTimeout(POLL_INTERVAL_MILLIS / 2, TimeUnit.MILLISECONDS)
+          .handle(
+              (applied, error) -> {
+                Document newest =
+                    error == null && applied.version() > polled.version() ? applied : polled;
+                boolean isAuthoritative =
+                    replicaRead.isPresent() && error == null && watcher.findConfirmed().isPresent();
+                // Unlike the other initial documents, the default policy may never have been the
+                // bank's.
+                if (newest.version() == 0
+                    && !isAuthoritative
+                    && watcher.getName().equals(DocumentType.OPAQUE_POLICY.name())) {
+                  throw new IllegalArgumentException(
+                      "this node cannot tell whether a policy was set");
+                }
+                return Cbor.encode(newest);
+              });
     };
   }
 
@@ -149,7 +176,7 @@ public final class ClusterDocuments implements AutoCloseable {
   /** Starts to watch a document, from its cached version or else from {@code initialValue}. */
   public <T> DocumentWatcher<T> watchDocument(DocumentType<T> type, T initialValue) {
     DocumentWatcher<T> watcher =
-        new DocumentWatcher<>(client, type, initialValue, cacheDirectory, executor);
+        new DocumentWatcher<>(client, type, initialValue, cacheDirectory, executor, cacheExecutor);
     watchers.add(watcher);
     watcher.refresh();
     return watcher;
@@ -170,5 +197,6 @@ public final class ClusterDocuments implements AutoCloseable {
   @Override
   public void close() {
     executor.shutdown();
+    cacheExecutor.shutdown();
   }
 }

@@ -92,11 +92,11 @@ final class DocumentCache {
     }
   }
 
-  /** An operator's commands share a cache, so the file may hold another intact version. */
+  /** An operator's commands share a cache, so the file may hold a later intact version. */
   private boolean holdsOtherVersion() {
     try {
       CachedDocument cached = ConfigCodec.read(file, CachedDocument.class);
-      return cached.version() != expectedVersion
+      return cached.version() > expectedVersion
           && Objects.equals(cached.checksum(), computeChecksum(cached.version(), cached.content()));
     } catch (ConfigException e) {
       return false;

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -33,6 +34,9 @@ public final class DocumentWatcher<T> {
   private static final int DOCUMENT_SHARD = 0;
   private static final int MAX_UPDATE_ATTEMPTS = 10;
 
+  /** After this time, a version is published before it is in the cache. */
+  private static final long CACHE_WRITE_TIMEOUT_MILLIS = 1_000;
+
   /** A document's content with its version, which is 0 for the content that {@code init} wrote. */
   public record Versioned<T>(long version, T value) {}
 
@@ -40,6 +44,7 @@ public final class DocumentWatcher<T> {
   private final DocumentType<T> type;
   private final DocumentCache cache;
   private final Executor executor;
+  private final Executor cacheExecutor;
   private final List<Consumer<T>> listeners = new CopyOnWriteArrayList<>();
   private final AtomicLong completedReadCount = new AtomicLong();
   private final CompletableFuture<Boolean> firstConfirmation = new CompletableFuture<>();
@@ -63,10 +68,12 @@ public final class DocumentWatcher<T> {
       DocumentType<T> type,
       T initialValue,
       Path cacheDirectory,
-      Executor executor) {
+      Executor executor,
+      Executor cacheExecutor) {
     this.client = client;
     this.type = type;
     this.executor = executor;
+    this.cacheExecutor = cacheExecutor;
     cache = new DocumentCache(FileNames.getDocumentCacheFile(cacheDirectory, type.name()));
     current = new Versioned<>(0, initialValue);
     CachedDocument cached = cache.readDocument(type).orElse(null);
@@ -308,7 +315,9 @@ public final class DocumentWatcher<T> {
   }
 
   private void publishDocument(Versioned<T> latest, byte[] content) {
-    cache.writeDocument(latest.version(), content);
+    CompletableFuture.runAsync(() -> cache.writeDocument(latest.version(), content), cacheExecutor)
+        .completeOnTimeout(null, CACHE_WRITE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        .join();
     synchronized (listeners) {
       current = latest;
       unverifiedCache = null;

@@ -9,6 +9,7 @@ import static org.offpay.transport.TestNetwork.waitUntil;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -195,7 +196,12 @@ class DocumentWatcherTest {
     ClusterDocuments documents = network.closeAfterTest(new ClusterDocuments(client, directory));
     documents.startDiscovery(
         new DocumentWatcher<>(
-            client, DocumentType.TOPOLOGY, client.getTopology(), directory, Runnable::run),
+            client,
+            DocumentType.TOPOLOGY,
+            client.getTopology(),
+            directory,
+            Runnable::run,
+            Runnable::run),
         cluster.nodes.get(0).transport,
         Map.of());
     DocumentWatcher<String> watcher = documents.watchSignedDocument(signedType, "signed first");
@@ -216,7 +222,11 @@ class DocumentWatcherTest {
     record OldRequest(long knownVersion) {}
     ClusterDocuments documents = network.closeAfterTest(new ClusterDocuments(client, directory));
     documents.watchDocument(DocumentType.TOPOLOGY, client.getTopology());
-    cluster.nodes.get(0).server.register(Service.TOPOLOGY, documents.createService());
+    cluster
+        .nodes
+        .get(0)
+        .server
+        .register(Service.TOPOLOGY, documents.createService(query -> Optional.empty()));
 
     byte[] response =
         awaitResult(
@@ -255,12 +265,52 @@ class DocumentWatcherTest {
     assertThat(watcher.findConfirmed()).contains(new Versioned<>(2, "committed"));
   }
 
+  @Test
+  void refresh_cacheWriteNeverFinishes_publishesTheVersion() {
+    storeDocument(1, "revoked");
+    DocumentWatcher<String> watcher =
+        new DocumentWatcher<>(client, TYPE, "initial", directory, Runnable::run, write -> {});
+
+    assertThat(awaitResult(watcher.refresh())).isEqualTo(new Versioned<>(1, "revoked"));
+    assertThat(getCacheFile()).doesNotExist();
+  }
+
+  @Test
+  void createService_policyChangedAfterTheLastPoll_answersOnlyFromAReplica() {
+    ClusterDocuments documents = network.closeAfterTest(new ClusterDocuments(client, directory));
+    awaitResult(documents.watchDocument(DocumentType.OPAQUE_POLICY, new byte[0]).refresh());
+    Document applied = new Document(1, new byte[] {7});
+    cluster
+        .nodes
+        .get(0)
+        .server
+        .register(
+            Service.TOPOLOGY,
+            documents.createService(
+                query -> Optional.of(CompletableFuture.completedFuture(applied))));
+    cluster
+        .nodes
+        .get(1)
+        .server
+        .register(Service.TOPOLOGY, documents.createService(query -> Optional.empty()));
+    byte[] request =
+        Cbor.encode(new DocumentDiscovery.Request(0, DocumentType.OPAQUE_POLICY.name()));
+
+    assertThat(
+            awaitResult(client.callNode(0, Service.TOPOLOGY, request, TestNetwork.TIMEOUT_MILLIS)))
+        .isEqualTo(Cbor.encode(applied));
+    assertThat(client.callNode(1, Service.TOPOLOGY, request, TestNetwork.TIMEOUT_MILLIS))
+        .failsWithin(Duration.ofMinutes(1))
+        .withThrowableThat()
+        .withMessageContaining("cannot tell");
+  }
+
   private Path getCacheFile() {
     return FileNames.getDocumentCacheFile(directory, TYPE.name());
   }
 
   private DocumentWatcher<String> createWatcher() {
-    return new DocumentWatcher<>(client, TYPE, "initial", directory, Runnable::run);
+    return new DocumentWatcher<>(client, TYPE, "initial", directory, Runnable::run, Runnable::run);
   }
 
   private void storeDocument(long version, String text) {

@@ -28,6 +28,7 @@ import org.offpay.ledger.Ledger;
 import org.offpay.ledger.PaymentScreening;
 import org.offpay.ledger.api.ConfirmTime;
 import org.offpay.ledger.api.Decision;
+import org.offpay.ledger.api.Document;
 import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.FlushOutbox;
 import org.offpay.ledger.api.RefusalException;
@@ -224,6 +225,13 @@ public final class ShardReplica implements AutoCloseable {
 
   public ReplicaBackup getBackup() {
     return backup;
+  }
+
+  /** Reads a document as far as this replica has applied the log. It needs no leader. */
+  public CompletableFuture<Document> readAppliedDocument(GetDocument query) {
+    return readLedger(
+        ledger -> (Document) ((Reply.Success) ledger.query(query)).result(),
+        resources.queryExecutor);
   }
 
   public RepairCounters getRepairCounters() {
