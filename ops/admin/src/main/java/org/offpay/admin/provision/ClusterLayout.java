@@ -1,5 +1,6 @@
 package org.offpay.admin.provision;
 
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -150,6 +151,12 @@ public record ClusterLayout(
     String stripped = text.strip();
     boolean hasPort = stripped.contains(":") && !stripped.endsWith("]");
     Address address = Address.parse(hasPort ? stripped : stripped + ":" + defaultPort);
+    if (URI.create("https://" + address).getHost() == null) {
+      throw new IllegalArgumentException(
+          "the host of '"
+              + text
+              + "' is not valid in a URL; use only letters, digits, '-' and '.'");
+    }
     if (address.port() == 0) {
       throw new IllegalArgumentException("the port of '" + text + "' must not be 0");
     }

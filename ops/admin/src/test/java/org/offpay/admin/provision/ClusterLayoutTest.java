@@ -27,7 +27,8 @@ class ClusterLayoutTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "a@", "@a", "a@b@c", "a:b", "a:0", "a:65535", "https://a", "a b"})
+  @ValueSource(
+      strings = {"", "a@", "@a", "a@b@c", "a:b", "a:0", "a:65535", "https://a", "a b", "bank_1"})
   void parseNode_invalidSpec_isRefused(String spec) {
     assertThatThrownBy(() -> ClusterLayout.parseNode(0, spec))
         .isInstanceOf(IllegalArgumentException.class);

@@ -1,5 +1,6 @@
 package org.offpay.cli.root;
 
+import java.io.IOException;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -31,9 +32,21 @@ public abstract class RootCommand {
     ErrorReporter errorReporter = new ErrorReporter(() -> stackTraceRequested);
     return new CommandLine(this)
         .setExpandAtFiles(false)
+        .setExecutionStrategy(RootCommand::executeAndCheckOutput)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler(errorReporter)
         .setExecutionExceptionHandler(errorReporter);
+  }
+
+  private static int executeAndCheckOutput(CommandLine.ParseResult arguments) {
+    int exitCode = new CommandLine.RunLast().execute(arguments);
+    CommandLine parser = arguments.commandSpec().commandLine();
+    // System.out hides its errors from a writer that wraps it.
+    if (parser.getOut().checkError() || System.out.checkError()) {
+      String message = "cannot write to standard output";
+      throw new CommandLine.ExecutionException(parser, message, new IOException(message));
+    }
+    return exitCode;
   }
 
   static final class ManifestVersion implements IVersionProvider {
