@@ -337,7 +337,8 @@ public final class BankEndpoints {
           FraudProofPage.class,
           "List proofs of double spends and overspends, by wallet and serial",
           Parameter.FROM_WALLET,
-          Parameter.FROM_SERIAL);
+          Parameter.FROM_SERIAL,
+          Parameter.OTHER_PAYMENTS);
   public static final Endpoint<CompensationRequest, Compensation> COMPENSATE =
       TABLE.addWrite(
           "compensate",

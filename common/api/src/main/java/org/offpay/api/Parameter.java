@@ -82,6 +82,12 @@ public record Parameter<T>(
           Boolean.class,
           Parameter::parseBoolean,
           "Whether to return this gateway's copy, which needs no shard and may be stale.");
+  public static final Parameter<Boolean> OTHER_PAYMENTS =
+      new Parameter<>(
+          "other_payments",
+          Boolean.class,
+          Parameter::parseBoolean,
+          "With false, other_payments is empty, and a page covers more allowances.");
   public static final Parameter<String> FROM_NAME =
       new Parameter<>(
           "from_name", String.class, Parameter::parseReference, "The previous page's next_name.");

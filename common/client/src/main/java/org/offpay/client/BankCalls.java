@@ -246,7 +246,14 @@ public final class BankCalls {
 
   public static ApiCall<FraudProofPage> listFraudProofs(
       @Nullable WalletId fromWallet, long fromSerial) {
+    return listFraudProofs(fromWallet, fromSerial, null);
+  }
+
+  /** With {@code otherPayments} false, the proofs name the rejected payments but do not verify. */
+  public static ApiCall<FraudProofPage> listFraudProofs(
+      @Nullable WalletId fromWallet, long fromSerial, @Nullable Boolean otherPayments) {
     return CallBuilder.of(BankEndpoints.LIST_FRAUD_PROOFS)
+        .with(Parameter.OTHER_PAYMENTS, otherPayments)
         .with(Parameter.FROM_WALLET, fromWallet)
         .with(Parameter.FROM_SERIAL, fromSerial)
         .build();

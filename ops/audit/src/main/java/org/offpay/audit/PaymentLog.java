@@ -7,14 +7,18 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.function.Consumer;
 import org.offpay.protocol.Payment;
 import org.offpay.protocol.WalletId;
+import org.offpay.protocol.crypto.SecretBytes;
+import org.offpay.protocol.crypto.Sha256;
 
 /**
  * The settled payments of an audit, in a temporary file. Shards are replayed in no common order, so
@@ -23,12 +27,15 @@ import org.offpay.protocol.WalletId;
 final class PaymentLog implements Closeable {
   private static final int BUFFER_BYTES = 1 << 16;
 
+  /** Unknown to payers, who can make 64 bits of two payment ids collide. */
+  private static final byte[] ID_SALT = SecretBytes.generate(new SecureRandom()).exposeBytes();
+
   private final FileChannel file;
   private final DataOutputStream output;
   private long entryCount;
 
-  /** {@code idPrefix} is the first 64 bits of the payment id. */
-  record SettledPayment(long idPrefix, WalletId payer, WalletId payee, long serial, long amount) {}
+  /** {@code idHash} is the result of {@link #hashId}. */
+  record SettledPayment(long idHash, WalletId payer, WalletId payee, long serial, long amount) {}
 
   PaymentLog() throws IOException {
     file =
@@ -42,13 +49,16 @@ final class PaymentLog implements Closeable {
             new BufferedOutputStream(Channels.newOutputStream(file), BUFFER_BYTES));
   }
 
-  static long parseIdPrefix(String paymentId) {
-    return HexFormat.fromHexDigitsToLong(paymentId, 0, 2 * Long.BYTES);
+  /** Returns the first 64 bits of a salted hash of the whole id. */
+  static long hashId(String paymentId) {
+    byte[] id = HexFormat.of().parseHex(paymentId);
+    byte[] salted = ByteBuffer.allocate(ID_SALT.length + id.length).put(ID_SALT).put(id).array();
+    return ByteBuffer.wrap(Sha256.computeDigest(salted)).getLong();
   }
 
   void appendPayment(String paymentId, Payment payment) {
     try {
-      output.writeLong(parseIdPrefix(paymentId));
+      output.writeLong(hashId(paymentId));
       output.writeLong(payment.payer().value());
       output.writeLong(payment.payee().wallet().value());
       output.writeLong(payment.serial());

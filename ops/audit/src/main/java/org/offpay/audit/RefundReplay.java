@@ -28,11 +28,11 @@ final class RefundReplay {
   private final Map<PaymentKey, List<LedgerEvent>> refundsByPayer = new HashMap<>();
   private final Map<PaymentKey, LedgerEvent> compensationsByPayee = new HashMap<>();
 
-  /** Among one wallet's payments, 64 bits of the id are unique. */
-  private record PaymentKey(WalletId wallet, long idPrefix) {
+  /** Among one wallet's payments, the id's hash is unique. */
+  private record PaymentKey(WalletId wallet, long idHash) {
     static PaymentKey ofRecipient(LedgerEvent event) {
       return new PaymentKey(
-          requireNonNull(event.recipient()), PaymentLog.parseIdPrefix(event.reference()));
+          requireNonNull(event.recipient()), PaymentLog.hashId(event.reference()));
     }
   }
 
@@ -68,7 +68,7 @@ final class RefundReplay {
     compensationsByPayee.forEach(
         (key, claim) ->
             checkRefunds(
-                removeRefunds(claim.wallet(), key.idPrefix()), key.wallet(), sumPayouts(claim)));
+                removeRefunds(claim.wallet(), key.idHash()), key.wallet(), sumPayouts(claim)));
     refundsByPayer.forEach(
         (key, refunds) -> {
           boolean mayBePastRetention = oldestCursor.getPosition(key.wallet().shard()) > 0;
@@ -135,7 +135,7 @@ final class RefundReplay {
   }
 
   private void checkPayment(PaymentLog.SettledPayment payment) {
-    List<LedgerEvent> refunds = removeRefunds(payment.payer(), payment.idPrefix());
+    List<LedgerEvent> refunds = removeRefunds(payment.payer(), payment.idHash());
     checkRefunds(refunds, payment.payee(), payment.amount());
     for (LedgerEvent refund : refunds) {
       RefundDetails details = refund.refund();
@@ -145,15 +145,15 @@ final class RefundReplay {
           "names another serial than its payment");
     }
     LedgerEvent compensation =
-        compensationsByPayee.get(new PaymentKey(payment.payee(), payment.idPrefix()));
+        compensationsByPayee.get(new PaymentKey(payment.payee(), payment.idHash()));
     if (compensation != null) {
       violations.checkEvent(false, compensation, "is for a payment that settled");
     }
   }
 
-  private List<LedgerEvent> removeRefunds(WalletId payer, long idPrefix) {
+  private List<LedgerEvent> removeRefunds(WalletId payer, long idHash) {
     return Objects.requireNonNullElse(
-        refundsByPayer.remove(new PaymentKey(payer, idPrefix)), List.of());
+        refundsByPayer.remove(new PaymentKey(payer, idHash)), List.of());
   }
 
   private void checkRefunds(List<LedgerEvent> refunds, WalletId payee, long paidAmount) {

@@ -141,6 +141,14 @@ class FeedReplayTest {
   }
 
   @Test
+  void checkRefunds_idSharesOnlyAPrefixWithAPayment_isNotMatchedWithIt() throws IOException {
+    String otherId = feed.get(2).reference().substring(0, 16) + "0".repeat(48);
+    addTransfer(EventType.COMPENSATION, PAYER, PAYEE, 5, otherId, null);
+    addTransfer(EventType.REFUND, PAYEE, PAYER, 5, otherId, createDetails(9));
+    assertThat(auditRows(50, 70, 30)).isEmpty();
+  }
+
+  @Test
   void checkRefunds_replayedBeforeItsPaymentOrClaim_findsNothing() throws IOException {
     addTransfer(EventType.REFUND, PAYEE, PAYER, 5, computeId(signPayment(1, 5)), null);
     addTransfer(EventType.COMPENSATION, PAYER, PAYEE, 5, feed.get(3).reference(), null);

@@ -14,6 +14,7 @@ import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.tls.TlsCredentials;
 import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.FlushOutbox;
+import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.ShardRequest;
@@ -97,6 +98,9 @@ public final class LedgerClient implements AutoCloseable {
 
   /** Returns whether the cluster has {@code shard}. A negative answer is confirmed by shard 0. */
   public CompletableFuture<Boolean> checkShardExists(int shard) {
+    if (shard >= Limits.MAX_SHARD_COUNT) {
+      return CompletableFuture.completedFuture(false);
+    }
     return isShardKnown(shard)
         ? CompletableFuture.completedFuture(true)
         : topologyWatcher.refresh().thenApply(latest -> shard < latest.value().shards().size());

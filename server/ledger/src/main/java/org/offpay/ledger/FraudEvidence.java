@@ -6,23 +6,32 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.Cbor;
+import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.Evidence;
+import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.query.ListEvidence;
 import org.offpay.ledger.store.RowStore;
 import org.offpay.protocol.Outcome;
+import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.PaymentLayout;
 
 /** Keeps a bounded number of proofs for each misused allowance, and blocks its wallet. */
 final class FraudEvidence {
   static final int MAX_PROOFS_PER_ALLOWANCE = 8;
 
+  /** Beyond these, a copy counts as new fraud. */
+  private static final int MAX_DIGESTS_PER_ALLOWANCE = Limits.MAX_SERIAL_COUNT;
+
   private final RowStore rows;
+  private final ShardFormat format;
   private final ShardClock clock;
   private final Wallets wallets;
   private final Allowances allowances;
 
-  FraudEvidence(RowStore rows, ShardClock clock, Wallets wallets, Allowances allowances) {
+  FraudEvidence(
+      RowStore rows, ShardFormat format, ShardClock clock, Wallets wallets, Allowances allowances) {
     this.rows = rows;
+    this.format = format;
     this.clock = clock;
     this.wallets = wallets;
     this.allowances = allowances;
@@ -46,18 +55,37 @@ final class FraudEvidence {
     Evidence[] stored = Rows.read(rows, key, Evidence[].class);
     List<Evidence> proofs = new ArrayList<>(stored == null ? List.of() : Arrays.asList(stored));
     int length = PaymentLayout.BODY_LENGTH;
-    if (proofs.size() == MAX_PROOFS_PER_ALLOWANCE
-        || proofs.stream()
-            .anyMatch(
-                proof ->
-                    Arrays.equals(
-                        proof.rejectedPayment(), 0, length, rejectedPayment, 0, length))) {
+    if (proofs.stream()
+        .anyMatch(
+            proof ->
+                Arrays.equals(proof.rejectedPayment(), 0, length, rejectedPayment, 0, length))) {
       return;
     }
-    proofs.add(
-        new Evidence(outcome, clock.getTimeMillis(), terms, rejectedPayment, recordedPayment));
-    rows.put(key, Cbor.encode(proofs));
+    if (proofs.size() < MAX_PROOFS_PER_ALLOWANCE) {
+      proofs.add(
+          new Evidence(outcome, clock.getTimeMillis(), terms, rejectedPayment, recordedPayment));
+      rows.put(key, Cbor.encode(proofs));
+    } else if (!format.isAtLeast(EntryFormat.V5) || !addDigest(terms, rejectedPayment)) {
+      return;
+    }
     wallets.blockForFraud(terms.wallet(), outcome, clock.getTimeMillis());
+  }
+
+  /** Remembers a rejected payment that gets no proof, and returns whether it is new. */
+  private boolean addDigest(AllowanceTerms terms, byte[] rejectedPayment) {
+    long[] fields = {terms.wallet().value(), terms.getLastSerial()};
+    byte[] key =
+        Table.FURTHER_FRAUD.createKey(PaymentId.compute(rejectedPayment, 0).toBytes(), fields);
+    if (rows.get(key) != null) {
+      return false;
+    }
+    CappedTotal count =
+        CappedTotal.read(rows, Table.FURTHER_FRAUD.createKey(fields), MAX_DIGESTS_PER_ALLOWANCE);
+    if (count.getRemaining() > 0) {
+      count.add(1);
+      rows.put(key, Table.NO_VALUE);
+    }
+    return true;
   }
 
   ListEvidence.Result list(ListEvidence query) {

@@ -113,7 +113,7 @@ final class Shard {
     allowances = new Allowances(rows, clock, wallets, feed, live, restore);
     deniedAllowances = new DeniedAllowances(rows, format, clock, wallets, live, allowances);
     wallets.setProfileListener(deniedAllowances::onProfileChange);
-    evidence = new FraudEvidence(rows, clock, wallets, allowances);
+    evidence = new FraudEvidence(rows, format, clock, wallets, allowances);
     settlement =
         new Settlement(
             format,

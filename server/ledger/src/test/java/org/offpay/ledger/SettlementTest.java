@@ -234,4 +234,18 @@ class SettlementTest {
 
     assertThat(shard.readWallet(payer).profile().status()).isEqualTo(WalletStatus.ACTIVE);
   }
+
+  @Test
+  void decide_fraudBeyondTheProofLimitAfterActivation_blocksUnlessItIsACopy() {
+    for (int amount = 1; amount <= FraudEvidence.MAX_PROOFS_PER_ALLOWANCE + 1; amount++) {
+      shard.settle(TestPayment.create(allowance, 0, payee, amount));
+    }
+    shard.call(new SetWalletStatus(payer, WalletStatus.ACTIVE, "case-1"));
+
+    shard.settle(
+        TestPayment.create(allowance, 0, payee, FraudEvidence.MAX_PROOFS_PER_ALLOWANCE + 1));
+    assertThat(shard.readWallet(payer).profile().status()).isEqualTo(WalletStatus.ACTIVE);
+    shard.settle(TestPayment.create(allowance, 0, payee, 50));
+    assertThat(shard.readWallet(payer).profile().status()).isEqualTo(WalletStatus.BLOCKED);
+  }
 }

@@ -29,6 +29,12 @@ public record FraudProof(
         List<SignedPayment> otherPayments) {
   /** Returns why this is no proof, or nothing if it is one. */
   public Optional<String> findDefect(CryptoProvider crypto, BankKeys keys) {
+    return findDefect(crypto, keys, new HashSet<>());
+  }
+
+  /** Skips the signatures of {@code verifiedPayments}, and adds those that it verifies. */
+  public Optional<String> findDefect(
+      CryptoProvider crypto, BankKeys keys, Set<SignedPayment> verifiedPayments) {
     if (!keys.verifySignature(crypto, allowance)) {
       return Optional.of("the allowance is not signed by the bank");
     }
@@ -43,9 +49,10 @@ public record FraudProof(
       if (!isUnderAllowance(signed.payment(), allowance.allowance())) {
         return Optional.of("payment " + paymentId + " is not under the allowance");
       }
-      if (!signed.verifySignature(crypto, keys.getBankId())) {
+      if (!verifiedPayments.contains(signed) && !signed.verifySignature(crypto, keys.getBankId())) {
         return Optional.of("payment " + paymentId + " is not signed by the payer");
       }
+      verifiedPayments.add(signed);
     }
     boolean isViolation = outcome == Outcome.SERIAL_CONFLICT ? reusesSerial() : exceedsAllowance();
     return isViolation ? Optional.empty() : Optional.of("the payments are within the allowance");

@@ -9,12 +9,15 @@ public record LatestAudits(List<AuditResult> audits) {
 
   /**
    * Replaces only the audit of the same scope, so that balanced totals do not hide a failed full
-   * audit.
+   * audit. One that is dated after {@code nowMillis} is always replaced.
    */
-  public LatestAudits withResult(AuditResult result) {
+  public LatestAudits withResult(AuditResult result, long nowMillis) {
     if (audits.stream()
         .anyMatch(
-            audit -> audit.scope() == result.scope() && audit.timeMillis() > result.timeMillis())) {
+            audit ->
+                audit.scope() == result.scope()
+                    && audit.timeMillis() > result.timeMillis()
+                    && audit.timeMillis() <= nowMillis)) {
       // A delayed attempt must not clear the alert of a later audit.
       return this;
     }

@@ -128,11 +128,19 @@ public final class PacketVerifier {
    */
   public PacketCheck checkPayee(Opened opened) {
     PayeeAddress payee = opened.getPayee();
-    AddressKey addressKey = addressKeysByVersion.get(payee.keyVersion());
-    if (addressKey == null || !addressKey.verifyAddress(payee)) {
-      return new Rejected(opened.paymentId(), Outcome.UNKNOWN_PAYEE, addressKey == null);
+    if (!verifyAddress(payee)) {
+      return new Rejected(
+          opened.paymentId(),
+          Outcome.UNKNOWN_PAYEE,
+          !addressKeysByVersion.containsKey(payee.keyVersion()));
     }
     return new PacketCheck.Verified(opened.paymentId(), opened.signedPayment());
+  }
+
+  /** Returns whether one of the bank's address keys issued {@code address}. */
+  public boolean verifyAddress(PayeeAddress address) {
+    AddressKey addressKey = addressKeysByVersion.get(address.keyVersion());
+    return addressKey != null && addressKey.verifyAddress(address);
   }
 
   /**

@@ -92,8 +92,17 @@ public record BankSession(GatewayClients gateways, ApiClient client, VersionedPo
     Matcher id = WALLET_ID.matcher(text);
     boolean isId = id.matches();
     if (isId) {
-      findWallet(BankCalls.getWallet(WalletId.parse(id.group(2)), Consistency.AVAILABLE))
-          .ifPresent(matches::add);
+      try {
+        findWallet(BankCalls.getWallet(WalletId.parse(id.group(2)), Consistency.AVAILABLE))
+            .ifPresent(matches::add);
+      } catch (ApiException e) {
+        // An account number can look like the id of a wallet on a shard that only shard 0 rules
+        // out.
+        if (id.group(1) != null || !e.hasCode(ErrorCode.UNAVAILABLE)) {
+          throw e;
+        }
+        return findByReferenceIfAvailable(text).orElseThrow(() -> e);
+      }
     }
     if (!isId || id.group(1) == null) {
       (matches.isEmpty() ? findByReference(text) : findByReferenceIfAvailable(text))

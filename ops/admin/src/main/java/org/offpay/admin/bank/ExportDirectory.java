@@ -2,6 +2,7 @@ package org.offpay.admin.bank;
 
 import java.io.IOException;
 import java.io.Writer;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -10,6 +11,7 @@ import org.offpay.admin.csv.Column;
 import org.offpay.admin.csv.CsvTable;
 import org.offpay.api.CsvText;
 import org.offpay.api.Currency;
+import org.offpay.api.Validation;
 import org.offpay.api.snapshot.Snapshot;
 import org.offpay.api.snapshot.SnapshotRow;
 import org.offpay.client.BankCalls;
@@ -46,7 +48,18 @@ public record ExportDirectory(Path path) {
             row ->
                 consumer.accept(
                     WalletId.parse(row.getCell(WALLET)),
-                    currency.parseAmount(row.getCell(BALANCE), '.')));
+                    parseBalance(row.getCell(BALANCE), currency)));
+  }
+
+  /** Unlike one amount, a balance may use all of a {@code long}. */
+  private static long parseBalance(String text, Currency currency) {
+    try {
+      return new BigDecimal(text).movePointRight(currency.minorUnitDigits()).longValueExact();
+    } catch (NumberFormatException | ArithmeticException e) {
+      throw new IllegalArgumentException(
+          "balance '" + Validation.abbreviate(text) + "' is not an amount in " + currency.code(),
+          e);
+    }
   }
 
   public Snapshot exportSnapshot(BankSession bank) throws IOException {

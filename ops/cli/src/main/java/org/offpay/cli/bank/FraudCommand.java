@@ -4,8 +4,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
@@ -72,7 +76,10 @@ final class FraudCommand {
     @Override
     protected void runCommand(BankSession bank) throws IOException {
       List<FraudProof> proofs =
-          readProofs(bank, payerText == null ? null : bank.resolveWallet(payerText).wallet());
+          readProofs(
+              bank,
+              payerText == null ? null : bank.resolveWallet(payerText).wallet(),
+              /* hasOtherPayments= */ true);
       try (ApiClient publicClient = bank.gateways().createPublicClient()) {
         ProofFile file =
             new ProofFile(FORMAT_VERSION, publicClient.execute(PublicCalls.getKeys()), proofs);
@@ -80,16 +87,28 @@ final class FraudCommand {
       }
     }
 
-    private static List<FraudProof> readProofs(BankSession bank, @Nullable WalletId payer)
-        throws IOException {
+    private static List<FraudProof> readProofs(
+        BankSession bank, @Nullable WalletId payer, boolean hasOtherPayments) throws IOException {
       Predicate<WalletId> isSelected = wallet -> payer == null || payer.equals(wallet);
       List<FraudProof> proofs = new ArrayList<>();
+      // The overspends of one allowance repeat up to 4,096 settled payments.
+      Map<List<SignedPayment>, List<SignedPayment>> sharedLists = new HashMap<>();
       FraudProofPage page = new FraudProofPage(List.of(), payer, 0);
       do {
-        page = bank.execute(BankCalls.listFraudProofs(page.nextWallet(), page.nextSerial()));
+        page =
+            bank.execute(
+                BankCalls.listFraudProofs(page.nextWallet(), page.nextSerial(), hasOtherPayments));
         page.proofs().stream()
             .filter(proof -> isSelected.test(proof.rejectedPayment().payment().payer()))
-            .forEach(proofs::add);
+            .forEach(
+                proof ->
+                    proofs.add(
+                        new FraudProof(
+                            proof.outcome(),
+                            proof.timeMillis(),
+                            proof.allowance(),
+                            proof.rejectedPayment(),
+                            sharedLists.computeIfAbsent(proof.otherPayments(), list -> list))));
       } while (page.nextWallet() != null && isSelected.test(page.nextWallet()));
       return proofs;
     }
@@ -159,7 +178,8 @@ final class FraudCommand {
         return SignedPayment.decode(bytes);
       }
       return Stream.concat(
-              ListProofs.readProofs(bank, null).stream().map(FraudProof::rejectedPayment),
+              ListProofs.readProofs(bank, null, /* hasOtherPayments= */ false).stream()
+                  .map(FraudProof::rejectedPayment),
               RecoveryItems.readClaims(bank).stream()
                   .flatMap(claim -> Stream.ofNullable(claim.signedPayment())))
           .filter(signed -> signed.payment().computeId().equals(new PaymentId(bytes)))
@@ -176,7 +196,10 @@ final class FraudCommand {
   private static List<Optional<String>> findDefects(ProofFile file, BankId bankId) {
     CryptoProvider crypto = PortableCryptoProvider.INSTANCE;
     BankKeys keys = file.bank().verifyKeys(crypto, bankId);
-    return file.proofs().stream().map(proof -> proof.findDefect(crypto, keys)).toList();
+    Set<SignedPayment> verifiedPayments = new HashSet<>();
+    return file.proofs().stream()
+        .map(proof -> proof.findDefect(crypto, keys, verifiedPayments))
+        .toList();
   }
 
   private static String formatProofs(ProofFile file, List<Optional<String>> defects) {

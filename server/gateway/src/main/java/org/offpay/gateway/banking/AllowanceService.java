@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.offpay.api.ApiException;
+import org.offpay.api.ApiJson;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.policy.Policy;
 import org.offpay.api.policy.VersionedPolicy;
@@ -159,17 +160,30 @@ public final class AllowanceService {
                     caller.state().timeMillis() + terms.lifetimeMillis() + terms.graceMillis()));
   }
 
-  /** Payees refuse an allowance that outlives its signing key, so its escrow could not be spent. */
+  /** Phones cannot spend an allowance that outlives the signing key or the sealing key. */
   private Optional<String> checkKeyValidity(long uploadDeadlineMillis) {
     OnlineKeys keys = bank.getKeys();
-    return keys.getPublicKeys()
-        .findKey(KeyPurpose.SIGNING, keys.getSigner().keyId())
+    return checkKeyValidity(KeyPurpose.SIGNING, keys.getSigner().keyId(), uploadDeadlineMillis)
+        .or(
+            () ->
+                checkKeyValidity(
+                    KeyPurpose.SEALING,
+                    keys.getTicketKeys().getSealingKeyId(),
+                    uploadDeadlineMillis));
+  }
+
+  private Optional<String> checkKeyValidity(
+      KeyPurpose purpose, int keyId, long uploadDeadlineMillis) {
+    return bank.getKeys()
+        .getPublicKeys()
+        .findKey(purpose, keyId)
         .filter(key -> key.notAfterMillis() < uploadDeadlineMillis)
         .map(
             key ->
-                "the upload deadline %s is after the expiry of the bank's signing key, %s"
+                "the upload deadline %s is after the expiry of the bank's %s key, %s"
                     .formatted(
                         Instant.ofEpochMilli(uploadDeadlineMillis),
+                        ApiJson.formatEnum(purpose),
                         Instant.ofEpochMilli(key.notAfterMillis())));
   }
 

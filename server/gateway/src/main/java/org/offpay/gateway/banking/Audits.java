@@ -9,6 +9,8 @@ import org.offpay.api.ApiJson;
 import org.offpay.api.snapshot.AuditResult;
 import org.offpay.api.snapshot.LatestAudits;
 import org.offpay.cluster.config.DocumentType;
+import org.offpay.ledger.api.Limits;
+import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.ledgerclient.document.DocumentWatcher;
 
@@ -17,15 +19,28 @@ public final class Audits {
   public static final DocumentType<LatestAudits> DOCUMENT_TYPE =
       DocumentType.ofJson("audits", LatestAudits.class);
 
+  /** An auditor may date a result by its own clock. */
+  private static final long MAX_CLOCK_LEAD_MILLIS = 60_000;
+
+  private final LedgerClient ledger;
   private final DocumentWatcher<LatestAudits> document;
 
   Audits(LedgerClient ledger) {
+    this.ledger = ledger;
     document = ledger.getDocuments().watchDocument(DOCUMENT_TYPE, LatestAudits.NONE);
   }
 
   public CompletableFuture<LatestAudits> recordAudit(AuditResult result) {
+    return ledger
+        .callShard(0, new ReadShard())
+        .thenCompose(shard -> recordAudit(result, shard.timeMillis()));
+  }
+
+  /** A stored result that is dated after {@code bankMillis} must not hide those that follow it. */
+  private CompletableFuture<LatestAudits> recordAudit(AuditResult result, long bankMillis) {
+    Limits.requireRange("time_millis", result.timeMillis(), 0, bankMillis + MAX_CLOCK_LEAD_MILLIS);
     return document
-        .update(latest -> latest.withResult(result))
+        .update(latest -> latest.withResult(result, bankMillis))
         .thenApply(DocumentWatcher.Versioned::value);
   }
 

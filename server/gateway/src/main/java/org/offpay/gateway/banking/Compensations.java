@@ -2,14 +2,17 @@ package org.offpay.gateway.banking;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.offpay.api.fraud.Compensation;
 import org.offpay.api.fraud.CompensationRequest;
 import org.offpay.api.fraud.FraudProof;
 import org.offpay.api.policy.Guarantee;
+import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.OpenWrite;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
@@ -23,6 +26,8 @@ import org.offpay.ledger.api.query.CheckClaim;
 import org.offpay.ledger.api.query.ListAllowances;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledgerclient.LedgerClient;
+import org.offpay.ledgerclient.shard.PaymentSource;
+import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.protocol.Allowance;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Payment;
@@ -101,7 +106,8 @@ public final class Compensations {
         () ->
             ledger
                 .callShard(Policies.SHARD, new CheckClaim(paymentId, reference))
-                .thenCompose(done -> checkEligibility(request.signedPayment()))
+                .thenCompose(done -> checkAddress(claim))
+                .thenCompose(unused -> checkEligibility(request.signedPayment()))
                 .thenCompose(
                     unused ->
                         ledger.executeDebit(
@@ -140,7 +146,11 @@ public final class Compensations {
                     new ExcludePayment(signed.encode(), bank.getKeys().getSigner().keyId()))
             : completedFuture(false);
     return isShownByClaims
-        .thenCompose(isShown -> isShown ? completedFuture(null) : checkRejection(claim))
+        .thenCompose(
+            isShown ->
+                isShown
+                    ? completedFuture(null)
+                    : checkRejection(claim).thenCompose(unused -> submitPayment(signed)))
         // A credit to a wallet that does not exist could never be delivered.
         .thenCompose(unused -> bank.ledger().callHomeShard(payee, new ReadWallet(payee)));
   }
@@ -167,6 +177,40 @@ public final class Compensations {
                         || !recorded.paymentId().equals(claim.computeId()),
                     claim,
                     "has settled"));
+  }
+
+  /** A refusal needs the latest keys, because the address may be under a new one. */
+  private CompletableFuture<?> checkAddress(Payment claim) {
+    BooleanSupplier isValid = () -> bank.getKeys().getPacketVerifier().verifyAddress(claim.payee());
+    return isValid.getAsBoolean()
+        ? completedFuture(claim)
+        : bank.getKeyWatcher()
+            .refresh()
+            .thenRun(
+                () ->
+                    requireEligible(
+                        isValid.getAsBoolean(),
+                        claim,
+                        "has a payee address that the bank did not issue"));
+  }
+
+  /**
+   * Lets the payer's shard keep the proof and block the payer, as an upload would. The serial is
+   * decided, so the payment cannot settle.
+   */
+  private CompletableFuture<long[]> submitPayment(SignedPayment signed) {
+    byte[] payment =
+        ByteBuffer.allocate(Decision.PAYMENT_LENGTH)
+            .put(signed.encode())
+            .putShort((short) bank.getKeys().getSigner().keyId())
+            .array();
+    return bank.ledger()
+        .getShardClient()
+        .submitPayments(
+            signed.payment().payer().shard(),
+            payment,
+            PaymentSource.REPLAY,
+            ShardClient.DEFAULT_TIMEOUT_MILLIS);
   }
 
   private static void checkAllowance(Payment claim, List<AllowanceState> candidates) {

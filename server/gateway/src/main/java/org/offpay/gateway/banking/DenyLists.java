@@ -1,5 +1,6 @@
 package org.offpay.gateway.banking;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
@@ -48,6 +49,7 @@ public final class DenyLists {
   private final LongSupplier nanoClock;
   private volatile @Nullable DenyList latest;
   private volatile long expiresAtNanos;
+  private List<AllowanceId> latestIds = List.of();
   private CompletableFuture<Boolean> refresh = NO_WAIT;
   private CompletableFuture<Boolean> refreshWait = NO_WAIT;
 
@@ -82,11 +84,22 @@ public final class DenyLists {
         .thenApply(
             unused -> {
               DenyList list = latest;
+              if (list != null && list.signingKeyId() != signer.get().keyId()) {
+                list = signAgain();
+              }
               return new DenyListUpdate(
                   list == null || knownChecksum.equals(Optional.of(list.getChecksum()))
                       ? null
                       : list);
             });
+  }
+
+  /** Phones discard a list under a revoked key, and a shard's outage may prevent a new one. */
+  private synchronized DenyList signAgain() {
+    DenyList list =
+        signer.get().signDenyList(requireNonNull(latest).getIssuedAtMillis(), latestIds);
+    latest = list;
+    return list;
   }
 
   private synchronized CompletableFuture<Boolean> startRefresh() {
@@ -112,7 +125,7 @@ public final class DenyLists {
    * Returns the number of rows read. A new phone also replaces a key, so those entries are cut
    * first.
    */
-  private int publishList(List<ListDeniedAllowances.Result> results) {
+  private synchronized int publishList(List<ListDeniedAllowances.Result> results) {
     List<AllowanceId> ids =
         Stream.concat(
                 results.stream().flatMap(result -> result.deniedByStatus().stream()),
@@ -128,11 +141,8 @@ public final class DenyLists {
     // behind.
     long timeMillis =
         results.stream().mapToLong(ListDeniedAllowances.Result::timeMillis).sum() / results.size();
-    latest =
-        signer
-            .get()
-            .signDenyList(
-                timeMillis, ids.subList(0, Math.min(ids.size(), DenyList.MAX_ENTRY_COUNT)));
+    latestIds = ids.stream().limit(DenyList.MAX_ENTRY_COUNT).toList();
+    latest = signer.get().signDenyList(timeMillis, latestIds);
     return ids.size();
   }
 }

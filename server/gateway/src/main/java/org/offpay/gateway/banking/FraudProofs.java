@@ -25,8 +25,10 @@ import org.offpay.transport.Futures;
 
 /** Completes the shards' evidence into proofs that anyone can verify. */
 public final class FraudProofs {
-  // The proof of an overspend can hold thousands of payments.
   private static final int ALLOWANCES_PER_PAGE = 10;
+
+  /** A page ends before its proofs could hold more payments, but has at least one allowance. */
+  private static final int MAX_PAYMENTS_PER_PAGE = 16_384;
 
   private final BankContext bank;
 
@@ -35,42 +37,68 @@ public final class FraudProofs {
   }
 
   /** Lists proofs of one shard: the first at or after that of {@code fromWallet} that has any. */
-  public CompletableFuture<FraudProofPage> listProofs(WalletId fromWallet, long fromSerial) {
+  public CompletableFuture<FraudProofPage> listProofs(
+      WalletId fromWallet, long fromSerial, boolean hasOtherPayments) {
+    int allowanceLimit = hasOtherPayments ? ALLOWANCES_PER_PAGE : ListEvidence.MAX_ALLOWANCE_LIMIT;
     return bank.readShardCount()
-        .thenCompose(shardCount -> findEvidence(fromWallet, fromSerial, shardCount))
         .thenCompose(
-            evidence -> Futures.collectResults(evidence.stream().map(this::completeProof).toList()))
+            shardCount ->
+                findEvidence(new ListEvidence(fromWallet, fromSerial, allowanceLimit), shardCount))
+        .thenApply(evidence -> hasOtherPayments ? limitPayments(evidence) : evidence)
+        .thenCompose(
+            evidence ->
+                Futures.collectResults(
+                    evidence.stream().map(item -> completeProof(item, hasOtherPayments)).toList()))
         .thenApply(FraudProofs::createPage);
   }
 
-  private CompletableFuture<List<Evidence>> findEvidence(
-      WalletId fromWallet, long fromSerial, int shardCount) {
-    int shard = fromWallet.shard();
+  static List<Evidence> limitPayments(List<Evidence> evidence) {
+    int paymentCount = 0;
+    int allowanceStart = 0;
+    for (int index = 0; index < evidence.size(); index++) {
+      AllowanceTerms terms = evidence.get(index).allowance();
+      if (!Arrays.equals(
+          terms.allowanceId(), evidence.get(allowanceStart).allowance().allowanceId())) {
+        allowanceStart = index;
+      }
+      paymentCount += evidence.get(index).recordedPayment() == null ? terms.serialCount() : 1;
+      if (paymentCount > MAX_PAYMENTS_PER_PAGE && allowanceStart > 0) {
+        return evidence.subList(0, allowanceStart);
+      }
+    }
+    return evidence;
+  }
+
+  private CompletableFuture<List<Evidence>> findEvidence(ListEvidence query, int shardCount) {
+    int shard = query.fromWallet().shard();
     if (shard >= shardCount) {
       return completedFuture(List.of());
     }
     return bank.ledger()
-        .callShard(shard, new ListEvidence(fromWallet, fromSerial, ALLOWANCES_PER_PAGE))
+        .callShard(shard, query)
         .thenCompose(
             page ->
                 page.evidence().isEmpty()
-                    ? findEvidence(WalletId.of(shard + 1, 0), 0, shardCount)
+                    ? findEvidence(
+                        new ListEvidence(WalletId.of(shard + 1, 0), 0, query.allowanceLimit()),
+                        shardCount)
                     : completedFuture(page.evidence()));
   }
 
-  private CompletableFuture<FraudProof> completeProof(Evidence evidence) {
-    return readOtherPayments(evidence)
-        .thenApplyAsync(
-            others ->
-                new FraudProof(
-                    evidence.outcome(),
-                    evidence.timeMillis(),
-                    bank.getKeys()
-                        .getSigner()
-                        .signAllowance(AllowanceService.toAllowance(evidence.allowance())),
-                    SignedPayment.decode(evidence.rejectedPayment()),
-                    others.stream().map(SignedPayment::decode).toList()),
-            bank.workers());
+  private CompletableFuture<FraudProof> completeProof(Evidence evidence, boolean hasOtherPayments) {
+    CompletableFuture<List<byte[]>> otherPayments =
+        hasOtherPayments ? readOtherPayments(evidence) : completedFuture(List.of());
+    return otherPayments.thenApplyAsync(
+        others ->
+            new FraudProof(
+                evidence.outcome(),
+                evidence.timeMillis(),
+                bank.getKeys()
+                    .getSigner()
+                    .signAllowance(AllowanceService.toAllowance(evidence.allowance())),
+                SignedPayment.decode(evidence.rejectedPayment()),
+                others.stream().map(SignedPayment::decode).toList()),
+        bank.workers());
   }
 
   private CompletableFuture<List<byte[]>> readOtherPayments(Evidence evidence) {

@@ -12,6 +12,7 @@ import org.offpay.api.wallet.RefundId;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.api.wallet.RefundResult;
 import org.offpay.ledger.api.DeviceRecord;
+import org.offpay.ledger.api.FlushOutbox;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.Reply;
@@ -170,8 +171,22 @@ public final class PaymentRefunds {
     return FinalRefusals.decideWrite(
         () ->
             readSettledPayment(payee, request)
+                .thenCompose(this::deliverCredit)
                 .thenCompose(payment -> ledger.executeDebit(createDebit.apply(payment))),
         refusal -> ledger.callHomeShard(payee, createRecord.apply(refusal)));
+  }
+
+  /**
+   * The credit carries the snapshot epoch of the payer's shard, so no snapshot can then hold the
+   * refund without its payment.
+   */
+  private CompletableFuture<Payment> deliverCredit(Payment payment) {
+    int payeeShard = payment.payee().wallet().shard();
+    return payment.payer().shard() == payeeShard
+        ? completedFuture(payment)
+        : ledger
+            .callHomeShard(payment.payer(), new FlushOutbox(payeeShard))
+            .thenApply(done -> payment);
   }
 
   /**

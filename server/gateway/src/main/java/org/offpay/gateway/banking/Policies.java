@@ -14,12 +14,14 @@ import org.offpay.api.policy.VersionedPolicy;
 import org.offpay.api.wallet.BankInfo;
 import org.offpay.cluster.config.DocumentType;
 import org.offpay.crypto.keyring.OnlineKeys;
+import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.command.PutDocument;
 import org.offpay.ledger.api.command.PutDocumentOnce;
 import org.offpay.ledger.api.query.ReadRestoreStatus;
 import org.offpay.ledger.api.query.ReadShard;
+import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledgerclient.document.ClusterDocuments;
 import org.offpay.ledgerclient.document.DocumentWatcher;
 import org.offpay.protocol.crypto.Sha256;
@@ -180,8 +182,10 @@ public final class Policies {
                 RefusalCode.VERSION_CONFLICT,
                 "the policy is at version " + current.version() + ", not " + update.version());
           }
-          checkGuaranteeChange(current.policy().guarantee(), update.policy().guarantee());
-          return checkCurrencyChange(current.policy().currency(), update.policy().currency())
+          return checkGuaranteeChange(current.policy().guarantee(), update.policy().guarantee())
+              .thenCompose(
+                  unused ->
+                      checkCurrencyChange(current.policy().currency(), update.policy().currency()))
               .thenCompose(unused -> checkTicketChange(current.policy(), update.policy()));
         });
   }
@@ -189,14 +193,24 @@ public final class Policies {
   /**
    * The guarantee wallet's shard remembers what was compensated; another wallet would pay again.
    */
-  private static void checkGuaranteeChange(@Nullable Guarantee current, @Nullable Guarantee next) {
-    if (current != null && (next == null || !next.wallet().equals(current.wallet()))) {
-      throw new RefusalException(
-          RefusalCode.POLICY_VIOLATION,
-          "guarantee.wallet must remain "
-              + current.wallet()
-              + "; set its caps to 0 to stop compensation");
+  private CompletableFuture<?> checkGuaranteeChange(
+      @Nullable Guarantee current, @Nullable Guarantee next) {
+    if (current == null || (next != null && next.wallet().equals(current.wallet()))) {
+      return completedFuture(new Done());
     }
+    RefusalException refusal =
+        new RefusalException(
+            RefusalCode.POLICY_VIOLATION,
+            "guarantee.wallet must remain "
+                + current.wallet()
+                + "; set its caps to 0 to stop compensation");
+    // A wallet that does not exist has paid nothing, so a mistyped id can be corrected.
+    CompletableFuture<Done> check =
+        bank.ledger()
+            .callHomeShard(current.wallet(), new ReadWallet(current.wallet()))
+            .thenCompose(state -> CompletableFuture.failedFuture(refusal));
+    return Futures.recoverRefusal(
+        check, RefusalCode.UNKNOWN_WALLET, () -> completedFuture(new Done()));
   }
 
   /**

@@ -49,7 +49,12 @@ final class BankRoutes {
         BankEndpoints.UPDATE_POLICY, request -> bank.policies().updatePolicy(request.parseBody()));
     routes.addRoute(
         BankEndpoints.LIST_FRAUD_PROOFS,
-        request -> bank.fraudProofs().listProofs(request.getFromWallet(), request.getFromSerial()));
+        request ->
+            bank.fraudProofs()
+                .listProofs(
+                    request.getFromWallet(),
+                    request.getFromSerial(),
+                    request.findParameter(Parameter.OTHER_PAYMENTS).orElse(true)));
     routes.addRoute(
         BankEndpoints.COMPENSATE,
         request -> bank.compensations().compensatePayee(request.parseBody()));

@@ -28,7 +28,9 @@ class DenyListsTest {
   private final AtomicLong nowNanos = new AtomicLong();
   private final Queue<CompletableFuture<List<ListDeniedAllowances.Result>>> shardReads =
       new ArrayDeque<>();
-  private final DenyLists lists = new DenyLists(shardReads::remove, () -> SIGNER, nowNanos::get);
+  private BankSigner activeSigner = SIGNER;
+  private final DenyLists lists =
+      new DenyLists(shardReads::remove, () -> activeSigner, nowNanos::get);
 
   @Test
   void readUpdate_knownChecksumWithinLifetime_omitsListAndReadsNoShard() {
@@ -65,6 +67,20 @@ class DenyListsTest {
     assertThat(list.getEntryCount()).isEqualTo(DenyList.MAX_ENTRY_COUNT);
     assertThat(list.containsAllowance(SIGNER.bankId(), FROZEN)).isTrue();
     assertThat(list.containsAllowance(SIGNER.bankId(), new AllowanceId(1, 2))).isFalse();
+  }
+
+  @Test
+  void readUpdate_keyChangedWhileAShardIsDown_signsTheLastListAgain() {
+    queueShardRead(List.of());
+    shardReads.add(CompletableFuture.failedFuture(new IOException("shard 1 is down")));
+    long checksum = readList().getChecksum();
+    activeSigner = new BankSigner(SIGNER.bankId(), SIGNER.keyId() + 1, SIGNER.key());
+    nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
+
+    DenyList list = readList();
+
+    assertThat(list.signingKeyId()).isEqualTo(activeSigner.keyId());
+    assertThat(list.getChecksum()).isEqualTo(checksum);
   }
 
   private void queueShardRead(List<AllowanceId> deniedByKeyReplacement) {

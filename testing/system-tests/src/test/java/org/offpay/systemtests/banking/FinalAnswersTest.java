@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.offpay.admin.ServerId;
 import org.offpay.api.ErrorCode;
+import org.offpay.api.bank.AccountStatus;
 import org.offpay.api.bank.DeviceRegistration;
 import org.offpay.api.bank.KeyReplacement;
 import org.offpay.api.bank.Registration;
@@ -27,6 +28,7 @@ import org.offpay.api.policy.Guarantee;
 import org.offpay.api.policy.VersionedPolicy;
 import org.offpay.api.snapshot.AuditResult;
 import org.offpay.api.wallet.AllowanceRequest;
+import org.offpay.api.wallet.Consistency;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.api.wallet.RefundResult;
 import org.offpay.client.ApiCall;
@@ -289,6 +291,8 @@ class FinalAnswersTest {
     ThrowingCallable beforeFunding =
         () -> cluster.callBank(BankCalls.compensatePayee(rejected, "second"));
     assertRefused(ErrorCode.POLICY_VIOLATION, beforeGuarantee);
+    WalletId mistyped = new WalletId(fund.value() ^ 1);
+    cluster.changePolicy(policy -> policy.withGuarantee(new Guarantee(mistyped, 100, 100)));
     cluster.changePolicy(policy -> policy.withGuarantee(new Guarantee(fund, 100, 100)));
     assertRefused(ErrorCode.INSUFFICIENT_FUNDS, beforeFunding);
     cluster.callBank(BankCalls.depositFunds(TransactionRequest.of(fund, 100, "funding")));
@@ -299,6 +303,20 @@ class FinalAnswersTest {
     assertThat(cluster.callBank(BankCalls.compensatePayee(rejected, "fourth")).repeated()).isTrue();
     assertRefused(ErrorCode.INSUFFICIENT_FUNDS, beforeFunding);
     assertThat(cluster.readBalance(payee)).isEqualTo(31);
+
+    SamplePayer unreported = cluster.test.createPayer(1);
+    cluster.settlePayment(unreported, 0, payee, 1);
+    cluster.callBank(
+        BankCalls.compensatePayee(
+            unreported
+                .createPayment(0, payee, 5)
+                .body()
+                .sign(unreported.bankId(), unreported.wallet().key())));
+    assertThat(
+            cluster
+                .callBank(BankCalls.getWallet(unreported.wallet().id(), Consistency.STRONG))
+                .status())
+        .isEqualTo(AccountStatus.BLOCKED);
   }
 
   @Test
@@ -311,6 +329,14 @@ class FinalAnswersTest {
     cluster.callBank(BankCalls.recordAudit(failed));
 
     assertThat(cluster.callBank(BankCalls.recordAudit(passed)).audits()).containsExactly(failed);
+  }
+
+  @Test
+  void recordAudit_timeInTheFuture_isRefused() {
+    AuditResult result =
+        new AuditResult(
+            AuditResult.Scope.FULL, 0, 1, 1_000 * System.currentTimeMillis(), 0, 0, 0, 0, 0, null);
+    assertRefused(ErrorCode.INVALID_REQUEST, () -> cluster.callBank(BankCalls.recordAudit(result)));
   }
 
   private static AuditResult createFailedAudit() throws IOException {

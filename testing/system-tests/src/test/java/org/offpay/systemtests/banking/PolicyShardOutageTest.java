@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.options.AriaRole;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.offpay.admin.ServerId;
+import org.offpay.api.ErrorCode;
 import org.offpay.client.ApiClient;
 import org.offpay.client.PublicCalls;
 import org.offpay.cluster.config.Topology;
@@ -22,6 +24,7 @@ import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.localcluster.sample.SampleWallet;
 import org.offpay.protocol.Payment;
+import org.offpay.protocol.WalletKey;
 import org.offpay.systemtests.support.ConsolePage;
 import org.offpay.systemtests.support.TestBrowser;
 import org.offpay.systemtests.support.TestCluster;
@@ -35,6 +38,7 @@ class PolicyShardOutageTest {
 
   private static SampleWallet customer;
   private static SampleWallet payee;
+  private static SampleWallet cardHolder;
   private static Payment readablePayment;
   private static Payment paymentOnShard0;
 
@@ -51,6 +55,10 @@ class PolicyShardOutageTest {
     cluster.runOffpay("bank policy --currency=JPY --minor-unit-digits=0").requireSuccess();
     customer = createWallet(healthyShard);
     payee = createWallet(healthyShard);
+    long cardNumber = 4_111_111_111_111_000L;
+    do {
+      cardHolder = test.getBank().createWallet(Long.toString(cardNumber++));
+    } while (cardHolder.id().shard() != healthyShard);
     readablePayment = cluster.settlePayment(test.createPayer(healthyShard), 0, payee, 30);
     paymentOnShard0 = cluster.settlePayment(test.createPayer(0), 0, payee, 40);
     cluster.waitForPolicy();
@@ -92,6 +100,23 @@ class PolicyShardOutageTest {
             .withRetryTimeout(TestCluster.TIMEOUT)) {
       assertThat(client.execute(PublicCalls.getKeys()).currency().code()).isEqualTo("JPY");
     }
+  }
+
+  @Test
+  void bankShow_referenceOf16Digits_findsTheWallet() throws IOException {
+    assertThat(cluster.runOffpay("bank show", cardHolder.name()).requireSuccess())
+        .contains(cardHolder.id().toString());
+  }
+
+  @Test
+  void enrol_unknownCodeWhileTheKeysCannotBeRead_isNotRefused() {
+    ApiClient client = cluster.publicApi.withRetryTimeout(Duration.ZERO);
+    SharedCluster.assertRefused(
+        ErrorCode.UNAVAILABLE,
+        () ->
+            client.execute(
+                PublicCalls.enrolWallet(
+                    "0".repeat(48), WalletKey.of(SharedCluster.generateKey()))));
   }
 
   @Nested

@@ -14,12 +14,19 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.offpay.admin.GatewayClients;
 import org.offpay.admin.ServerId;
+import org.offpay.api.bank.TransactionRequest;
+import org.offpay.api.wallet.RefundRequest;
+import org.offpay.client.ApiClient;
+import org.offpay.client.BankCalls;
+import org.offpay.client.WalletCalls;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.ShardRequest;
 import org.offpay.ledger.api.TransferBatch;
 import org.offpay.ledger.api.command.AcknowledgeTransfer;
+import org.offpay.ledger.api.command.CutSnapshot;
 import org.offpay.ledger.api.query.PendingCredits;
 import org.offpay.ledger.api.query.ReadPendingCredits;
 import org.offpay.ledger.api.query.ReadShard;
@@ -28,6 +35,7 @@ import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.localcluster.network.NetworkPartition;
 import org.offpay.localcluster.sample.SamplePayer;
+import org.offpay.localcluster.sample.SamplePayment;
 import org.offpay.localcluster.sample.SampleWallet;
 import org.offpay.systemtests.support.TestCluster;
 
@@ -71,6 +79,32 @@ class TransferCrashTest {
     crashLeadersAndVerify();
 
     crashLeadersUntilReached(this::holdBeforeSourceCommit);
+  }
+
+  @Test
+  void refund_paymentSettledAfterOnlyItsShardWasCut_isOutsideThatSnapshotToo() throws IOException {
+    cluster = test.getCluster();
+    payer = test.createPayer(SOURCE_SHARD);
+    payee = test.createWallet(DESTINATION_SHARD);
+    test.getBank()
+        .getBankApi()
+        .execute(BankCalls.depositFunds(TransactionRequest.of(payee.id(), 100, "funding")));
+    GatewayClients gateways = GatewayClients.load(cluster.getDirectory().configFile());
+
+    try (ApiClient client = gateways.createPublicClient().withRetryTimeout(TIMEOUT)) {
+      // A periodic transfer may also deliver the epoch in time, but hardly in every round.
+      for (int round = 0; round < 10; round++) {
+        long epoch = callShard(SOURCE_SHARD, new ReadShard()).snapshotEpoch() + 1;
+        callShard(SOURCE_SHARD, new CutSnapshot(epoch));
+        SamplePayment payment = payer.createPayment(round, payee, 1);
+        test.settlePayment(payment);
+        client.execute(
+            new WalletCalls(gateways.bankId(), payee.id(), payee.key(), System.currentTimeMillis())
+                .refundPayment(RefundRequest.of(payment.body(), 1), round + 1));
+
+        assertThat(callShard(DESTINATION_SHARD, new ReadShard()).snapshotEpoch()).isEqualTo(epoch);
+      }
+    }
   }
 
   /** Crashes and verifies after every attempt, including one that does not reach the step. */
