@@ -6,6 +6,8 @@
 
 **Fix.** `VerifiedFiles` keeps each file's passed checks across attempts, for downloads and for repairs. After a restart the files are read once more. A longer call timeout was rejected: it keeps an old snapshot on the leader, and the follower needs a newer one afterwards anyway.
 
+**The first fix failed the reproduction.** All 62 MB arrived, but a second pass then read them again for the checksums inside the files, which took longer than the 750 s that the reproduction waits. The manifest's checksum is now computed on the received bytes, and each segment or table is read back once, at its arrival.
+
 **Test.** `SnapshotDownloadTest.download_secondAttempt_readsNoVerifiedFileAgain`.
 
 **Cost.** Damage to a file after its check is found by reads and by the scrubber, as for any file at rest.

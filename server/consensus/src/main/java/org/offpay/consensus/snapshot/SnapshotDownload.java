@@ -21,6 +21,7 @@ import org.offpay.consensus.network.MessageType;
 import org.offpay.consensus.snapshot.VerifiedFiles.Level;
 import org.offpay.io.CorruptStorageException;
 import org.offpay.io.DurableFiles;
+import org.offpay.io.FileChecksum;
 import org.offpay.io.FileIo;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,10 +81,15 @@ final class SnapshotDownload {
         if (linkLocalFile(file, target, isLocalFileUsable)) {
           verifiedFiles.setLevel(file, Level.CONTENT);
         } else {
-          transferFile(file, target);
+          long checksum = transferFile(file, target);
           reservation.recordWrite(file.sizeBytes());
-          verifyReceivedFile(file, filesDirectory, () -> file.verifyIn(filesDirectory));
-          verifiedFiles.setLevel(file, Level.CHECKSUM);
+          // A file with checksums inside it is read back only once, for those.
+          if (checksum == file.checksum() && store.getFormat().isVerifiedOnRead(file.name())) {
+            verifyContent(file, filesDirectory, verifiedFiles);
+          } else {
+            verifyReceivedFile(file, filesDirectory, () -> file.verifyIn(filesDirectory));
+            verifiedFiles.setLevel(file, Level.CHECKSUM);
+          }
         }
       }
     } catch (IOException e) {
@@ -91,14 +97,10 @@ final class SnapshotDownload {
       FileUtils.deleteQuietly(requireNonNull(filesDirectory.getParent()).toFile());
       throw e;
     }
-    // A release before 0.5.0 may have given damaged bytes a valid checksum.
+    // The checks of the remaining files may need the complete snapshot.
     for (SnapshotFile file : manifest.files().values()) {
       if (verifiedFiles.getLevel(file) != Level.CONTENT) {
-        verifyReceivedFile(
-            file,
-            filesDirectory,
-            () -> store.getFormat().verifySnapshotFile(filesDirectory, file.name()));
-        verifiedFiles.setLevel(file, Level.CONTENT);
+        verifyContent(file, filesDirectory, verifiedFiles);
       }
     }
     logger.info(
@@ -180,6 +182,16 @@ final class SnapshotDownload {
     }
   }
 
+  /** A release before 0.5.0 may have given damaged bytes a valid checksum. */
+  private void verifyContent(SnapshotFile file, Path filesDirectory, VerifiedFiles verifiedFiles)
+      throws IOException {
+    verifyReceivedFile(
+        file,
+        filesDirectory,
+        () -> store.getFormat().verifySnapshotFile(filesDirectory, file.name()));
+    verifiedFiles.setLevel(file, Level.CONTENT);
+  }
+
   private void verifyReceivedFile(SnapshotFile file, Path filesDirectory, IORunnable check)
       throws IOException {
     try {
@@ -191,7 +203,9 @@ final class SnapshotDownload {
     }
   }
 
-  private void transferFile(SnapshotFile file, Path target) throws IOException {
+  /** Returns the checksum of the received bytes. */
+  private long transferFile(SnapshotFile file, Path target) throws IOException {
+    FileChecksum checksum = new FileChecksum();
     Queue<CompletableFuture<ByteBuffer>> chunks = new ArrayDeque<>();
     long requestedBytes = 0;
     long writtenBytes = 0;
@@ -202,7 +216,9 @@ final class SnapshotDownload {
           requestedBytes += SnapshotRequest.CHUNK_BYTES;
           continue;
         }
-        writtenBytes = FileIo.writeFully(output, writtenBytes, awaitResponse(chunks.remove()));
+        ByteBuffer chunk = awaitResponse(chunks.remove());
+        checksum.addBytes(chunk);
+        writtenBytes = FileIo.writeFully(output, writtenBytes, chunk);
         if (writtenBytes % SYNC_INTERVAL_BYTES == 0) {
           output.force(false);
         }
@@ -210,6 +226,7 @@ final class SnapshotDownload {
       output.force(true);
     }
     transferredBytes += writtenBytes;
+    return checksum.getValue();
   }
 
   private CompletableFuture<ByteBuffer> sendRequest(MessageType type, String name, long offset) {
