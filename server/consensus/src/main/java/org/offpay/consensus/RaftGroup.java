@@ -89,6 +89,9 @@ public interface RaftGroup<P extends Proposal> extends AutoCloseable {
   /** Returns whether the group has had {@link RecoveryConsent#EXPORT_ONLY}, which is permanent. */
   boolean isExportOnly();
 
+  /** Begins a planned stop, which a reboot may follow. {@link #close} waits for its end. */
+  void startShutdown();
+
   /** Stops the replica and keeps its data. */
   @Override
   void close();

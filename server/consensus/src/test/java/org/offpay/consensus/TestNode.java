@@ -34,6 +34,9 @@ final class TestNode {
   /** Takes effect at the next start. */
   volatile int latestEntryFormat = RaftGroup.FIRST_ENTRY_FORMAT;
 
+  /** The tmpfs of the host on which the node starts next. */
+  volatile Path recordDirectory;
+
   /** What one start of the node creates. */
   record NodeProcess(
       RaftHost host,
@@ -46,6 +49,7 @@ final class TestNode {
     this.cluster = cluster;
     this.id = id;
     this.directory = directory;
+    recordDirectory = cluster.recordDirectory;
   }
 
   void start() {
@@ -56,7 +60,7 @@ final class TestNode {
                 cluster.network.createEndpoint(id),
                 new MemberClocks(id, () -> Instant.now().plus(clockOffset)),
                 this::syncData,
-                () -> cluster.recordDirectory,
+                () -> recordDirectory,
                 () -> relayedGatewayShare));
     cluster.network.attachHost(id, host);
     ValueListStateMachine stateMachine = new ValueListStateMachine(latestEntryFormat);
@@ -82,7 +86,20 @@ final class TestNode {
 
   /** Removes what a reboot removes. */
   void deleteRecoveryRecord() throws IOException {
-    Files.deleteIfExists(RecoveryRecords.getRecordFile(cluster.recordDirectory, id, GROUP_ID));
+    for (String suffix : List.of("", ".incarnations", ".shutdown")) {
+      Files.deleteIfExists(Path.of(getRecordFile() + suffix));
+    }
+  }
+
+  Path getRecordFile() {
+    return RecoveryRecords.getRecordFile(recordDirectory, id, GROUP_ID);
+  }
+
+  /** Stops the node as SIGTERM does. */
+  void shutDown() {
+    getGroup().startShutdown();
+    getGroup().close();
+    kill();
   }
 
   void wipeDisk() throws IOException {

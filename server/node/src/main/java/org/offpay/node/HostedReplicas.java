@@ -206,6 +206,7 @@ final class HostedReplicas implements AutoCloseable {
     } catch (CompletionException e) {
       LOGGER.info("Stopping without a leadership transfer: {}", e.getMessage());
     }
+    replicas.values().forEach(replica -> replica.getGroup().startShutdown());
     replicas.values().forEach(ShardReplica::close);
     replicas.clear();
   }

@@ -19,11 +19,12 @@ import org.slf4j.LoggerFactory;
 public final class RecoveryRecord implements Closeable {
   private static final Logger logger = LoggerFactory.getLogger(RecoveryRecord.class);
 
-  private final @Nullable VoterState stateAtStart;
-  private final @Nullable FileChannel channel;
+  private final @Nullable Path file;
   private final @Nullable Path failureMarker;
+  private volatile @Nullable VoterState stateAtStart;
 
   // Guarded by this.
+  private @Nullable FileChannel channel;
   private VoterState voterState = VoterState.INITIAL;
   private EntryId logTail;
   private EntryId snapshotTail;
@@ -31,6 +32,7 @@ public final class RecoveryRecord implements Closeable {
   /** Opens the record without changing it. {@code file} is null on a machine without tmpfs. */
   public RecoveryRecord(@Nullable Path file, EntryId logTail, EntryId snapshotTail)
       throws IOException {
+    this.file = file;
     this.stateAtStart = file == null ? null : readState(file);
     this.channel = file == null ? null : FileIo.openOrCreate(file);
     this.failureMarker = file == null ? null : Path.of(file + ".failed");
@@ -70,6 +72,31 @@ public final class RecoveryRecord implements Closeable {
     writeRecord();
   }
 
+  /** Returns whether the file has been deleted, as systemd-logind does at a user's last logout. */
+  public boolean isFileMissing() {
+    return file != null && Files.notExists(file);
+  }
+
+  /** Writes the record to a newly opened file. Call it only once the replica's state is trusted. */
+  public synchronized void rewriteFile() throws IOException {
+    if (file != null) {
+      close();
+      channel = FileIo.openOrCreate(file);
+      writeRecord();
+    }
+  }
+
+  public boolean hasStateAtStart() {
+    return stateAtStart != null;
+  }
+
+  /**
+   * Compares the disk with {@code state} from now on, as if the previous process had recorded it.
+   */
+  public void setStateAtStart(VoterState state) {
+    stateAtStart = state;
+  }
+
   /** Sets the state that the next write includes. The record is not written: it may be ahead. */
   synchronized void initializeVoterState(VoterState state) {
     voterState = state;
@@ -93,7 +120,7 @@ public final class RecoveryRecord implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
     if (channel != null) {
       channel.close();
     }

@@ -61,6 +61,11 @@ public final class VoteStore implements RaftMetaStorage, Closeable {
     return recorded == null ? onDisk : EntryId.max(onDisk, recorded.floor());
   }
 
+  /** Returns what the recovery record mirrors. */
+  public VoterState getPromises() {
+    return record.includeDurableTail(state);
+  }
+
   public EntryId getFloor() {
     return state.floor();
   }

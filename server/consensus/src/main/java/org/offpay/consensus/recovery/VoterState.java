@@ -1,5 +1,7 @@
 package org.offpay.consensus.recovery;
 
+import java.io.DataInput;
+import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -14,7 +16,7 @@ import org.offpay.io.FileIo;
  * What a replica has promised: its term, its vote in that term, and the position below which it
  * supports no candidate.
  */
-record VoterState(long term, int votedNodeId, EntryId floor) {
+public record VoterState(long term, int votedNodeId, EntryId floor) {
   static final int NO_VOTE = -1;
   static final VoterState INITIAL = new VoterState(0, NO_VOTE, EntryId.NONE);
 
@@ -23,8 +25,11 @@ record VoterState(long term, int votedNodeId, EntryId floor) {
     if (Files.notExists(file) || Files.size(file) == 0) {
       return null;
     }
-    return Encoding.readChecksummed(
-        file, input -> new VoterState(input.readLong(), input.readInt(), EntryId.readFrom(input)));
+    return Encoding.readChecksummed(file, VoterState::readFrom);
+  }
+
+  static VoterState readFrom(DataInput input) throws IOException {
+    return new VoterState(input.readLong(), input.readInt(), EntryId.readFrom(input));
   }
 
   /** Overwrites the file in place. The value fits in one sector, which a disk writes atomically. */
@@ -33,12 +38,13 @@ record VoterState(long term, int votedNodeId, EntryId floor) {
   }
 
   byte[] encode() {
-    return Encoding.encodeChecksummed(
-        output -> {
-          output.writeLong(term);
-          output.writeInt(votedNodeId);
-          floor.writeTo(output);
-        });
+    return Encoding.encodeChecksummed(this::writeTo);
+  }
+
+  void writeTo(DataOutput output) throws IOException {
+    output.writeLong(term);
+    output.writeInt(votedNodeId);
+    floor.writeTo(output);
   }
 
   VoterState withFloor(EntryId newFloor) {

@@ -34,6 +34,7 @@ import org.offpay.consensus.leader.ProgressWatchdog;
 import org.offpay.consensus.network.RequestHeader;
 import org.offpay.consensus.recovery.MemberReport;
 import org.offpay.consensus.recovery.RecoveryRounds;
+import org.offpay.consensus.recovery.StateQuery;
 import org.offpay.consensus.recovery.VoteStore;
 import org.offpay.ledgerclient.shard.ReplicaRole;
 import org.slf4j.Logger;
@@ -242,15 +243,16 @@ final class ActiveReplica<P extends Proposal> {
             });
   }
 
-  /** Blocks until the log is flushed: an entry in memory may already have the sender's ack. */
-  MemberReport createReport(int senderId, long senderLastIndex) {
+  /** For a recovery, it flushes the log: an entry in memory may already have the sender's ack. */
+  MemberReport createReport(int senderId, StateQuery query) {
     // The library cannot withdraw an acknowledgement, so one that was lost ends the term.
     followers
-        .removeIfAhead(senderId, senderLastIndex)
+        .removeIfAhead(senderId, query.lastIndex())
         .filter(lost -> holdsLeadership() && lost.term() == storage.getVotes().getTerm())
         .filter(lost -> lost.matchIndex() > node.getCommitIndex())
         .ifPresent(lost -> node.endTerm(lost.term()));
-    EntryId tail = node.flushLog();
+    EntryId tail =
+        query.purpose() == StateQuery.Purpose.REPORT ? node.flushLog() : storage.getDurableTail();
     ConfigurationEntry configuration = node.getLatestConfiguration();
     return new MemberReport(
         storage.getVotes().getTerm(),

@@ -25,10 +25,12 @@ final class RemovalDetector {
       query = CompletableFuture.completedFuture(false);
     } else if (!query.getNow(true)) {
       query =
-          StateQuery.collectReports(channel, desired.nodeIds(), Long.MAX_VALUE)
+          StateQuery.createProbe()
+              .collectResponses(channel, desired.nodeIds(), StateQuery.TIMEOUT_MILLIS)
               .thenApply(
-                  reports ->
-                      reports.values().stream()
+                  responses ->
+                      responses.values().stream()
+                          .map(StateQuery.Response::report)
                           .anyMatch(report -> report.provesRemoval(nodeId, localTail)));
     }
     return query.getNow(false);

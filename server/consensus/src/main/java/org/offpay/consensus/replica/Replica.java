@@ -30,6 +30,7 @@ import org.offpay.consensus.jraft.JraftOptions;
 import org.offpay.consensus.jraft.JraftThreads;
 import org.offpay.consensus.log.CommittedEntries;
 import org.offpay.consensus.network.RequestHeader;
+import org.offpay.consensus.recovery.IncarnationStore;
 import org.offpay.consensus.recovery.MemberReport;
 import org.offpay.consensus.recovery.RecoveryRounds;
 import org.offpay.io.CorruptStorageException;
@@ -63,6 +64,7 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
   private volatile @Nullable ActiveReplica<P> active;
 
   private volatile boolean isStarted;
+  private volatile boolean isShutdownPlanned;
 
   public Replica(
       HostEnvironment host,
@@ -240,6 +242,12 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
   }
 
   @Override
+  public void startShutdown() {
+    isShutdownPlanned = true;
+    stopRequest.complete(new Stop(ReplicaRole.CLOSED, ""));
+  }
+
+  @Override
   public void close() {
     stopRequest.complete(new Stop(ReplicaRole.CLOSED, ""));
     termination.join();
@@ -272,11 +280,12 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
         TimeUnit.NANOSECONDS);
   }
 
-  private void runPeriodicChecks() {
+  private void runPeriodicChecks() throws IOException {
     ActiveReplica<P> replica = findRunning().orElse(null);
     if (replica == null) {
       return;
     }
+    startup.repairRecoveryRecord();
     CompletableFuture<Void> requestedTransfer = transfer;
     if (!replica.holdsLeadership()) {
       requestedTransfer.complete(null);
@@ -314,6 +323,13 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
       }
       context.stopExecutors();
       startup.close();
+      if (isShutdownPlanned && isStarted && stop.role() == ReplicaRole.CLOSED) {
+        startup
+            .getRestarts()
+            .recordShutdown(
+                requireNonNull(replica).getMembers(),
+                startup.getStorage().getVotes().getPromises());
+      }
       if (stop.role() == ReplicaRole.REMOVED) {
         deleteReplica();
       }
@@ -331,6 +347,7 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
     Path recordFile = context.host().getRecordFile(getGroupId());
     if (recordFile != null) {
       Files.deleteIfExists(recordFile);
+      Files.deleteIfExists(IncarnationStore.getFile(recordFile));
     }
     ReplicaStorage.deleteFiles(context.options().directory());
   }

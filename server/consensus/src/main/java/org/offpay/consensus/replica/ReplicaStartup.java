@@ -34,10 +34,14 @@ final class ReplicaStartup implements Closeable {
   private static final long RETRY_DELAY_MILLIS = 100;
   private static final long REPAIR_RETRY_DELAY_MILLIS = 1_000;
 
+  /** After an incomplete round. A member flushes its log first, which a slow disk can prolong. */
+  private static final long SLOW_MEMBER_TIMEOUT_MILLIS = 20_000;
+
   private final ReplicaContext context;
   private final Supplier<Membership> desiredMembership;
   private final CompletableFuture<?> stopRequest;
   private volatile @Nullable ReplicaStorage storage;
+  private volatile @Nullable RestartProtocol restarts;
   private volatile @Nullable MemberReport localReport;
   private volatile RecoveryRounds.Wait progress = createProgress("it is verifying its files");
   private volatile @Nullable RecoveryConsent consent;
@@ -50,13 +54,23 @@ final class ReplicaStartup implements Closeable {
 
   /** Returns the latest known members, or nothing if the replica was stopped while it waited. */
   Optional<Members> prepareReplica() throws IOException {
+    restarts = new RestartProtocol(context);
     openStorage();
-    Optional<String> cause = getStorage().getVotes().findRecoveryCause();
+    Optional<String> cause =
+        getRestarts()
+            .findRecoveryCause(
+                getStorage(),
+                desiredMembership,
+                wait -> {
+                  progress = wait;
+                  return consent != null;
+                });
     Optional<Members> members =
         cause.isEmpty()
             ? Optional.of(requireNonNull(localReport).members())
             : recoverReplica(cause.get());
     if (members.isPresent()) {
+      getRestarts().deleteShutdownRecord();
       repairSnapshot(members.get(), cause.isPresent() || getStorage().hasFailureMarker());
     }
     progress = createProgress("it is loading its snapshot");
@@ -66,6 +80,21 @@ final class ReplicaStartup implements Closeable {
   /** Valid once {@link #getLocalReport} is not null. */
   ReplicaStorage getStorage() {
     return requireNonNull(storage);
+  }
+
+  /** Valid once {@link #getLocalReport} is not null. */
+  RestartProtocol getRestarts() {
+    return requireNonNull(restarts);
+  }
+
+  /** Recreates the files in tmpfs if they have been deleted under the running replica. */
+  void repairRecoveryRecord() throws IOException {
+    int groupId = context.options().groupId();
+    if (getStorage().getRecord().isFileMissing() && context.host().getRecordFile(groupId) != null) {
+      getRestarts().getIncarnations().repairFile();
+      getStorage().getRecord().rewriteFile();
+      logger.warn("Rewrote the deleted recovery record of group {}", groupId);
+    }
   }
 
   /** Returns null until the log and the vote are verified. */
@@ -138,16 +167,26 @@ final class ReplicaStartup implements Closeable {
     logger.info("The replica of group {} asks the other members because {}", groupId, cause);
     progress = createProgress(cause + "; it is asking the other members");
     RecoveryRounds rounds = new RecoveryRounds(context.host().nodeId());
+    long timeoutMillis = StateQuery.TIMEOUT_MILLIS;
+    long incarnation = 0;
     while (!stopRequest.isDone()) {
       RecoveryConsent roundConsent = consent;
-      RecoveryRounds.Step step = runRound(rounds, roundConsent);
+      RecoveryRounds.Step step =
+          runRound(
+              rounds,
+              roundConsent,
+              roundConsent == null ? timeoutMillis : StateQuery.TIMEOUT_MILLIS);
       if (step instanceof RecoveryRounds.Finish finish) {
         logger.info(
             "The replica of group {} has its recovery floor at {}", groupId, finish.floor());
         progress = createProgress("it is saving its recovery floor");
         saveFloor(finish);
+        getRestarts().getIncarnations().setOwnNumber(incarnation);
         return Optional.of(finish.members());
+      } else if (step instanceof RecoveryRounds.Confirm) {
+        incarnation = getRestarts().getIncarnations().announceNext();
       } else if (step instanceof RecoveryRounds.Wait wait) {
+        timeoutMillis = SLOW_MEMBER_TIMEOUT_MILLIS;
         progress =
             new RecoveryRounds.Wait(
                 wait.awaitedNodeIds(), cause + "; " + wait.problem(), wait.consent());
@@ -163,16 +202,21 @@ final class ReplicaStartup implements Closeable {
   }
 
   private RecoveryRounds.Step runRound(
-      RecoveryRounds rounds, @Nullable RecoveryConsent roundConsent) {
+      RecoveryRounds rounds, @Nullable RecoveryConsent roundConsent, long timeoutMillis)
+      throws IOException {
     MemberReport local = requireNonNull(localReport);
     Membership desired = desiredMembership.get();
-    CompletableFuture<Map<Integer, MemberReport>> responses =
-        StateQuery.collectReports(
-            context.channel(), rounds.selectNodesToAsk(desired), local.logTail().index());
-    CompletableFuture.anyOf(responses, stopRequest).join();
-    Map<Integer, MemberReport> reports = new HashMap<>(responses.getNow(Map.of()));
-    reports.put(context.host().nodeId(), local);
-    return rounds.evaluateRound(reports, desired, responses.isDone() ? roundConsent : null);
+    StateQuery query =
+        new StateQuery(
+            local.logTail().index(),
+            StateQuery.Purpose.REPORT,
+            /* token= */ 0,
+            getRestarts().getIncarnations().getKnown());
+    Map<Integer, MemberReport> reports = new HashMap<>(Map.of(context.host().nodeId(), local));
+    getRestarts()
+        .askNodes(rounds.selectNodesToAsk(desired), query, timeoutMillis)
+        .forEach((nodeId, response) -> reports.put(nodeId, response.report()));
+    return rounds.evaluateRound(reports, desired, stopRequest.isDone() ? null : roundConsent);
   }
 
   private void saveFloor(RecoveryRounds.Finish finish) throws IOException {

@@ -149,6 +149,10 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
     return log;
   }
 
+  RecoveryRecord getRecord() {
+    return record;
+  }
+
   VoteStore getVotes() {
     return votes;
   }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.format.Encoding;
 import org.offpay.consensus.network.MessageType;
@@ -54,11 +55,10 @@ final class RequestRouter {
     MemberReport localReport = startup.getLocalReport();
     if (header.type() == MessageType.REPORT_STATE && localReport != null) {
       StateQuery query = Encoding.decode(body.nioBuffer(), StateQuery::readFrom);
+      Supplier<MemberReport> reportSource =
+          () -> active == null ? localReport : active.createReport(header.senderId(), query);
       return CompletableFuture.supplyAsync(
-              () ->
-                  active == null
-                      ? localReport
-                      : active.createReport(header.senderId(), query.lastIndex()),
+              () -> startup.getRestarts().answerQuery(header.senderId(), query, reportSource),
               context.workers())
           .thenApply(query::encodeResponse);
     }
