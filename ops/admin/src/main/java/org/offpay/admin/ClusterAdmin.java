@@ -188,8 +188,14 @@ public final class ClusterAdmin implements AutoCloseable {
 
   private CompletableFuture<ServerStatus> probeServer(
       Topology topology, ServerId server, Address address, @Nullable String zone) {
+    Address monitoringAddress = server.getMonitoringAddress(topology);
     return monitoring
-        .findReadinessProblem(server.getMonitoringAddress(topology))
+        .findReadinessProblem(monitoringAddress)
+        .thenCompose(
+            problem ->
+                server.isNode() || problem.isPresent()
+                    ? CompletableFuture.completedFuture(problem)
+                    : monitoring.findSettlementProblem(monitoringAddress))
         .thenApply(
             problem -> new ServerStatus(server.toString(), address, zone, problem.orElse(null)));
   }

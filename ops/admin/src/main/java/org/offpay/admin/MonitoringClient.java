@@ -8,6 +8,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.DoubleStream;
 import org.offpay.admin.provision.MonitoringTokens;
 import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.FileNames;
@@ -15,6 +16,7 @@ import org.offpay.cluster.config.FileNames;
 /** Reads the servers' monitoring ports with the current token of a cluster directory. */
 public final class MonitoringClient {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final int MAX_SPOOL_AGE_SECONDS = 30;
   private static final HttpClient HTTP =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
@@ -32,8 +34,26 @@ public final class MonitoringClient {
         .exceptionally(error -> Optional.of("no response from " + uri));
   }
 
+  /** Returns why a ready gateway cannot settle payments, if it cannot. The future never fails. */
+  CompletableFuture<Optional<String>> findSettlementProblem(Address monitoringAddress) {
+    return fetchMetrics(monitoringAddress)
+        .thenApply(metrics -> describeSettlementProblem(metrics.orElseThrow()))
+        .exceptionally(error -> Optional.of("no metrics from " + monitoringAddress));
+  }
+
+  private static Optional<String> describeSettlementProblem(String metrics) {
+    double shardCount = sumSeries(metrics, "offpay_gateway_unreachable_shards");
+    if (shardCount > 0) {
+      return Optional.of("it gets no answer from %.0f of the shards".formatted(shardCount));
+    }
+    double ageSeconds = readSeries(metrics, "offpay_gateway_spool_age_seconds").max().orElse(0);
+    return ageSeconds > MAX_SPOOL_AGE_SECONDS
+        ? Optional.of("a spooled packet is undecided after %.0f s".formatted(ageSeconds))
+        : Optional.empty();
+  }
+
   /**
-   * Returns the Prometheus text, or nothing if the server does not answer. Fails if the server
+   * * Returns the Prometheus text, or nothing if the server does not answer. Fails if the server
    * refuses the request, so that a running server is not mistaken for one that is down.
    */
   public CompletableFuture<Optional<String>> fetchMetrics(Address monitoringAddress) {
@@ -48,11 +68,14 @@ public final class MonitoringClient {
 
   /** Sums the series {@code name} over all its labels. A missing series counts as 0. */
   public static double sumSeries(String metrics, String name) {
+    return readSeries(metrics, name).sum();
+  }
+
+  private static DoubleStream readSeries(String metrics, String name) {
     return metrics
         .lines()
         .filter(line -> line.startsWith(name + " ") || line.startsWith(name + "{"))
-        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
-        .sum();
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)));
   }
 
   private CompletableFuture<HttpResponse<String>> sendRequest(URI uri) {

@@ -6,12 +6,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import org.offpay.admin.provision.ShardPlacement;
 import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.config.Topology.Node;
@@ -34,6 +35,8 @@ import org.offpay.ledgerclient.shard.NodeStatus;
  */
 public final class ShardMover {
   private static final Duration STEP_TIMEOUT = Duration.ofMinutes(30);
+  private static final Duration BLOCKED_STEP_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(15);
   private static final long COMMAND_TIMEOUT_MILLIS = 60_000;
 
   private final ClusterAdmin admin;
@@ -46,8 +49,8 @@ public final class ShardMover {
 
   /** Spreads the replicas and leaders over all nodes and zones. */
   public void rebalanceShards() throws IOException {
-    Topology topology = admin.fetchTopology();
-    applyPlacement(topology, topology.nodes(), topology.shards().size());
+    Topology topology = cancelBlockedMoves();
+    applyPlacement(topology, topology.nodes(), topology.shards().size(), Set.of());
   }
 
   /**
@@ -59,7 +62,7 @@ public final class ShardMover {
     Limits.requireRange(
         "shard count", shardCount, topology.shards().size(), Limits.MAX_SHARD_COUNT);
     ShardHistory history = new ShardHistory(admin.getDirectory().requireOfflineDirectory());
-    applyPlacement(topology, topology.nodes(), shardCount);
+    applyPlacement(cancelBlockedMoves(), topology.nodes(), shardCount, Set.of());
 
     // Balance reads must include a new shard's outbox before it can hold a payer.
     for (int shardId = 0; shardId < shardCount; shardId++) {
@@ -117,7 +120,7 @@ public final class ShardMover {
   }
 
   void drainNode(Node node) throws IOException {
-    Topology topology = admin.fetchTopology();
+    Topology topology = cancelBlockedMoves();
     List<Node> remainingNodes =
         topology.nodes().stream().filter(other -> !other.equals(node)).toList();
     int requiredCount = Math.min(getReplicaCount(), getMinReplicaCount(topology));
@@ -126,17 +129,46 @@ public final class ShardMover {
           "removing %s would leave %d nodes for %d replicas of each shard: add a node first"
               .formatted(ServerId.ofNode(node.id()), remainingNodes.size(), requiredCount));
     }
-    applyPlacement(topology, remainingNodes, topology.shards().size());
+    Set<Integer> unreachableIds = findUnreachable(remainingNodes.stream().map(Node::id).toList());
+    applyPlacement(topology, remainingNodes, topology.shards().size(), unreachableIds);
+    if (!unreachableIds.isEmpty()) {
+      progressListener.accept(
+          "nodes "
+              + unreachableIds
+              + " are unreachable and got no new replica: remove them, or start them and run 'offpay topology rebalance'");
+    }
   }
 
-  private void applyPlacement(Topology current, List<Node> nodes, int shardCount)
+  /** Places each shard whose new node has failed before it joined on its actual members again. */
+  private Topology cancelBlockedMoves() throws IOException {
+    Topology topology = admin.fetchTopology();
+    List<NodeStatus> nodes = admin.readNodeStatuses();
+
+    for (Shard shard : topology.shards()) {
+      ShardStatus status = ShardStatus.fromReports(shard, nodes);
+      Integer leaderId = status.leaderId();
+      if (leaderId != null && !status.listFailedNewNodes().isEmpty()) {
+        List<Integer> memberIds = status.findLeader().orElseThrow().memberIds();
+        applyStep(new Shard(shard.id(), memberIds, leaderId, shard.state()));
+      }
+    }
+    return admin.fetchTopology();
+  }
+
+  private void applyPlacement(
+      Topology current, List<Node> nodes, int shardCount, Set<Integer> unreachableIds)
       throws IOException {
     List<Shard> targets =
         ShardPlacement.placeShards(
-            nodes, current.shards(), shardCount, getReplicaCount(), ShardState.JOINING);
+            nodes,
+            current.shards(),
+            shardCount,
+            getReplicaCount(),
+            ShardState.JOINING,
+            unreachableIds);
     for (Shard target : targets) {
       if (target.id() < current.shards().size()) {
-        moveShard(current.getShard(target.id()), target);
+        moveShard(current, target);
       } else {
         requireReachable(target.replicas());
         applyStep(target);
@@ -144,28 +176,75 @@ public final class ShardMover {
     }
   }
 
-  private void moveShard(Shard source, Shard target) throws IOException {
-    List<Integer> addedNodeIds =
-        target.replicas().stream().filter(nodeId -> !source.replicas().contains(nodeId)).toList();
-    requireReachable(addedNodeIds);
-    List<Integer> allNodeIds =
-        Stream.concat(source.replicas().stream(), addedNodeIds.stream()).sorted().toList();
-    applyStep(new Shard(target.id(), allNodeIds, target.preferredLeader(), target.state()));
-    for (int nodeId : addedNodeIds) {
-      admin.waitForShard(target.id(), STEP_TIMEOUT, status -> status.findReplicaProblem(nodeId, 0));
+  private void moveShard(Topology topology, Shard target) throws IOException {
+    Shard current = topology.getShard(target.id());
+    requireReachable(listMissing(target, current));
+    while (!listMissing(target, current).isEmpty()) {
+      List<Integer> nodeIds = new ArrayList<>(current.replicas());
+      List<Integer> leavingIds = listMissing(current, target);
+      int addedId = selectByZone(topology, listMissing(target, current), leavingIds);
+      // A sole replica stays until its successor has found the group through it.
+      if (nodeIds.size() > 1 && !leavingIds.isEmpty()) {
+        nodeIds.remove(Integer.valueOf(selectByZone(topology, leavingIds, List.of(addedId))));
+      }
+      int leaderId = moveLeadership(current, nodeIds);
+      nodeIds.add(addedId);
+      current =
+          new Shard(target.id(), nodeIds.stream().sorted().toList(), leaderId, target.state());
+      applyStep(current);
+      waitForStep(
+          target.id(),
+          status -> {
+            if (!status.replicas().containsKey(addedId)) {
+              requireReachable(List.of(addedId));
+            }
+            return status.findReplicaProblem(addedId, 0);
+          });
+      if (target.id() == 0) {
+        waitForTopologyPolls();
+      }
     }
-    // Clients look for the leader among the replicas in the topology.
-    admin.waitForShard(
-        target.id(),
-        STEP_TIMEOUT,
-        status ->
-            target.replicas().stream().anyMatch(nodeId -> Objects.equals(nodeId, status.leaderId()))
-                ? Optional.empty()
-                : Optional.of("shard " + target.id() + " has no leader in " + target.replicas()));
-    if (target.id() == 0 && !addedNodeIds.isEmpty()) {
-      waitForTopologyPolls();
-    }
+    moveLeadership(current, target.replicas());
     applyStep(target);
+  }
+
+  /** Returns the replicas of {@code shard} that {@code other} lacks. */
+  private static List<Integer> listMissing(Shard shard, Shard other) {
+    return shard.replicas().stream().filter(nodeId -> !other.replicas().contains(nodeId)).toList();
+  }
+
+  /** Prefers a candidate in a partner's zone, so that an exchange keeps the spread over zones. */
+  private static int selectByZone(
+      Topology topology, List<Integer> candidateIds, List<Integer> partnerIds) {
+    List<String> zones =
+        partnerIds.stream().map(nodeId -> topology.getNode(nodeId).zone()).toList();
+    return candidateIds.stream()
+        .filter(nodeId -> zones.contains(topology.getNode(nodeId).zone()))
+        .findFirst()
+        .orElse(candidateIds.get(0));
+  }
+
+  /**
+   * Returns a preferred leader among {@code stayingIds}, and gives it time to take over: clients
+   * look for the leader among the replicas in the topology. A leader that remains resigns when it
+   * leaves.
+   */
+  private int moveLeadership(Shard shard, List<Integer> stayingIds) throws IOException {
+    if (stayingIds.contains(shard.preferredLeader())) {
+      return shard.preferredLeader();
+    }
+    ShardStatus status = admin.readShardStatus(shard.id());
+    int leaderId =
+        stayingIds.stream()
+            .filter(nodeId -> status.findReplicaProblem(nodeId, 0).isEmpty())
+            .findFirst()
+            .orElse(stayingIds.get(0));
+    publishShard(new Shard(shard.id(), shard.replicas(), leaderId, shard.state()));
+    Polling.pollValue(
+        HANDOVER_TIMEOUT,
+        () -> admin.readShardStatus(shard.id()),
+        polled -> polled.leaderId() != null && stayingIds.contains(polled.leaderId()));
+    return leaderId;
   }
 
   /** Lets running servers learn of shard 0's new replicas from its old ones, without an outage. */
@@ -177,6 +256,29 @@ public final class ShardMover {
 
   /** Publishes the placement of one shard, and waits until its Raft group has those members. */
   private void applyStep(Shard shard) throws IOException {
+    publishShard(shard);
+    waitForStep(shard.id(), ShardStatus::findMembershipProblem);
+  }
+
+  /** Waits long for a catch-up, but fails soon if the shard lacks a leader or its new node. */
+  private void waitForStep(int shardId, Function<ShardStatus, Optional<String>> findProblem) {
+    Polling.waitForValue(
+        STEP_TIMEOUT,
+        () ->
+            Polling.waitForValue(
+                BLOCKED_STEP_TIMEOUT, () -> pollShard(shardId), ShardStatus::findMoveBlocker),
+        findProblem);
+  }
+
+  private ShardStatus pollShard(int shardId) {
+    ShardStatus status = admin.readShardStatus(shardId);
+    if (status.placement().state() == ShardState.JOINING) {
+      new ShardStarter(admin).foundJoiningShard(status);
+    }
+    return status;
+  }
+
+  private void publishShard(Shard shard) throws IOException {
     if (!admin.fetchTopology().shards().contains(shard)) {
       progressListener.accept(
           "shard %d: %s on nodes %s, led by node %d"
@@ -187,25 +289,23 @@ public final class ShardMover {
                   shard.preferredLeader()));
       admin.updateTopology(topology -> replaceShard(topology, shard));
     }
-    admin.waitForShard(
-        shard.id(),
-        STEP_TIMEOUT,
-        status -> {
-          if (shard.state() == ShardState.JOINING) {
-            new ShardStarter(admin).foundJoiningShard(status);
-          }
-          return status.findMembershipProblem();
-        });
   }
 
   private void requireReachable(List<Integer> nodeIds) {
-    List<Integer> missingIds = new ArrayList<>(nodeIds);
-    missingIds.removeAll(admin.readNodeStatuses(nodeIds).stream().map(NodeStatus::nodeId).toList());
-    if (!missingIds.isEmpty()) {
-      throw new IllegalStateException(
-          ServerId.ofNode(missingIds.get(0))
-              + " is unreachable: start it, then repeat this command");
-    }
+    findUnreachable(nodeIds).stream()
+        .findFirst()
+        .ifPresent(
+            nodeId -> {
+              throw new IllegalStateException(
+                  ServerId.ofNode(nodeId)
+                      + " is unreachable: start or remove it, then repeat this command");
+            });
+  }
+
+  private Set<Integer> findUnreachable(List<Integer> nodeIds) {
+    Set<Integer> missingIds = new TreeSet<>(nodeIds);
+    admin.readNodeStatuses(nodeIds).forEach(node -> missingIds.remove(node.nodeId()));
+    return missingIds;
   }
 
   private int getReplicaCount() {
@@ -213,7 +313,7 @@ public final class ShardMover {
   }
 
   private static Topology replaceShard(Topology topology, Shard shard) {
-    // Nodes without a current member among them would found a second, empty Raft group.
+    // Nodes without a current member among them could not find the Raft group.
     if (shard.id() < topology.shards().size()
         && Collections.disjoint(topology.getShard(shard.id()).replicas(), shard.replicas())) {
       throw new IllegalStateException(

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.offpay.cluster.config.Topology.Shard;
+import org.offpay.cluster.config.Topology.ShardState;
 import org.offpay.ledgerclient.shard.NodeStatus;
 import org.offpay.ledgerclient.shard.ReplicaRole;
 import org.offpay.ledgerclient.shard.ReplicaStatus;
@@ -21,6 +22,7 @@ import org.offpay.ledgerclient.shard.ReplicaStatus;
  */
 public record ShardStatus(
     Shard placement, @Nullable Integer leaderId, Map<Integer, ReplicaStatus> replicas) {
+  private static final long MAX_OUTBOX_AGE_MILLIS = 30_000;
 
   static ShardStatus fromReports(Shard placement, Collection<NodeStatus> nodes) {
     Map<Integer, ReplicaStatus> replicas = new TreeMap<>();
@@ -49,6 +51,17 @@ public record ShardStatus(
   List<String> listProblems(Set<Integer> ignoredNodeIds) {
     List<String> problems = new ArrayList<>();
     findMembershipProblem().ifPresent(problems::add);
+    if (placement.state() == ShardState.JOINING) {
+      describeProblem("joining until 'offpay topology add-shards' has finished")
+          .ifPresent(problems::add);
+    }
+    findLeader()
+        .map(ReplicaStatus::outboxAgeMillis)
+        .filter(ageMillis -> ageMillis > MAX_OUTBOX_AGE_MILLIS)
+        .flatMap(
+            ageMillis ->
+                describeProblem("a credit is undelivered after " + ageMillis / 1_000 + " s"))
+        .ifPresent(problems::add);
     placement.replicas().stream()
         .filter(nodeId -> !ignoredNodeIds.contains(nodeId))
         .forEach(nodeId -> findReplicaProblem(nodeId, 0).ifPresent(problems::add));
@@ -72,6 +85,33 @@ public record ShardStatus(
     return Set.copyOf(memberIds.get()).equals(Set.copyOf(placement.replicas()))
         ? Optional.empty()
         : describeProblem("moving from nodes " + memberIds.get() + " to " + placement.replicas());
+  }
+
+  /** Returns the nodes of the placement that are not yet members, and run no working replica. */
+  List<Integer> listFailedNewNodes() {
+    List<Integer> memberIds =
+        findLeader().map(ReplicaStatus::memberIds).orElse(placement.replicas());
+    return placement.replicas().stream()
+        .filter(nodeId -> !memberIds.contains(nodeId))
+        .filter(
+            nodeId ->
+                !replicas.containsKey(nodeId) || replicas.get(nodeId).role() == ReplicaRole.FAILED)
+        .toList();
+  }
+
+  /** Returns what keeps a membership change from making any progress. */
+  Optional<String> findMoveBlocker() {
+    if (leaderId == null) {
+      return describeProblem(
+          "no leader among nodes " + placement.replicas() + "; see 'offpay status'");
+    }
+    return listFailedNewNodes().stream()
+        .findFirst()
+        .flatMap(
+            nodeId ->
+                describeProblem(
+                    ServerId.ofNode(nodeId)
+                        + " has failed before it joined: start or remove it, then repeat this command"));
   }
 
   /** Is empty once the replica is caught up and has applied {@code minAppliedIndex}. */

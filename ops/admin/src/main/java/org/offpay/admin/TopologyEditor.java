@@ -3,6 +3,7 @@ package org.offpay.admin;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +37,12 @@ public final class TopologyEditor {
 
   /** Writes the directory of a new node and admits it, as yet without replicas. */
   public ServerId addNode(String spec) throws IOException {
+    Topology current = admin.fetchTopology();
+    for (Node existing : current.nodes()) {
+      if (existing.equals(ClusterLayout.parseNode(existing.id(), spec))) {
+        return completeAddition(ServerId.ofNode(existing.id()), current);
+      }
+    }
     ServerId server = findUnusedId(ServerId.Kind.NODE);
     Node node = ClusterLayout.parseNode(server.index(), spec);
     UnaryOperator<Topology> change = topology -> topology.withNodes(append(topology.nodes(), node));
@@ -50,8 +57,16 @@ public final class TopologyEditor {
    * @param role null for public, or for both while every gateway has both roles
    */
   public ServerId addGateway(String spec, @Nullable GatewayRole role) throws IOException {
+    Topology current = admin.fetchTopology();
+    for (Gateway existing : current.gateways()) {
+      GatewayRole expectedRole =
+          requireNonNullElse(role, requireNonNullElse(existing.role(), GatewayRole.BOTH));
+      if (existing.equals(ClusterLayout.parseGateway(existing.id(), spec).withRole(expectedRole))) {
+        return completeAddition(ServerId.ofGateway(existing.id()), current);
+      }
+    }
     ServerId server = findUnusedId(ServerId.Kind.GATEWAY);
-    boolean hasRoles = hasRoles(admin.fetchTopology());
+    boolean hasRoles = hasRoles(current);
     Gateway gateway =
         ClusterLayout.parseGateway(server.index(), spec)
             .withRole(requireNonNullElse(role, hasRoles ? GatewayRole.PUBLIC : GatewayRole.BOTH));
@@ -115,6 +130,11 @@ public final class TopologyEditor {
       throws IOException {
     List<String> serialNumbers = authority.listSerialNumbers(server.toString());
     Topology current = admin.fetchTopology();
+    if (!ServerId.listServers(current).contains(server)
+        && current.isHolderRevoked(server.toString())) {
+      directory.writeTopology(current);
+      return;
+    }
     UnaryOperator<Topology> change;
     if (server.isNode()) {
       Node node = current.getNode(server.index());
@@ -138,6 +158,16 @@ public final class TopologyEditor {
                 .apply(topology)
                 .revokeCertificates(serialNumbers)
                 .revokeHolder(server.toString()));
+  }
+
+  /** Finishes an addition that was committed after its command had timed out. */
+  private ServerId completeAddition(ServerId server, Topology current) throws IOException {
+    if (directory.listServers().contains(server)
+        || !Files.isDirectory(directory.getServerDirectory(server))) {
+      throw new IllegalArgumentException(server + " already has this address");
+    }
+    directory.writeTopology(current);
+    return server;
   }
 
   private static boolean hasRoles(Topology topology) {

@@ -39,6 +39,22 @@ class MembershipTest extends ClusterTestBase {
   }
 
   @Test
+  void setDesiredMembership_oldAndNewMemberFailDuringTheExchange_othersStillCommit() {
+    cluster.startNodes(3);
+    TestNode node4 = cluster.getNode(4);
+    // Keeps each configuration uncommitted until the test has seen it.
+    node1.syncDelayMillis = node2.syncDelayMillis = node3.syncDelayMillis = 100;
+    cluster.setMembership(1, 2, 4);
+    node4.start();
+    cluster.waitUntil(() -> node1.getStatus().memberIds().contains(4));
+
+    cluster.isolateNode(3);
+    cluster.isolateNode(4);
+
+    cluster.commitValues(1);
+  }
+
+  @Test
   void setDesiredMembership_newNodeNeverStarts_removesNobody() {
     cluster.startNodes(3);
 

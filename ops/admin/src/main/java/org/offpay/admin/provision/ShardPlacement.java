@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.offpay.cluster.config.Topology.Node;
@@ -23,11 +24,13 @@ public final class ShardPlacement {
 
   private final Map<Integer, String> zonesByNodeId = new TreeMap<>();
   private final int replicaCount;
+  private final Set<Integer> unreachableIds;
 
   /** For each shard, its node ids with the preferred leader first. */
   private final List<List<Integer>> replicaSets = new ArrayList<>();
 
-  private ShardPlacement(List<Node> nodes, int replicaCount) {
+  private ShardPlacement(List<Node> nodes, int replicaCount, Set<Integer> unreachableIds) {
+    this.unreachableIds = unreachableIds;
     nodes.forEach(node -> zonesByNodeId.put(node.id(), node.zone()));
     this.replicaCount = Math.min(replicaCount, nodes.size());
   }
@@ -43,7 +46,18 @@ public final class ShardPlacement {
       int shardCount,
       int replicaCount,
       ShardState newShardState) {
-    ShardPlacement placement = new ShardPlacement(nodes, replicaCount);
+    return placeShards(nodes, currentShards, shardCount, replicaCount, newShardState, Set.of());
+  }
+
+  /** As above, but {@code unreachableIds} get a new replica only if no other node can take it. */
+  public static List<Shard> placeShards(
+      List<Node> nodes,
+      List<Shard> currentShards,
+      int shardCount,
+      int replicaCount,
+      ShardState newShardState,
+      Set<Integer> unreachableIds) {
+    ShardPlacement placement = new ShardPlacement(nodes, replicaCount, unreachableIds);
     currentShards.forEach(placement::keepShard);
     while (placement.replicaSets.size() < shardCount) {
       placement.addShard();
@@ -113,7 +127,9 @@ public final class ShardPlacement {
       int current = others.remove(index);
       int best = findBestNode(others).orElseThrow();
       long zoneGain = countInZone(others, current) - countInZone(others, best);
-      if (zoneGain > 0 || countReplicas(current) > countReplicas(best) + 1) {
+      boolean isBetter =
+          zoneGain > 0 || (zoneGain == 0 && countReplicas(current) > countReplicas(best) + 1);
+      if (isBetter && !unreachableIds.contains(best)) {
         replicas.set(index, best);
         return true;
       }
@@ -135,7 +151,8 @@ public final class ShardPlacement {
     return zonesByNodeId.keySet().stream()
         .filter(nodeId -> !otherReplicas.contains(nodeId))
         .min(
-            Comparator.<Integer>comparingLong(nodeId -> countInZone(otherReplicas, nodeId))
+            Comparator.<Integer, Boolean>comparing(unreachableIds::contains)
+                .thenComparingLong(nodeId -> countInZone(otherReplicas, nodeId))
                 .thenComparingLong(this::countReplicas));
   }
 

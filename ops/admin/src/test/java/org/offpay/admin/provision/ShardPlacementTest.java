@@ -36,6 +36,18 @@ class ShardPlacementTest {
   }
 
   @Test
+  void placeShards_leastLoadedNodeIsUnreachable_givesItNoReplica() {
+    List<Node> nodes = createNodes(List.of(0, 1, 2, 3, 0));
+    List<Shard> before = placeShards(nodes.subList(0, 3), List.of(), 3, 3);
+
+    List<Shard> after =
+        ShardPlacement.placeShards(
+            nodes.subList(1, 5), before, 3, 3, ShardState.JOINING, Set.of(4));
+
+    assertThat(after).extracting(Shard::replicas).containsOnly(List.of(1, 2, 3));
+  }
+
+  @Test
   void placeShards_afterInterruptedMove_dropsTheExtraReplicaOfABusyNode() {
     List<Shard> interrupted =
         List.of(

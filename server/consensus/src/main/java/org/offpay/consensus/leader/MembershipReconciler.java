@@ -3,6 +3,8 @@ package org.offpay.consensus.leader;
 import com.alipay.sofa.jraft.conf.Configuration;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.offpay.consensus.Membership;
@@ -13,8 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Converges the configuration to the desired membership, one member at a time. A new member catches
- * up before it counts, and every addition precedes any removal, so the group never has fewer
- * replicas than both the old and the desired membership. Confined to the control thread.
+ * up before it counts, and replaces a leaving one in one joint configuration. With both as voters,
+ * the loss of their common zone would leave no majority. Confined to the control thread.
  */
 public final class MembershipReconciler {
   private static final Logger logger = LoggerFactory.getLogger(MembershipReconciler.class);
@@ -35,38 +37,45 @@ public final class MembershipReconciler {
 
   /** Starts the next change, if one is needed and none is running. Called on the leader. */
   public void reconcileMembers(Members members, Membership desired) {
-    if (isChanging || !members.previousIds().isEmpty()) {
+    if (!members.previousIds().isEmpty()) {
       return;
     }
-    Set<Integer> nextIds = new TreeSet<>(members.currentIds());
-    for (int nodeId : desired.nodeIds()) {
-      if (nextIds.add(nodeId)) {
-        changeMembers(nextIds);
-        return;
-      }
+    int leaderId = Members.toNodeId(node.getServerId());
+    // Clients look for the leader among the desired members.
+    boolean hasSuccessor = members.currentIds().stream().anyMatch(desired.nodeIds()::contains);
+    if (!desired.nodeIds().contains(leaderId)
+        && hasSuccessor
+        && balancer.resignLeadership("the leader is leaving the group")) {
+      return;
     }
-    if (nextIds.size() > desired.nodeIds().size()) {
-      removeMember(nextIds, desired);
+    if (!isChanging) {
+      startNextChange(members.currentIds(), desired.nodeIds(), leaderId);
     }
   }
 
   /** Removes unresponsive members first and the leader last. */
-  private void removeMember(Set<Integer> memberIds, Membership desired) {
-    int leaderId = Members.toNodeId(node.getServerId());
+  private void startNextChange(List<Integer> currentIds, List<Integer> desiredIds, int leaderId) {
     Set<Integer> responsiveIds = new HashSet<>(Set.of(leaderId));
     followers.listResponsive().forEach(follower -> responsiveIds.add(follower.nodeId()));
-    int removedId =
-        memberIds.stream()
-            .filter(nodeId -> !desired.nodeIds().contains(nodeId))
+    Optional<Integer> addedId =
+        desiredIds.stream().filter(id -> !currentIds.contains(id)).findFirst();
+    Optional<Integer> removedId =
+        currentIds.stream()
+            .filter(id -> !desiredIds.contains(id))
             .min(
                 Comparator.<Integer, Boolean>comparing(responsiveIds::contains)
-                    .thenComparing(nodeId -> nodeId == leaderId))
-            .orElseThrow();
-    memberIds.remove(removedId);
-    if (removedId == leaderId) {
-      balancer.resignLeadership("the leader is leaving the group");
-    } else if (Members.of(memberIds).isQuorum(responsiveIds)) {
-      changeMembers(memberIds);
+                    .thenComparing(id -> id == leaderId))
+            // A sole member first gains a successor, and hands over to it.
+            .filter(id -> id != leaderId || (addedId.isPresent() && currentIds.size() > 1));
+    Set<Integer> extendedIds = new TreeSet<>(currentIds);
+    addedId.ifPresent(extendedIds::add);
+    addedId.ifPresent(responsiveIds::add);
+    Set<Integer> nextIds = new TreeSet<>(extendedIds);
+    removedId.ifPresent(nextIds::remove);
+    if (removedId.isPresent() && Members.of(nextIds).isQuorum(responsiveIds)) {
+      changeMembers(nextIds);
+    } else if (addedId.isPresent() && removedId.isEmpty()) {
+      changeMembers(extendedIds);
     }
   }
 

@@ -1,0 +1,69 @@
+package org.offpay.systemtests.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.offpay.admin.ClusterAdmin;
+import org.offpay.admin.ServerId;
+import org.offpay.admin.provision.ClusterLayout;
+import org.offpay.admin.provision.ClusterProvisioner;
+import org.offpay.cluster.config.Topology;
+import org.offpay.localcluster.LocalCluster;
+import org.offpay.localcluster.LocalClusterOptions;
+import org.offpay.localcluster.network.PortAllocator;
+import org.offpay.localcluster.sample.SamplePayment;
+import org.offpay.systemtests.support.TestCluster;
+
+class InterruptedTopologyChangeTest {
+  @RegisterExtension
+  final TestCluster test =
+      new TestCluster(
+          new LocalClusterOptions(3, 1),
+          (directory, layout) ->
+              ClusterProvisioner.createCluster(directory, layout.withShardCount(1)));
+
+  @AutoClose private final PortAllocator ports = new PortAllocator();
+
+  @Test
+  void topology_repeatedAfterItsCommitAndNewNodeIsDead_completes() throws IOException {
+    ClusterAdmin admin = test.getCluster().getAdmin();
+    Topology initial = admin.fetchTopology();
+    String address = ports.allocatePorts(ClusterLayout.NODE_PORT_COUNT).toString();
+    test.runCommand("topology", "add-node", address);
+    admin.getDirectory().writeTopology(initial);
+    assertThat(test.runCommand("topology", "add-node", address)).contains("node-3");
+    assertThat(admin.getDirectory().readTopology().nodes()).hasSize(4);
+    Topology.Shard moving = new Topology.Shard(0, List.of(0, 1, 3), 0, Topology.ShardState.ACTIVE);
+    admin
+        .getLedger()
+        .getTopologyWatcher()
+        .update(topology -> topology.withShards(List.of(moving)))
+        .join();
+
+    test.runCommand("topology", "remove", "node-3");
+    test.runCommand("topology", "remove", "node-3");
+
+    assertThat(admin.fetchTopology().nodes()).isEqualTo(initial.nodes());
+    assertThat(admin.fetchTopology().getShard(0).replicas()).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void remove_leaderWhileAnotherMemberIsDown_completes() throws IOException {
+    LocalCluster cluster = test.getCluster();
+    SamplePayment payment = test.createPayer(0).createPayment(0, test.createWallet(0), 100);
+    test.runCommand(
+        "topology", "add-node", ports.allocatePorts(ClusterLayout.NODE_PORT_COUNT).toString());
+    cluster.getServers().startAll();
+    test.waitForReplicas(0);
+    cluster.killServer(ServerId.ofNode(1));
+
+    test.runCommand("topology", "remove", "node-0");
+
+    cluster.killServer(ServerId.ofNode(0));
+    test.settlePayment(payment);
+  }
+}
