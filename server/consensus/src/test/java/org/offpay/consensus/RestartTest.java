@@ -1,5 +1,7 @@
 package org.offpay.consensus;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +33,8 @@ class RestartTest extends ClusterTestBase {
     node3.start();
 
     cluster.assertNoLeaderIsElected();
+    cluster.waitUntil(() -> node2.getGroup().findAwaitedConsent().isPresent());
+    assertThat(node2.getGroup().findAwaitedConsent()).contains(RecoveryConsent.EXPORT_ONLY);
     node1.start();
     cluster.waitUntilConverged();
   }

@@ -40,6 +40,10 @@ public record MemberReport(
     output.writeBoolean(isMembershipCommitted);
   }
 
+  public MemberReport withUnknownLoss() {
+    return new MemberReport(term, logTail, UNKNOWN_TAIL, members, isMembershipCommitted);
+  }
+
   /** Returns whether the replica may have acknowledged more than {@code longestTail}. */
   boolean mayHaveLostEntriesAfter(EntryId longestTail) {
     if (promisedTail.equals(EntryId.NONE) && !longestTail.equals(EntryId.NONE)) {

@@ -65,6 +65,11 @@ final class ReplicaStartup implements Closeable {
                   progress = wait;
                   return consent != null;
                 });
+    if (getStorage().getRecord().hasStateAtStart()
+        && getRestarts().getIncarnations().isSuperseded()) {
+      // These files are known to be an old copy, so they count toward no intact majority.
+      localReport = requireNonNull(localReport).withUnknownLoss();
+    }
     Optional<Members> members =
         cause.isEmpty()
             ? Optional.of(requireNonNull(localReport).members())

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.admin.ServerId;
+import org.offpay.ledger.api.FlushOutbox;
 import org.offpay.ledger.api.command.SetFeedCursor;
 import org.offpay.ledgerclient.shard.ShardUnavailableException;
 import org.offpay.localcluster.LocalCluster;
@@ -38,6 +39,11 @@ class MajorityLossTest {
     SamplePayment payment = payer.createPayment(0, payee, 100);
     Verdict receipt = test.settlePayment(payment);
     LocalCluster cluster = test.getCluster();
+    cluster
+        .getAdmin()
+        .getLedger()
+        .callShard(0, new FlushOutbox(1), TestCluster.TIMEOUT.toMillis())
+        .join();
     cluster.waitUntilCaughtUp(SURVIVOR);
     List<ServerId> lostNodes = List.of(ServerId.ofNode(0), ServerId.ofNode(1));
     for (ServerId node : lostNodes) {
