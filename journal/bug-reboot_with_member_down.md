@@ -1,0 +1,15 @@
+# A clean reboot with a member down stopped the shard
+
+`reboot_with_member_down`. An independent model, checking recorded histories, rebooted one node while another was down. Payments stayed `pending`, although two intact replicas ran.
+
+**Cause.** A reboot deletes the recovery record, and a recovery waits for all members.
+
+**No general fix exists.** Suppose B and C commit without A, C stops, and B boots from an earlier image. A and B then see the same state as after a mere reboot of B. Trusting an intact directory, as the report suggested, would lose that commit.
+
+**Fix for a clean stop.** A replica that gets SIGTERM while a member does not answer leaves a random token in the memory of one witness, and saves it with its state. The witness confirms the token once, so a copy of the disk cannot resume again. A marker on the disk alone would be copied with an image, and with two witnesses an image could resume twice.
+
+**Tests.** `RestartTest`, for repeated reboots, a reused image and a lost witness. The reproduction fails on 0.6.0 and passes now.
+
+**Cost.** Such a replica needs its witness's answer at its next start even without a reboot, or the unused token would later confirm an old image. So if C is down, B is stopped, A fails, and then B and C start, they wait for A or for `override-recovery`, which loses nothing here.
+
+**Still open.** After a power loss, or if the other member fails during the reboot, the shard needs that member or the override.
