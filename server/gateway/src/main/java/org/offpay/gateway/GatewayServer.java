@@ -58,8 +58,8 @@ public final class GatewayServer implements AutoCloseable {
   private static final int EVENT_LOOP_COUNT =
       Math.min(PROCESSOR_COUNT, Math.max(2, PROCESSOR_COUNT / 2));
 
-  /** 100,000 packets a processor, which it replays in about 12 s. */
-  private static final long MAX_PARTITION_BYTES = Math.min(PROCESSOR_COUNT, 8) * (32L << 20);
+  /** For all partitions: 100,000 packets a processor, which it replays in at most 14 s. */
+  private static final long SPOOL_CAPACITY_BYTES = Math.min(PROCESSOR_COUNT, 8) * (32L << 20);
 
   /** What a processor can verify in 16 s. */
   private static final int CACHE_CAPACITY = Math.min(PROCESSOR_COUNT, 8) << 17;
@@ -121,7 +121,7 @@ public final class GatewayServer implements AutoCloseable {
     budget.registerMetrics(registry);
     CryptoWorkers workers = addResource(new CryptoWorkers(PROCESSOR_COUNT));
     Spool spool =
-        addResource(Spool.open(dataDirectory.resolve("spool"), MAX_PARTITION_BYTES, registry));
+        addResource(Spool.open(dataDirectory.resolve("spool"), SPOOL_CAPACITY_BYTES, registry));
     BatchVerifier batchVerifier = addResource(BatchVerifier.start(NativeCryptoProvider.INSTANCE));
     SignatureMetrics.registerMeters(registry, batchVerifier);
     RequestVerifier requestVerifier =

@@ -116,9 +116,16 @@ public final class ByteBudget {
             return false;
           }
         }
-        share.usedBytes += requiredBytes - chargedBytes;
-        chargedBytes = requiredBytes;
+        forceResize(byteCount);
         return true;
+      }
+    }
+
+    /** Charges {@code byteCount} even beyond the share, which then admits nothing else. */
+    public void forceResize(long byteCount) {
+      synchronized (share) {
+        share.usedBytes += byteCount + REQUEST_OVERHEAD_BYTES - chargedBytes;
+        chargedBytes = byteCount + REQUEST_OVERHEAD_BYTES;
       }
     }
 

@@ -26,7 +26,7 @@ public final class UploadHandler implements RequestHandler {
       Map.of(ServerResponse.CONTENT_TYPE, UploadCodec.CONTENT_TYPE);
 
   private static final Problem OVERLOAD =
-      Problem.of(ErrorCode.OVERLOADED, "none of the packets was taken");
+      Problem.of(ErrorCode.OVERLOADED, "none of the packets has a verdict yet: upload them again");
   private static final ServerResponse OVERLOAD_RESPONSE = ServerResponse.ofProblem(OVERLOAD);
 
   private final PacketPipeline pipeline;

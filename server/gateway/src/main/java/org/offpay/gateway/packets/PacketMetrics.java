@@ -26,12 +26,25 @@ final class PacketMetrics {
 
   private final Map<Handling, Counter> uploadCounters;
   private final Map<Outcome, Counter> verdictCounters;
+  private final Counter discardCounter;
 
   PacketMetrics(MeterRegistry registry) {
     uploadCounters =
         registerCounters(registry, "offpay.gateway.uploads", "handling", Handling.class);
     verdictCounters =
         registerCounters(registry, "offpay.gateway.verdicts", "outcome", Outcome.class);
+    discardCounter =
+        Counter.builder("offpay.gateway.packets.discarded")
+            .description("Refused packets that the spool could not keep")
+            .register(registry);
+  }
+
+  void countDiscarded(int packetCount) {
+    discardCounter.increment(packetCount);
+  }
+
+  long getDiscardedCount() {
+    return (long) discardCounter.count();
   }
 
   void countUploads(Submission submission, Handling handling, int packetCount) {

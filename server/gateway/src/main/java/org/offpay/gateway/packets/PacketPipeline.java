@@ -1,20 +1,13 @@
 package org.offpay.gateway.packets;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.budget.WorkClass;
@@ -23,16 +16,18 @@ import org.offpay.gateway.spool.Spool;
 import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.upload.UploadResult;
-import org.offpay.protocol.upload.UploadResult.Decided;
-import org.offpay.protocol.upload.UploadResult.Undecided;
 import org.offpay.transport.Futures;
 import org.offpay.transport.Scheduler;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The entry to the packet path. It submits uploads and spool files to the {@link PacketScheduler},
- * and spools what remains undecided and must not be lost. Thread-safe.
+ * and keeps each {@link Upload} until its packets are decided or spooled. Thread-safe.
  */
 public final class PacketPipeline implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(PacketPipeline.class);
+
   /** Below the 5 s after which clients try another gateway. */
   private static final long DEFAULT_TIMEOUT_MILLIS = 4_500;
 
@@ -44,6 +39,14 @@ public final class PacketPipeline implements AutoCloseable {
   /** The backlog of disconnected clients may hold this many packets, or a second's verdicts. */
   private static final long MIN_BACKLOG_LIMIT = 2_000;
 
+  // There is spare capacity this long after an overload, while the workers' queue is this short.
+  private static final long OVERLOAD_RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final double MAX_IDLE_BACKLOG_SECONDS = 0.02;
+
+  /** Refused packets wait for as long as an overload lasts, which must not hold expiry. */
+  private static final long MAX_REFUSED_HOLD_NANOS = TimeUnit.MINUTES.toNanos(4);
+
+  private static final long DISCARD_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long TYPICAL_UPLOAD_BYTES = 32 << 10;
   private static final long CHECK_INTERVAL_MILLIS = 100;
 
@@ -69,21 +72,27 @@ public final class PacketPipeline implements AutoCloseable {
     }
   }
 
+  final Scheduler scheduler;
+  final Spool spool;
+  final ByteBudget budget;
+  final PacketMetrics metrics;
+
   private final ShardClient client;
-  private final Scheduler scheduler;
-  private final Spool spool;
-  private final ByteBudget budget;
   private final DocumentConfirmer confirmer;
   private final PacketScheduler packets;
   private final RetryAfterScheduler retrySchedule;
   private final BacklogReporter reporter;
 
-  /** The uploads that are neither answered nor spooled, oldest first. Guarded by this. */
-  private final Map<Submission, Sender> uploads = new LinkedHashMap<>();
+  /** The uploads that still own packets, oldest first. Guarded by this. */
+  private final Set<Upload> uploads = new LinkedHashSet<>();
 
   private volatile long lastOverloadNanos;
   private volatile boolean isBacklogFull;
+  private volatile boolean isStopping;
   private volatile boolean isClosed;
+
+  /** The packets that exist only in memory, or -1 before the first count while stopping. */
+  private volatile long volatilePacketCount = -1;
 
   /** Creates the pipeline and starts to replay {@code spool} through it. */
   public PacketPipeline(
@@ -100,6 +109,7 @@ public final class PacketPipeline implements AutoCloseable {
     client = cluster.getShardClient();
     scheduler = client.getScheduler();
     lastOverloadNanos = scheduler.getNowNanos() - SETTLEMENT_NANOS;
+    metrics = new PacketMetrics(registry);
     confirmer = new DocumentConfirmer(cluster);
     packets =
         new PacketScheduler(
@@ -108,7 +118,7 @@ public final class PacketPipeline implements AutoCloseable {
             crypto,
             new VerdictTable(cacheCapacity),
             confirmer,
-            new PacketMetrics(registry),
+            metrics,
             () -> lastOverloadNanos = scheduler.getNowNanos());
     retrySchedule = new RetryAfterScheduler(scheduler.getNowNanos());
     reporter = new BacklogReporter(gatewayId, client, this::findOldestReceivedAtNanos);
@@ -118,6 +128,7 @@ public final class PacketPipeline implements AutoCloseable {
     Gauge.builder("offpay.gateway.packets.active", packets::getActiveCount).register(registry);
     spool.startReplay(budget, this::isAvailable, this::replayPackets);
     scheduler.execute(this::checkTimeouts);
+    logDiscardedPackets(0);
   }
 
   /**
@@ -129,17 +140,12 @@ public final class PacketPipeline implements AutoCloseable {
       sender.handleResults(List.of(), 0);
       return;
     }
-    Submission upload;
+    Upload upload;
     synchronized (this) {
-      upload =
-          new Submission(
-              uploadedPackets,
-              scheduler.getNowNanos(),
-              TimeUnit.MILLISECONDS.toNanos(sender.getTimeoutMillis()),
-              completed -> finishUpload(completed, sender));
-      uploads.put(upload, sender);
+      upload = new Upload(this, uploadedPackets, sender, scheduler.getNowNanos());
+      uploads.add(upload);
     }
-    packets.submitPackets(upload);
+    packets.submitPackets(upload.submission);
   }
 
   /**
@@ -163,18 +169,61 @@ public final class PacketPipeline implements AutoCloseable {
     return client.getBatchingDelayNanos(PacketScheduler.BATCH_LEAD_NANOS + leadNanos);
   }
 
+  boolean isStopping() {
+    return isStopping;
+  }
+
+  /** Returns whether an upload has been shed so recently that a returning phone may be too. */
+  boolean isOverloaded() {
+    return scheduler.getNowNanos() - lastOverloadNanos < SETTLEMENT_NANOS;
+  }
+
+  /** Returns whether a replay of {@code partition} can make progress now. */
+  boolean isAvailable(Partition partition) {
+    if (partition.equals(Partition.REFUSED)) {
+      return scheduler.getNowNanos() - lastOverloadNanos >= OVERLOAD_RECOVERY_NANOS
+          && packets.getBacklogSeconds() < MAX_IDLE_BACKLOG_SECONDS
+          && confirmer.isAvailable()
+          && IntStream.range(0, client.getTopology().shards().size())
+              .allMatch(client::isShardAvailable);
+    }
+    return partition.equals(Partition.UNCONFIRMED)
+        ? confirmer.isAvailable()
+        : partition.equals(Partition.UNOPENED) || client.isShardAvailable(partition.id());
+  }
+
+  void recordVerdicts(int verdictCount) {
+    retrySchedule.recordVerdicts(verdictCount, scheduler.getNowNanos());
+  }
+
+  synchronized void removeUpload(Upload upload) {
+    uploads.remove(upload);
+  }
+
+  /** Submits at least one packet that must not be shed, and completes when each has a result. */
+  CompletableFuture<Submission> submitReplay(List<byte[]> replayedPackets, long receivedAtNanos) {
+    CompletableFuture<Submission> completion = new CompletableFuture<>();
+    packets.submitPackets(
+        new Submission(
+            replayedPackets, receivedAtNanos, Submission.NO_TIMEOUT, completion::complete));
+    return completion;
+  }
+
   private void checkTimeouts() {
     packets.refuseOverdueTasks();
-    long nowNanos = scheduler.getNowNanos();
-    boolean isFailingOver = client.isFailingOver();
-    long backlogCount = spool.getByteCount(Partition.UNOPENED) / PacketHeader.PACKET_LENGTH;
-    for (Map.Entry<Submission, Sender> upload : copyUploads().entrySet()) {
-      backlogCount += upload.getValue().isConnected() ? 0 : upload.getKey().packets.size();
-      upload.getKey().completeIfOverdue(nowNanos, isFailingOver);
+    boolean wasStopping = isStopping;
+    // A failover soon gives its shard's packets a verdict or pending, which is worth the wait.
+    boolean skipsStragglers = !client.isFailingOver();
+    List<Upload> current = copyUploads();
+    current.forEach(upload -> upload.updateState(skipsStragglers));
+    if (wasStopping) {
+      volatilePacketCount = current.stream().mapToLong(Upload::countVolatilePackets).sum();
     }
+    long backlogCount = spool.getBacklogBytes(Partition.UNOPENED) / PacketHeader.PACKET_LENGTH;
+    double verdictsPerSecond = retrySchedule.getVerdictsPerSecond(scheduler.getNowNanos());
     ByteBudget.Lease probe = budget.createLease(WorkClass.UPLOAD);
     isBacklogFull =
-        backlogCount > Math.max(MIN_BACKLOG_LIMIT, retrySchedule.getVerdictsPerSecond(nowNanos))
+        backlogCount > Math.max(MIN_BACKLOG_LIMIT, verdictsPerSecond)
             || !probe.tryResize(TYPICAL_UPLOAD_BYTES);
     probe.release();
     if (!isClosed) {
@@ -183,128 +232,85 @@ public final class PacketPipeline implements AutoCloseable {
     }
   }
 
-  private void finishUpload(Submission upload, Sender sender) {
-    if (upload.getVerdictCount() == upload.packets.size()) {
-      sendResults(upload, sender, Set.of());
-      return;
+  private void logDiscardedPackets(long loggedCount) {
+    long discardedCount = metrics.getDiscardedCount();
+    if (discardedCount > loggedCount) {
+      logger.warn(
+          "The spool could not keep {} refused packets; their senders must upload them again",
+          discardedCount - loggedCount);
     }
-    boolean isConnected = sender.isConnected();
-    // An overloaded gateway could not serve the phone's return, so it does not answer pending.
-    boolean isOverloaded = scheduler.getNowNanos() - lastOverloadNanos < SETTLEMENT_NANOS;
-    spoolUndecided(
-            upload,
-            partition -> !isConnected || !(isOverloaded || partition.equals(Partition.UNOPENED)),
-            Spool.Limit.CAPACITY)
-        .thenAccept(spooledIndexes -> sendResults(upload, sender, spooledIndexes));
+    if (!isClosed) {
+      scheduler.scheduleTask(() -> logDiscardedPackets(discardedCount), DISCARD_LOG_INTERVAL_NANOS);
+    }
   }
 
-  private void sendResults(Submission upload, Sender sender, Set<Integer> spooledIndexes) {
-    UploadResult[] results = new UploadResult[upload.packets.size()];
-    int refusedCount = 0;
-    for (int index = 0; index < results.length; index++) {
-      byte[] verdict = upload.getVerdict(index);
-      if (verdict != null) {
-        results[index] = new Decided(verdict);
-      } else if (spooledIndexes.contains(index)) {
-        results[index] = Undecided.PENDING;
-      } else {
-        results[index] = Undecided.RETRY;
-        refusedCount += upload.getAwaitedPartition(index) == null ? 0 : 1;
-      }
-    }
-    retrySchedule.recordVerdicts(upload.getVerdictCount(), scheduler.getNowNanos());
-    synchronized (this) {
-      uploads.remove(upload);
-    }
-    sender.handleResults(
-        Arrays.asList(results), refusedCount == 0 ? 0 : refuseUpload(refusedCount));
-  }
-
-  private boolean isAvailable(Partition partition) {
-    return partition.equals(Partition.UNCONFIRMED)
-        ? confirmer.isAvailable()
-        : partition.equals(Partition.UNOPENED) || client.isShardAvailable(partition.id());
-  }
-
-  /** A packet that waits for another partition moves there, so that it does not block this one. */
   private CompletableFuture<List<byte[]>> replayPackets(
       Partition partition, List<byte[]> spooledPackets, long receivedAtNanos) {
     if (spooledPackets.isEmpty()) {
       return CompletableFuture.completedFuture(spooledPackets);
     }
-    CompletableFuture<Submission> completion = new CompletableFuture<>();
-    Submission replay =
-        new Submission(
-            spooledPackets, receivedAtNanos, Submission.NO_TIMEOUT, completion::complete);
-    packets.submitPackets(replay);
-    Predicate<Partition> isDestination =
-        awaited -> !awaited.equals(partition) && !awaited.equals(Partition.UNOPENED);
-    return completion
-        .thenCompose(unused -> spoolUndecided(replay, isDestination, Spool.Limit.NONE))
-        .thenApply(
-            movedIndexes ->
-                IntStream.range(0, spooledPackets.size())
-                    .filter(
-                        index -> replay.getVerdict(index) == null && !movedIndexes.contains(index))
-                    .mapToObj(spooledPackets::get)
-                    .toList());
-  }
-
-  /** Spools the packets that await a destination, and returns the durable ones' indexes. */
-  private CompletableFuture<Set<Integer>> spoolUndecided(
-      Submission submission, Predicate<Partition> isDestination, Spool.Limit limit) {
-    Map<Partition, List<Integer>> indexesByPartition = new HashMap<>();
-    for (int index = 0; index < submission.packets.size(); index++) {
-      Partition partition =
-          requireNonNullElse(submission.getAwaitedPartition(index), Partition.UNOPENED);
-      if (submission.getVerdict(index) == null && isDestination.test(partition)) {
-        indexesByPartition.computeIfAbsent(partition, unused -> new ArrayList<>()).add(index);
-      }
-    }
-    List<CompletableFuture<List<Integer>>> appends = new ArrayList<>();
-    indexesByPartition.forEach(
-        (partition, indexes) ->
-            appends.add(
-                spool
-                    .appendPackets(
-                        partition,
-                        indexes.stream().map(submission.packets::get).toList(),
-                        submission.receivedAtNanos,
-                        limit)
-                    .thenApply(isDurable -> isDurable ? indexes : List.of())));
-    return Futures.collectResults(appends)
-        .thenApply(parts -> parts.stream().flatMap(List::stream).collect(Collectors.toSet()));
+    return submitReplay(spooledPackets, receivedAtNanos)
+        .thenCompose(replay -> moveUndecided(replay, partition));
   }
 
   /**
-   * Reads the places of a packet in the order in which it moves through them, so it misses none.
+   * Moves the packets that wait for another partition there, so that they do not block {@code
+   * source}, and returns the undecided packets that remain.
    */
+  private CompletableFuture<List<byte[]>> moveUndecided(Submission replay, Partition source) {
+    Spool.Limit limit = source.equals(Partition.REFUSED) ? Spool.Limit.CAPACITY : Spool.Limit.NONE;
+    List<CompletableFuture<List<byte[]>>> remainders = new ArrayList<>();
+    replay
+        .groupUndecided(replay::getAwaitedPartition)
+        .forEach(
+            (awaited, indexes) -> {
+              List<byte[]> group = replay.selectPackets(indexes);
+              remainders.add(
+                  awaited.equals(source) || awaited.equals(Partition.UNOPENED)
+                      ? CompletableFuture.completedFuture(group)
+                      : spool
+                          .appendPackets(awaited, group, replay.receivedAtNanos, limit)
+                          .thenApply(isDurable -> isDurable ? List.of() : group));
+            });
+    return Futures.collectResults(remainders)
+        .thenApply(parts -> parts.stream().flatMap(List::stream).toList());
+  }
+
+  /** Reads the uploads first, because a packet leaves them only once it is in the spool. */
   private long findOldestReceivedAtNanos(int shard) {
+    long nowNanos = scheduler.getNowNanos();
     long oldestNanos;
     synchronized (this) {
       oldestNanos =
-          uploads.isEmpty()
-              ? scheduler.getNowNanos()
-              : uploads.keySet().iterator().next().receivedAtNanos;
+          uploads.isEmpty() ? nowNanos : uploads.iterator().next().submission.receivedAtNanos;
     }
-    for (Partition partition :
-        List.of(Partition.UNOPENED, Partition.UNCONFIRMED, new Partition(shard))) {
-      oldestNanos = spool.findOldestReceivedAtNanos(partition, oldestNanos);
-    }
-    return oldestNanos;
+    long refusedAgeNanos =
+        nowNanos - spool.findOldestReceivedAtNanos(List.of(Partition.REFUSED), nowNanos);
+    long ageNanos =
+        Math.max(nowNanos - oldestNanos, Math.min(refusedAgeNanos, MAX_REFUSED_HOLD_NANOS));
+    return spool.findOldestReceivedAtNanos(
+        List.of(Partition.UNOPENED, Partition.UNCONFIRMED, new Partition(shard)),
+        nowNanos - ageNanos);
   }
 
-  private synchronized Map<Submission, Sender> copyUploads() {
-    return new LinkedHashMap<>(uploads);
+  private synchronized List<Upload> copyUploads() {
+    return List.copyOf(uploads);
   }
 
-  /** Waits until the uploads in progress are answered or spooled. */
+  /** Spools the packets in progress. Close the listeners first. */
   @Override
   public void close() {
     reporter.stop();
+    isStopping = true;
     long deadlineMillis = scheduler.getNowMillis() + 2 * DEFAULT_TIMEOUT_MILLIS;
     try {
-      while (!copyUploads().isEmpty() && scheduler.getNowMillis() < deadlineMillis) {
+      while (!copyUploads().isEmpty() && volatilePacketCount != 0) {
+        if (scheduler.getNowMillis() >= deadlineMillis) {
+          logger.error(
+              "Stopping loses {} undecided packets that the spool could not take",
+              volatilePacketCount);
+          break;
+        }
         Thread.sleep(CHECK_INTERVAL_MILLIS);
       }
     } catch (InterruptedException e) {

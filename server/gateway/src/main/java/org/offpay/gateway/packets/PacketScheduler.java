@@ -151,17 +151,30 @@ final class PacketScheduler {
   }
 
   private void startBatch() {
-    List<PacketTask> batch = new ArrayList<>();
-    long costMicros =
-        queue.takeBatch(
-            task -> {
-              if (!joinTask(startedTasks.putIfAbsent(task.key, task), task)) {
-                metrics.countUploads(task.submission, Handling.PROCESSED, 1);
-                batch.add(task);
-              }
-            });
+    List<PacketTask> taken = new ArrayList<>();
+    long takenMicros = queue.takeBatch(taken::add);
+    int generation = getGeneration(cluster.getKeys());
+    long nowNanos = scheduler.getNowNanos();
+    List<PacketTask> batch = new ArrayList<>(taken.size());
+    List<PacketTask> cached = new ArrayList<>();
+    for (PacketTask task : taken) {
+      // A packet that is spooled while in progress is queued twice, and needs one verification.
+      task.verdict =
+          task.submission.isSpooled ? cache.findVerdict(task.key, generation, nowNanos) : null;
+      if (task.verdict != null) {
+        metrics.countUploads(task.submission, Handling.LOCAL_CACHE, 1);
+        cached.add(task);
+      } else if (!joinTask(startedTasks.putIfAbsent(task.key, task), task)) {
+        metrics.countUploads(task.submission, Handling.PROCESSED, 1);
+        batch.add(task);
+      }
+    }
+    if (!cached.isEmpty()) {
+      scheduler.execute(() -> cached.forEach(task -> publishResult(task, nowNanos)));
+    }
     if (!batch.isEmpty()) {
       runningBatchCount++;
+      long costMicros = takenMicros * batch.size() / taken.size();
       Runnable work =
           () -> {
             processor.processBatch(batch);
@@ -189,10 +202,12 @@ final class PacketScheduler {
     synchronized (this) {
       tasks.forEach(task -> startedTasks.remove(task.key));
     }
-    for (PacketTask task : tasks) {
-      for (PacketTask copy = task; copy != null; copy = copy.nextCopy) {
-        copy.submission.recordResult(copy.index, task.verdict, task.awaitedPartition, nowNanos);
-      }
+    tasks.forEach(task -> publishResult(task, nowNanos));
+  }
+
+  private static void publishResult(PacketTask task, long nowNanos) {
+    for (PacketTask copy = task; copy != null; copy = copy.nextCopy) {
+      copy.submission.recordResult(copy.index, task.verdict, task.awaitedPartition, nowNanos);
     }
   }
 }

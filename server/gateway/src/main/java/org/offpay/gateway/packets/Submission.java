@@ -1,14 +1,18 @@
 package org.offpay.gateway.packets;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.offpay.gateway.spool.Partition;
 
 /**
- * The packets of one request or one spool file, with their results. It completes once: when each
- * has a result, or at its timeout. Later results are ignored. Thread-safe.
+ * The packets of one request or one spool file, with their results. It completes when each has a
+ * result. Thread-safe.
  */
 final class Submission {
   static final long NO_TIMEOUT = Long.MAX_VALUE;
@@ -19,10 +23,13 @@ final class Submission {
   final List<byte[]> packets;
   final long receivedAtNanos;
 
+  /** Whether some of the packets are also in the spool. */
+  volatile boolean isSpooled;
+
   private final long timeoutNanos;
   private final Consumer<Submission> completionHandler;
 
-  // Guarded by this until completion, and constant after it.
+  // Guarded by this.
   private final byte[] @Nullable [] verdicts;
   private @Nullable Partition @Nullable [] awaitedPartitions;
   private int remainingCount;
@@ -38,25 +45,15 @@ final class Submission {
     this.receivedAtNanos = receivedAtNanos;
     this.timeoutNanos = timeoutNanos;
     this.completionHandler = completionHandler;
+    isSpooled = timeoutNanos == NO_TIMEOUT;
     verdicts = new byte[packets.size()][];
     remainingCount = packets.size();
   }
 
-  /** Records the verdict of a packet or, if that is null, what it waits for. */
+  /** Records the verdict of a packet or, if that is null, what it waits for. Call it once each. */
   void recordResult(int index, byte @Nullable [] verdict, Partition awaited, long nowNanos) {
     synchronized (this) {
-      if (remainingCount == 0) {
-        return;
-      }
-      if (verdict != null) {
-        verdicts[index] = verdict;
-        firstVerdictNanos = verdictCount++ == 0 ? nowNanos : firstVerdictNanos;
-      } else {
-        if (awaitedPartitions == null) {
-          awaitedPartitions = new Partition[verdicts.length];
-        }
-        awaitedPartitions[index] = awaited;
-      }
+      replaceResult(index, verdict, awaited, nowNanos);
       if (--remainingCount > 0) {
         return;
       }
@@ -64,24 +61,38 @@ final class Submission {
     completionHandler.accept(this);
   }
 
-  /**
-   * Completes this with the results that it has, if its time is over.
-   *
-   * @param isFailingOver whether a shard will soon have a leader or be unavailable. Its packets
-   *     then get a verdict or {@code pending}, which is worth the wait.
-   */
-  void completeIfOverdue(long nowNanos, boolean isFailingOver) {
-    synchronized (this) {
-      // If the first verdict was slow, all shards are, and a repetition would be no faster.
-      long stragglerNanos = Math.max(STRAGGLER_TIMEOUT_NANOS, firstVerdictNanos - receivedAtNanos);
-      boolean hasStragglers =
-          verdictCount > 0 && !isFailingOver && nowNanos - firstVerdictNanos >= stragglerNanos;
-      if (remainingCount == 0 || (nowNanos - receivedAtNanos < timeoutNanos && !hasStragglers)) {
-        return;
+  /** Records the result of a further attempt at a packet that has no verdict. */
+  synchronized void replaceResult(
+      int index, byte @Nullable [] verdict, @Nullable Partition awaited, long nowNanos) {
+    if (verdict != null) {
+      verdicts[index] = verdict;
+      firstVerdictNanos = verdictCount++ == 0 ? nowNanos : firstVerdictNanos;
+    } else {
+      if (awaitedPartitions == null) {
+        awaitedPartitions = new Partition[verdicts.length];
       }
-      remainingCount = 0;
+      awaitedPartitions[index] = awaited;
     }
-    completionHandler.accept(this);
+  }
+
+  synchronized boolean isComplete() {
+    return remainingCount == 0;
+  }
+
+  /** Returns whether a packet has a result other than a verdict. */
+  synchronized boolean hasDeferredPackets() {
+    return verdictCount + remainingCount < verdicts.length;
+  }
+
+  boolean isTimedOut(long nowNanos) {
+    return nowNanos - receivedAtNanos >= timeoutNanos;
+  }
+
+  /** Returns whether the verdicts so far have waited long enough for the other packets. */
+  synchronized boolean hasStragglers(long nowNanos) {
+    // If the first verdict was slow, all shards are, and a repetition would be no faster.
+    long stragglerNanos = Math.max(STRAGGLER_TIMEOUT_NANOS, firstVerdictNanos - receivedAtNanos);
+    return verdictCount > 0 && nowNanos - firstVerdictNanos >= stragglerNanos;
   }
 
   /** Returns false for a spool file, which has no timeout. */
@@ -89,16 +100,32 @@ final class Submission {
     return timeoutNanos != NO_TIMEOUT;
   }
 
-  int getVerdictCount() {
+  List<byte[]> selectPackets(List<Integer> indexes) {
+    return indexes.stream().map(packets::get).toList();
+  }
+
+  /** Groups the indexes of the undecided packets by {@code classifier}, and omits its nulls. */
+  Map<Partition, List<Integer>> groupUndecided(IntFunction<@Nullable Partition> classifier) {
+    Map<Partition, List<Integer>> groups = new HashMap<>();
+    for (int index = 0; index < packets.size(); index++) {
+      Partition partition = getVerdict(index) == null ? classifier.apply(index) : null;
+      if (partition != null) {
+        groups.computeIfAbsent(partition, unused -> new ArrayList<>()).add(index);
+      }
+    }
+    return groups;
+  }
+
+  synchronized int getVerdictCount() {
     return verdictCount;
   }
 
-  byte @Nullable [] getVerdict(int index) {
+  synchronized byte @Nullable [] getVerdict(int index) {
     return verdicts[index];
   }
 
   /** Returns null for a packet that is decided or still in progress. */
-  @Nullable Partition getAwaitedPartition(int index) {
-    return awaitedPartitions == null ? null : awaitedPartitions[index];
+  synchronized @Nullable Partition getAwaitedPartition(int index) {
+    return awaitedPartitions == null || verdicts[index] != null ? null : awaitedPartitions[index];
   }
 }

@@ -1,8 +1,8 @@
 package org.offpay.gateway.spool;
 
 /**
- * What a spooled packet waits for. Each partition has its own size limit and is replayed on its
- * own, so that one unavailable shard delays no other.
+ * What a spooled packet waits for. Each partition is replayed on its own, so that one unavailable
+ * shard delays no other.
  *
  * @param id a shard number, or a negative number for the constants
  */
@@ -10,8 +10,11 @@ public record Partition(int id) {
   /** Packets that name an unknown key, version or shard, while shard 0 cannot confirm that. */
   public static final Partition UNCONFIRMED = new Partition(-1);
 
-  /** Packets that were refused for overload, but whose sender had disconnected. */
+  /** Packets that wait for capacity, and whose sender can no longer be refused. */
   public static final Partition UNOPENED = new Partition(-2);
+
+  /** Packets whose sender was refused, but may never return. They wait for spare capacity. */
+  public static final Partition REFUSED = new Partition(-3);
 
   private static final String SHARD_PREFIX = "shard-";
 
@@ -19,15 +22,18 @@ public record Partition(int id) {
     return switch (name) {
       case "unconfirmed" -> UNCONFIRMED;
       case "unopened" -> UNOPENED;
+      case "refused" -> REFUSED;
       default -> new Partition(Integer.parseInt(name.substring(SHARD_PREFIX.length())));
     };
   }
 
   @Override
   public String toString() {
-    if (id >= 0) {
-      return SHARD_PREFIX + id;
-    }
-    return equals(UNCONFIRMED) ? "unconfirmed" : "unopened";
+    return switch (id) {
+      case -1 -> "unconfirmed";
+      case -2 -> "unopened";
+      case -3 -> "refused";
+      default -> SHARD_PREFIX + id;
+    };
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,12 +27,19 @@ final class PartitionSpool {
   /** Enough packets to use a shard's whole credit, even with a long round trip. */
   static final int MAX_REPLAYING_FILES = 8;
 
+  /** Refused packets use only spare capacity, which is checked before each file. */
+  private static final int MAX_REPLAYING_REFUSED_FILES = 1;
+
   static final int MAX_FILE_PACKETS = 1_024;
+
+  /** A file takes no further record at this size. Release 0.6.0 wrote files of up to 64 MiB. */
+  static final int MAX_FILE_BYTES = 512 << 10;
+
   private static final long GROUP_COMMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final long IO_ERROR_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long DELETION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long WRITE_TIMEOUT_SECONDS = 5;
-  private static final long MAX_UNWRITTEN_BYTES = 16 << 20;
   private static final int MAX_REMEMBERED_DIGESTS = 1 << 16;
 
   private record Append(List<byte[]> packets, long receivedAtNanos) {}
@@ -43,7 +51,9 @@ final class PartitionSpool {
   private final List<SpoolFile> files = new ArrayList<>();
   private List<Append> group = new ArrayList<>();
   private CompletableFuture<Boolean> groupResult = new CompletableFuture<>();
+  private @Nullable CompletableFuture<Boolean> runningCommit;
   private long unwrittenBytes;
+  private long fileBytes;
 
   // Confined to the spool's thread.
   private final Map<SpoolFile, ByteBudget.Lease> replayingFiles = new HashMap<>();
@@ -60,11 +70,12 @@ final class PartitionSpool {
     this.spool = spool;
   }
 
+  /** The caller accounts for the memory of {@code packets} until the result. */
   synchronized CompletableFuture<Boolean> appendPackets(
-      List<byte[]> packets, long receivedAtNanos, long maxBytes) {
-    long byteCount = SpoolCodec.countBytes(packets);
-    if (!ByteBudget.hasRoom(byteCount, getByteCount(), maxBytes)
-        || unwrittenBytes + byteCount > MAX_UNWRITTEN_BYTES) {
+      List<byte[]> packets, long receivedAtNanos) {
+    // Nobody accounts for a group that has timed out, so none may queue behind it.
+    if ((runningCommit != null && runningCommit.isDone())
+        || (!group.isEmpty() && groupResult.isDone())) {
       return CompletableFuture.completedFuture(false);
     }
     if (group.isEmpty()) {
@@ -74,12 +85,13 @@ final class PartitionSpool {
       spool.scheduler.scheduleTask(this::commitGroup, GROUP_COMMIT_NANOS);
     }
     group.add(new Append(packets, receivedAtNanos));
-    unwrittenBytes += byteCount;
+    unwrittenBytes += SpoolCodec.countBytes(packets);
     return groupResult;
   }
 
   synchronized void addFile(SpoolFile file) {
     files.add(file);
+    fileBytes += file.byteCount;
   }
 
   synchronized List<SpoolFile> listFiles() {
@@ -87,7 +99,19 @@ final class PartitionSpool {
   }
 
   synchronized long getByteCount() {
-    return unwrittenBytes + files.stream().mapToLong(file -> file.byteCount).sum();
+    return unwrittenBytes + fileBytes;
+  }
+
+  synchronized long getBacklogBytes() {
+    return unwrittenBytes
+        + files.stream()
+            .filter(file -> file.failedReplayCount == 0)
+            .mapToLong(file -> file.byteCount)
+            .sum();
+  }
+
+  private synchronized void updateFileBytes() {
+    fileBytes = files.stream().mapToLong(file -> file.byteCount).sum();
   }
 
   private void commitGroup() {
@@ -96,6 +120,7 @@ final class PartitionSpool {
     synchronized (this) {
       appends = group;
       result = groupResult;
+      runningCommit = result;
       group = new ArrayList<>();
     }
     boolean isDurable = false;
@@ -108,6 +133,8 @@ final class PartitionSpool {
       reportError("a write failed: " + e);
     }
     synchronized (this) {
+      runningCommit = null;
+      updateFileBytes();
       unwrittenBytes -=
           appends.stream().mapToLong(append -> SpoolCodec.countBytes(append.packets())).sum();
     }
@@ -133,14 +160,20 @@ final class PartitionSpool {
       }
     }
     for (int start = 0; start < packets.size(); ) {
-      if (openFile == null || openPacketCount == MAX_FILE_PACKETS) {
+      if (openFile == null
+          || openPacketCount == MAX_FILE_PACKETS
+          || openFile.byteCount >= MAX_FILE_BYTES) {
         openFile =
             spool.createFile(
                 partition, spool.scheduler.getWallClockTime().toEpochMilli(), oldestNanos);
         openPacketCount = 0;
       }
       SpoolFile file = openFile;
-      int count = Math.min(packets.size() - start, MAX_FILE_PACKETS - openPacketCount);
+      int maxCount = Math.min(packets.size() - start, MAX_FILE_PACKETS - openPacketCount);
+      int count = 0;
+      for (long size = file.byteCount; count < maxCount && size < MAX_FILE_BYTES; count++) {
+        size += SpoolCodec.RECORD_HEADER_BYTES + packets.get(start + count).length;
+      }
       if (file.receivedAtNanos - oldestNanos > 0) {
         file.receivedAtNanos = oldestNanos;
       }
@@ -166,18 +199,34 @@ final class PartitionSpool {
   }
 
   void startReplays() {
-    for (SpoolFile file : listFiles()) {
-      if (replayingFiles.size() == MAX_REPLAYING_FILES || replayingFiles.containsKey(file)) {
+    int maxFileCount =
+        partition.equals(Partition.REFUSED) ? MAX_REPLAYING_REFUSED_FILES : MAX_REPLAYING_FILES;
+    if (replayingFiles.size() == maxFileCount) {
+      return;
+    }
+    if (getByteCount() > 0 && !spool.availability.test(partition)) {
+      schedulePoll();
+      return;
+    }
+    // One failure is usual when a shard fails. Files that keep failing must not starve the others.
+    List<SpoolFile> candidates = new ArrayList<>(listFiles());
+    candidates.sort(Comparator.comparingInt(file -> Math.max(1, file.failedReplayCount)));
+    for (SpoolFile file : candidates) {
+      if (replayingFiles.size() == maxFileCount || replayingFiles.containsKey(file)) {
+        continue;
+      }
+      if (file.failedReplayCount > 0 && spool.scheduler.getNowNanos() - file.nextReplayNanos < 0) {
+        schedulePoll();
         continue;
       }
       ByteBudget.Lease lease =
-          spool.availability.test(partition)
-              ? spool.budget.tryReserve(WorkClass.REPLAY, file.byteCount)
-              : null;
+          spool.budget.tryReserve(WorkClass.REPLAY, Math.min(file.byteCount, MAX_FILE_BYTES));
       if (lease == null) {
         schedulePoll();
         return;
       }
+      // A larger file may exceed the share, and then no other starts until it has finished.
+      lease.forceResize(file.byteCount);
       replayingFiles.put(file, lease);
       replayFile(file);
     }
@@ -188,8 +237,9 @@ final class PartitionSpool {
       openFile = null;
     }
     try {
-      SpoolCodec.Content content = file.readContent();
+      SpoolCodec.Content content = file.readContent(spool.scheduler.getNowNanos());
       if (content.isDamaged()) {
+        writtenDigests.clear();
         reportError(
             file + " is damaged; replaying the " + content.packets().size() + " readable packets");
       }
@@ -199,37 +249,63 @@ final class PartitionSpool {
           .exceptionally(error -> content.packets())
           .thenAcceptAsync(remaining -> finishReplay(file, content, remaining), spool.scheduler);
     } catch (IOException e) {
-      reportError("a read failed: " + e);
-      releaseFile(file, IO_ERROR_DELAY_NANOS);
+      writtenDigests.clear();
+      reportError("reading " + file + " failed: " + e);
+      retryFile(file);
     }
   }
 
   private void finishReplay(SpoolFile file, SpoolCodec.Content content, List<byte[]> remaining) {
-    if (!remaining.isEmpty()
-        && remaining.size() == content.packets().size()
-        && !content.isDamaged()) {
-      releaseFile(file, RETRY_DELAY_NANOS);
+    boolean isUnchanged =
+        !remaining.isEmpty()
+            && remaining.size() == content.packets().size()
+            && !content.isDamaged();
+    if (isUnchanged || (content.isDamaged() && file.hasUnreadBytes())) {
+      retryFile(file);
       return;
     }
-    try {
-      if (!remaining.isEmpty()) {
-        SpoolFile rest = spool.createFile(partition, file.spooledAtMillis, file.receivedAtNanos);
-        rest.ageOriginNanos = file.ageOriginNanos;
+    if (!remaining.isEmpty()) {
+      SpoolFile rest = spool.createFile(partition, file.spooledAtMillis, file.receivedAtNanos);
+      rest.ageOriginNanos = file.ageOriginNanos;
+      try {
         rest.appendPackets(remaining);
-        synchronized (this) {
-          files.add(files.indexOf(file), rest);
-        }
+      } catch (IOException e) {
+        reportError("replacing a replayed file failed: " + e);
+        retryFile(file);
+        return;
       }
-      file.delete();
-      writtenDigests.clear();
+      synchronized (this) {
+        files.add(files.indexOf(file), rest);
+      }
+    }
+    deleteFile(file);
+    writtenDigests.clear();
+    synchronized (spool.removalLock) {
       synchronized (this) {
         files.remove(file);
+        updateFileBytes();
       }
-      releaseFile(file, 0);
-    } catch (IOException e) {
-      reportError("replacing a replayed file failed: " + e);
-      releaseFile(file, IO_ERROR_DELAY_NANOS);
     }
+    releaseFile(file, 0);
+  }
+
+  /** A file that cannot be deleted yet has no undecided packet, and only takes space. */
+  private void deleteFile(SpoolFile file) {
+    try {
+      file.delete();
+    } catch (IOException e) {
+      reportError("deleting a replayed file failed: " + e);
+      spool.scheduler.scheduleTask(() -> deleteFile(file), DELETION_DELAY_NANOS);
+    }
+  }
+
+  private void retryFile(SpoolFile file) {
+    int failedCount = file.failedReplayCount + 1;
+    file.failedReplayCount = failedCount;
+    file.nextReplayNanos =
+        spool.scheduler.getNowNanos()
+            + Math.min(MAX_RETRY_DELAY_NANOS, failedCount * RETRY_DELAY_NANOS);
+    releaseFile(file, RETRY_DELAY_NANOS);
   }
 
   private void releaseFile(SpoolFile file, long delayNanos) {

@@ -24,12 +24,25 @@ import org.offpay.transport.Scheduler;
  * restarts. Thread-safe; one thread does all of its I/O.
  */
 public final class Spool implements AutoCloseable {
-  /** The size at which a partition refuses an append. */
+  /** The size at which an append is refused. */
   public enum Limit {
+    /** What can be replayed in time, for packets that are answered with {@code pending}. */
     CAPACITY,
+    /** The disk space of the spool, for packets that would otherwise be lost. */
+    DISK,
     /** For packets that another partition has already accepted. */
     NONE
   }
+
+  // The disk space, in multiples of the capacity: of the partition REFUSED, and of all others.
+  private static final int REFUSED_DISK_FACTOR = 4;
+  private static final int DISK_FACTOR = 8;
+
+  /** The partitions share this further fraction of the capacity equally. */
+  private static final int RESERVED_SHARE_DIVISOR = 8;
+
+  /** Held to remove a file, whose packets may just have moved to another partition. */
+  final Object removalLock = new Object();
 
   final Scheduler scheduler;
   final Counter errorCounter;
@@ -39,25 +52,21 @@ public final class Spool implements AutoCloseable {
       (partition, packets, receivedAtNanos) -> CompletableFuture.completedFuture(packets);
 
   private final Path directory;
-  private final long maxPartitionBytes;
+  private final long capacityBytes;
   private final MeterRegistry registry;
   private final Map<Partition, PartitionSpool> partitions = new ConcurrentHashMap<>();
   private final Closeable resources;
   private long nextSequence;
 
   /** Opens {@code directory} for this process alone, with a thread of its own. */
-  public static Spool open(Path directory, long maxPartitionBytes, MeterRegistry registry)
+  public static Spool open(Path directory, long capacityBytes, MeterRegistry registry)
       throws IOException {
     DirectoryLock lock =
         DirectoryLock.acquire(
             directory, "spool directory " + directory + " is in use by another gateway");
     ScheduledExecutorService thread = CriticalThreads.createScheduler("spool");
     return new Spool(
-        directory,
-        maxPartitionBytes,
-        registry,
-        Scheduler.of(thread),
-        () -> stopThread(thread, lock));
+        directory, capacityBytes, registry, Scheduler.of(thread), () -> stopThread(thread, lock));
   }
 
   /**
@@ -65,13 +74,13 @@ public final class Spool implements AutoCloseable {
    */
   public Spool(
       Path directory,
-      long maxPartitionBytes,
+      long capacityBytes,
       MeterRegistry registry,
       Scheduler scheduler,
       Closeable resources)
       throws IOException {
     this.directory = directory;
-    this.maxPartitionBytes = maxPartitionBytes;
+    this.capacityBytes = capacityBytes;
     this.registry = registry;
     this.scheduler = scheduler;
     this.resources = resources;
@@ -100,26 +109,56 @@ public final class Spool implements AutoCloseable {
     scheduler.execute(() -> partitions.values().forEach(PartitionSpool::startReplays));
   }
 
-  /** Completes with true after fsync, or with false if the partition is full or the disk fails. */
+  /** Completes with true after fsync, or with false at {@code limit} or if the disk fails. */
   public CompletableFuture<Boolean> appendPackets(
       Partition partition, List<byte[]> packets, long receivedAtNanos, Limit limit) {
-    return getPartition(partition)
-        .appendPackets(
-            packets, receivedAtNanos, limit == Limit.NONE ? Long.MAX_VALUE : maxPartitionBytes);
+    return hasRoom(partition, packets, limit)
+        ? getPartition(partition).appendPackets(packets, receivedAtNanos)
+        : CompletableFuture.completedFuture(false);
   }
 
-  /** Returns when the partition's oldest packet was received, or {@code latestNanos} if earlier. */
-  public long findOldestReceivedAtNanos(Partition partition, long latestNanos) {
-    return latestNanos
-        + Stream.ofNullable(partitions.get(partition))
-            .flatMap(spool -> spool.listFiles().stream())
-            .mapToLong(file -> file.receivedAtNanos - latestNanos)
-            .reduce(0, Math::min);
+  /** Returns whether appending {@code packets} would stay within {@code limit}. */
+  public boolean hasRoom(Partition partition, List<byte[]> packets, Limit limit) {
+    if (limit == Limit.NONE) {
+      return true;
+    }
+    long byteCount = SpoolCodec.countBytes(packets);
+    long partitionBytes = getPartition(partition).getByteCount();
+    if (partition.equals(Partition.REFUSED)) {
+      return ByteBudget.hasRoom(byteCount, partitionBytes, REFUSED_DISK_FACTOR * capacityBytes);
+    }
+    long totalBytes =
+        partitions.entrySet().stream()
+            .filter(entry -> !entry.getKey().equals(Partition.REFUSED))
+            .mapToLong(entry -> entry.getValue().getByteCount())
+            .sum();
+    if (limit == Limit.DISK) {
+      return ByteBudget.hasRoom(byteCount, totalBytes, DISK_FACTOR * capacityBytes);
+    }
+    return ByteBudget.hasRoom(byteCount, totalBytes, capacityBytes)
+        || partitionBytes + byteCount <= capacityBytes / RESERVED_SHARE_DIVISOR / partitions.size();
   }
 
-  public long getByteCount(Partition partition) {
+  /**
+   * Returns when the oldest packet of {@code selectedPartitions} was received, or {@code
+   * latestNanos} if earlier. It misses no packet that moves between them meanwhile.
+   */
+  public long findOldestReceivedAtNanos(List<Partition> selectedPartitions, long latestNanos) {
+    long nowNanos = scheduler.getNowNanos();
+    synchronized (removalLock) {
+      return latestNanos
+          + selectedPartitions.stream()
+              .flatMap(this::streamFiles)
+              .filter(file -> file.holdsExpiry(nowNanos))
+              .mapToLong(file -> file.receivedAtNanos - latestNanos)
+              .reduce(0, Math::min);
+    }
+  }
+
+  /** Returns the bytes of {@code partition} that await their first replay. */
+  public long getBacklogBytes(Partition partition) {
     PartitionSpool spool = partitions.get(partition);
-    return spool == null ? 0 : spool.getByteCount();
+    return spool == null ? 0 : spool.getBacklogBytes();
   }
 
   public boolean isEmpty() {
@@ -133,6 +172,11 @@ public final class Spool implements AutoCloseable {
 
   SpoolFile createFile(Partition partition, long spooledAtMillis, long receivedAtNanos) {
     return new SpoolFile(directory, partition, nextSequence++, spooledAtMillis, receivedAtNanos);
+  }
+
+  private Stream<SpoolFile> streamFiles(Partition partition) {
+    return Stream.ofNullable(partitions.get(partition))
+        .flatMap(spool -> spool.listFiles().stream());
   }
 
   private double getAgeSeconds() {

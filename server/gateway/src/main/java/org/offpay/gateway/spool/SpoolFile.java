@@ -1,6 +1,8 @@
 package org.offpay.gateway.spool;
 
 import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -11,19 +13,30 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.offpay.io.DurableFiles;
 
 /**
  * A file of sealed packets, named {@code partition_sequence_spooledAtMillis_v2.spool}. A name of
  * format 1 lacks the version. Only the spool's thread changes it.
  */
-final class SpoolFile {
+class SpoolFile {
   private static final Pattern NAME =
       Pattern.compile(
-          "(shard-\\d{1,5}|unconfirmed|unopened)_(\\d{1,18})_(\\d{1,18})(_v2)?\\.spool");
+          "(shard-\\d{1,5}|unconfirmed|unopened|refused)_(\\d{1,18})_(\\d{1,18})(_v2)?\\.spool");
 
   /** The wall clock may have changed since an earlier process wrote a file, so assume the worst. */
   private static final long RECOVERED_AGE_NANOS = TimeUnit.DAYS.toNanos(3_650);
+
+  private static final int BLOCK_BYTES = 4 << 10;
+
+  // How long a file holds expiry while a part of it is unreadable, and while all of it is. The
+  // former is a bad sector, but the latter can be a device that returns.
+  private static final long BAD_BLOCK_HOLD_NANOS = TimeUnit.SECONDS.toNanos(20);
+  private static final long UNREADABLE_HOLD_NANOS = TimeUnit.HOURS.toNanos(1);
+
+  /** The reads since {@code startNanos} have failed. */
+  private record ReadFailure(long startNanos, boolean isPartial) {}
 
   final Partition partition;
   final long sequence;
@@ -36,6 +49,14 @@ final class SpoolFile {
   volatile long ageOriginNanos;
 
   volatile long byteCount;
+
+  /** The replays that have left this file in place. */
+  volatile int failedReplayCount;
+
+  /** Applies only after a failed replay. */
+  long nextReplayNanos;
+
+  private volatile @Nullable ReadFailure readFailure;
   private Path path;
 
   SpoolFile(
@@ -90,20 +111,66 @@ final class SpoolFile {
     byteCount = Files.size(path);
   }
 
-  SpoolCodec.Content readContent() throws IOException {
-    try {
-      byte[] content = Files.readAllBytes(path);
-      return path.endsWith(getName())
-          ? SpoolCodec.decodeRecords(content)
-          : SpoolCodec.decodeFormat1(content);
+  /** Skips unreadable blocks, and throws only if no block is readable. */
+  SpoolCodec.Content readContent(long nowNanos) throws IOException {
+    byte[] content;
+    try (SeekableByteChannel channel = openChannel()) {
+      content = Channels.newInputStream(channel).readAllBytes();
+      readFailure = null;
     } catch (NoSuchFileException e) {
+      readFailure = null;
       return new SpoolCodec.Content(List.of(), true);
+    } catch (IOException e) {
+      ReadFailure previous = readFailure;
+      long startNanos = previous == null ? nowNanos : previous.startNanos();
+      readFailure = new ReadFailure(startNanos, previous != null && previous.isPartial());
+      content = readBlocks(e);
+      readFailure = new ReadFailure(startNanos, true);
     }
+    return path.endsWith(getName())
+        ? SpoolCodec.decodeRecords(content)
+        : SpoolCodec.decodeFormat1(content);
+  }
+
+  SeekableByteChannel openChannel() throws IOException {
+    return Files.newByteChannel(path);
+  }
+
+  /** Returns whether the last read missed bytes, which a later one may get. */
+  boolean hasUnreadBytes() {
+    return readFailure != null;
+  }
+
+  boolean holdsExpiry(long nowNanos) {
+    ReadFailure failure = readFailure;
+    return failure == null
+        || nowNanos - failure.startNanos()
+            < (failure.isPartial() ? BAD_BLOCK_HOLD_NANOS : UNREADABLE_HOLD_NANOS);
   }
 
   /** Needs no fsync: replaying a decided packet changes nothing. */
   void delete() throws IOException {
     Files.deleteIfExists(path);
+  }
+
+  /** Returns the content with zeros for unreadable blocks, or throws {@code error} if all are. */
+  private byte[] readBlocks(IOException error) throws IOException {
+    try (SeekableByteChannel channel = openChannel()) {
+      byte[] content = new byte[Math.toIntExact(channel.size())];
+      int unreadableBytes = 0;
+      for (int offset = 0; offset < content.length; offset += BLOCK_BYTES) {
+        int length = Math.min(BLOCK_BYTES, content.length - offset);
+        try {
+          Channels.newInputStream(channel.position(offset)).readNBytes(content, offset, length);
+        } catch (IOException e) {
+          unreadableBytes += length;
+        }
+      }
+      if (unreadableBytes == content.length) {
+        throw error;
+      }
+      return content;
+    }
   }
 
   private String getName() {

@@ -19,7 +19,7 @@ import org.offpay.protocol.upload.UploadResult;
 /** Serves {@code POST /v1/sync}. */
 final class SyncRequestHandler implements RequestHandler {
   private static final Problem OVERLOAD =
-      Problem.of(ErrorCode.OVERLOADED, "none of the packets was taken");
+      Problem.of(ErrorCode.OVERLOADED, "none of the packets has a verdict yet: upload them again");
 
   private final SyncService service;
 

@@ -118,7 +118,7 @@ class UploadHandlerTest {
     CompletableFuture<Void> overload = gateway.overloadWorkers();
     sendAndHangUp(cluster.createPackets(1, 10));
     waitUntil(() -> !gateway.spool.isEmpty());
-    assertThat(gateway.getUploadCount("refused")).isEqualTo(10);
+    waitUntil(() -> gateway.getUploadCount("refused") == 10);
     overload.complete(null);
     waitUntil(() -> cluster.decisions.size() == 10);
   }

@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,6 +24,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.crypto.keyring.KeyKind;
 import org.offpay.crypto.keyring.OnlineKeys;
+import org.offpay.gateway.packets.PipelineFixture.Answer;
 import org.offpay.gateway.spool.Partition;
 import org.offpay.gateway.spool.Spool;
 import org.offpay.ledger.api.Decision;
@@ -32,6 +35,8 @@ import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.upload.PacketCheck;
 import org.offpay.protocol.upload.UploadResult;
+import org.offpay.transport.RpcException;
+import org.offpay.transport.Scheduler;
 
 class PacketPipelineTest {
   private static final long MAX_PARTITION_BYTES = 256L * PacketHeader.PACKET_LENGTH;
@@ -262,14 +267,124 @@ class PacketPipelineTest {
   }
 
   @Test
-  void uploadPackets_shardSaturated_answersRetryWithoutSpooling() {
+  void uploadPackets_shardSaturated_refusesButSettlesWithSpareCapacity() {
     cluster.saturatedShards.add(1);
     List<byte[]> packets = cluster.createPackets(1, 5);
     assertThat(gateway.uploadPackets(packets)).containsOnly(RETRY);
-    assertThat(gateway.spool.isEmpty()).isTrue();
+    waitUntil(() -> gateway.getSpoolBytes("refused") > 0);
+    assertThat(gateway.getSpoolBytes("shard-1") + gateway.getSpoolBytes("unopened")).isZero();
 
     cluster.saturatedShards.clear();
     assertThat(getVerdicts(cluster.createPackets(1, 5))).allMatch(Verdict::isReceipt);
+    waitUntil(() -> cluster.decisions.size() == 10);
+  }
+
+  @Test
+  void submitUpload_shardFailsAfterAnswerInProgress_holdsExpiryAndSettles() {
+    waitUntil(() -> cluster.reportedMillisByShard.getOrDefault(0, 0L) > 0);
+    cluster.commitGate = new CompletableFuture<>();
+    assertThat(gateway.startUpload(cluster.createPackets(1, 1), true, 1).join())
+        .isEqualTo(new Answer(List.of(RETRY), 0));
+    long deliveredAtMillis = System.currentTimeMillis();
+    waitUntil(() -> cluster.decisions.size() == 1);
+    waitForReport(0);
+    assertThat(waitForReport(0)).isLessThanOrEqualTo(deliveredAtMillis);
+    assertThat(gateway.getUsedUploadRatio()).isPositive();
+
+    cluster.downShards.add(1);
+    cluster.decisions.clear();
+    cluster.commitGate.completeExceptionally(
+        new RpcException(RpcException.Reason.FAILED, "the entry was discarded"));
+    cluster.commitGate = CompletableFuture.completedFuture(null);
+    waitUntil(() -> gateway.getSpoolBytes("shard-1") > 0 && gateway.getUsedUploadRatio() == 0);
+    cluster.downShards.clear();
+
+    waitUntil(() -> cluster.decisions.size() == 1);
+  }
+
+  @Test
+  void close_packetsOfConnectedSenderInProgress_settleAfterRestart() throws IOException {
+    cluster.downShards.add(1);
+    gateway.startUpload(cluster.createPackets(1, 3), true, 100);
+
+    restartGateway();
+    cluster.downShards.clear();
+
+    waitUntil(gateway.spool::isEmpty);
+    assertThat(cluster.decisions).hasSize(3);
+  }
+
+  @Test
+  void submitUpload_senderHasDisconnected_spoolsPacketsWhileInProgress() throws IOException {
+    CompletableFuture<Void> verification = new CompletableFuture<>();
+    gateway.close();
+    gateway =
+        new PipelineFixture(
+            cluster, directory, MAX_PARTITION_BYTES, new BlockingCrypto(verification));
+    try {
+      gateway.startUpload(cluster.createPackets(1, 3), false, 600_000);
+
+      waitUntil(() -> gateway.getSpoolBytes("unopened") > 3 * PacketHeader.PACKET_LENGTH);
+    } finally {
+      verification.complete(null);
+    }
+  }
+
+  private record BlockingCrypto(CompletableFuture<Void> gate) implements PacketCrypto {
+    @Override
+    public int getPreferredBatchSize() {
+      return 1;
+    }
+
+    @Override
+    public PacketCheck[] checkPackets(OnlineKeys keys, List<byte[]> packets) {
+      gate.join();
+      return PipelineFixture.CRYPTO.checkPackets(keys, packets);
+    }
+  }
+
+  @Test
+  void submitUpload_senderHasDisconnectedAndSpoolCannotWrite_settlesFromMemory()
+      throws IOException {
+    Files.move(directory.resolve("spool"), directory.resolve("moved"));
+    Files.createFile(directory.resolve("spool"));
+    cluster.rotateKey(KeyKind.SEALING);
+    cluster.downShards.add(0);
+    assertThat(gateway.startUpload(cluster.createPackets(1, 5), false, 4_500).join().results())
+        .containsOnly(RETRY);
+    assertThat(gateway.getUsedUploadRatio()).isPositive();
+
+    cluster.downShards.clear();
+
+    waitUntil(() -> cluster.decisions.size() == 5 && gateway.getUsedUploadRatio() == 0);
+  }
+
+  @Test
+  void submitUpload_spoolWriteBlocks_answersInProgressAtTimeout() throws IOException {
+    ScheduledExecutorService spoolThread = Executors.newSingleThreadScheduledExecutor();
+    CompletableFuture<Void> write = new CompletableFuture<>();
+    spoolThread.execute(write::join);
+    gateway.close();
+    gateway =
+        new PipelineFixture(
+            cluster,
+            PipelineFixture.CRYPTO,
+            registry ->
+                new Spool(
+                    directory.resolve("spool"),
+                    MAX_PARTITION_BYTES,
+                    registry,
+                    Scheduler.of(spoolThread),
+                    spoolThread::shutdownNow));
+    cluster.rotateKey(KeyKind.SEALING);
+    cluster.downShards.add(0);
+
+    Answer answer = gateway.startUpload(cluster.createPackets(1, 1), true, 500).join();
+    write.complete(null);
+    cluster.downShards.clear();
+
+    assertThat(answer).isEqualTo(new Answer(List.of(RETRY), 0));
+    waitUntil(() -> cluster.decisions.size() == 1 && gateway.spool.isEmpty());
   }
 
   @Test
@@ -280,7 +395,7 @@ class PacketPipelineTest {
     cluster.saturatedShards.clear();
 
     assertThat(uploadRequests(3, 10)).containsOnly(RETRY);
-    assertThat(gateway.spool.isEmpty()).isTrue();
+    assertThat(gateway.getSpoolBytes("shard-1") + gateway.getSpoolBytes("unopened")).isZero();
   }
 
   @Test
@@ -310,7 +425,7 @@ class PacketPipelineTest {
     assertThat(getVerdicts(cluster.createPackets(0, 10))).allMatch(Verdict::isReceipt);
     cluster.downShards.clear();
     waitUntil(gateway.spool::isEmpty);
-    assertThat(cluster.decisions).hasSize(10 + Collections.frequency(results, PENDING));
+    assertThat(cluster.decisions).hasSize(10 + results.size());
   }
 
   @Test

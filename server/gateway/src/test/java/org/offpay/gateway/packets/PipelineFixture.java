@@ -2,6 +2,7 @@ package org.offpay.gateway.packets;
 
 import static org.awaitility.Awaitility.await;
 
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -27,6 +28,7 @@ public final class PipelineFixture implements Workers, AutoCloseable {
   public static final PacketCrypto CRYPTO = createCrypto();
 
   public final MeterRegistry registry = new SimpleMeterRegistry();
+  public final ByteBudget budget = ByteBudget.createForHeap();
   public final Spool spool;
   public final PacketPipeline pipeline;
   private final AtomicInteger jobCount = new AtomicInteger();
@@ -39,10 +41,21 @@ public final class PipelineFixture implements Workers, AutoCloseable {
 
   PipelineFixture(Cluster cluster, Path directory, long maxPartitionBytes, PacketCrypto crypto)
       throws IOException {
-    spool = Spool.open(directory.resolve("spool"), maxPartitionBytes, registry);
-    pipeline =
-        new PacketPipeline(
-            0, cluster, this, crypto, spool, ByteBudget.createForHeap(), 1 << 14, registry);
+    this(
+        cluster,
+        crypto,
+        registry -> Spool.open(directory.resolve("spool"), maxPartitionBytes, registry));
+  }
+
+  interface SpoolFactory {
+    Spool openSpool(MeterRegistry registry) throws IOException;
+  }
+
+  PipelineFixture(Cluster cluster, PacketCrypto crypto, SpoolFactory spoolFactory)
+      throws IOException {
+    budget.registerMetrics(registry);
+    spool = spoolFactory.openSpool(registry);
+    pipeline = new PacketPipeline(0, cluster, this, crypto, spool, budget, 1 << 14, registry);
   }
 
   /**
@@ -86,6 +99,43 @@ public final class PipelineFixture implements Workers, AutoCloseable {
     CompletableFuture<List<UploadResult>> response = new CompletableFuture<>();
     pipeline.submitUpload(packets, (results, retryAfterSeconds) -> response.complete(results));
     return response;
+  }
+
+  /** The answer to an upload. */
+  record Answer(List<UploadResult> results, long retryAfterSeconds) {}
+
+  CompletableFuture<Answer> startUpload(
+      List<byte[]> packets, boolean isConnected, long timeoutMillis) {
+    CompletableFuture<Answer> answer = new CompletableFuture<>();
+    pipeline.submitUpload(
+        packets,
+        new PacketPipeline.Sender() {
+          @Override
+          public void handleResults(List<UploadResult> results, long retryAfterSeconds) {
+            answer.complete(new Answer(results, retryAfterSeconds));
+          }
+
+          @Override
+          public boolean isConnected() {
+            return isConnected;
+          }
+
+          @Override
+          public long getTimeoutMillis() {
+            return timeoutMillis;
+          }
+        });
+    return answer.orTimeout(60, TimeUnit.SECONDS);
+  }
+
+  double getSpoolBytes(String partition) {
+    return registry.find("offpay.gateway.spool.size").tag("partition", partition).gauges().stream()
+        .mapToDouble(Gauge::value)
+        .sum();
+  }
+
+  double getUsedUploadRatio() {
+    return registry.get("offpay.gateway.budget.used.ratio").tag("class", "upload").gauge().value();
   }
 
   public double getUploadCount(String handling) {

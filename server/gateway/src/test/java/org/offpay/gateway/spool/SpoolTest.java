@@ -9,13 +9,18 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -69,8 +74,8 @@ class SpoolTest {
             .appendPackets(SHARD, createPackets(number, 2), 100 + number, Spool.Limit.CAPACITY)
             .join();
       }
-      assertThat(spool.findOldestReceivedAtNanos(SHARD, 500)).isEqualTo(100);
-      assertThat(spool.findOldestReceivedAtNanos(Partition.UNOPENED, 500)).isEqualTo(500);
+      assertThat(spool.findOldestReceivedAtNanos(List.of(SHARD), 500)).isEqualTo(100);
+      assertThat(spool.findOldestReceivedAtNanos(List.of(Partition.UNOPENED), 500)).isEqualTo(500);
     }
     assertThat(SpoolFile.recoverFiles(directory, 0)).hasSize(1);
 
@@ -149,7 +154,7 @@ class SpoolTest {
         .appendPackets(createPackets(0, 5));
     AtomicInteger attemptCount = new AtomicInteger();
     try (Spool spool = openSpool()) {
-      long oldestNanos = spool.findOldestReceivedAtNanos(SHARD, System.nanoTime());
+      long oldestNanos = spool.findOldestReceivedAtNanos(List.of(SHARD), System.nanoTime());
       spool.startReplay(
           ByteBudget.createForHeap(),
           partition -> true,
@@ -161,11 +166,144 @@ class SpoolTest {
       waitUntil(() -> attemptCount.get() > 2);
 
       assertThat(registry.get("offpay.gateway.spool.age").gauge().value()).isGreaterThan(60);
-      assertThat(spool.findOldestReceivedAtNanos(SHARD, System.nanoTime())).isEqualTo(oldestNanos);
+      assertThat(spool.findOldestReceivedAtNanos(List.of(SHARD), System.nanoTime()))
+          .isEqualTo(oldestNanos);
     }
     drainSpool();
 
     assertThat(decidedNumbers).containsExactly(0, 1, 2, 3, 4);
+  }
+
+  @Test
+  void appendPackets_burstOfLongPackets_isDurableInBoundedFiles() throws IOException {
+    try (Spool spool = Spool.open(directory, 64 << 20, new SimpleMeterRegistry())) {
+      CompletableFuture<Boolean> append =
+          spool.appendPackets(SHARD, createLongPackets(270), 0, Spool.Limit.CAPACITY);
+
+      assertThat(append.getNow(true)).isTrue();
+      assertThat(spool.isEmpty()).isFalse();
+      append.join();
+    }
+    assertThat(SpoolFile.recoverFiles(directory, 0))
+        .isNotEmpty()
+        .allMatch(file -> file.byteCount < 1 << 20);
+  }
+
+  @Test
+  void replay_fileExceedsReplayShare_decidesItAndLaterFiles() throws IOException {
+    new SpoolFile(directory, SHARD, 1, 1, 0).appendPackets(createLongPackets(50));
+    new SpoolFile(directory, SHARD, 2, 1, 0).appendPackets(createPackets(50, 1));
+
+    try (Spool spool = openSpool()) {
+      spool.startReplay(
+          new ByteBudget(16 << 20, () -> 0), partition -> true, createReplayer(number -> true));
+      waitUntil(spool::isEmpty);
+    }
+
+    assertThat(decidedNumbers).hasSize(51);
+  }
+
+  @Test
+  void appendPackets_manyPartitions_shareOneCapacityButKeepReservedShares() throws IOException {
+    try (Spool spool = openSpool()) {
+      int durableCount = 0;
+      for (int shard = 0; shard < 12; shard++) {
+        durableCount +=
+            spool
+                    .appendPackets(
+                        new Partition(shard), createLongPackets(3), 0, Spool.Limit.CAPACITY)
+                    .join()
+                ? 1
+                : 0;
+      }
+      assertThat(durableCount).isEqualTo(2);
+
+      spool.appendPackets(new Partition(0), createLongPackets(20), 0, Spool.Limit.NONE).join();
+      assertThat(spool.appendPackets(SHARD, createPackets(0, 9), 0, Spool.Limit.CAPACITY).join())
+          .isTrue();
+    }
+  }
+
+  @Test
+  void replay_filesCannotBeDeleted_decidesEachOnce() throws IOException {
+    int fileCount = 2 * PartitionSpool.MAX_REPLAYING_FILES;
+    List<Path> paths = new ArrayList<>();
+    while (paths.size() < fileCount) {
+      SpoolFile file = new SpoolFile(directory, SHARD, paths.size(), 1, 0);
+      file.appendPackets(createPackets(paths.size(), 1));
+      paths.add(Path.of(file.toString()));
+    }
+    // A directory with an entry takes each file's name, so that its deletion fails.
+    IntPredicate replaceFile =
+        number ->
+            paths.get(number).toFile().delete()
+                && paths.get(number).resolve("entry").toFile().mkdirs();
+
+    try (Spool spool = openSpool()) {
+      spool.startReplay(ByteBudget.createForHeap(), partition -> true, createReplayer(replaceFile));
+      waitUntil(spool::isEmpty);
+    }
+
+    assertThat(decidedNumbers).hasSize(fileCount);
+    assertThat(registry.counter("offpay.gateway.spool.errors").count())
+        .isGreaterThanOrEqualTo(fileCount);
+  }
+
+  @Test
+  void replay_oldestFilesAlwaysFail_decidesLaterFile() throws IOException {
+    int lastNumber = 3 * PartitionSpool.MAX_REPLAYING_FILES;
+    for (int number = 0; number <= lastNumber; number++) {
+      new SpoolFile(directory, SHARD, number, 1, 0).appendPackets(createPackets(number, 1));
+    }
+
+    try (Spool spool = openSpool()) {
+      spool.startReplay(
+          ByteBudget.createForHeap(),
+          partition -> true,
+          createReplayer(number -> number == lastNumber));
+      waitUntil(() -> !decidedNumbers.isEmpty());
+    }
+
+    assertThat(decidedNumbers).containsExactly(lastNumber);
+  }
+
+  @Test
+  void findOldestReceivedAtNanos_packetMovesToPartitionAlreadyRead_findsIt() throws IOException {
+    try (Spool spool = openSpool()) {
+      CompletableFuture<List<byte[]>> replay = new CompletableFuture<>();
+      spool.appendPackets(SHARD, createPackets(0, 1), 100, Spool.Limit.CAPACITY).join();
+      spool.startReplay(
+          ByteBudget.createForHeap(),
+          SHARD::equals,
+          (partition, packets, receivedAtNanos) -> replay);
+      List<Partition> movingBetweenReads =
+          new AbstractList<>() {
+            @Override
+            public int size() {
+              return 2;
+            }
+
+            @Override
+            public Partition get(int index) {
+              if (index == 0) {
+                return Partition.UNCONFIRMED;
+              }
+              spool
+                  .appendPackets(Partition.UNCONFIRMED, createPackets(0, 1), 100, Spool.Limit.NONE)
+                  .join();
+              replay.complete(List.of());
+              // The spool's thread must not remove the source file in this time.
+              LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(300));
+              return SHARD;
+            }
+          };
+
+      assertThat(spool.findOldestReceivedAtNanos(movingBetweenReads, 500)).isEqualTo(100);
+    }
+  }
+
+  private static List<byte[]> createLongPackets(int count) {
+    return createPackets(0, count).stream().map(packet -> Arrays.copyOf(packet, 65_535)).toList();
   }
 
   private Spool openSpool() throws IOException {

@@ -1,0 +1,268 @@
+package org.offpay.gateway.packets;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.offpay.gateway.budget.ByteBudget;
+import org.offpay.gateway.budget.WorkClass;
+import org.offpay.gateway.packets.PacketPipeline.Sender;
+import org.offpay.gateway.spool.Partition;
+import org.offpay.gateway.spool.Spool;
+import org.offpay.protocol.upload.UploadResult;
+import org.offpay.protocol.upload.UploadResult.Decided;
+import org.offpay.protocol.upload.UploadResult.Undecided;
+
+/**
+ * Owns the packets of one request until each is decided or durable, which can be long after its
+ * answer. Confined to the pipeline's scheduler, except that any thread may answer an upload whose
+ * packets all have verdicts.
+ */
+final class Upload {
+  private static final long RETRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** What the sender knows of the packets without a verdict. */
+  private enum SenderState {
+    /** It waits for the answer, so it can still be refused. */
+    WAITING,
+    /** It has been told that they are in progress. */
+    ACCEPTED,
+    /** It has been told to upload them again. */
+    REFUSED,
+    /** It has disconnected, or the gateway is stopping. */
+    DISCONNECTED
+  }
+
+  private enum Storage {
+    MEMORY,
+    WRITING,
+    /** In memory, after an append has failed. */
+    WRITE_FAILED,
+    /** Durable, but without the guarantees of {@code pending}. */
+    DURABLE,
+    PENDING,
+    /** Refused, and the spool could not take it. */
+    DISCARDED
+  }
+
+  final Submission submission;
+
+  private final PacketPipeline pipeline;
+  private final Sender sender;
+  private final AtomicBoolean isAnswered = new AtomicBoolean();
+  private final Storage[] storages;
+
+  /** Replaces the sender's lease from the answer on. */
+  private final ByteBudget.Lease lease;
+
+  private SenderState senderState = SenderState.WAITING;
+  private int runningAppendCount;
+  private long nextRetryNanos;
+  private boolean isResubmitting;
+
+  Upload(PacketPipeline pipeline, List<byte[]> packets, Sender sender, long receivedAtNanos) {
+    this.pipeline = pipeline;
+    this.sender = sender;
+    storages = new Storage[packets.size()];
+    Arrays.fill(storages, Storage.MEMORY);
+    lease = pipeline.budget.createLease(WorkClass.UPLOAD);
+    nextRetryNanos = receivedAtNanos + RETRY_INTERVAL_NANOS;
+    submission =
+        new Submission(
+            packets,
+            receivedAtNanos,
+            TimeUnit.MILLISECONDS.toNanos(sender.getTimeoutMillis()),
+            this::handleCompletion);
+  }
+
+  /**
+   * Spools, answers and releases as far as the results and the time allow.
+   *
+   * @param skipsStragglers whether the answer may omit slow shards before its timeout
+   */
+  void updateState(boolean skipsStragglers) {
+    long nowNanos = pipeline.scheduler.getNowNanos();
+    if (senderState == SenderState.WAITING && (pipeline.isStopping() || !sender.isConnected())) {
+      senderState = SenderState.DISCONNECTED;
+      resetFailedWrites();
+    }
+    if (senderState != SenderState.WAITING && nowNanos - nextRetryNanos >= 0) {
+      nextRetryNanos = nowNanos + RETRY_INTERVAL_NANOS;
+      resubmitPackets();
+      resetFailedWrites();
+    }
+    boolean isAnswerReady =
+        submission.isComplete() || (skipsStragglers && submission.hasStragglers(nowNanos));
+    spoolPackets();
+    if (((isAnswerReady && runningAppendCount == 0) || submission.isTimedOut(nowNanos))
+        && !isAnswered.getAndSet(true)) {
+      lease.forceResize(submission.packets.stream().mapToLong(packet -> packet.length).sum());
+      sendResults();
+      resetFailedWrites();
+      spoolPackets();
+    }
+    if (isAnswered.get() && submission.isComplete() && countVolatilePackets() == 0) {
+      lease.release();
+      pipeline.removeUpload(this);
+    }
+  }
+
+  /** Returns the number of packets that a crash would lose now. */
+  int countVolatilePackets() {
+    int count = 0;
+    for (int index = 0; index < storages.length; index++) {
+      boolean isVolatile =
+          switch (storages[index]) {
+            case MEMORY, WRITING, WRITE_FAILED -> submission.getVerdict(index) == null;
+            case DURABLE, PENDING, DISCARDED -> false;
+          };
+      count += isVolatile ? 1 : 0;
+    }
+    return count;
+  }
+
+  private void handleCompletion(Submission completed) {
+    if (completed.hasDeferredPackets() || isAnswered.getAndSet(true)) {
+      pipeline.scheduler.execute(() -> updateState(false));
+      return;
+    }
+    List<UploadResult> results = new ArrayList<>(storages.length);
+    for (int index = 0; index < storages.length; index++) {
+      results.add(getResult(index));
+    }
+    pipeline.recordVerdicts(results.size());
+    pipeline.removeUpload(this);
+    sender.handleResults(results, 0);
+  }
+
+  private UploadResult getResult(int index) {
+    byte[] verdict = submission.getVerdict(index);
+    if (verdict != null) {
+      return new Decided(verdict);
+    }
+    return storages[index] == Storage.PENDING ? Undecided.PENDING : Undecided.RETRY;
+  }
+
+  private void sendResults() {
+    List<UploadResult> results =
+        IntStream.range(0, storages.length).mapToObj(this::getResult).toList();
+    pipeline.recordVerdicts(submission.getVerdictCount());
+    int deferredCount = 0;
+    for (int index = 0; index < storages.length; index++) {
+      boolean isDeferred = submission.getAwaitedPartition(index) != null;
+      deferredCount +=
+          isDeferred && storages[index] != Storage.PENDING && storages[index] != Storage.WRITING
+              ? 1
+              : 0;
+    }
+    long retryAfterSeconds = 0;
+    if (deferredCount > 0) {
+      retryAfterSeconds = pipeline.refuseUpload(deferredCount);
+    } else if (pipeline.isOverloaded() && results.contains(Undecided.RETRY)) {
+      // An accepted packet cannot be shed, so accepting these would leave the backlog unbounded.
+      retryAfterSeconds = 1;
+    }
+    if (senderState == SenderState.WAITING) {
+      senderState = retryAfterSeconds == 0 ? SenderState.ACCEPTED : SenderState.REFUSED;
+    }
+    sender.handleResults(results, retryAfterSeconds);
+  }
+
+  private void spoolPackets() {
+    if (senderState != SenderState.WAITING || submission.hasDeferredPackets()) {
+      submission.groupUndecided(this::selectPartition).forEach(this::appendPackets);
+    }
+  }
+
+  /** Returns where an undecided packet must be written now, or null. */
+  private @Nullable Partition selectPartition(int index) {
+    Partition awaited = submission.getAwaitedPartition(index);
+    boolean isUrgent = senderState == SenderState.DISCONNECTED || pipeline.isStopping();
+    if (storages[index] != Storage.MEMORY || (awaited == null && !isUrgent)) {
+      return null;
+    }
+    return switch (senderState) {
+      // An overloaded gateway could not serve the phone's return, so it does not answer pending.
+      case WAITING ->
+          pipeline.isOverloaded() || Partition.UNOPENED.equals(awaited) ? null : awaited;
+      case REFUSED -> Partition.REFUSED;
+      case ACCEPTED, DISCONNECTED -> requireNonNullElse(awaited, Partition.UNOPENED);
+    };
+  }
+
+  private void appendPackets(Partition partition, List<Integer> indexes) {
+    indexes.forEach(index -> storages[index] = Storage.WRITING);
+    submission.isSpooled = true;
+    runningAppendCount++;
+    storePackets(partition, submission.selectPackets(indexes))
+        .thenAcceptAsync(
+            storage -> {
+              indexes.forEach(index -> storages[index] = storage);
+              runningAppendCount--;
+              if (storage == Storage.DISCARDED) {
+                pipeline.metrics.countDiscarded(indexes.size());
+              }
+              updateState(false);
+            },
+            pipeline.scheduler);
+  }
+
+  private CompletableFuture<Storage> storePackets(Partition partition, List<byte[]> packets) {
+    boolean isRefused = senderState == SenderState.REFUSED;
+    boolean isTimely =
+        !isRefused && pipeline.spool.hasRoom(partition, packets, Spool.Limit.CAPACITY);
+    if (senderState == SenderState.WAITING && !isTimely) {
+      return CompletableFuture.completedFuture(Storage.WRITE_FAILED);
+    }
+    Storage success = isTimely ? Storage.PENDING : Storage.DURABLE;
+    Storage failure = isRefused ? Storage.DISCARDED : Storage.WRITE_FAILED;
+    return pipeline
+        .spool
+        .appendPackets(partition, packets, submission.receivedAtNanos, Spool.Limit.DISK)
+        .thenApply(isDurable -> isDurable ? success : failure);
+  }
+
+  private void resetFailedWrites() {
+    Arrays.setAll(
+        storages,
+        index -> storages[index] == Storage.WRITE_FAILED ? Storage.MEMORY : storages[index]);
+  }
+
+  /** Replays from memory what the spool has not taken, so that it settles without the disk. */
+  private void resubmitPackets() {
+    List<Integer> indexes = new ArrayList<>();
+    for (int index = 0; index < storages.length; index++) {
+      Partition awaited = submission.getAwaitedPartition(index);
+      if (storages[index] == Storage.WRITE_FAILED
+          && awaited != null
+          && pipeline.isAvailable(awaited)) {
+        indexes.add(index);
+      }
+    }
+    if (isResubmitting || indexes.isEmpty()) {
+      return;
+    }
+    isResubmitting = true;
+    pipeline
+        .submitReplay(submission.selectPackets(indexes), submission.receivedAtNanos)
+        .thenAcceptAsync(
+            replay -> {
+              long nowNanos = pipeline.scheduler.getNowNanos();
+              for (int index = 0; index < indexes.size(); index++) {
+                submission.replaceResult(
+                    indexes.get(index),
+                    replay.getVerdict(index),
+                    replay.getAwaitedPartition(index),
+                    nowNanos);
+              }
+              isResubmitting = false;
+            },
+            pipeline.scheduler);
+  }
+}
