@@ -8,7 +8,9 @@ import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +23,20 @@ public final class ByteBudget {
   /** Approximates the objects of a request, so that the budget also bounds their number. */
   static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
 
-  /** A client that takes longer to send or to read can lose its lease to another. */
+  /** A client that is this late can lose its lease to another. */
   static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  // Progress shows only after a whole TLS record, for which a slow link needs seconds.
+  private static final int TLS_RECORD_BYTES = 16 << 10;
+  private static final int MIN_BYTES_PER_SECOND = 4 << 10;
+
+  /** A client is also late if it would need longer than this at its rate so far. */
+  private static final long MAX_TRANSFER_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  /** A small request may evict a client that has had this time, even one that is not late. */
+  private static final long MIN_TRANSFER_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final int MAX_SMALL_REQUEST_BYTES = 32 << 10;
 
   private static final int HEADROOM_FACTOR = 256;
 
@@ -84,6 +98,15 @@ public final class ByteBudget {
     /** The leases that wait for their clients, oldest first. */
     final Set<Lease> evictableLeases = new LinkedHashSet<>();
 
+    /** The same leases, in the order in which their clients become late. */
+    final NavigableSet<Lease> leasesByDeadline =
+        new TreeSet<>(
+            (first, second) ->
+                first.deadlineNanos == second.deadlineNanos
+                    ? Long.compare(first.sequence, second.sequence)
+                    : Long.signum(first.deadlineNanos - second.deadlineNanos));
+
+    long nextSequence;
     long usedBytes;
 
     Share(long capacityBytes) {
@@ -101,6 +124,8 @@ public final class ByteBudget {
     private long chargedBytes;
     private @Nullable Runnable evictor;
     private long evictableSinceNanos;
+    private long deadlineNanos;
+    private long sequence;
 
     private Lease(Share share) {
       this.share = share;
@@ -112,7 +137,7 @@ public final class ByteBudget {
       synchronized (share) {
         while (requiredBytes > chargedBytes
             && !hasRoom(requiredBytes, share.usedBytes - chargedBytes, share.capacityBytes)) {
-          if (!evictStalledLease()) {
+          if (!evictLease(byteCount <= MAX_SMALL_REQUEST_BYTES)) {
             return false;
           }
         }
@@ -130,16 +155,27 @@ public final class ByteBudget {
     }
 
     /**
-     * Marks the request as waiting for its client. {@code evictor} runs on any thread, must not
-     * block, and must close the connection.
+     * Marks the request as waiting for its client, which has just reached {@code transferredBytes}
+     * of at most {@code totalBytes}. {@code evictor} runs on any thread, must not block, and must
+     * close the connection.
      */
-    public void allowEviction(Runnable evictor) {
+    public void allowEviction(Runnable evictor, int transferredBytes, int totalBytes) {
+      long nowNanos = clockNanos.getAsLong();
+      long nextRecordNanos =
+          TimeUnit.SECONDS.toNanos(
+              Math.min(totalBytes - transferredBytes, TLS_RECORD_BYTES) / MIN_BYTES_PER_SECOND);
+      long earnedNanos = MAX_TRANSFER_NANOS / Math.max(1, totalBytes) * transferredBytes;
       synchronized (share) {
         if (this.evictor == null) {
           this.evictor = evictor;
-          evictableSinceNanos = clockNanos.getAsLong();
+          evictableSinceNanos = nowNanos;
+          sequence = share.nextSequence++;
           share.evictableLeases.add(this);
         }
+        share.leasesByDeadline.remove(this);
+        long remainingNanos = MIN_TRANSFER_NANOS + earnedNanos - (nowNanos - evictableSinceNanos);
+        deadlineNanos = nowNanos + Math.min(STALL_NANOS + nextRecordNanos, remainingNanos);
+        share.leasesByDeadline.add(this);
       }
     }
 
@@ -149,6 +185,7 @@ public final class ByteBudget {
         if (evictor != null) {
           evictor = null;
           share.evictableLeases.remove(this);
+          share.leasesByDeadline.remove(this);
         }
       }
     }
@@ -162,15 +199,24 @@ public final class ByteBudget {
       }
     }
 
-    private boolean evictStalledLease() {
-      Lease oldest =
-          share.evictableLeases.isEmpty() ? this : share.evictableLeases.iterator().next();
-      if (oldest == this || clockNanos.getAsLong() - oldest.evictableSinceNanos < STALL_NANOS) {
+    private boolean evictLease(boolean isSmallRequest) {
+      if (share.evictableLeases.isEmpty()) {
         return false;
       }
-      Runnable oldestEvictor = requireNonNull(oldest.evictor);
-      oldest.release();
-      oldestEvictor.run();
+      long nowNanos = clockNanos.getAsLong();
+      Lease victim = share.leasesByDeadline.first();
+      if (nowNanos - victim.deadlineNanos < 0) {
+        victim = share.evictableLeases.iterator().next();
+        if (!isSmallRequest || nowNanos - victim.evictableSinceNanos < MIN_TRANSFER_NANOS) {
+          return false;
+        }
+      }
+      if (victim == this) {
+        return false;
+      }
+      Runnable victimEvictor = requireNonNull(victim.evictor);
+      victim.release();
+      victimEvictor.run();
       return true;
     }
   }

@@ -2,12 +2,14 @@ package org.offpay.gateway.http;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -25,7 +27,10 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
@@ -44,6 +49,14 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   /** The handler of a longer body takes so long that other connections go first. */
   static final int MAX_SMALL_BODY_BYTES = 32 << 10;
 
+  /** An upload reserves its whole length only after this many bytes, so a head alone takes none. */
+  private static final int ADMISSION_PREFIX_BYTES = 16 << 10;
+
+  private static final long ADMISSION_INTERVAL_MILLIS = 100;
+
+  /** After these, an upload that has arrived whole is refused if its client is still connected. */
+  private static final int MAX_ADMISSION_RETRIES = 3;
+
   private final Channel channel;
   private final Router router;
   private final ConnectionTable table;
@@ -54,6 +67,7 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   /** That of the current exchange. While its handler runs, it outlasts the connection. */
   private ByteBudget.Lease lease;
 
+  /** Also true while a complete upload waits for admission. */
   private boolean isHandlerRunning;
 
   /** From its accepted head until its response has been written. */
@@ -62,6 +76,14 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   /** Null unless the body of {@code request} is arriving. That of a refused one is discarded. */
   private @Nullable BodyBuffer body;
 
+  /** Null unless {@code request} is an upload that the byte budget has yet to admit. */
+  private @Nullable ByteBuf unadmittedPrefix;
+
+  private int admissionRetryCount;
+
+  /** The length of the upload whose handler runs, until its client's disconnect is recorded. */
+  private int runningUploadBytes;
+
   // An exchange ends when both are false. A refusal can be written before its request is read.
   private boolean isReading;
   private boolean isResponding;
@@ -69,6 +91,7 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   /** Whether the final response of this exchange has been passed to the channel. */
   private boolean hasResponse;
 
+  private boolean isStopping;
   private boolean isLingering;
   private boolean isHeadRequest;
   private boolean isKeepAlive;
@@ -114,13 +137,13 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
    */
   void reserveBytes(long byteCount) {
     if (!lease.tryResize(byteCount)) {
-      throw new ApiException(
-          ErrorCode.OVERLOADED, "too many requests of this kind are in progress");
+      throw createOverloadError();
     }
   }
 
   /** Closes the connection now if it is idle, or else after the response in progress. */
   ChannelFuture closeGracefully() {
+    isStopping = true;
     isKeepAlive = false;
     if (!isResponding) {
       channel.close();
@@ -158,14 +181,17 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
       table.getMetrics().countHandshake(handshake.isSuccess());
     } else if (event instanceof SslCloseCompletionEvent) {
       closeSocket();
+    } else if (event instanceof ChannelInputShutdownEvent) {
+      recordDisconnect();
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     table.removeConnection(this);
+    recordDisconnect();
     if (!isHandlerRunning) {
-      lease.release();
+      discardBody();
     }
   }
 
@@ -195,21 +221,110 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
       readHead(head);
     }
     if (message instanceof HttpContent chunk && body != null) {
-      body.appendChunk(chunk.content());
-      if (chunk instanceof LastHttpContent) {
-        startHandler(requireNonNull(request), body.getBytes());
-      } else {
-        lease.allowEviction(this::evictConnection);
-      }
+      readChunk(chunk.content(), chunk instanceof LastHttpContent);
     }
+  }
+
+  private void readChunk(ByteBuf chunk, boolean isLast) {
+    BodyBuffer buffer = requireNonNull(body);
+    if (unadmittedPrefix != null && !admitUpload(buffer, unadmittedPrefix, chunk, isLast)) {
+      return;
+    }
+    buffer.appendChunk(chunk);
+    if (isLast) {
+      startHandler(requireNonNull(request), buffer.getBytes());
+    } else {
+      lease.allowEviction(this::evictConnection, buffer.getLength(), buffer.getMaxLength());
+    }
+  }
+
+  /**
+   * Reserves the whole body, or returns false after adding {@code chunk} to {@code prefix}. Without
+   * room the rest stays in the socket, because its client may have left and would miss a refusal.
+   */
+  private boolean admitUpload(BodyBuffer buffer, ByteBuf prefix, ByteBuf chunk, boolean isLast) {
+    int arrivedBytes = prefix.readableBytes() + chunk.readableBytes();
+    boolean isDue = isLast || arrivedBytes >= ADMISSION_PREFIX_BYTES;
+    if (isLast && isStopping) {
+      lease.forceResize(arrivedBytes);
+    }
+    if (isDue && lease.tryResize(isLast ? arrivedBytes : buffer.getMaxLength())) {
+      buffer.appendChunk(prefix);
+      prefix.release();
+      unadmittedPrefix = null;
+      return true;
+    }
+    if (isLast && admissionRetryCount >= MAX_ADMISSION_RETRIES && isInputOpen()) {
+      throw createOverloadError();
+    }
+    // A copy, because a short chunk can be a slice of a large buffer.
+    unadmittedPrefix =
+        (prefix.capacity() == 0 ? channel.alloc().directBuffer() : prefix).writeBytes(chunk);
+    if (isDue) {
+      decoder.pauseDecoding();
+      getEventLoop()
+          .schedule(() -> retryAdmission(isLast), ADMISSION_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      isHandlerRunning = isLast;
+    }
+    return false;
+  }
+
+  private void retryAdmission(boolean isLast) {
+    if (unadmittedPrefix == null) {
+      return;
+    }
+    admissionRetryCount++;
+    try {
+      readChunk(Unpooled.EMPTY_BUFFER, isLast);
+    } catch (RuntimeException e) {
+      handleFailure(e);
+    }
+    if (unadmittedPrefix == null && !isLast) {
+      decoder.resumeDecoding(channel);
+    }
+  }
+
+  private void discardBody() {
+    ReferenceCountUtil.release(unadmittedPrefix);
+    unadmittedPrefix = null;
+    body = null;
+    lease.release();
+  }
+
+  private void recordDisconnect() {
+    if (runningUploadBytes > 0 && channel.remoteAddress() instanceof InetSocketAddress client) {
+      table
+          .getMetrics()
+          .disconnectSources
+          .recordDisconnect(client.getAddress(), runningUploadBytes);
+    }
+    runningUploadBytes = 0;
+  }
+
+  private static boolean isUpload(Route route) {
+    return route.handler().getWorkClass() == WorkClass.UPLOAD;
+  }
+
+  private static ApiException createOverloadError() {
+    return new ApiException(ErrorCode.OVERLOADED, "too many requests of this kind are in progress");
   }
 
   private void startHandler(ServerRequest completeRequest, byte[] bytes) {
     body = null;
     lease.preventEviction();
+    // An eviction may have released the lease just now, but a complete body is never discarded.
+    if (isUpload(completeRequest.getRoute())) {
+      lease.forceResize(bytes.length);
+      runningUploadBytes = bytes.length;
+    }
     reserveBytes(bytes.length);
     isHandlerRunning = true;
-    table.markBusy(this);
+    if (!isInputOpen()) {
+      recordDisconnect();
+    }
+    if (channel.isOpen()) {
+      table.markBusy(this);
+    }
     if (bytes.length > MAX_SMALL_BODY_BYTES) {
       largeRequests.execute(() -> runHandler(completeRequest, bytes));
     } else {
@@ -226,9 +341,8 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void handleFailure(RuntimeException error) {
-    body = null;
     isHandlerRunning = false;
-    lease.release();
+    discardBody();
     if (!(error instanceof ApiException refusal)) {
       logger.error("A request handler failed", error);
       closeSocket();
@@ -257,7 +371,10 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
       Route route = request.getRoute();
       route.handler().checkAccess(request);
       lease = budget.createLease(route.handler().getWorkClass());
-      body = new BodyBuffer(route, HttpUtil.getContentLength(head, -1L), this::reserveBytes);
+      LongConsumer reserver = isUpload(route) ? admittedBytes -> {} : this::reserveBytes;
+      body = new BodyBuffer(route, HttpUtil.getContentLength(head, -1L), reserver);
+      unadmittedPrefix = isUpload(route) ? Unpooled.EMPTY_BUFFER : null;
+      admissionRetryCount = 0;
     } catch (RuntimeException refusal) {
       // Such a client may or may not send its body, so the start of its next request is unknown.
       isKeepAlive = isKeepAlive && !isContinueExpected;
@@ -271,6 +388,7 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
 
   private void writeResponse(ServerResponse response) {
     hasResponse = true;
+    runningUploadBytes = 0;
     isHandlerRunning = false;
     lease.release();
     if (!channel.isOpen()) {
@@ -292,7 +410,7 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
     ChannelFuture write = channel.writeAndFlush(message);
     if (!write.isDone()) {
       if (lease.tryResize(response.body().length)) {
-        lease.allowEviction(this::evictConnection);
+        lease.allowEviction(this::evictConnection, 0, 0);
       } else {
         drop(DropReason.BUFFER_LIMIT);
       }

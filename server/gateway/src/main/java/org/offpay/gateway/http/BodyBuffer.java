@@ -38,6 +38,14 @@ final class BodyBuffer {
     length = newLength;
   }
 
+  int getLength() {
+    return length;
+  }
+
+  int getMaxLength() {
+    return maxLength;
+  }
+
   byte[] getBytes() {
     return length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
   }

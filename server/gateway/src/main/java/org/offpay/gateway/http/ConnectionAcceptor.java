@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.offpay.gateway.http.ConnectionMetrics.DropReason;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +36,7 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
   private final Channel serverChannel;
   private final List<ConnectionWorker> workers;
   private final ConnectionMetrics metrics;
-  private final Supplier<Optional<DropReason>> refusalReason;
+  private final Function<Channel, Optional<DropReason>> refusalReason;
   private final ServerChannelRecvByteBufAllocator readLimit =
       new ServerChannelRecvByteBufAllocator();
 
@@ -52,7 +52,7 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
       Channel serverChannel,
       List<ConnectionWorker> workers,
       ConnectionMetrics metrics,
-      Supplier<Optional<DropReason>> refusalReason) {
+      Function<Channel, Optional<DropReason>> refusalReason) {
     this.serverChannel = serverChannel;
     this.workers = workers;
     this.metrics = metrics;
@@ -72,7 +72,7 @@ final class ConnectionAcceptor extends ChannelInboundHandlerAdapter {
       isRefusingBacklog = false;
     }
     ConnectionWorker worker = selectWorker();
-    Optional<DropReason> reason = refusalReason.get();
+    Optional<DropReason> reason = refusalReason.apply(channel);
     if (reason.isPresent()) {
       refuseConnection(channel, reason.get());
     } else if (isRefusingBacklog && worker.isQueueFull()) {

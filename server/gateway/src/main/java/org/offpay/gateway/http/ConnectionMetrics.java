@@ -25,6 +25,8 @@ final class ConnectionMetrics {
 
   private static final String PREFIX = "offpay.gateway.";
 
+  final DisconnectSources disconnectSources = new DisconnectSources(System::nanoTime);
+
   private final MeterRegistry registry;
   private final Tags tags;
   private final Counter completedHandshakes;

@@ -11,12 +11,16 @@ import io.netty.channel.epoll.EpollIoOps;
  * Keeps a half-closed socket writable with Netty's epoll handler. Such a socket is interested in no
  * event, so Netty 4.2.21 removes it from the epoll set, but fails with ENOENT to add it again for a
  * write. This handler keeps it there, edge-triggered so that a reset is reported only once.
+ *
+ * <p>It also removes the interest in {@code EPOLLRDHUP}, on which Netty reads all remaining input,
+ * even from a paused socket. A read then finds the end of the input.
  */
 record HalfClosureIoHandler(IoHandler epoll) implements IoHandler {
   private record Registration(IoRegistration delegate) implements IoRegistration {
     @Override
     public long submit(IoOps ops) {
-      return delegate.submit(ops.equals(EpollIoOps.NONE) ? EpollIoOps.EPOLLET : ops);
+      EpollIoOps interests = ((EpollIoOps) ops).without(EpollIoOps.EPOLLRDHUP);
+      return delegate.submit(interests.equals(EpollIoOps.NONE) ? EpollIoOps.EPOLLET : interests);
     }
 
     @Override

@@ -15,7 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.function.DoublePredicate;
 import org.offpay.cluster.config.Address;
 import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.http.ConnectionMetrics.DropReason;
@@ -36,7 +36,7 @@ public final class HttpListener implements AutoCloseable {
   private final List<ConnectionWorker> workers;
   private final ConnectionMetrics metrics;
   private volatile boolean isSlowStart;
-  private volatile BooleanSupplier isOverloaded = () -> false;
+  private volatile DoublePredicate isOverloaded = backlogShare -> false;
 
   HttpListener(
       ListenerOptions options, List<Route> routes, EventLoops eventLoops, MeterRegistry registry)
@@ -95,8 +95,11 @@ public final class HttpListener implements AutoCloseable {
     isSlowStart = isEnabled;
   }
 
-  /** While {@code condition} holds, a new connection is closed before it can send a request. */
-  public void refuseConnectionsWhile(BooleanSupplier condition) {
+  /**
+   * While {@code condition} holds, a new connection is closed before it can send a request. Its
+   * argument is the share of the disconnected clients' backlog that counts against that connection.
+   */
+  public void refuseConnectionsWhile(DoublePredicate condition) {
     isOverloaded = condition;
   }
 
@@ -117,11 +120,15 @@ public final class HttpListener implements AutoCloseable {
     }
   }
 
-  private Optional<DropReason> findRefusalReason() {
+  private Optional<DropReason> findRefusalReason(Channel channel) {
     if (isSlowStartLimitReached()) {
       return Optional.of(DropReason.SLOW_START);
     }
-    return isOverloaded.getAsBoolean() ? Optional.of(DropReason.OVERLOAD) : Optional.empty();
+    double backlogShare =
+        channel.remoteAddress() instanceof InetSocketAddress client
+            ? metrics.disconnectSources.getBacklogShare(client.getAddress())
+            : 1;
+    return isOverloaded.test(backlogShare) ? Optional.of(DropReason.OVERLOAD) : Optional.empty();
   }
 
   private boolean isSlowStartLimitReached() {

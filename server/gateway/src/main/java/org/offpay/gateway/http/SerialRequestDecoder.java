@@ -68,7 +68,7 @@ final class SerialRequestDecoder extends HttpRequestDecoder {
     return super.createMessage(initialLine);
   }
 
-  /** Returns whether a complete request waits for the end of its exchange. */
+  /** Returns whether a request waits for the byte budget or for the end of its exchange. */
   boolean isPaused() {
     return isPaused;
   }
@@ -77,14 +77,14 @@ final class SerialRequestDecoder extends HttpRequestDecoder {
     return isInputEnded;
   }
 
-  /** Closes the channel once the complete requests of a half-closed client have been answered. */
-  void endInput(Channel channel) {
-    isInputEnded = true;
-    closeIfInputExhausted(channel);
+  /** Decodes nothing more of the current body until {@link #resumeDecoding}. */
+  void pauseDecoding() {
+    isPaused = true;
   }
 
   void resumeDecoding(Channel channel) {
-    if (actualReadableBytes() == 0) {
+    CloseNotifyFilter filter = channel.pipeline().get(CloseNotifyFilter.class);
+    if (actualReadableBytes() == 0 && (filter == null || !filter.hasWithheldBytes())) {
       isPaused = false;
       channel.config().setAutoRead(true);
       closeIfInputExhausted(channel);
@@ -109,7 +109,9 @@ final class SerialRequestDecoder extends HttpRequestDecoder {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
     if (event instanceof ChannelInputShutdownEvent) {
-      endInput(context.channel());
+      isInputEnded = true;
+      context.fireUserEventTriggered(event);
+      closeIfInputExhausted(context.channel());
     } else {
       super.userEventTriggered(context, event);
     }
@@ -132,12 +134,19 @@ final class SerialRequestDecoder extends HttpRequestDecoder {
     channel.config().setAutoRead(true);
     try {
       channelRead(context, Unpooled.EMPTY_BUFFER);
+      CloseNotifyFilter filter = channel.pipeline().get(CloseNotifyFilter.class);
+      if (filter != null) {
+        ChannelHandlerContext filterContext = channel.pipeline().context(filter);
+        filter.forwardRecords(filterContext);
+        filterContext.fireChannelReadComplete();
+      }
     } catch (Exception e) {
       context.fireExceptionCaught(e);
     }
     closeIfInputExhausted(channel);
   }
 
+  /** Closes the channel once the complete requests of a half-closed client have been answered. */
   private void closeIfInputExhausted(Channel channel) {
     if (isInputEnded && !isPaused) {
       channel.close();

@@ -87,7 +87,8 @@ public final class PacketPipeline implements AutoCloseable {
   private final Set<Upload> uploads = new LinkedHashSet<>();
 
   private volatile long lastOverloadNanos;
-  private volatile boolean isBacklogFull;
+  private volatile double backlogRatio;
+  private volatile boolean isBudgetFull;
   private volatile boolean isStopping;
   private volatile boolean isClosed;
 
@@ -153,7 +154,12 @@ public final class PacketPipeline implements AutoCloseable {
    * refused, so only this bounds the packets that the gateway has to settle for such clients.
    */
   public boolean isBacklogFull() {
-    return isBacklogFull;
+    return isBacklogFull(1);
+  }
+
+  /** Like {@link #isBacklogFull()}, but counts only {@code share} of those packets. */
+  public boolean isBacklogFull(double share) {
+    return isBudgetFull || share * backlogRatio > 1;
   }
 
   /** Returns the {@code Retry-After}, in seconds, of an upload that got no lease. */
@@ -222,9 +228,8 @@ public final class PacketPipeline implements AutoCloseable {
     long backlogCount = spool.getBacklogBytes(Partition.UNOPENED) / PacketHeader.PACKET_LENGTH;
     double verdictsPerSecond = retrySchedule.getVerdictsPerSecond(scheduler.getNowNanos());
     ByteBudget.Lease probe = budget.createLease(WorkClass.UPLOAD);
-    isBacklogFull =
-        backlogCount > Math.max(MIN_BACKLOG_LIMIT, verdictsPerSecond)
-            || !probe.tryResize(TYPICAL_UPLOAD_BYTES);
+    backlogRatio = backlogCount / Math.max(MIN_BACKLOG_LIMIT, verdictsPerSecond);
+    isBudgetFull = !probe.tryResize(TYPICAL_UPLOAD_BYTES);
     probe.release();
     if (!isClosed) {
       scheduler.scheduleTask(

@@ -11,9 +11,12 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.Closeable;
 import java.io.File;
+import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,10 +28,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.FileNames;
 import org.offpay.cluster.tls.Identity;
@@ -128,6 +135,39 @@ class ListenersTest {
 
     assertThat(client.readResponse().body()).isEqualTo("true");
     assertThat(client.isClosedByServer()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TLSv1.2", "TLSv1.3"})
+  void publicListener_pipelinedRequestsAndAlertInSingleBytes_answersEach(String protocol)
+      throws Exception {
+    BlockingQueue<ServerRequest> heldRequests = new LinkedBlockingQueue<>();
+    List<Route> heldRoutes = List.of(new Route("GET", "/", 0, heldRequests::add));
+    int port = listeners.startPublicListener(FREE_PORT, heldRoutes, registry).getPort();
+    Socket fragmenting =
+        new Socket(FREE_PORT.host(), port) {
+          @Override
+          public OutputStream getOutputStream() throws IOException {
+            // It passes on each byte separately.
+            return new FilterOutputStream(super.getOutputStream());
+          }
+        };
+    SSLSocket socket =
+        (SSLSocket)
+            ((SSLSocketFactory) createSocketFactory(directory, null))
+                .createSocket(fragmenting, FREE_PORT.host(), port, true);
+    socket.setEnabledProtocols(new String[] {protocol});
+    RawClient client = new RawClient(socket);
+    connections.add(client);
+
+    client.writeGet("/").writeGet("/").closeOutput();
+
+    for (int index = 0; index < 2; index++) {
+      ServerRequest request = heldRequests.take();
+      await().until(() -> !request.isConnected());
+      request.sendResponse(ServerResponse.ofJson(index));
+      assertThat(client.readResponse().body()).isEqualTo(Integer.toString(index));
+    }
   }
 
   @Test

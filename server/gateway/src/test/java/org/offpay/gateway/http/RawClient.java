@@ -23,7 +23,11 @@ final class RawClient implements Closeable {
   private final Socket socket;
 
   RawClient(int port, SocketFactory factory) throws IOException {
-    socket = factory.createSocket(InetAddress.getLoopbackAddress(), port);
+    this(factory.createSocket(InetAddress.getLoopbackAddress(), port));
+  }
+
+  RawClient(Socket socket) throws IOException {
+    this.socket = socket;
     socket.setSoTimeout(TIMEOUT_MILLIS);
     socket.setTcpNoDelay(true);
   }

@@ -154,6 +154,31 @@ class UploadHandlerTest {
     assertThat(cluster.decisions).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 150})
+  void post_clientHangsUpWhileUploadShareIsFull_settlesOnceThereIsRoom(int count) throws Exception {
+    ByteBudget.Lease wholeShare = budget.createLease(WorkClass.UPLOAD);
+    wholeShare.forceResize(64 << 20);
+    sendAndHangUp(cluster.createPackets(0, count));
+    byte[] laterBody = UploadCodec.encodeRequest(cluster.createPackets(0, 1));
+    assertThat(postChunked(laterBody).statusCode()).isEqualTo(429);
+    assertThat(cluster.decisions).isEmpty();
+
+    wholeShare.release();
+
+    waitUntil(() -> cluster.decisions.size() == count);
+  }
+
+  @Test
+  void post_headsWithoutBodies_reserveNothing() throws Exception {
+    for (int count = 0; count < 64; count++) {
+      sendRequest(UploadCodec.MAX_REQUEST_LENGTH, new byte[1]);
+    }
+
+    assertThat(postChunked(UploadCodec.encodeRequest(cluster.createPackets(0, 200))).statusCode())
+        .isEqualTo(200);
+  }
+
   @Test
   void post_stalledClientsExceedBudget_evictsOldestAndServesOthers() throws Exception {
     for (int count = 0; count < 64; count++) {
@@ -183,6 +208,13 @@ class UploadHandlerTest {
                 .counter()
                 .count())
         .isEqualTo(1);
+    try (Socket otherClient =
+        new Socket(HOST, port, InetAddress.getByAddress(new byte[] {127, 0, 0, 2}), 0)) {
+      otherClient.getOutputStream().write("GET / HTTP/1.0\r\n\r\n".getBytes(US_ASCII));
+      assertThat(otherClient.getInputStream().readNBytes(12))
+          .asString(US_ASCII)
+          .isEqualTo("HTTP/1.1 404");
+    }
 
     overload.complete(null);
     waitUntil(() -> cluster.decisions.size() == 2 * UploadCodec.MAX_PACKET_COUNT);
