@@ -16,6 +16,7 @@ import org.offpay.transport.Futures;
 /** One balance read: the home shard and the other shards' outboxes, usually in one round. */
 record BalanceReader(LedgerClient ledger, WalletId wallet, ReadConsistency consistency) {
   private static final long AVAILABLE_TIMEOUT_MILLIS = 1_000;
+  private static final long SHORT_TIMEOUT_MILLIS = 350;
 
   /**
    * Reads with the assumption of {@code shardCount} shards, and again if the home shard knows more.
@@ -55,9 +56,11 @@ record BalanceReader(LedgerClient ledger, WalletId wallet, ReadConsistency consi
     if (consistency == ReadConsistency.CONSISTENT) {
       return ledger.callShard(shard, query).thenApply(Optional::of);
     }
+    long timeoutMillis =
+        consistency == ReadConsistency.AVAILABLE ? AVAILABLE_TIMEOUT_MILLIS : SHORT_TIMEOUT_MILLIS;
     return ledger
         .getShardClient()
-        .call(shard, query, AVAILABLE_TIMEOUT_MILLIS)
+        .call(shard, query, timeoutMillis)
         .handle((credits, error) -> Optional.ofNullable(credits));
   }
 

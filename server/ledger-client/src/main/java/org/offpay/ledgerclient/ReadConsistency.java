@@ -5,5 +5,7 @@ public enum ReadConsistency {
   /** Fail with an error that names the shard. */
   CONSISTENT,
   /** Return a lower bound. */
-  AVAILABLE
+  AVAILABLE,
+  /** Return a lower bound sooner, for a response that is due within 0.7 s. */
+  AVAILABLE_SHORT_TIMEOUT
 }

@@ -120,6 +120,20 @@ class LedgerClientTest {
   }
 
   @Test
+  void readBalance_shardDownAndShortTimeout_overtakesEarlierRead() {
+    awaitResult(ledger.readBalance(WALLET, ReadConsistency.CONSISTENT));
+    cluster.leaders.set(1, -1);
+    CompletableFuture<WalletBalance> earlier =
+        ledger.readBalance(WALLET, ReadConsistency.AVAILABLE);
+    CompletableFuture<WalletBalance> later =
+        ledger.readBalance(WALLET, ReadConsistency.AVAILABLE_SHORT_TIMEOUT);
+
+    boolean wasEarlierDone = awaitResult(later.thenApply(balance -> earlier.isDone()));
+    assertThat(wasEarlierDone).isFalse();
+    assertThat(awaitResult(later).unavailableShards()).contains(1);
+  }
+
+  @Test
   void readBalance_nonexistentShard_isUnknownWallet() {
     assertThat(
             awaitFailure(

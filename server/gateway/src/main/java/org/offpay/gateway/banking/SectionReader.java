@@ -15,10 +15,10 @@ import org.offpay.api.history.Cursor;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.history.StatementQuery;
 import org.offpay.api.wallet.AllowancePage;
-import org.offpay.api.wallet.Consistency;
 import org.offpay.api.wallet.DenyListUpdate;
 import org.offpay.api.wallet.PayeeIdentity;
 import org.offpay.ledger.api.query.ReadSyncState;
+import org.offpay.ledgerclient.ReadConsistency;
 import org.offpay.protocol.DenyList;
 import org.offpay.protocol.DeviceId;
 import org.offpay.protocol.WalletId;
@@ -83,8 +83,10 @@ public final class SectionReader {
     if (claims.balanceRead() == BalanceRead.NONE) {
       return completedFuture(null);
     }
-    Consistency consistency =
-        claims.balanceRead() == BalanceRead.STRONG ? Consistency.STRONG : Consistency.AVAILABLE;
+    ReadConsistency consistency =
+        claims.balanceRead() == BalanceRead.STRONG
+            ? ReadConsistency.CONSISTENT
+            : ReadConsistency.AVAILABLE_SHORT_TIMEOUT;
     return releaseResult(completedFuture(request))
         .thenCompose(verified -> bank.wallets().readOwnBalance(verified, consistency))
         .thenApply(

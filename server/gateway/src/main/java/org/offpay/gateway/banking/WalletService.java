@@ -32,6 +32,7 @@ import org.offpay.ledger.api.query.ReadFormerKey;
 import org.offpay.ledger.api.query.ReadStatusCause;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledger.api.query.WalletState;
+import org.offpay.ledgerclient.ReadConsistency;
 import org.offpay.ledgerclient.WalletBalance;
 import org.offpay.protocol.DisplayNames;
 import org.offpay.protocol.PayeeAddress;
@@ -68,7 +69,8 @@ public final class WalletService {
   }
 
   public CompletableFuture<WalletDetails> readWallet(WalletId wallet, Consistency consistency) {
-    return readBalance(wallet, consistency)
+    return bank.ledger()
+        .readBalance(wallet, toReadConsistency(consistency))
         .thenCompose(
             read ->
                 readStatusReason(wallet, read.state().profile().status())
@@ -134,8 +136,12 @@ public final class WalletService {
   }
 
   public CompletableFuture<Balance> readOwnBalance(SignedRequest request, Consistency consistency) {
+    return readOwnBalance(request, toReadConsistency(consistency));
+  }
+
+  CompletableFuture<Balance> readOwnBalance(SignedRequest request, ReadConsistency consistency) {
     return request
-        .hideUnknownWallet(readBalance(request.claims().wallet(), consistency))
+        .hideUnknownWallet(bank.ledger().readBalance(request.claims().wallet(), consistency))
         .thenCompose(
             read ->
                 authenticate(request, read.state())
@@ -162,9 +168,8 @@ public final class WalletService {
             });
   }
 
-  private CompletableFuture<WalletBalance> readBalance(WalletId wallet, Consistency consistency) {
-    return bank.ledger()
-        .readBalance(wallet, consistency == Consistency.STRONG ? CONSISTENT : AVAILABLE);
+  private static ReadConsistency toReadConsistency(Consistency consistency) {
+    return consistency == Consistency.STRONG ? CONSISTENT : AVAILABLE;
   }
 
   private CompletableFuture<Optional<StatusReason>> readStatusReason(

@@ -45,6 +45,9 @@ public final class ByteBudget {
 
   private static final long MAX_TOTAL_BYTES = 1 << 30;
 
+  private static final int PAGE_ITEM_BYTES = 512;
+  private static final int MAX_PAGE_BYTES = 512 << 10;
+
   private final Map<WorkClass, Share> shares = new EnumMap<>(WorkClass.class);
   private final LongSupplier clockNanos;
 
@@ -69,6 +72,11 @@ public final class ByteBudget {
   public static boolean hasRoom(long byteCount, long usedBytes, long capacityBytes) {
     return usedBytes + byteCount + Math.min(capacityBytes / 2, HEADROOM_FACTOR * byteCount)
         <= capacityBytes;
+  }
+
+  /** Returns the charge for reading a page of at most {@code itemLimit} items. */
+  public static long estimatePageBytes(int itemLimit) {
+    return Math.min(MAX_PAGE_BYTES, (long) itemLimit * PAGE_ITEM_BYTES);
   }
 
   public void registerMetrics(MeterRegistry registry) {

@@ -29,7 +29,7 @@ public final class PacketPipeline implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(PacketPipeline.class);
 
   /** Below the 5 s after which clients try another gateway. */
-  private static final long DEFAULT_TIMEOUT_MILLIS = 4_500;
+  public static final long DEFAULT_TIMEOUT_MILLIS = 4_500;
 
   /**
    * The time within which a phone that gets {@code pending} must be able to collect its receipt.
@@ -74,10 +74,10 @@ public final class PacketPipeline implements AutoCloseable {
 
   final Scheduler scheduler;
   final Spool spool;
-  final ByteBudget budget;
   final PacketMetrics metrics;
 
   private final ShardClient client;
+  private final ByteBudget budget;
   private final DocumentConfirmer confirmer;
   private final PacketScheduler packets;
   private final RetryAfterScheduler retrySchedule;
@@ -173,6 +173,10 @@ public final class PacketPipeline implements AutoCloseable {
    */
   public long getBatchDelayNanos(long leadNanos) {
     return client.getBatchingDelayNanos(PacketScheduler.BATCH_LEAD_NANOS + leadNanos);
+  }
+
+  public ByteBudget getBudget() {
+    return budget;
   }
 
   boolean isStopping() {

@@ -71,7 +71,7 @@ final class Upload {
     this.sender = sender;
     storages = new Storage[packets.size()];
     Arrays.fill(storages, Storage.MEMORY);
-    lease = pipeline.budget.createLease(WorkClass.UPLOAD);
+    lease = pipeline.getBudget().createLease(WorkClass.UPLOAD);
     nextRetryNanos = receivedAtNanos + RETRY_INTERVAL_NANOS;
     submission =
         new Submission(

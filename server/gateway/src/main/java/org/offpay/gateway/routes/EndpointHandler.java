@@ -16,6 +16,7 @@ import org.offpay.api.Parameter;
 import org.offpay.cluster.tls.Identity;
 import org.offpay.cluster.tls.Role;
 import org.offpay.cluster.tls.TlsCredentials;
+import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.budget.WorkClass;
 import org.offpay.gateway.http.RequestHandler;
 import org.offpay.gateway.http.ServerRequest;
@@ -23,9 +24,6 @@ import org.offpay.gateway.http.ServerResponse;
 
 /** Authorizes and answers the requests of one endpoint. */
 final class EndpointHandler<Q> implements RequestHandler {
-  private static final int PAGE_ITEM_BYTES = 512;
-  private static final int MAX_PAGE_BYTES = 512 << 10;
-
   private final Endpoint<Q, ?> endpoint;
   private final BiFunction<ApiRequest<Q>, Executor, CompletableFuture<ServerResponse>> operation;
   private final TlsCredentials tls;
@@ -73,8 +71,7 @@ final class EndpointHandler<Q> implements RequestHandler {
   public void handleRequest(ServerRequest serverRequest) {
     ApiRequest<Q> request = ApiRequest.read(endpoint, serverRequest);
     if (isPaged) {
-      serverRequest.reserveBytes(
-          Math.min(MAX_PAGE_BYTES, (long) request.getLimit() * PAGE_ITEM_BYTES));
+      serverRequest.reserveBytes(ByteBudget.estimatePageBytes(request.getLimit()));
     }
     callerCheck
         .apply(findSerialNumber(serverRequest))

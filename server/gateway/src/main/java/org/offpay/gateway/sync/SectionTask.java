@@ -3,11 +3,16 @@ package org.offpay.gateway.sync;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.offpay.api.ApiException;
+import org.offpay.api.ErrorCode;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.wallet.AllowancePage;
 import org.offpay.gateway.banking.SectionReader;
 import org.offpay.gateway.banking.SectionReader.StatusRead;
+import org.offpay.gateway.budget.ByteBudget;
+import org.offpay.gateway.budget.WorkClass;
 import org.offpay.gateway.routes.ErrorMapping;
 import org.offpay.protocol.sync.SyncBalance;
 import org.offpay.protocol.sync.SyncHoldings;
@@ -15,7 +20,10 @@ import org.offpay.transport.Futures;
 
 /** Orders the reads of one section: the status beside the packets, and the rest after them. */
 record SectionTask(
-    SectionReader reader, @Nullable SyncHoldings holdings, boolean mayReadStatement) {
+    SectionReader reader,
+    @Nullable SyncHoldings holdings,
+    boolean mayReadStatement,
+    ByteBudget budget) {
   /** The result never fails. */
   CompletableFuture<SectionAnswer> run(CompletableFuture<?> upload) {
     CompletableFuture<@Nullable StatusRead> status = Futures.captureError(reader::readStatus);
@@ -29,6 +37,18 @@ record SectionTask(
         });
   }
 
+  /** Charges a page to {@code budget} while {@code read} runs, or fails without starting it. */
+  static <T extends @Nullable Object> CompletableFuture<T> readPage(
+      ByteBudget budget, int entryLimit, Supplier<CompletableFuture<T>> read) {
+    ByteBudget.Lease lease =
+        budget.tryReserve(WorkClass.READ, ByteBudget.estimatePageBytes(entryLimit));
+    if (lease == null) {
+      return CompletableFuture.failedFuture(
+          new ApiException(ErrorCode.OVERLOADED, "too many statement reads are in progress"));
+    }
+    return Futures.captureError(read).whenComplete((page, error) -> lease.release());
+  }
+
   private CompletableFuture<SectionAnswer> readUpdates(
       @Nullable StatusRead read, @Nullable SyncBalance balance) {
     if (read == null || holdings == null) {
@@ -38,8 +58,8 @@ record SectionTask(
     }
     SyncHoldings held = holdings;
     CompletableFuture<@Nullable StatementPage> statement =
-        mayReadStatement
-            ? Futures.captureError(() -> reader.readStatementUpdate(read, held))
+        mayReadStatement && held.versions().lacksStatement(read.status().versions())
+            ? readPage(budget, held.statementLimit(), () -> reader.readStatementUpdate(read, held))
             : completedFuture(null);
     CompletableFuture<@Nullable AllowancePage> allowances = reader.readAllowanceUpdate(read, held);
     // The statement needs every shard, and its failure must not withhold the other updates.

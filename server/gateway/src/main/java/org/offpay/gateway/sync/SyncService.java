@@ -117,6 +117,7 @@ public final class SyncService {
     if (token != null) {
       limitWait(timely, DATAGRAM_TIMEOUT_MILLIS, loop);
     } else if (!request.packets().isEmpty()) {
+      limitWait(timely, PacketPipeline.DEFAULT_TIMEOUT_MILLIS, loop);
       upload.thenRun(() -> limitWait(timely, MAX_VERDICT_DELAY_MILLIS, loop));
     }
     return upload.thenCombine(timely, (done, answer) -> createAnswer(done, answer, reads));
@@ -126,7 +127,8 @@ public final class SyncService {
       SyncRequest request, SectionReader reader, CompletableFuture<Upload> upload) {
     // A phone that lacks a restore epoch has a statement cursor of the lost ledger.
     return hasBankInfo()
-        ? new SectionTask(reader, request.holdings(), !lacksBankInfo(request)).run(upload)
+        ? new SectionTask(reader, request.holdings(), !lacksBankInfo(request), pipeline.getBudget())
+            .run(upload)
         : completedFuture(SectionAnswer.refuse(BankContext.UNCONFIRMED));
   }
 
