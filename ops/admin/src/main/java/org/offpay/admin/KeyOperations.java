@@ -6,7 +6,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import org.offpay.admin.provision.CertificateAuthority;
+import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.Topology;
 import org.offpay.crypto.keyring.KeyEntry;
 import org.offpay.crypto.keyring.KeyFiles;
@@ -19,6 +22,7 @@ import org.offpay.crypto.keyring.OfflineKeys;
 import org.offpay.crypto.keyring.OfflineRing;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledgerclient.document.DocumentWatcher;
+import org.offpay.transport.Futures;
 
 /** Changes the key ring of a running cluster. Each change needs the offline directory. */
 public final class KeyOperations {
@@ -51,6 +55,12 @@ public final class KeyOperations {
    * Repeating it completes an interrupted rotation.
    */
   public KeyRing rotateKeys(Set<KeyKind> kinds) {
+    admin.getDirectory().requireOfflineDirectory();
+    Topology topology = admin.fetchTopology();
+    if (topology.gateways().stream()
+        .anyMatch(gateway -> isLockedOut(topology, ServerId.ofGateway(gateway.id())))) {
+      updateRing(KeyRingEditor::retirePublishedKeys);
+    }
     KeyRing published = distributeChange(editor -> kinds.forEach(editor::publishKey));
     List<KeyEntry> newKeys =
         published.entries().stream()
@@ -101,24 +111,39 @@ public final class KeyOperations {
     Topology topology = admin.fetchTopology();
     for (Topology.Gateway gateway : topology.gateways()) {
       ServerId server = ServerId.ofGateway(gateway.id());
-      Polling.waitForValue(
-          ADOPTION_TIMEOUT,
-          () ->
-              admin
-                  .getMonitoring()
-                  .readMetric(server.getMonitoringAddress(topology), VERSION_METRIC),
-          reported ->
-              reported
-                  .filter(version -> version < ring.version())
-                  .map(
-                      version ->
-                          server
-                              + " has key ring version "
-                              + version.longValue()
-                              + ", expected "
-                              + ring.version()));
+      if (!isLockedOut(topology, server)) {
+        waitForAdoption(server, gateway.getMonitoringAddress(), ring.version());
+      }
     }
     return ring;
+  }
+
+  /** Such a gateway gets no ring, and a thief may control what it reports. */
+  private boolean isLockedOut(Topology topology, ServerId server) {
+    List<String> serialNumbers =
+        new CertificateAuthority(admin.getDirectory().getPath())
+            .listSerialNumbers(server.toString());
+    return !serialNumbers.isEmpty() && topology.revokedCertificates().containsAll(serialNumbers);
+  }
+
+  private void waitForAdoption(ServerId server, Address address, long expectedVersion) {
+    try {
+      Polling.waitForValue(
+          ADOPTION_TIMEOUT,
+          () -> admin.getMonitoring().readMetric(address, VERSION_METRIC),
+          reported ->
+              reported
+                  .filter(version -> version < expectedVersion)
+                  .map(
+                      version ->
+                          "%s has key ring version %d, expected %d"
+                              .formatted(server, version.longValue(), expectedVersion)));
+    } catch (IllegalStateException | CompletionException e) {
+      throw new IllegalStateException(
+          "%1$s does not confirm the key ring; repair it or, if it is stolen, run 'offpay topology remove %1$s --discard-spool', then repeat this command"
+              .formatted(server),
+          Futures.unwrapError(e));
+    }
   }
 
   private static KeyRingDocument saveOffline(Path offlineDirectory, KeyRingDocument document) {

@@ -102,6 +102,8 @@ final class AdminService implements ServiceHandler, AutoCloseable {
     }
     if (request instanceof AdminRequest.PrepareBackup prepare) {
       backup.prepareFiles(prepare.epoch());
+    } else if (request instanceof AdminRequest.ReleaseBackup release) {
+      backup.releaseFiles(release.epoch());
     } else {
       backup.deleteFiles();
     }

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
 import org.offpay.admin.ClusterAdmin;
 import org.offpay.admin.backup.log.SavedLogWriter;
+import org.offpay.io.CorruptStorageException;
 import org.offpay.io.DurableFiles;
 import org.offpay.io.FileIo;
 import org.offpay.ledger.api.Limits;
@@ -52,6 +53,15 @@ public record BackupDirectory(Path path) {
         : Optional.empty();
   }
 
+  /** As {@link #findProgress}, but also returns nothing for a damaged file. */
+  public Optional<Progress> findIntactProgress() throws IOException {
+    try {
+      return findProgress();
+    } catch (CorruptStorageException e) {
+      return Optional.empty();
+    }
+  }
+
   public void writeProgress(Progress progress) throws IOException {
     ChecksummedRecords.writeRecord(getProgressFile(), progress);
   }
@@ -67,7 +77,8 @@ public record BackupDirectory(Path path) {
         bases.add(BaseBackup.read(child, true));
       }
     }
-    bases.sort(Comparator.comparingLong(base -> base.manifest().epoch()));
+    // Not by epoch, which a shard can reset.
+    bases.sort(Comparator.comparingLong(base -> requireNonNull(base.position()).getNextIndex(0)));
     return bases;
   }
 

@@ -43,6 +43,7 @@ import org.slf4j.LoggerFactory;
 public final class BackupWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupWriter.class);
   private static final int MAX_CUT_ATTEMPTS = 10;
+  private static final int MAX_DOWNLOAD_FAILURES = 3;
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private final ClusterAdmin admin;
@@ -53,6 +54,9 @@ public final class BackupWriter {
   private final List<NodeAdminClient> sources = new ArrayList<>();
 
   private final Map<Replica, CorruptStorageException> damageByReplica = new ConcurrentHashMap<>();
+
+  /** The epoch that the sources have been asked to save, or 0. */
+  private long preparedEpoch;
 
   private record Replica(int shardId, int nodeId) {}
 
@@ -78,13 +82,24 @@ public final class BackupWriter {
     ClusterProvisioner.requireEmpty(outputDirectory);
     DurableFiles.createDirectories(outputDirectory);
     BackupWriter writer = new BackupWriter(admin, outputDirectory);
+    int failureCount = 0;
     while (true) {
       try {
         return writer.downloadCluster(hasLog);
       } catch (CorruptStorageException e) {
         FileUtils.cleanDirectory(outputDirectory.toFile());
+      } catch (CompletionException e) {
+        // A source has failed, and the next attempt selects the shard's new leader.
+        FileUtils.cleanDirectory(outputDirectory.toFile());
+        if (writer.preparedEpoch == 0 || ++failureCount == MAX_DOWNLOAD_FAILURES) {
+          throw e;
+        }
+      } catch (IOException e) {
+        FileUtils.cleanDirectory(outputDirectory.toFile());
+        throw e;
       } finally {
         writer.releaseSources();
+        writer.sources.clear();
       }
     }
   }
@@ -195,6 +210,8 @@ public final class BackupWriter {
                 .mapToLong(ShardState::snapshotEpoch)
                 .max()
                 .orElseThrow();
+    releaseSources();
+    preparedEpoch = epoch;
     callAllShards(shardId -> sources.get(shardId).prepareBackup(shardId, epoch));
     callAllShards(shardId -> ledger.callShard(shardId, new CutSnapshot(epoch)));
     callAllShards(shardId -> sources.get(shardId).listBackupFiles(shardId, epoch));
@@ -244,9 +261,13 @@ public final class BackupWriter {
 
   /** A source that is down deletes its copy when it restarts. */
   private void releaseSources() {
-    callAllShards(
-        shardId -> sources.get(shardId).deleteBackup(shardId).exceptionally(nodeDown -> null));
-    sources.clear();
+    long epoch = preparedEpoch;
+    preparedEpoch = 0;
+    if (epoch != 0) {
+      callAllShards(
+          shardId ->
+              sources.get(shardId).releaseBackup(shardId, epoch).exceptionally(nodeDown -> null));
+    }
   }
 
   private <T> List<T> callAllShards(IntFunction<CompletableFuture<T>> call) {

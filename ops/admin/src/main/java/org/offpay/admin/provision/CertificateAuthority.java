@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -64,6 +65,7 @@ public final class CertificateAuthority {
   /** Writes a new key, its certificate and the trusted authorities to the holder's directory. */
   public IssuedCertificate issueCertificate(Identity identity, List<String> hostNames)
       throws IOException {
+    requireOwnCluster();
     Path directory = clusterDirectory.resolve(identity.name());
     // The certificate gets its file name only once it is recorded, and so can be revoked.
     Path temporaryFile = directory.resolve("." + UUID.randomUUID() + ".tmp");
@@ -89,6 +91,7 @@ public final class CertificateAuthority {
 
   /** Signs with a new key from now on; every holder trusts it as well as the earlier ones. */
   public void addAuthority() throws IOException {
+    requireOwnCluster();
     applyExclusively(
         () -> {
           List<X509CertificateHolder> authorities =
@@ -116,6 +119,22 @@ public final class CertificateAuthority {
           }
           setTrustedAuthorities(List.of(current));
         });
+  }
+
+  /**
+   * Each restore has its own authority, whose files would lock their holders out of this cluster.
+   */
+  private void requireOwnCluster() throws IOException {
+    Path operatorFile =
+        clusterDirectory.resolve(FileNames.OPERATOR_DIRECTORY).resolve(FileNames.TLS_AUTHORITIES);
+    if (Files.exists(operatorFile)
+        && Collections.disjoint(
+            PemFiles.readObjects(operatorFile, X509CertificateHolder.class),
+            PemFiles.readObjects(trustedAuthoritiesFile, X509CertificateHolder.class))) {
+      throw new IllegalStateException(
+          "%s shares no authority with %s: that offline directory is outdated, or of another cluster such as a rehearsal"
+              .formatted(trustedAuthoritiesFile, operatorFile));
+    }
   }
 
   /** Waits for other commands. A file lock excludes only other processes, hence the monitor. */

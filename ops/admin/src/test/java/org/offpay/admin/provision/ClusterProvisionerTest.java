@@ -138,6 +138,23 @@ class ClusterProvisionerTest {
         .hasMessageContaining("copy the whole directory");
   }
 
+  @Test
+  void issueCertificate_offlineDirectoryOfAnotherCluster_keepsTheCredentials() throws IOException {
+    ClusterDirectory other = ClusterDirectory.of(root.resolve("other"));
+    ClusterProvisioner.createCluster(other, LAYOUT);
+    Files.move(directory.getOfflineDirectory(), root.resolve("original"));
+    Files.move(other.getOfflineDirectory(), directory.getOfflineDirectory());
+    Path identityFile = directory.getOperatorDirectory().resolve(FileNames.TLS_IDENTITY);
+    String identity = Files.readString(identityFile);
+
+    assertThatThrownBy(
+            () ->
+                new CertificateAuthority(directory.getPath())
+                    .issueCertificate(ClusterProvisioner.OPERATOR, List.of()))
+        .hasMessageContaining("shares no authority");
+    assertThat(identityFile).hasContent(identity);
+  }
+
   private String[] listFiles(String name) {
     return directory.getPath().resolve(name).toFile().list();
   }

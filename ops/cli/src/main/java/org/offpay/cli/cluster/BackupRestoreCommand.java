@@ -25,6 +25,27 @@ import picocli.CommandLine.Parameters;
 /** {@code offpay backup restore}. */
 @Command(name = "restore", description = "Like 'init', but with the keys and data of a backup.")
 final class BackupRestoreCommand implements Callable<Integer> {
+  private static final String DEPLOYMENT_TEXT =
+      """
+      Restored %s
+      %s
+      Each node's data is in node-N/data; move it if you use --data-directory.
+      """;
+  private static final String REHEARSAL_TEXT =
+      """
+      This is a rehearsal: no phone may reach the new cluster, which signs with the bank's keys.
+      The root key was copied to %s: delete it with that cluster.
+      Keep %s, and return it to offline storage.""";
+  private static final String RECOVERY_TEXT =
+      """
+      The old cluster must never run again: both would settle the same payments.
+      The old gateways hold pending payments. Before you start the new ones, copy the *.spool files
+      in the data directory of each into the 'spool' directory of a new gateway's data directory.
+      The root key was copied to %s, which replaces %s: move it to offline storage.
+      The ledger feed continues at cursor %s.
+      Admit phones, and have the bank's systems repeat their applied requests since that time,
+      in any order. Run 'offpay bank claims pay --all' until nothing is open.""";
+
   /** Extends {@code cluster.json}. {@code rootKeyCopiedTo} is the new offline directory. */
   private record Result(
       String clusterId,
@@ -105,16 +126,7 @@ final class BackupRestoreCommand implements Callable<Integer> {
   }
 
   private String describeRestore(ClusterDirectory directory, BackupContent content) {
-    return """
-        Restored %s
-
-        %s
-        Each node's data is in node-N/data; move it if you use --data-directory.
-        The old cluster must never run again: both would settle the same payments.
-        The root key was copied to %s, which replaces %s: move it to offline storage.
-        The ledger feed continues at cursor %s.
-        Admit phones, and have the bank's systems repeat their applied requests since that time,
-        in any order. Run 'offpay bank claims pay --all' until nothing is open."""
+    return (DEPLOYMENT_TEXT + (isRehearsal ? REHEARSAL_TEXT : RECOVERY_TEXT))
         .formatted(
             BackupCommand.describeLedger(
                 content.totals(),

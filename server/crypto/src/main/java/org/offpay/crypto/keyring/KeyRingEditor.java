@@ -218,7 +218,8 @@ public final class KeyRingEditor {
     return isCompatible;
   }
 
-  private void retirePublishedKeys() {
+  /** Prevents the activation of the keys that gateways already have. */
+  public void retirePublishedKeys() {
     entries.replaceAll(
         entry -> entry.state() == KeyState.PUBLISHED ? entry.withState(KeyState.RETAINED) : entry);
   }

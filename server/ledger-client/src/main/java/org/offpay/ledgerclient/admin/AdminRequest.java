@@ -18,7 +18,8 @@ public sealed interface AdminRequest {
           GetBackupLogIndex.class,
           ReadLog.class,
           GetRecoveryWait.class,
-          EndRecoveryWait.class);
+          EndRecoveryWait.class,
+          ReleaseBackup.class);
 
   /** Returns the shard of the replica that the request is for. */
   int shard();
@@ -37,6 +38,9 @@ public sealed interface AdminRequest {
 
   /** See {@link NodeAdminClient#deleteBackup}. */
   record DeleteBackup(int shard) implements AdminRequest {}
+
+  /** See {@link NodeAdminClient#releaseBackup}. */
+  record ReleaseBackup(int shard, long epoch) implements AdminRequest {}
 
   /** See {@link NodeAdminClient#getBackupLogIndex}. */
   record GetBackupLogIndex(int shard, long epoch) implements AdminRequest {}

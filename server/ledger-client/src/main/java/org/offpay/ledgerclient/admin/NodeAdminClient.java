@@ -45,8 +45,8 @@ public final class NodeAdminClient {
   }
 
   /**
-   * Makes the replica save its whole state when it cuts {@code epoch}, and deletes its previous
-   * backup. Call it for every shard before any shard is asked to cut that epoch.
+   * Makes the replica save its whole state when it cuts {@code epoch}. Call it for every shard
+   * before any shard is asked to cut that epoch.
    */
   public CompletableFuture<Void> prepareBackup(int shard, long epoch) {
     return call(new AdminRequest.PrepareBackup(shard, epoch)).thenRun(() -> {});
@@ -66,7 +66,12 @@ public final class NodeAdminClient {
     return call(new AdminRequest.ReadBackupFile(shard, epoch, name, offset));
   }
 
-  /** Deletes the replica's backup, whose hard links keep obsolete files on its disk. */
+  /** Undoes one {@link #prepareBackup}, whose hard links keep obsolete files on the node's disk. */
+  public CompletableFuture<Void> releaseBackup(int shard, long epoch) {
+    return call(new AdminRequest.ReleaseBackup(shard, epoch)).thenRun(() -> {});
+  }
+
+  /** Deletes all of the replica's backups, as the tools before release 0.7.0 do. */
   public CompletableFuture<Void> deleteBackup(int shard) {
     return call(new AdminRequest.DeleteBackup(shard)).thenRun(() -> {});
   }

@@ -6,14 +6,18 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
-import org.jspecify.annotations.Nullable;
 import org.offpay.ledgerclient.admin.BackupListing;
 import org.offpay.ledgerclient.admin.NodeAdminClient;
 import org.offpay.storage.ShardStore;
@@ -21,8 +25,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The one backup that a replica holds for download: a store snapshot taken exactly at a cut, so the
- * backups of all shards for one epoch are consistent. Thread-safe. Its methods block on the disk.
+ * The backups that a replica holds for download. Each is a store snapshot taken exactly at a cut,
+ * so the backups of all shards for one epoch are consistent. Thread-safe. Its methods block on the
+ * disk.
  */
 public final class ReplicaBackup {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaBackup.class);
@@ -30,14 +35,25 @@ public final class ReplicaBackup {
   /** A backup's hard links retain obsolete files, so it must not outlive its downloader. */
   static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
-  private record Prepared(long epoch, CompletableFuture<Void> saved, AtomicLong logIndex) {}
+  /** A further backup replaces the one that was read least recently. */
+  private static final int MAX_BACKUP_COUNT = 4;
+
+  /** Downloaders that choose the same epoch share a backup, and {@code userCount} counts them. */
+  private record Prepared(
+      long epoch,
+      CompletableFuture<Void> saved,
+      AtomicLong logIndex,
+      AtomicLong accessedAtNanos,
+      AtomicInteger userCount) {}
 
   private final Path directory;
   private final Supplier<ShardStore> store;
   private final LongSupplier currentIndex;
   private final LongSupplier clockNanos;
-  private volatile @Nullable Prepared prepared;
-  private volatile long accessedAtNanos;
+  private final Map<Long, Prepared> backupsByEpoch = new ConcurrentHashMap<>();
+
+  /** The store awaits only the cut that was prepared last. */
+  private long awaitedEpoch;
 
   ReplicaBackup(
       Path directory,
@@ -50,17 +66,34 @@ public final class ReplicaBackup {
     this.clockNanos = clockNanos;
   }
 
-  /** Replaces the previous backup with one that is saved when the ledger cuts {@code epoch}. */
+  /** Adds a backup that is saved when the ledger cuts {@code epoch}. */
   public synchronized void prepareFiles(long epoch) throws IOException {
-    deleteFiles();
+    Prepared existing = backupsByEpoch.get(epoch);
+    if (existing != null && !existing.saved().isCompletedExceptionally()) {
+      getPrepared(epoch).userCount().incrementAndGet();
+      return;
+    }
+    if (existing != null) {
+      deleteBackup(existing);
+    } else if (backupsByEpoch.size() == MAX_BACKUP_COUNT) {
+      deleteBackup(
+          Collections.max(backupsByEpoch.values(), Comparator.comparingLong(this::getIdleNanos)));
+    }
+    if (backupsByEpoch.isEmpty()) {
+      // An earlier process may have left files.
+      deleteFiles();
+    }
     Path epochDirectory = Files.createDirectories(resolveEpoch(epoch));
     AtomicLong logIndex = new AtomicLong();
     CompletableFuture<Void> saved =
         store
             .get()
             .saveSnapshotAtCut(epoch, epochDirectory, () -> logIndex.set(currentIndex.getAsLong()));
-    accessedAtNanos = clockNanos.getAsLong();
-    prepared = new Prepared(epoch, saved, logIndex);
+    awaitedEpoch = epoch;
+    backupsByEpoch.put(
+        epoch,
+        new Prepared(
+            epoch, saved, logIndex, new AtomicLong(clockNanos.getAsLong()), new AtomicInteger(1)));
   }
 
   /** Lists the files once they are saved. */
@@ -91,31 +124,56 @@ public final class ReplicaBackup {
 
   /** Deletes a backup on {@code executor} after {@link #IDLE_TIMEOUT}. Does not block. */
   void deleteIfAbandoned(Executor executor) {
-    if (isAbandoned()) {
+    if (backupsByEpoch.values().stream().anyMatch(this::isAbandoned)) {
       executor.execute(this::deleteAbandonedFiles);
     }
   }
 
-  /** Cancels or deletes the backup. */
+  /** Undoes one {@link #prepareFiles}, and deletes the backup if it has no other downloader. */
+  public synchronized void releaseFiles(long epoch) throws IOException {
+    Prepared backup = backupsByEpoch.get(epoch);
+    if (backup != null && backup.userCount().decrementAndGet() == 0) {
+      deleteBackup(backup);
+    }
+  }
+
+  /** Cancels or deletes every backup. */
   public synchronized void deleteFiles() throws IOException {
-    if (prepared != null) {
-      // Deleting the directory under a running save would fail the store.
-      store.get().cancelSnapshotAtCut();
-      prepared.saved().exceptionally(error -> null).join();
-      prepared = null;
+    for (Prepared backup : backupsByEpoch.values()) {
+      deleteBackup(backup);
     }
     FileUtils.deleteDirectory(directory.toFile());
   }
 
-  private boolean isAbandoned() {
-    return prepared != null && clockNanos.getAsLong() - accessedAtNanos >= IDLE_TIMEOUT.toNanos();
+  private void deleteBackup(Prepared backup) throws IOException {
+    // Deleting the directory under a running save would fail the store.
+    if (backup.epoch() == awaitedEpoch) {
+      store.get().cancelSnapshotAtCut();
+    }
+    backup.saved().exceptionally(error -> null).join();
+    backupsByEpoch.remove(backup.epoch());
+    FileUtils.deleteDirectory(
+        (backupsByEpoch.isEmpty() ? directory : resolveEpoch(backup.epoch())).toFile());
+  }
+
+  private long getIdleNanos(Prepared backup) {
+    return clockNanos.getAsLong() - backup.accessedAtNanos().get();
+  }
+
+  private boolean isAbandoned(Prepared backup) {
+    return getIdleNanos(backup) >= IDLE_TIMEOUT.toNanos();
   }
 
   private synchronized void deleteAbandonedFiles() {
     try {
-      if (isAbandoned()) {
-        deleteFiles();
-        LOGGER.info("Deleted the backup in {}, which was not read for {}", directory, IDLE_TIMEOUT);
+      for (Prepared backup : backupsByEpoch.values()) {
+        if (isAbandoned(backup)) {
+          deleteBackup(backup);
+          LOGGER.info(
+              "Deleted the backup in {}, which was not read for {}",
+              resolveEpoch(backup.epoch()),
+              IDLE_TIMEOUT);
+        }
       }
     } catch (IOException e) {
       LOGGER.warn("Cannot delete the abandoned backup in {}", directory, e);
@@ -123,11 +181,12 @@ public final class ReplicaBackup {
   }
 
   private synchronized Prepared getPrepared(long epoch) {
-    if (prepared == null || prepared.epoch() != epoch) {
+    Prepared backup = backupsByEpoch.get(epoch);
+    if (backup == null) {
       throw new IllegalStateException("the replica has no backup prepared for epoch " + epoch);
     }
-    accessedAtNanos = clockNanos.getAsLong();
-    return prepared;
+    backup.accessedAtNanos().set(clockNanos.getAsLong());
+    return backup;
   }
 
   private Path resolveEpoch(long epoch) {

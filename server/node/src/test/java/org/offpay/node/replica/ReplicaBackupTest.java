@@ -35,4 +35,26 @@ class ReplicaBackupTest {
       assertThat(files).doesNotExist();
     }
   }
+
+  @Test
+  void prepareFiles_concurrentDownloaders_keepEachOthersBackups() throws IOException {
+    try (DatabaseEnvironment environment = new DatabaseEnvironment();
+        ShardStore store =
+            ShardStore.createEmpty(environment, StoreLimits.DEFAULT, directory.resolve("store"))) {
+      Path files = directory.resolve("backup");
+      ReplicaBackup backup = new ReplicaBackup(files, () -> store, () -> 42, () -> nowNanos);
+      backup.prepareFiles(1);
+      backup.prepareFiles(1);
+      store.getRows().cut(1);
+      backup.prepareFiles(2);
+
+      backup.releaseFiles(1);
+      assertThat(backup.listFiles(1, Runnable::run).join().files()).isNotEmpty();
+      backup.releaseFiles(1);
+      store.getRows().cut(2);
+
+      assertThat(backup.listFiles(2, Runnable::run).join().files()).isNotEmpty();
+      assertThat(files.toFile().list()).containsExactly("2");
+    }
+  }
 }

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.admin.ClusterDirectory;
+import org.offpay.admin.GatewayClients;
+import org.offpay.admin.ServerId;
 import org.offpay.admin.ShardHistory;
 import org.offpay.admin.backup.BackupDirectory;
 import org.offpay.admin.backup.BackupWriter;
@@ -26,15 +28,25 @@ import org.offpay.admin.backup.restore.BackupVerifier;
 import org.offpay.admin.backup.restore.RestoreOptions;
 import org.offpay.admin.provision.ClusterLayout;
 import org.offpay.admin.provision.ClusterProvisioner;
+import org.offpay.client.ApiClient;
+import org.offpay.client.PublicCalls;
 import org.offpay.cluster.config.Topology;
 import org.offpay.io.FileIo;
+import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.LocalClusterOptions;
+import org.offpay.localcluster.sample.SampleBank;
+import org.offpay.localcluster.sample.SamplePayment;
+import org.offpay.localcluster.sample.SampleWallet;
 import org.offpay.node.NodeServer;
+import org.offpay.protocol.upload.UploadResult;
 import org.offpay.systemtests.support.FollowerProcess;
+import org.offpay.systemtests.support.Restores;
 import org.offpay.systemtests.support.TestCluster;
 
 class BackupFaultTest {
   private static final int SHARD_COUNT = 2;
+  private static final ClusterLayout LAYOUT =
+      new ClusterLayout(List.of("127.0.0.1"), List.of("127.0.0.1"), 3, 3);
 
   @RegisterExtension
   final TestCluster test =
@@ -98,14 +110,16 @@ class BackupFaultTest {
     Files.createDirectory(getBackup().getLogDirectory(SHARD_COUNT));
     assertThat(verifyBackup().restoredToMillis()).isGreaterThanOrEqualTo(savedUntilMillis);
 
+    Path progressFile = getBackup().path().resolve("progress");
+    byte[] progress = Files.readAllBytes(progressFile);
+    Files.write(progressFile, new byte[progress.length]);
+    assertThat(restoreToNamedTime("without-progress").restoredToMillis())
+        .isGreaterThanOrEqualTo(savedUntilMillis);
+    Files.write(progressFile, progress);
+
     Path segment = FileIo.listDirectory(getBackup().getLogDirectory(0)).get(0);
     Files.write(segment, new byte[(int) Files.size(segment)]);
-    String message = catchThrowable(this::verifyBackup).getMessage();
-    assertThat(message).contains("usable only with --until ");
-    Instant until = Instant.parse(message.substring(message.lastIndexOf(' ') + 1));
-    BackupContent content =
-        restoreBackup(root.resolve("restored"), until.toEpochMilli(), NodeServer::restoreReplica);
-    assertThat(content.restoredToMillis()).isLessThan(savedUntilMillis);
+    assertThat(restoreToNamedTime("damaged-log").restoredToMillis()).isLessThan(savedUntilMillis);
   }
 
   @Test
@@ -161,6 +175,55 @@ class BackupFaultTest {
     assertThat(topology.getActiveShardCount()).isEqualTo(SHARD_COUNT);
   }
 
+  @Test
+  void restore_rehearsedAndThenRunAsPrinted_settlesTheSpooledPayment() throws IOException {
+    SampleWallet payee = test.createWallet(0);
+    SamplePayment payment = test.createPayer(0).createPayment(0, payee, 100);
+    LocalCluster old = test.getCluster();
+    BackupWriter.writeBackup(old.getAdmin(), getBackup().path());
+    assertThat(
+            Restores.of(getBackup().path(), old, "--rehearsal")
+                .runRestore(root.resolve("rehearsal"), LAYOUT)
+                .requireSuccess())
+        .doesNotContain("which replaces", "Admit phones");
+    old.killServer(ServerId.ofNode(0));
+    ApiClient api = GatewayClients.load(old.getDirectory().configFile()).createPublicClient();
+    TestCluster.waitUntilAsserted(
+        () ->
+            assertThat(api.execute(PublicCalls.uploadPackets(List.of(payment.packet()))))
+                .containsExactly(UploadResult.Undecided.PENDING));
+    old.getServers().stopAll();
+    ServerId gateway = ServerId.ofGateway(0);
+
+    try (LocalCluster restored =
+            LocalCluster.start(
+                new LocalClusterOptions(1, 1),
+                (directory, layout) -> {
+                  assertThat(
+                          Restores.of(getBackup().path(), old)
+                              .runRestore(directory.getPath(), layout)
+                              .requireSuccess())
+                      .contains("copy the *.spool files");
+                  FileUtils.copyDirectory(
+                      old.getDataDirectory(gateway).resolve("spool").toFile(),
+                      directory.getServerDirectory(gateway).resolve("data/spool").toFile(),
+                      file -> file.getName().endsWith(".spool"));
+                });
+        SampleBank bank = new SampleBank(restored.getDirectory())) {
+      TestCluster.waitUntilAsserted(
+          () -> assertThat(bank.readBalance(payee).balance()).isEqualTo(100));
+    }
+  }
+
+  /** Restores to the time that the error of a verification names. */
+  private BackupContent restoreToNamedTime(String directoryName) throws IOException {
+    String message = catchThrowable(this::verifyBackup).getMessage();
+    assertThat(message).contains("usable only with --until ");
+    Instant until = Instant.parse(message.substring(message.lastIndexOf(' ') + 1));
+    return restoreBackup(
+        root.resolve(directoryName), until.toEpochMilli(), NodeServer::restoreReplica);
+  }
+
   private BackupDirectory getBackup() {
     return new BackupDirectory(root.resolve("backup"));
   }
@@ -176,8 +239,6 @@ class BackupFaultTest {
             test.getCluster().getDirectory().getOfflineDirectory(),
             new RestoreOptions(untilMillis, Duration.ZERO, 1, true),
             installer)
-        .restoreCluster(
-            ClusterDirectory.of(target),
-            new ClusterLayout(List.of("127.0.0.1"), List.of("127.0.0.1"), 3, 3));
+        .restoreCluster(ClusterDirectory.of(target), LAYOUT);
   }
 }

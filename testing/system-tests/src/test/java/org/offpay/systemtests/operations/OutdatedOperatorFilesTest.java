@@ -9,7 +9,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.offpay.admin.ClusterDirectory;
+import org.offpay.admin.ServerId;
 import org.offpay.admin.provision.ClusterLayout;
+import org.offpay.cluster.monitoring.MonitoringAccess;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.localcluster.network.PortAllocator;
 import org.offpay.systemtests.support.CommandResult;
@@ -48,6 +50,22 @@ class OutdatedOperatorFilesTest {
     assertThat(runCommand("tls list").requireSuccess())
         .containsPattern("mallory .* revoked")
         .containsPattern("mallory .* current");
+  }
+
+  @Test
+  void rotateKeys_gatewayRefusesTheToken_succeedsOnceItIsRevoked() throws IOException {
+    MonitoringAccess.of("other-metrics", "other-probe")
+        .write(test.getCluster().getDirectory().getServerDirectory(ServerId.ofGateway(0)));
+    TestCluster.waitUntilAsserted(
+        () -> assertThat(runCommand("status").output()).contains("refuses the metrics token"));
+    assertThat(runCommand("keys rotate signing").requireFailure())
+        .contains("topology remove gateway-0 --discard-spool", "refuses the metrics token");
+
+    runCommand("tls revoke gateway-0").requireSuccess();
+
+    runCommand("keys rotate signing").requireSuccess();
+    assertThat(runCommand("keys revoke signing 1").requireSuccess())
+        .containsPattern("signing +3 +active");
   }
 
   private CommandResult runCommand(String command) {

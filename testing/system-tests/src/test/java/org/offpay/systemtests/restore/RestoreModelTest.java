@@ -1,6 +1,7 @@
 package org.offpay.systemtests.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.offpay.api.ApiException;
 import org.offpay.api.bank.AccountStatus;
+import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.api.bank.WalletDetails;
 import org.offpay.api.claim.Claim;
@@ -190,9 +192,32 @@ class RestoreModelTest {
       actions.add(() -> bank.runCommand("bank claims pay --all" + options));
     }
     Collections.shuffle(actions, random);
+    for (Callable<?> action :
+        List.<Callable<?>>of(
+            () -> bank.runCommand("topology add-shards --total=" + ++shardCount).requireSuccess(),
+            () -> bank.runCommand("keys rotate signing sealing address enrolment").requireSuccess(),
+            this::cancelNewWrite)) {
+      actions.add(random.nextInt(actions.size()), action);
+    }
     for (Callable<?> action : actions) {
       action.call();
     }
+  }
+
+  /** A new request for an unregistered wallet is open too, and stays refused once cancelled. */
+  private WalletId cancelNewWrite() throws IOException {
+    ApiCall<?> deposit = BankCalls.depositFunds(new TransactionRequest(null, "late", 5, "mistake"));
+    assertThat(repeatCall(deposit)).isFalse();
+    for (OpenWriteDetails write : listOpenWrites()) {
+      if (write.reference().equals("mistake")) {
+        bank.runCommand("bank claims cancel " + write.id()).requireSuccess();
+      }
+    }
+    WalletId wallet =
+        bank.executeOnce(BankCalls.registerWallet(new Registration("late", "late", null))).wallet();
+    assertThatThrownBy(() -> bank.executeOnce(deposit)).isInstanceOf(ApiException.class);
+    assertThat(bank.readWallet(wallet).funds().balance()).isZero();
+    return wallet;
   }
 
   private boolean repeatCall(ApiCall<?> call) throws IOException {

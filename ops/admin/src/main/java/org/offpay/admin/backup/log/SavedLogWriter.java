@@ -1,5 +1,7 @@
 package org.offpay.admin.backup.log;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -19,6 +21,9 @@ import org.offpay.ledgerclient.admin.LogChunk;
 public final class SavedLogWriter {
   public static final long DEFAULT_SEGMENT_BYTES = 64 << 20;
 
+  /** Records a fork, which would look like a gap once the cluster has compacted its log. */
+  private static final String FORK_FILE = "forked";
+
   private final Path directory;
   private final long segmentBytes;
   private volatile SavedRange range = SavedRange.EMPTY;
@@ -35,6 +40,9 @@ public final class SavedLogWriter {
     this.directory = directory;
     this.segmentBytes = segmentBytes;
     DurableFiles.createDirectories(directory);
+    if (Files.exists(directory.resolve(FORK_FILE))) {
+      throw new IOException(Files.readString(directory.resolve(FORK_FILE)));
+    }
     List<SavedSegment> segments = SavedSegment.listSegments(directory);
     for (int index = segments.size() - 1; index >= 0 && segment == null; index--) {
       resumeSegment(segments.get(index));
@@ -63,10 +71,12 @@ public final class SavedLogWriter {
     boolean overlaps = !entries.isEmpty() && chunk.firstIndex() == range.lastIndex();
     if (chunk.commitIndex() < range.lastIndex()
         || (overlaps && !Arrays.equals(entries.get(0), lastEntry))) {
-      throw new IOException(
+      String message =
           ("the cluster no longer has entry %d of %s, as after a recovery override:"
                   + " follow it into a new directory")
-              .formatted(range.lastIndex(), directory));
+              .formatted(range.lastIndex(), directory);
+      DurableFiles.write(directory.resolve(FORK_FILE), message.getBytes(UTF_8));
+      throw new IOException(message);
     }
     removeUnreadableTail();
     int skippedCount = overlaps ? 1 : 0;

@@ -107,8 +107,9 @@ public record BackupRestorer(
    * runs.
    */
   private void requireStoppedCluster() throws IOException {
-    Optional<List<Long>> indexes = backup.findProgress().map(BackupDirectory.Progress::lastIndexes);
-    if (indexes.isEmpty()) {
+    Optional<List<Long>> indexes =
+        backup.findIntactProgress().map(BackupDirectory.Progress::lastIndexes);
+    if (backup.countLogs() == 0) {
       return;
     }
     try {
@@ -117,7 +118,7 @@ public record BackupRestorer(
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while watching " + backup.path());
     }
-    if (!backup.findProgress().map(BackupDirectory.Progress::lastIndexes).equals(indexes)) {
+    if (!backup.findIntactProgress().map(BackupDirectory.Progress::lastIndexes).equals(indexes)) {
       throw new IllegalStateException(
           backup.path()
               + " is still growing, so the old cluster is running: stop it for good, or pass --rehearsal for a cluster that no phone can reach");

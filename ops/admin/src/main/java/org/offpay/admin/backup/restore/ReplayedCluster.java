@@ -53,16 +53,11 @@ final class ReplayedCluster implements Closeable {
    */
   BackupContent replayLogs(BackupDirectory backup, long untilMillis) throws IOException {
     // Read before the logs, to which a follower may be appending.
+    Optional<Progress> recorded = backup.findIntactProgress();
+    // Without it, the end of the log is unknown, so the log must reach untilMillis.
+    boolean isEndUnknown = base.position() != null && recorded.isEmpty();
     Progress progress =
-        base.position() == null
-            ? new Progress("", 0, List.of())
-            : backup
-                .findProgress()
-                .orElseThrow(
-                    () ->
-                        new IOException(
-                            backup.path()
-                                + " lacks the file 'progress', which marks the end of its log"));
+        recorded.orElse(new Progress("", isEndUnknown ? Long.MAX_VALUE : 0, List.of()));
     addShards(
         Math.max(
             base.manifest().shards().size(),
@@ -91,7 +86,9 @@ final class ReplayedCluster implements Closeable {
     if (untilMillis > base.getTimeMillis()
         && content.restoredToMillis() < expectedMillis - TIME_TOLERANCE_MILLIS) {
       throw createShortReplayError(
-          "the log does not reach " + Instant.ofEpochMilli(expectedMillis));
+          isEndUnknown
+              ? "the file 'progress', which marks the end of the log, is damaged or missing"
+              : "the log does not reach " + Instant.ofEpochMilli(expectedMillis));
     }
     return content;
   }

@@ -106,6 +106,8 @@ class SavedLogTest {
 
     assertThatThrownBy(() -> openWriter().appendChunk(replaced))
         .hasMessageContaining("no longer has entry 3");
+    assertThatThrownBy(() -> writeRun(8, 9)).hasMessageContaining("no longer has entry 3");
+    Files.delete(directory.resolve("forked"));
     assertThatThrownBy(() -> openWriter().appendChunk(createChunk(2, 2)))
         .hasMessageContaining("no longer has entry 3");
   }
