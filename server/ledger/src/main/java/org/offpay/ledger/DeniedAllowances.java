@@ -2,8 +2,10 @@ package org.offpay.ledger;
 
 import static java.util.Objects.requireNonNullElse;
 
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -42,6 +44,8 @@ final class DeniedAllowances {
 
   record Denial(AllowanceId allowanceId, boolean walletInactive, boolean keyReplaced) {}
 
+  private record RankedId(int rank, AllowanceId id) {}
+
   DeniedAllowances(
       RowStore rows,
       ShardFormat format,
@@ -62,25 +66,41 @@ final class DeniedAllowances {
 
   /**
    * Collects the pages that {@code pageReader} returns for {@link #readPage}, without holding the
-   * lock.
+   * lock. Each wallet's first entry precedes any second one, and so on, so that a few wallets
+   * cannot fill the list.
    */
   static ListDeniedAllowances.Result collectPages(
       int limit, long timeMillis, Function<byte[], List<RowQueue.Item>> pageReader) {
-    List<AllowanceId> byStatus = new ArrayList<>();
-    List<AllowanceId> byKeyReplacement = new ArrayList<>();
+    List<RankedId> byStatus = new ArrayList<>();
+    List<RankedId> byKeyReplacement = new ArrayList<>();
+    Long2IntOpenHashMap countsByWallet = new Long2IntOpenHashMap();
     List<RowQueue.Item> page = pageReader.apply(Table.DENIED_ALLOWANCE.createKey(timeMillis));
-    while (!page.isEmpty() && byStatus.size() < limit) {
+    while (!page.isEmpty()) {
       for (RowQueue.Item item : page) {
         Denial denial = Cbor.decode(item.value(), Denial.class);
-        List<AllowanceId> ids = denial.walletInactive() ? byStatus : byKeyReplacement;
-        if (ids.size() < limit) {
-          ids.add(denial.allowanceId());
+        List<RankedId> ids = denial.walletInactive() ? byStatus : byKeyReplacement;
+        ids.add(
+            new RankedId(
+                countsByWallet.addTo(Table.getField(item.key(), 1), 1), denial.allowanceId()));
+        if (ids.size() == 2 * limit) {
+          keepLowestRanks(ids, limit);
         }
       }
       byte[] lastKey = page.get(page.size() - 1).key();
       page = pageReader.apply(Arrays.copyOf(lastKey, lastKey.length + 1));
     }
-    return new ListDeniedAllowances.Result(timeMillis, byStatus, byKeyReplacement);
+    return new ListDeniedAllowances.Result(
+        timeMillis, listIds(byStatus, limit), listIds(byKeyReplacement, limit));
+  }
+
+  private static List<AllowanceId> listIds(List<RankedId> ids, int limit) {
+    keepLowestRanks(ids, limit);
+    return ids.stream().map(RankedId::id).toList();
+  }
+
+  private static void keepLowestRanks(List<RankedId> ids, int limit) {
+    ids.sort(Comparator.comparingInt(RankedId::rank));
+    ids.subList(Math.min(limit, ids.size()), ids.size()).clear();
   }
 
   List<RowQueue.Item> readPage(byte[] fromKey) {

@@ -14,6 +14,7 @@ import org.offpay.ledger.api.command.SetWalletStatus;
 import org.offpay.ledger.api.query.ListDeniedAllowances;
 import org.offpay.protocol.AllowanceId;
 import org.offpay.protocol.DenyList;
+import org.offpay.protocol.WalletId;
 
 class DeniedAllowancesTest {
   private final TestShard shard = new TestShard(0, 1);
@@ -102,5 +103,23 @@ class DeniedAllowancesTest {
 
   private static AllowanceId getId(AllowanceTerms terms) {
     return AllowanceId.parse(HexFormat.of().formatHex(terms.allowanceId()));
+  }
+
+  @Test
+  void list_oneWalletHasMoreThanTheLimit_keepsAnotherWalletsAllowance() {
+    TestShard crowded = new TestShard(0, 1);
+    List<WalletId> wallets = List.of(crowded.createWallet(10), crowded.createWallet(10));
+    for (int index = 0; index < 10; index++) {
+      crowded.issueAllowance(wallets.get(0), 1);
+    }
+    crowded.timeMillis++;
+    byte[] lastId = crowded.issueAllowance(wallets.get(1), 10).allowanceId();
+    wallets.forEach(
+        frozen -> crowded.call(new SetWalletStatus(frozen, WalletStatus.FROZEN, "case")));
+
+    assertThat(crowded.call(new ListDeniedAllowances(3)).deniedByStatus())
+        .map(AllowanceId::toBytes)
+        .hasSize(3)
+        .contains(lastId);
   }
 }

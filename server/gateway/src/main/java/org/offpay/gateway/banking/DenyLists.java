@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.wallet.DenyListUpdate;
@@ -122,14 +123,21 @@ public final class DenyLists {
   }
 
   /**
-   * Returns the number of rows read. A new phone also replaces a key, so those entries are cut
-   * first.
+   * Returns the number of rows read. The shards and causes take turns, so none displaces the
+   * others.
    */
   private synchronized int publishList(List<ListDeniedAllowances.Result> results) {
+    List<List<AllowanceId>> lists =
+        results.stream()
+            .flatMap(result -> Stream.of(result.deniedByStatus(), result.deniedByKeyReplacement()))
+            .toList();
+    int maxLength = lists.stream().mapToInt(List::size).max().orElse(0);
     List<AllowanceId> ids =
-        Stream.concat(
-                results.stream().flatMap(result -> result.deniedByStatus().stream()),
-                results.stream().flatMap(result -> result.deniedByKeyReplacement().stream()))
+        IntStream.range(0, maxLength)
+            .boxed()
+            .flatMap(
+                index ->
+                    lists.stream().filter(list -> index < list.size()).map(list -> list.get(index)))
             .toList();
     if (ids.size() > DenyList.MAX_ENTRY_COUNT) {
       logger.warn(
