@@ -126,20 +126,31 @@ public final class Ledger {
 
   /** Compares {@code payments} with the live allowances and recent decisions. Reads only memory. */
   public PaymentScreening screenPayments(byte[] payments) {
+    return screenPayments(payments, 0);
+  }
+
+  /**
+   * Also gives {@link Decision#WITHHELD} to late payments.
+   *
+   * @param minReceivedAtMillis a confirmed time before which their gateway received none, or 0
+   */
+  public PaymentScreening screenPayments(byte[] payments, long minReceivedAtMillis) {
     lock.lock();
-    return screenAndUnlock(new PaymentView(payments));
+    return screenAndUnlock(new PaymentView(payments), minReceivedAtMillis);
   }
 
   /** Like {@link #screenPayments}, but returns null instead of waiting for the lock. */
-  public @Nullable PaymentScreening tryScreenPayments(byte[] payments) {
-    return lock.tryLock() ? screenAndUnlock(new PaymentView(payments)) : null;
+  public @Nullable PaymentScreening tryScreenPayments(byte[] payments, long minReceivedAtMillis) {
+    return lock.tryLock() ? screenAndUnlock(new PaymentView(payments), minReceivedAtMillis) : null;
   }
 
-  private PaymentScreening screenAndUnlock(PaymentView payments) {
+  private PaymentScreening screenAndUnlock(PaymentView payments, long minReceivedAtMillis) {
     BitSet decidedIndexes = new BitSet();
     PaymentScreening screening;
     try {
-      screening = callLocked(() -> shard.settlement.screenPayments(payments, decidedIndexes));
+      screening =
+          callLocked(
+              () -> shard.settlement.screenPayments(payments, minReceivedAtMillis, decidedIndexes));
     } finally {
       lock.unlock();
     }

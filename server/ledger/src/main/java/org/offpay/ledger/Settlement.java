@@ -60,7 +60,8 @@ final class Settlement {
   }
 
   /** Reads only memory. Sets {@code decidedIndexes} to the used serials of live allowances. */
-  PaymentScreening screenPayments(PaymentView payments, BitSet decidedIndexes) {
+  PaymentScreening screenPayments(
+      PaymentView payments, long minReceivedAtMillis, BitSet decidedIndexes) {
     int count = payments.getCount();
     PaymentScreening screening =
         new PaymentScreening(new BitSet(count), new BitSet(), new long[count]);
@@ -75,6 +76,11 @@ final class Settlement {
         decidedIndexes.set(index, allowance != null);
       } else if (allowance.matches(payment)) {
         screening.matchingIndexes().set(index);
+        if (minReceivedAtMillis > allowance.uploadDeadlineMillis
+            && clock.isHeldBefore(allowance.uploadDeadlineMillis)
+            && payment.getCreatedAtMillis() <= allowance.expiresAtMillis) {
+          screening.decisions()[index] = Decision.WITHHELD;
+        }
       }
     }
     return screening;

@@ -38,6 +38,16 @@ final class ShardClock {
     return expiryTimeMillis;
   }
 
+  /**
+   * Returns whether only the expiry hold keeps the expiry time from passing {@code deadlineMillis}.
+   */
+  boolean isHeldBefore(long deadlineMillis) {
+    long confirmedMillis = getConfirmedTimeMillis();
+    return expiryTimeMillis <= deadlineMillis
+        && confirmedMillis > deadlineMillis
+        && confirmedMillis >= graceEndMillis;
+  }
+
   /** Suspends expiry for the grace period after a restore. */
   void holdExpiryUntil(long endMillis) {
     graceEndMillis = endMillis;

@@ -205,7 +205,7 @@ class SettlementTest {
             .put(next.withFlippedBit(PaymentLayout.PAYEE_OFFSET - 1).bytes())
             .array();
 
-    PaymentScreening screening = shard.ledger.tryScreenPayments(batch);
+    PaymentScreening screening = shard.ledger.tryScreenPayments(batch, 0);
 
     assertThat(screening.possibleCopyIndexes().stream()).containsExactly(0);
     assertThat(screening.matchingIndexes().stream()).containsExactly(1);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import org.offpay.cluster.tls.Identity;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.ShardRequest;
 import org.offpay.ledger.api.query.Query;
@@ -30,6 +31,12 @@ final class ReplicaRouter implements ShardHandler {
   @Override
   public CompletableFuture<long[]> decidePayments(int shard, ByteBuffer payments) {
     return getReplica(shard).decidePayments(payments);
+  }
+
+  @Override
+  public CompletableFuture<long[]> decideOrWithholdPayments(
+      int shard, ByteBuffer payments, Identity gateway) {
+    return getReplica(shard).decidePayments(payments, gateway);
   }
 
   @Override

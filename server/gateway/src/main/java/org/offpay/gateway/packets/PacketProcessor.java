@@ -173,6 +173,12 @@ record PacketProcessor(
     List<PacketTask> unconfirmed = new ArrayList<>();
     for (int index = 0; index < decisions.length; index++) {
       PacketTask task = batch.tasks().get(index);
+      if (decisions[index] == Decision.WITHHELD) {
+        task.verdict = PacketTask.WITHHELD;
+        task.awaitedPartition = new Partition(batch.shard());
+        signed.add(task);
+        continue;
+      }
       Decision decision = Decision.unpack(decisions[index]);
       BankSigner signer =
           decision.isRecorded() ? keys.findSigner(decision.signingKeyId()) : keys.getSigner();

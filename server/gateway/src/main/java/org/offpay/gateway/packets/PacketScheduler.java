@@ -28,6 +28,7 @@ final class PacketScheduler {
   private final VerdictTable cache;
   private final PacketMetrics metrics;
   private final PacketProcessor processor;
+  private final long startNanos;
 
   // Guarded by this.
   private final Map<PacketKey, PacketTask> startedTasks = new HashMap<>();
@@ -51,6 +52,7 @@ final class PacketScheduler {
     this.cache = cache;
     this.metrics = metrics;
     scheduler = cluster.getShardClient().getScheduler();
+    startNanos = scheduler.getNowNanos();
     queue = new VerificationQueue(scheduler.getNowNanos(), overloadListener);
     processor =
         new PacketProcessor(
@@ -195,7 +197,7 @@ final class PacketScheduler {
     int generation = getGeneration(keys);
     long nowNanos = scheduler.getNowNanos();
     for (PacketTask task : tasks) {
-      if (task.verdict != null) {
+      if (task.verdict != null && task.verdict != PacketTask.WITHHELD) {
         cache.storeVerdict(task.key, generation, task.verdict, nowNanos);
       }
     }
@@ -205,9 +207,13 @@ final class PacketScheduler {
     tasks.forEach(task -> publishResult(task, nowNanos));
   }
 
-  private static void publishResult(PacketTask task, long nowNanos) {
+  private void publishResult(PacketTask task, long nowNanos) {
     for (PacketTask copy = task; copy != null; copy = copy.nextCopy) {
-      copy.submission.recordResult(copy.index, task.verdict, task.awaitedPartition, nowNanos);
+      // The leader judges by this gateway's reports, which cover only what it received itself.
+      boolean mayBeTimely =
+          task.verdict == PacketTask.WITHHELD && copy.submission.receivedAtNanos - startNanos < 0;
+      copy.submission.recordResult(
+          copy.index, mayBeTimely ? null : task.verdict, task.awaitedPartition, nowNanos);
     }
   }
 }

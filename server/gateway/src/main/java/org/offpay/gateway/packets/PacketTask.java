@@ -6,6 +6,12 @@ import org.offpay.protocol.PacketHeader;
 
 /** A packet that missed the cache. One stage owns it at a time. */
 final class PacketTask {
+  /**
+   * Stands for the verdict of a packet that arrived after its upload deadline while expiry is held.
+   * The gateway releases it like a decided one, and its sender must upload it again.
+   */
+  static final byte[] WITHHELD = {};
+
   final Submission submission;
   final int index;
   final byte[] packet;

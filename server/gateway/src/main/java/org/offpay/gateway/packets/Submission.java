@@ -26,6 +26,9 @@ final class Submission {
   /** Whether some of the packets are also in the spool. */
   volatile boolean isSpooled;
 
+  /** Whether a verdict is {@link PacketTask#WITHHELD}. */
+  volatile boolean hasWithheldPacket;
+
   private final long timeoutNanos;
   private final Consumer<Submission> completionHandler;
 
@@ -66,6 +69,9 @@ final class Submission {
       int index, byte @Nullable [] verdict, @Nullable Partition awaited, long nowNanos) {
     if (verdict != null) {
       verdicts[index] = verdict;
+      if (verdict == PacketTask.WITHHELD) {
+        hasWithheldPacket = true;
+      }
       firstVerdictNanos = verdictCount++ == 0 ? nowNanos : firstVerdictNanos;
     } else {
       if (awaitedPartitions == null) {

@@ -138,13 +138,18 @@ final class Upload {
     }
     pipeline.recordVerdicts(results.size());
     pipeline.removeUpload(this);
-    sender.handleResults(results, 0);
+    sender.handleResults(results, getMinRetryAfterSeconds());
+  }
+
+  /** A withheld packet is not in progress. Unless a gateway is down, it expires within 2 s. */
+  private long getMinRetryAfterSeconds() {
+    return submission.hasWithheldPacket ? 2 : 0;
   }
 
   private UploadResult getResult(int index) {
     byte[] verdict = submission.getVerdict(index);
     if (verdict != null) {
-      return new Decided(verdict);
+      return verdict == PacketTask.WITHHELD ? Undecided.RETRY : new Decided(verdict);
     }
     return storages[index] == Storage.PENDING ? Undecided.PENDING : Undecided.RETRY;
   }
@@ -171,7 +176,7 @@ final class Upload {
     if (senderState == SenderState.WAITING) {
       senderState = retryAfterSeconds == 0 ? SenderState.ACCEPTED : SenderState.REFUSED;
     }
-    sender.handleResults(results, retryAfterSeconds);
+    sender.handleResults(results, Math.max(retryAfterSeconds, getMinRetryAfterSeconds()));
   }
 
   private void spoolPackets() {

@@ -76,6 +76,38 @@ class PacketPipelineTest {
   }
 
   @Test
+  void uploadPackets_shardWithholdsOne_answersRetryAndKeepsNothing() {
+    List<byte[]> packets = cluster.createPackets(0, 2);
+    var lateId = PacketHeader.tryParse(packets.get(0)).paymentId();
+    cluster.decisions.put(lateId, Decision.WITHHELD);
+
+    List<UploadResult> results = gateway.uploadPackets(packets);
+
+    assertThat(results.get(0)).isEqualTo(RETRY);
+    assertThat(decodeVerdicts(results.subList(1, 2))).allMatch(Verdict::isReceipt);
+    assertThat(gateway.spool.isEmpty()).isTrue();
+    cluster.decisions.put(lateId, Decision.pack(Outcome.EXPIRED));
+    assertThat(getVerdicts(packets).get(0).outcome()).isEqualTo(Outcome.EXPIRED);
+  }
+
+  @Test
+  void replay_shardWithholdsAPacketOfUnknownAge_keepsIt() throws IOException {
+    List<byte[]> packets = cluster.createPackets(1, 1);
+    cluster.downShards.add(1);
+    assertThat(gateway.uploadPackets(packets)).containsOnly(PENDING);
+    restartGateway();
+    cluster.decisions.put(PacketHeader.tryParse(packets.get(0)).paymentId(), Decision.WITHHELD);
+
+    cluster.downShards.clear();
+
+    waitUntil(() -> cluster.submittedPaymentCount.get() >= 2);
+    assertThat(gateway.spool.isEmpty()).isFalse();
+    cluster.decisions.clear();
+    waitUntil(gateway.spool::isEmpty);
+    assertThat(cluster.decisions).hasSize(1);
+  }
+
+  @Test
   void uploadPackets_damagedCopyAndGarbage_rejectsOnlyThoseByDigest() {
     byte[] packet = cluster.createPackets(0, 1).get(0);
     byte[] damagedCopy = packet.clone();

@@ -14,6 +14,12 @@ public record Decision(Outcome outcome, int signingKeyId, long decidedAtMillis) 
   /** The packed value that stands for no decision. */
   public static final long NONE = 0;
 
+  /**
+   * The packed value for a payment that its gateway received after the upload deadline, while
+   * expiry is held. It must not settle, and another gateway may still hold a timely copy.
+   */
+  public static final long WITHHELD = 0xF;
+
   /** The length of a payment in a batch: the signed payment, then a 16-bit signing key id. */
   public static final int PAYMENT_LENGTH = PaymentLayout.SIGNED_LENGTH + Short.BYTES;
 

@@ -3,6 +3,7 @@ package org.offpay.ledgerclient.shard;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.offpay.cluster.tls.Identity;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.ShardRequest;
@@ -24,6 +25,15 @@ public interface ShardHandler {
    * @return one packed decision for each payment, in order
    */
   CompletableFuture<long[]> decidePayments(int shard, ByteBuffer payments);
+
+  /**
+   * Like {@link #decidePayments}, but may answer {@code Decision.WITHHELD} for a payment that
+   * {@code gateway}, by its own reports, received after the upload deadline.
+   */
+  default CompletableFuture<long[]> decideOrWithholdPayments(
+      int shard, ByteBuffer payments, Identity gateway) {
+    return decidePayments(shard, payments);
+  }
 
   /**
    * Executes a validated request that the caller's role permits. A refusal may be returned as a

@@ -10,11 +10,18 @@ import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.WalletId;
 
 /**
- * The payloads of the shard and payment services. A request is {@code shard:u16 unused:u8 body}. A
+ * The payloads of the shard and payment services. A request is {@code shard:u16 flags:u8 body}. A
  * response is {@code 0 body}, or {@code 1 leader_id:i32} from a node that does not lead the shard.
  */
 final class ShardMessages {
   static final int REQUEST_HEADER_BYTES = 3;
+
+  /**
+   * The flag of a client that understands {@link Decision#WITHHELD}. Releases before 0.7.0 neither
+   * set nor read it.
+   */
+  static final int ACCEPTS_WITHHELD = 2;
+
   private static final byte ANSWER = 0;
   private static final byte NOT_LEADER = 1;
 
@@ -25,7 +32,7 @@ final class ShardMessages {
     return ByteBufAllocator.DEFAULT
         .directBuffer(REQUEST_HEADER_BYTES + bodyBytes)
         .writeShort(shard)
-        .writeByte(0);
+        .writeByte(ACCEPTS_WITHHELD);
   }
 
   /** Returns a response with its header written and capacity for exactly {@code bodyBytes}. */

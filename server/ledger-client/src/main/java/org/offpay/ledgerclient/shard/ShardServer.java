@@ -31,7 +31,7 @@ public final class ShardServer {
     server.register(Service.SHARD, encodeLeaderHints(shardServer::handleRequest));
     server.register(
         Service.PAYMENTS,
-        encodeLeaderHints((caller, payload) -> shardServer.handlePayments(payload)));
+        encodeLeaderHints((caller, payload) -> shardServer.handlePayments(caller, payload)));
     server.register(
         Service.BALANCES,
         encodeLeaderHints((caller, payload) -> shardServer.handleBalanceQueries(payload, false)));
@@ -52,11 +52,18 @@ public final class ShardServer {
         .thenApply(ShardServer::encodeReply);
   }
 
-  private CompletableFuture<byte[]> handlePayments(ByteBuf payload) {
+  private CompletableFuture<byte[]> handlePayments(Identity caller, ByteBuf payload) {
+    boolean acceptsWithheld =
+        (payload.getByte(payload.readerIndex() + Short.BYTES) & ShardMessages.ACCEPTS_WITHHELD)
+            != 0;
     int shard = payload.getUnsignedShort(payload.readerIndex());
     ByteBuffer payments = payload.skipBytes(ShardMessages.REQUEST_HEADER_BYTES).nioBuffer();
     ShardMessages.validatePayments(shard, payments);
-    return handler.decidePayments(shard, payments).thenApply(ShardServer::encodeDecisions);
+    CompletableFuture<long[]> decisions =
+        acceptsWithheld
+            ? handler.decideOrWithholdPayments(shard, payments, caller)
+            : handler.decidePayments(shard, payments);
+    return decisions.thenApply(ShardServer::encodeDecisions);
   }
 
   private CompletableFuture<byte[]> handleBalanceQueries(ByteBuf payload, boolean isLegacy) {

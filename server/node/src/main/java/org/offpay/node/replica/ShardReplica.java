@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.monitoring.StageTimers.Stage;
+import org.offpay.cluster.tls.Identity;
 import org.offpay.consensus.GroupOptions;
 import org.offpay.consensus.GroupStatus;
 import org.offpay.consensus.Membership;
@@ -160,6 +161,15 @@ public final class ShardReplica implements AutoCloseable {
 
   /** See {@link ShardHandler#decidePayments}. Copies of recorded payments do not reach the log. */
   public CompletableFuture<long[]> decidePayments(ByteBuffer payments) {
+    return decidePayments(payments, 0);
+  }
+
+  /** See {@link ShardHandler#decideOrWithholdPayments}. */
+  public CompletableFuture<long[]> decidePayments(ByteBuffer payments, Identity gateway) {
+    return decidePayments(payments, timekeeper.getOldestReceivedAtMillis(gateway));
+  }
+
+  private CompletableFuture<long[]> decidePayments(ByteBuffer payments, long minReceivedAtMillis) {
     requireCompleteHistory();
     return serveCall(
         paymentLimit,
@@ -169,7 +179,7 @@ public final class ShardReplica implements AutoCloseable {
           long startNanos = System.nanoTime();
           byte[] copy = new byte[payments.remaining()];
           payments.get(copy);
-          return screenPayments(copy)
+          return screenPayments(copy, minReceivedAtMillis)
               .thenCompose(screening -> decideScreenedPayments(copy, screening, startNanos));
         });
   }
@@ -296,13 +306,15 @@ public final class ShardReplica implements AutoCloseable {
     return group.isExportOnly() ? EXPORT_ONLY_DETAIL : timekeeper.describeSilentGateways();
   }
 
-  private CompletableFuture<PaymentScreening> screenPayments(byte[] payments) {
+  private CompletableFuture<PaymentScreening> screenPayments(
+      byte[] payments, long minReceivedAtMillis) {
     boolean isSmall = payments.length <= MAX_INLINE_CHECK_PAYMENTS * Decision.PAYMENT_LENGTH;
     PaymentScreening screening =
-        isSmall ? stateMachine.getLedger().tryScreenPayments(payments) : null;
+        isSmall ? stateMachine.getLedger().tryScreenPayments(payments, minReceivedAtMillis) : null;
     return screening != null
         ? CompletableFuture.completedFuture(screening)
-        : readLedger(ledger -> ledger.screenPayments(payments), resources.copyExecutor);
+        : readLedger(
+            ledger -> ledger.screenPayments(payments, minReceivedAtMillis), resources.copyExecutor);
   }
 
   private CompletableFuture<long[]> decideScreenedPayments(

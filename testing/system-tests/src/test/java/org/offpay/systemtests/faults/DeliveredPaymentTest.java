@@ -2,6 +2,7 @@ package org.offpay.systemtests.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.offpay.protocol.upload.UploadResult.Undecided.PENDING;
+import static org.offpay.protocol.upload.UploadResult.Undecided.RETRY;
 import static org.offpay.systemtests.support.TestCluster.ESCROW_AMOUNT;
 import static org.offpay.systemtests.support.TestCluster.waitUntilAsserted;
 
@@ -31,6 +32,7 @@ import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.localcluster.sample.SamplePayer;
 import org.offpay.localcluster.sample.SamplePayment;
 import org.offpay.localcluster.sample.SampleWallet;
+import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.Verdict;
 import org.offpay.systemtests.support.FlippedBit;
@@ -83,6 +85,7 @@ class DeliveredPaymentTest {
           () -> assertThat(readShardState().expiryTimeMillis()).isGreaterThan(startMillis));
       cluster.killServer(GATEWAY);
       SamplePayer payer = createShortLivedPayer();
+      SamplePayment latePayment = payer.createPayment(0, payee, AMOUNT);
       waitPastDeadline(payer);
 
       waitUntilAsserted(
@@ -95,12 +98,17 @@ class DeliveredPaymentTest {
       assertThat(test.sumMetric(NODE, "offpay_shard_limiting_gateway_id")).isEqualTo(1);
       waitUntilAsserted(
           () -> assertThat(test.sumMetric(NODE, HOLD_METRIC)).isGreaterThan(MIN_HOLD_SECONDS));
+
+      // The empty packet gets a verdict, without which the status would be 429.
+      assertThat(test.getBank().uploadPackets(0, List.of(latePayment.packet(), new byte[0])))
+          .startsWith(RETRY);
       assertThat(readAvailableFunds().escrow()).isEqualTo(ESCROW_AMOUNT);
 
       cluster.startServer(GATEWAY);
 
       waitUntilAsserted(() -> assertThat(readAvailableFunds().balance()).isEqualTo(ESCROW_AMOUNT));
       waitUntilAsserted(() -> assertThat(test.sumMetric(NODE, HOLD_METRIC)).isLessThan(5));
+      assertThat(test.uploadPayment(latePayment).outcome()).isEqualTo(Outcome.EXPIRED);
     }
 
     @Test
