@@ -61,16 +61,18 @@ record StatementReconciler(Device device, StoreTransaction rows) {
         entry.balanceChange() < 0
             ? Schema.CERTIFICATE.get(rows).address().wallet()
             : entry.counterparty();
-    Optional<PaymentRecord> claimed =
+    SignedPayment claimed =
         new PaymentHistory(rows)
             .findBySubject(paymentId)
-            .filter(record -> record.getPayment().payer().equals(source));
-    if (!claimed.isPresent()) {
+            .map(PaymentRecord::signedPayment)
+            .orElse(entry.signedPayment());
+    if (claimed == null || !claimed.payment().payer().equals(source)) {
       return Optional.empty();
     }
     new ClaimStore(rows).setState(paymentId, ClaimRecord.State.PAID);
+    Optional<PaymentRecord> changed = applyPayment(claimed);
     recordSettlementTime(entry);
-    return applyPayment(claimed.get().signedPayment());
+    return changed;
   }
 
   private void recordSettlementTime(StatementEntry entry) {

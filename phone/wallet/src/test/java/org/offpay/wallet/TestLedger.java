@@ -166,7 +166,9 @@ final class TestLedger {
     Payment payment = settledPayments.get(id);
     if (payment == null || !payment.payee().wallet().equals(payee)) {
       throw new ApiException(
-          request.repeated() == null && !keepsRefundsOpen ? ErrorCode.PAYMENT_NOT_ELIGIBLE : ErrorCode.WRITE_OPEN,
+          request.repeated() == null && !keepsRefundsOpen
+              ? ErrorCode.PAYMENT_NOT_ELIGIBLE
+              : ErrorCode.WRITE_OPEN,
           id.toString());
     }
     long total = sumEvents(EventType.REFUND, id) + request.amount();

@@ -33,7 +33,8 @@ public record StatementEntry(
     @JsonPropertyDescription("This wallet's device that received the payment or made the refund.")
         @Nullable DeviceId deviceId,
     @JsonPropertyDescription("Absent for the primary key.") @Nullable String deviceName,
-    @JsonPropertyDescription("Only with signed_payments=true.")
+    @JsonPropertyDescription(
+            "Of a payment, or of a claim that was paid to this wallet. Only with signed_payments=true.")
         @Nullable SignedPayment signedPayment) {
 
   /** Returns the entry without the names and the device, which {@code event} does not hold. */

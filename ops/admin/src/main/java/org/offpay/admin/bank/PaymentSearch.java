@@ -157,9 +157,16 @@ public final class PaymentSearch {
     }
     if (matches.isEmpty() || !isUnique) {
       for (StatementEntry entry :
-          readEntries(wallet, prefix, found -> isUnique && found.signedPayment() != null)) {
+          readEntries(
+              wallet,
+              prefix,
+              found ->
+                  isUnique
+                      && found.signedPayment() != null
+                      && found.type() != EventType.COMPENSATION)) {
         SignedPayment signed = entry.signedPayment();
-        if (signed == null) {
+        // A claim has no decision, and another payment may have its serial.
+        if (signed == null || entry.type() == EventType.COMPENSATION) {
           matches.putIfAbsent(entry.reference(), new Match(entry.reference(), null));
         } else {
           matches.put(

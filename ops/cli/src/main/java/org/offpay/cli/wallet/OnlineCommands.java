@@ -225,7 +225,8 @@ final class OnlineCommands {
       return readStatement(online).entries().stream()
           .filter(
               entry ->
-                  entry.type() == EventType.PAYMENT
+                  (entry.type() == EventType.PAYMENT
+                          || (entry.type() == EventType.COMPENSATION && entry.serial() != null))
                       && entry.balanceChange() > 0
                       && entry.reference().equals(paymentId.toString()))
           .map(

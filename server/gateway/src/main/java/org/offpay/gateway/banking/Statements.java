@@ -110,8 +110,8 @@ public final class Statements {
               boolean isTruncated =
                   reachesDeletedRecords(query, scans)
                       && !(isNewestFirst(query) && merged.hasMore());
-              return describeEvents
-                  .apply(merged.events(), unavailableShards)
+              return ClaimedPayments.addPayments(bank, wallet, merged.events())
+                  .thenCompose(events -> describeEvents.apply(events, unavailableShards))
                   .thenApply(
                       entries ->
                           new StatementPage(

@@ -43,6 +43,7 @@ import org.offpay.localcluster.sample.SampleWallet;
 import org.offpay.protocol.OpenWriteType;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.WalletId;
+import org.offpay.protocol.peer.PaymentRequest;
 import org.offpay.systemtests.support.TestCluster;
 import org.offpay.wallet.Device;
 import org.offpay.wallet.OnlineWallet;
@@ -62,6 +63,8 @@ class RestoredBankTest {
   private static SampleWallet shop;
   private static Wallet owner;
   private static Wallet till;
+  private static Wallet cancellingSeller;
+  private static Wallet claimingBuyer;
 
   @BeforeAll
   static void loseWritesInRestore() throws IOException {
@@ -73,6 +76,8 @@ class RestoredBankTest {
     till = enrolPhone(shop.id(), "Till");
     Wallet buyer = enrolPhone(cluster.removeKey(cluster.createFundedWallet(1, 400)), null);
     new OnlineWallet(buyer, cluster.publicApi).loadAllowance(AllowanceRequest.of(400));
+    cancellingSeller = enrolPhone(cluster.removeKey(cluster.createFundedWallet(0, 1)), null);
+    claimingBuyer = enrolPhone(cluster.removeKey(cluster.createFundedWallet(1, 50)), null);
     savedFeed = readFeed(null);
     cluster.callBank(BankCalls.commitCursor("core", savedFeed.nextCursor()));
     cluster.runOffpay("backup create", directory.resolve("backup")).requireSuccess();
@@ -83,6 +88,12 @@ class RestoredBankTest {
     sellAndRefund(buyer, till, 10);
     sellAndRefund(buyer, till, 20);
     sellAndRefund(buyer, owner, 40);
+    OnlineWallet online = new OnlineWallet(claimingBuyer, cluster.publicApi);
+    online.loadAllowance(AllowanceRequest.of(50));
+    PaymentRequest request = cancellingSeller.requestPayment(30);
+    claimingBuyer.payRequest(request);
+    cancellingSeller.cancelRequest(request.terms().requestId());
+    online.synchronize();
 
     cluster.restoreCluster(directory.resolve("backup"));
     // The new feed is longer than the lost one.
@@ -235,6 +246,22 @@ class RestoredBankTest {
             cluster.callBank(BankCalls.getWallet(shop.id(), Consistency.STRONG)).funds().balance())
         .isEqualTo(1_250);
     assertThat(till.getSummary().received().refunded()).isEqualTo(10);
+  }
+
+  @Test
+  void synchronize_unscannedPaymentOfCancelledSaleIsPaidAsClaim_refundsIt() throws IOException {
+    new OnlineWallet(claimingBuyer, cluster.publicApi).synchronize();
+    cluster.runOffpay("bank claims pay --all").requireSuccess();
+
+    new OnlineWallet(cancellingSeller, cluster.publicApi).synchronize();
+
+    assertThat(cancellingSeller.getSummary().received().refunded()).isEqualTo(30);
+    assertThat(
+            cluster
+                .callBank(BankCalls.getWallet(claimingBuyer.getId(), Consistency.STRONG))
+                .funds()
+                .balance())
+        .isEqualTo(50);
   }
 
   private static void synchronizeRevokedPhones() {

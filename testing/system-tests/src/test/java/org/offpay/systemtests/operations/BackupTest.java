@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -28,6 +30,7 @@ import org.offpay.systemtests.support.CheckedLoad;
 import org.offpay.systemtests.support.CommandResult;
 import org.offpay.systemtests.support.Restores;
 import org.offpay.systemtests.support.TestCluster;
+import org.offpay.systemtests.support.Threads;
 
 class BackupTest {
   @RegisterExtension final TestCluster test = new TestCluster(new LocalClusterOptions(3, 1));
@@ -85,6 +88,28 @@ class BackupTest {
           .requireSuccess();
     }
     assertDamageIsDetected(backup, manifest);
+  }
+
+  @Test
+  void create_sourceIsKilledDuringTheDownload_usesAnotherReplica() throws Exception {
+    Path backup = root.resolve("backup");
+    ServerId leader = test.waitForReplicas(1).get(0);
+
+    Threads.callConcurrently(
+        2,
+        index -> {
+          if (index == 0) {
+            return test.runCommand("backup", "create", backup.toString());
+          }
+          Awaitility.await()
+              .atMost(TestCluster.TIMEOUT)
+              .pollInterval(Duration.ofMillis(1))
+              .until(() -> Files.exists(backup.resolve("shard-1")));
+          test.getCluster().killServer(leader);
+          return "";
+        });
+
+    CommandResult.runOffpay("backup", "verify", backup.toString()).requireSuccess();
   }
 
   private void assertDamageIsDetected(Path backup, BackupManifest manifest) throws IOException {

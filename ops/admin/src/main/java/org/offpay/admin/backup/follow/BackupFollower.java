@@ -180,8 +180,10 @@ public final class BackupFollower implements AutoCloseable {
       reporter.accept(
           "The nodes have compacted entries that were not saved; downloading a new base.");
     } else if (base != null
-        && Math.abs(progress.savedUntilMillis() - base.manifest().startedAtMillis())
-            < schedule.interval().toMillis()) {
+        // The saved time is 0 until the first base has been recorded.
+        && (progress.savedUntilMillis() == 0
+            || Math.abs(progress.savedUntilMillis() - base.manifest().startedAtMillis())
+                < schedule.interval().toMillis())) {
       return PROGRESS_INTERVAL_MILLIS;
     }
     try {
