@@ -179,10 +179,13 @@ public final class Compensations {
                     "has settled"));
   }
 
-  /** A refusal needs the latest keys, because the address may be under a new one. */
+  /**
+   * A refusal needs the latest keys, because the address may be under a new one. A restore may have
+   * lost the address key, so a restored bank requires only that the payee exists.
+   */
   private CompletableFuture<?> checkAddress(Payment claim) {
     BooleanSupplier isValid = () -> bank.getKeys().getPacketVerifier().verifyAddress(claim.payee());
-    return isValid.getAsBoolean()
+    return bank.isRestored() || isValid.getAsBoolean()
         ? completedFuture(claim)
         : bank.getKeyWatcher()
             .refresh()
