@@ -38,6 +38,7 @@ final class ConnectionWorker {
   private final ByteBudget budget;
   private final ConnectionTable table;
   private final Executor largeRequests;
+  private final int maxRequestLineBytes;
   private final int maxQueuedCount;
   private final int targetOpenCount;
   private final Future<?> sweepTimer;
@@ -51,8 +52,10 @@ final class ConnectionWorker {
       Optional<Supplier<SslContext>> tls,
       Router router,
       ByteBudget budget,
+      int maxRequestLineBytes,
       int maxConnectionCount,
       ConnectionMetrics metrics) {
+    this.maxRequestLineBytes = maxRequestLineBytes;
     this.eventLoop = eventLoop;
     this.tls = tls;
     this.router = router;
@@ -116,7 +119,7 @@ final class ConnectionWorker {
     // Registration is synchronous on the event loop, and closes the channel if it fails.
     eventLoop.register(channel);
     try {
-      SerialRequestDecoder decoder = new SerialRequestDecoder();
+      SerialRequestDecoder decoder = new SerialRequestDecoder(maxRequestLineBytes);
       AcceptedConnection connection =
           new AcceptedConnection(channel, decoder, router, table, budget, largeRequests);
       tls.ifPresent(context -> addTlsHandlers(context.get(), channel, decoder));

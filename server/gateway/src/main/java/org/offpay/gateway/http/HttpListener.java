@@ -50,7 +50,13 @@ public final class HttpListener implements AutoCloseable {
             .map(
                 loop ->
                     new ConnectionWorker(
-                        loop, options.tls(), router, options.budget(), maxCountPerLoop, metrics))
+                        loop,
+                        options.tls(),
+                        router,
+                        options.budget(),
+                        options.maxRequestLineBytes(),
+                        maxCountPerLoop,
+                        metrics))
             .toList();
     metrics.registerGauges(this::getConnectionCount, options.maxConnectionCount());
 

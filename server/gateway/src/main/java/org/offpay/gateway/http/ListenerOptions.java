@@ -17,4 +17,20 @@ record ListenerOptions(
     Address address,
     Optional<Supplier<SslContext>> tls,
     int maxConnectionCount,
-    ByteBudget budget) {}
+    ByteBudget budget,
+    int maxRequestLineBytes) {
+  ListenerOptions(
+      String name,
+      Address address,
+      Optional<Supplier<SslContext>> tls,
+      int maxConnectionCount,
+      ByteBudget budget) {
+    this(
+        name,
+        address,
+        tls,
+        maxConnectionCount,
+        budget,
+        SerialRequestDecoder.MAX_REQUEST_LINE_BYTES);
+  }
+}

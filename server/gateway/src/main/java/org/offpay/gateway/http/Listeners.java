@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
  * cannot delay it. Replaced TLS files take effect while they run.
  */
 public final class Listeners implements AutoCloseable {
+  /** Holds two cursors of 1,024 shards, whose positions have 16 digits after a restore. */
+  private static final int MAX_BANK_REQUEST_LINE_BYTES = 40 << 10;
+
   private static final Logger logger = LoggerFactory.getLogger(Listeners.class);
 
   /** If present, the public listener presents this key and chain, which browsers can trust. */
@@ -82,7 +85,12 @@ public final class Listeners implements AutoCloseable {
       throws IOException {
     ListenerOptions options =
         new ListenerOptions(
-            "bank", address, Optional.of(bankTls::getContext), limits.bankCount(), budget);
+            "bank",
+            address,
+            Optional.of(bankTls::getContext),
+            limits.bankCount(),
+            budget,
+            MAX_BANK_REQUEST_LINE_BYTES);
     return addListener(new HttpListener(options, routes, bankLoops, registry));
   }
 

@@ -19,7 +19,7 @@ import java.util.List;
  */
 final class SerialRequestDecoder extends HttpRequestDecoder {
   private static final int MAX_CHUNK_BYTES = 64 << 10;
-  private static final int MAX_REQUEST_LINE_BYTES = 8 << 10;
+  static final int MAX_REQUEST_LINE_BYTES = 8 << 10;
 
   /** A field takes about 100 bytes of objects, however short it is. */
   private static final int MAX_FIELD_COUNT = 100;
@@ -49,14 +49,18 @@ final class SerialRequestDecoder extends HttpRequestDecoder {
   private volatile boolean isInputEnded;
 
   SerialRequestDecoder() {
-    this(new FieldCounter());
+    this(MAX_REQUEST_LINE_BYTES);
   }
 
-  private SerialRequestDecoder(FieldCounter fieldCounter) {
+  SerialRequestDecoder(int maxRequestLineBytes) {
+    this(maxRequestLineBytes, new FieldCounter());
+  }
+
+  private SerialRequestDecoder(int maxRequestLineBytes, FieldCounter fieldCounter) {
     super(
         new HttpDecoderConfig()
             .setMaxChunkSize(MAX_CHUNK_BYTES)
-            .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+            .setMaxInitialLineLength(maxRequestLineBytes)
             .setHeadersFactory(fieldCounter.addTo(DefaultHttpHeadersFactory.headersFactory()))
             .setTrailersFactory(fieldCounter.addTo(DefaultHttpHeadersFactory.trailersFactory())));
     this.fieldCounter = fieldCounter;

@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -42,6 +43,7 @@ import org.offpay.cluster.tls.Identity;
 import org.offpay.cluster.tls.TlsCredentials;
 import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.io.DurableFiles;
+import org.offpay.ledger.api.Limits;
 import org.offpay.testsupport.TestAuthority;
 
 class ListenersTest {
@@ -87,6 +89,17 @@ class ListenersTest {
       }
       assertThat(handlerThreads).hasSize(expectedThreadCount);
     }
+  }
+
+  @Test
+  void bankListener_twoCursorsOfTheLargestRestoredCluster_acceptsTheRequest() throws IOException {
+    int port = listeners.startBankListener(FREE_PORT, routes, registry).getPort();
+    String cursor =
+        String.join("-", Collections.nCopies(Limits.MAX_SHARD_COUNT, "1800000000000000"));
+    RawClient client = connect(port, createSocketFactory(directory, directory));
+
+    assertThat(client.writeGet("/?cursor=" + cursor + "&until=" + cursor).readResponse().status())
+        .isEqualTo(200);
   }
 
   @Test
