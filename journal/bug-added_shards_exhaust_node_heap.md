@@ -8,4 +8,6 @@
 
 **Test.** `StoreLimitsTest`.
 
+**Reproduction.** It failed on 0.6.0, and passes with the fix.
+
 **Cost.** With over 20 replicas in the default heap, stores write in smaller batches. The effect on throughput was not measured. `add-shards` cannot see the nodes' heaps, so it does not refuse in advance.

@@ -8,4 +8,6 @@
 
 **Tests.** `NonBlockingAppenderTest` and `TransportTest.getRelayedGatewayShare_serverThreadIsBlocked_countsAllGateways`.
 
+**Reproduction.** It failed on 0.6.0, and passes with the fix.
+
 **Cost.** SIGKILL or an exhausted heap can lose the last log events.

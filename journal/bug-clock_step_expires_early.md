@@ -12,4 +12,6 @@
 
 **Test.** `ClockSimulationTest.time_smallLastingStep_movesTheShardTimeGraduallyAndTheConfirmedTimeByDriftOnly`.
 
+**Reproduction.** It failed on 0.6.0, and passes with the fix.
+
 **Cost.** An outage during which every node reboots and every gateway restarts is no longer regained within hours. Expiry is late by its length until `confirm-time`, which loses no money.

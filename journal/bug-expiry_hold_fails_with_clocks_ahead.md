@@ -8,4 +8,6 @@
 
 **Tests.** `ClockStepTest.expiry_machinesBootWithLaterClocks_waitsForConfirmation` now pauses the gateway, and `GatewayBacklogsTest.recordReport_aheadOfTheConfirmedTime_releasesNothing`.
 
+**Reproduction.** It failed on 0.6.0, and passes with the fix.
+
 **Cost.** None.

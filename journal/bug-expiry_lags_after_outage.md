@@ -12,4 +12,6 @@
 
 **Test.** `ClockSimulationTest.time_processesRestartAfterAnOutageWithAnotherLeader_isConfirmedAtOnce`.
 
+**Reproduction.** It failed on 0.6.0, and passes with the fix.
+
 **Cost.** Two more fields in `clock.json`.

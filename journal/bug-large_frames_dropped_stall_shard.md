@@ -10,4 +10,6 @@
 
 **Tests.** `SlowMemberTest.leader_onlyItsHeartbeatsArrive_isReplaced` and `leader_cannotCommitAndHasNoSuccessor_reportsTheStall`.
 
+**Reproduction.** It failed on 0.6.0, and passes with the fix.
+
 **Cost.** A stall of 5 s that all members share, other than one of their disks, causes a needless election.

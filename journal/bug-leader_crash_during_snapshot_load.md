@@ -10,4 +10,6 @@
 
 **Tests.** `RepairTest.start_repairSuppliesASnapshotAheadOfTheLeaders_acceptsAppends` and `AppendTrimmerTest`.
 
+**Reproduction.** Both failed on 0.6.0, and pass with the fix.
+
 **Cost.** The leader still sends the covered entries once.

@@ -8,4 +8,6 @@
 
 **Test.** `SyncTimerTest`.
 
+**Reproduction.** Both failed on 0.6.0, and pass with the fix.
+
 **Cost.** None. The reported fsync duration now includes the write.

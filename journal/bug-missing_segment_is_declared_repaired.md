@@ -10,4 +10,6 @@
 
 **Tests.** `RepairTest.start_fileIsMissingAndNoMemberSuppliesIt_waitsForTheFile` and `ArchiveTest.read_retainedSegmentIsMissing_failsTheStore`.
 
+**Reproduction.** It failed on 0.6.0, and passes with the fix.
+
 **Cost.** A replica with a missing file does not vote until another member supplies a snapshot.

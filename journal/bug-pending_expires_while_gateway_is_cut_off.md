@@ -10,4 +10,6 @@
 
 **Tests.** `GatewayBacklogsTest` and `DeliveredPaymentTest.escrow_idleGatewayStaysDown_isHeldAndReportedUntilItReturns`. They replace the tests of the two timeouts.
 
+**Reproduction.** On 0.6.0 all ten payments expired. With this fix alone they settle once the link returns, but its other check, a settlement within 30 s, needs a second copy of each packet.
+
 **Cost.** While a gateway is down, no expired allowance returns its escrow, and archives are not truncated.

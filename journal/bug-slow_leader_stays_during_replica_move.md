@@ -8,4 +8,6 @@
 
 **Test.** `SlowMemberTest.leader_slowWhileANewMemberDownloads_handsOver`.
 
+**Reproduction.** It failed on 0.6.0, and passes with the fix.
+
 **Cost.** The new member downloads again whatever the two leaders' snapshots do not share.

@@ -10,4 +10,6 @@
 
 **Test.** `SnapshotDownloadTest.download_secondAttempt_readsNoVerifiedFileAgain`.
 
+**Reproduction.** It failed on 0.6.0. With a disk that needs 900 s to read the snapshot once, the replica has now caught up 986 s after the start of the run.
+
 **Cost.** Damage to a file after its check is found by reads and by the scrubber, as for any file at rest.

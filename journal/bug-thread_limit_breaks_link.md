@@ -8,4 +8,6 @@
 
 **Tests.** `TransportTest.call_threadCreationFailsOnce_connectsAgain` and `JraftTimerFactoryTest`.
 
+**Reproduction.** It failed on 0.6.0, and passes with the fix.
+
 **Cost.** None.

@@ -8,4 +8,6 @@
 
 **Tests.** `SegmentedLogTest.load_lastSegmentIsUnreadable_reportsDamageAndKeepsIt` and `DocumentCacheTest`.
 
+**Reproduction.** It failed on 0.6.0, and passes with the fix.
+
 **Cost.** A disk that fails reads for over a second during a start, but renames files, causes a needless recovery.
