@@ -50,6 +50,9 @@ final class HedgedCall<R> {
           if (failedCount == attempts.size()) {
             throw e;
           }
+          if (attempts.size() < maxAttemptCount) {
+            startAttempt();
+          }
         } catch (ApiException e) {
           if (!e.isRetryable()) {
             throw e;
@@ -105,13 +108,14 @@ final class HedgedCall<R> {
   private Future<R> awaitCompletion() throws InterruptedException {
     while (true) {
       long nowNanos = System.nanoTime();
+      int openCount = (int) results.stream().filter(result -> !result.isDone()).count();
       long hedgeDelayNanos = attempts.size() == maxAttemptCount ? DEADLINE_CHECK_NANOS : 0;
       for (int index = 0; index < attempts.size(); index++) {
         HttpAttempt<R> attempt = attempts.get(index);
         if (!results.get(index).isDone()) {
           attempt.enforceDeadline(nowNanos);
           hedgeDelayNanos =
-              Math.max(hedgeDelayNanos, attempt.getHedgeDelayNanos(attempts.size(), nowNanos));
+              Math.max(hedgeDelayNanos, attempt.getHedgeDelayNanos(openCount, nowNanos));
         }
       }
       Future<R> result =

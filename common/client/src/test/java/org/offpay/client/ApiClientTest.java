@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import mockwebserver3.MockResponse;
@@ -17,6 +21,7 @@ import okio.Buffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -221,6 +226,26 @@ class ApiClientTest {
       both.execute(call);
 
       assertThat(both.getPreferredIndex()).isOne();
+    }
+  }
+
+  @Test
+  @Timeout(12)
+  void execute_silentGatewayBeforeUnreachableOnes_skipsThoseAtOnce() throws IOException {
+    enqueueJson(gateway, 200, new DenyListUpdate(null));
+    try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        Socket unreachable = new Socket()) {
+      unreachable.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      List<URI> addresses = new ArrayList<>();
+      addresses.add(URI.create("http://127.0.0.1:" + silent.getLocalPort()));
+      addresses.addAll(
+          Collections.nCopies(8, URI.create("http://127.0.0.1:" + unreachable.getLocalPort())));
+      addresses.add(gateway.url("/").uri());
+      try (ApiClient all = new ApiClient(addresses, ClientTls.trustPlatform())) {
+        all.setPreferredIndex(0);
+
+        assertThat(all.execute(PublicCalls.getDenyList(0))).isEqualTo(new DenyListUpdate(null));
+      }
     }
   }
 
