@@ -52,6 +52,7 @@ final class EnrolCommand extends WalletSubcommand {
     try (ApiClient client = settings.createClient()) {
       wallet = OnlineWallet.enrol(directory.getDevice(), client, bankId, code);
     }
+    directory.activateNewKey();
     directory.saveGateways(settings);
 
     record Result(String wallet, String displayName, @Nullable WalletDevice device) {}

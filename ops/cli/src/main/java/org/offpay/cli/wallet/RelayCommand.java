@@ -4,9 +4,12 @@ import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.offpay.api.ApiJson;
 import org.offpay.cluster.config.Address;
+import org.offpay.protocol.Verdict;
 import org.offpay.protocol.keys.BankKeys;
 import org.offpay.protocol.peer.PeerText;
 import org.offpay.protocol.peer.RelayBundle;
@@ -163,10 +166,13 @@ final class RelayCommand {
     void runCommand(WalletDirectory directory) throws IOException {
       Relay relay = directory.openWithRelaySnapshot().updateRelay();
       BankKeys keys = relay.getBankKeys();
+      // The relay lists the least relevant and oldest first.
+      List<Verdict> verdicts = new ArrayList<>(relay.listVerdicts());
+      Collections.reverse(verdicts);
       RelayBundle bundle =
           new RelayBundle(
               limitItems(relay.listPackets()),
-              limitItems(relay.listVerdicts()),
+              limitItems(verdicts),
               keys.getCertificates(),
               keys.getRevocations());
 

@@ -31,6 +31,7 @@ import org.offpay.wallet.store.SqliteWalletStore;
 /** The open files of one wallet. Only their owner can read them. */
 final class WalletDirectory implements Closeable {
   private static final String KEY_FILE = "wallet.key";
+  private static final String NEW_KEY_FILE = "wallet.key.new";
   private static final String STORE_FILE = "wallet.db";
   private static final String GATEWAYS_FILE = "gateways.json";
   private static final String RELAY_DIRECTORY = "relay";
@@ -47,8 +48,8 @@ final class WalletDirectory implements Closeable {
     T runOn(OffpayPhone phone) throws IOException;
   }
 
-  private WalletDirectory(Path path) throws IOException {
-    SecretBytes scalar = new SecretBytes(Files.readAllBytes(path.resolve(KEY_FILE)));
+  private WalletDirectory(Path path, String keyFileName) throws IOException {
+    SecretBytes scalar = new SecretBytes(Files.readAllBytes(path.resolve(keyFileName)));
     this.path = path;
     this.store = new SqliteWalletStore(path.resolve(STORE_FILE));
     SigningKey key = PortableCryptoProvider.INSTANCE.importP256Key(scalar);
@@ -65,14 +66,26 @@ final class WalletDirectory implements Closeable {
       throw new IllegalArgumentException(
           "no wallet in " + path + ": pass --directory, or run 'offpay wallet enrol'");
     }
-    return new WalletDirectory(path);
+    return new WalletDirectory(path, KEY_FILE);
   }
 
   /** Creates what is missing. An interrupted enrolment must be repeated with the same key. */
   static WalletDirectory create(Path path) throws IOException {
-    writeIfAbsent(path.resolve(KEY_FILE), SecretBytes.generate(new SecureRandom()).exposeBytes());
+    // Every copy of the directory has the key that the bank has just replaced.
+    String keyFileName = isEnrolled(path) ? NEW_KEY_FILE : KEY_FILE;
+    writeIfAbsent(
+        path.resolve(keyFileName), SecretBytes.generate(new SecureRandom()).exposeBytes());
     writeIfAbsent(path.resolve(STORE_FILE), new byte[0]);
-    return new WalletDirectory(path);
+    return new WalletDirectory(path, keyFileName);
+  }
+
+  /** Replaces the former key, if this enrolment has used a new one. */
+  void activateNewKey() throws IOException {
+    Path newKeyFile = path.resolve(NEW_KEY_FILE);
+    if (isEnrolled(path) && Files.exists(newKeyFile)) {
+      DurableFiles.write(path.resolve(KEY_FILE), Files.readAllBytes(newKeyFile));
+      Files.delete(newKeyFile);
+    }
   }
 
   Device getDevice() {
