@@ -17,7 +17,7 @@ import { HOUR_MILLIS, OPENING_BALANCE } from "./fake-ledger.js";
 import { PROPERTY_OPTIONS, requireValue } from "./fixtures.js";
 import {
   computeTotals,
-  forgetSpending,
+  cloneWallet,
   loadMoney,
   redirectReply,
   RELIABLE_NETWORK,
@@ -128,7 +128,7 @@ const ACTIONS = {
   },
   queueLoad: ({ payers }, first, second) => queueLoad(selectRecent(payers, first), 500 + second),
   unloadMoney: ({ payers }, first) => unloadAllowances(selectRecent(payers, first)),
-  forgetSpending: ({ cheater }) => forgetSpending(cheater),
+  forgetSpending: ({ cheater }) => cloneWallet(cheater),
   replaceKey: ({ simulation, sellers }, first) =>
     simulation.replaceKey(selectRecent(sellers, first)),
   advanceTime: async ({ simulation }, first) =>

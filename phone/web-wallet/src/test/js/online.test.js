@@ -167,12 +167,20 @@ test("unloadAllowances_expiredMoney_returnsIt", async () => {
   assert.equal((await simulation.getBankAccount(payer)).balance, OPENING_BALANCE);
 });
 
-test("unloadAllowances_restoredDatabase_throwsEvenAfterItCatchesUp", async () => {
+test("payRequest_counterCannotBeWritten_returnsTheReply", async (context) => {
+  const { payer, payee } = await startMarket();
+  context.mock.method(localStorage, "setItem", () => {
+    throw new Error("quota exceeded");
+  });
+  await assert.doesNotReject(runSale(payer, payee, 300));
+});
+
+test("unloadAllowances_restoredDatabase_throwsAndCannotCatchUp", async () => {
   const { payer, payee } = await startMarket();
   await runSale(payer, payee, 300);
   await forgetSpending(payer);
   await assert.rejects(unloadAllowances(payer), /no money that it can unload/);
-  await runSale(payer, payee, 1);
+  await assert.rejects(runSale(payer, payee, 1));
   await assert.rejects(unloadAllowances(payer), /no money that it can unload/);
 });
 

@@ -14,7 +14,7 @@ import { HOUR_MILLIS, OPENING_BALANCE } from "./fake-ledger.js";
 import { requireValue } from "./fixtures.js";
 import {
   computeTotals,
-  forgetSpending,
+  cloneWallet,
   getSpendableAmount,
   loadMoney,
   LOST_WRITE_ANSWERS,
@@ -87,7 +87,7 @@ const PHONE_STEPS = {
   cancel: (store, { requests, argument }) =>
     cancelRequest(store, requireValue(requests[argument]).requestId),
   sync: (store) => synchronizeWallet(store),
-  clone: (store) => forgetSpending(store),
+  clone: (store) => cloneWallet(store),
   replace_key: (store, { simulation }) => simulation.replaceKey(store),
   async sell(store, { requests, argument, options }) {
     requests[options.as ?? ""] = await requestPayment(store, Number(argument));

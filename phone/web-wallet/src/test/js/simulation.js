@@ -15,6 +15,7 @@ import { payRequest } from "#web-wallet/wallet/payer.js";
 import { getRefundDue, isPending } from "#web-wallet/wallet/payment-record.js";
 import { requestPayment } from "#web-wallet/wallet/requests.js";
 import { Store } from "#web-wallet/wallet/store.js";
+import { deleteCounter } from "#web-wallet/wallet/serial-counter.js";
 import { FakeGateway } from "./fake-gateway.js";
 import { KEYS, requireValue } from "./fixtures.js";
 
@@ -156,6 +157,15 @@ export async function forgetSpending(store) {
       transaction.objectStore("allowances").put({ ...record, usedSerialCount: 0, spentAmount: 0 }),
     ),
   ]);
+}
+
+/**
+ * Also deletes the serial counters, as a modified wallet can.
+ * @param {Store} store
+ */
+export async function cloneWallet(store) {
+  await forgetSpending(store);
+  (await store.database.getAll("allowances")).forEach(deleteCounter);
 }
 
 /** @param {Store} store */

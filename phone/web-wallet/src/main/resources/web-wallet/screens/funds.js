@@ -1,5 +1,6 @@
 /** Texts about the bank balance and the loaded money. */
 
+import { isBehindCounter } from "../wallet/serial-counter.js";
 import { formatTime } from "../ui/text.js";
 import { getUnspentAmount, isUsable } from "../wallet/allowances.js";
 import { formatAmount } from "../wallet/money.js";
@@ -54,11 +55,13 @@ export function describeUnspentMoney({ bank, nowMillis }, record) {
  * @param {AllowanceRecord} record
  * @param {number} nowMillis
  */
-function explainUnusable({ allowance, isSpendable, usedSerialCount }, nowMillis) {
+function explainUnusable(record, nowMillis) {
+  const { allowance, isSpendable, usedSerialCount } = record;
   if (nowMillis > allowance.expiresAtMillis) {
     return `expired on ${formatTime(allowance.expiresAtMillis)}`;
   }
-  if (!isSpendable) return "was loaded on another phone, or before this one was set up again";
+  if (!isSpendable || isBehindCounter(record))
+    return "was loaded on another phone, or before this one was set up again";
   return usedSerialCount >= allowance.serialCount
     ? "is left of a load that allows no more payments"
     : "can be spent again once you connect, because the bank has replaced its keys";

@@ -2,7 +2,7 @@
 
 import { findSigningKey } from "../protocol/bank-keys.js";
 import { formatAmount, sumAmounts } from "./money.js";
-import { matchesCounter } from "./serial-counter.js";
+import { isBehindCounter, matchesCounter } from "./serial-counter.js";
 import { WalletError } from "./wallet-error.js";
 
 /** @import { AllowanceRecord, Settings } from "../../../types/schema.js" */
@@ -23,9 +23,11 @@ export function sumUnspentAmounts(records) {
  * @param {Settings["bank"]} bank
  * @param {number} timeMillis
  */
-export function isUsable({ allowance, isSpendable, usedSerialCount }, bank, timeMillis) {
+export function isUsable(record, bank, timeMillis) {
+  const { allowance, isSpendable, usedSerialCount } = record;
   return (
     isSpendable &&
+    !isBehindCounter(record) &&
     usedSerialCount < allowance.serialCount &&
     timeMillis <= allowance.expiresAtMillis &&
     findSigningKey(bank.keys, allowance.signingKeyId) !== undefined

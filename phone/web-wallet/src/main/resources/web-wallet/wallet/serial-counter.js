@@ -16,8 +16,18 @@ export function matchesCounter(record) {
 }
 
 /** @param {AllowanceRecord} record */
+export function isBehindCounter(record) {
+  return Number(localStorage.getItem(getKey(record))) > record.usedSerialCount;
+}
+
+/** @param {AllowanceRecord} record */
 export function writeCounter(record) {
-  localStorage.setItem(getKey(record), `${record.usedSerialCount}`);
+  try {
+    localStorage.setItem(getKey(record), `${record.usedSerialCount}`);
+  } catch {
+    // The payment is stored and will settle, so its reply must be shown.
+    deleteCounter(record);
+  }
 }
 
 /** @param {AllowanceRecord} record */

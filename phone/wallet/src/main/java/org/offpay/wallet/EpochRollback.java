@@ -51,6 +51,13 @@ record EpochRollback(StoreTransaction rows) {
     }
   }
 
+  /** An epoch that is stored but not applied came with the first enrolment, before any payment. */
+  void markStoredEpochsApplied() {
+    for (RestoreEpoch epoch : listEpochs()) {
+      Schema.APPLIED_EPOCHS.put(rows, (long) epoch.firstSigningKeyId(), epoch.restoredToMillis());
+    }
+  }
+
   /** Deletes the allowances from before a restore, except {@code listedIds}, which the bank has. */
   void deleteLostAllowances(Set<AllowanceId> listedIds) {
     int firstKeyId =

@@ -112,7 +112,14 @@ public final class OnlineWallet {
           account.storeIdentity(identity);
           WriteSender.discardSequencedWrite(rows);
         });
-    return Wallet.open(device);
+    Wallet wallet = Wallet.open(device);
+    try {
+      // It measures the clock's error, which would otherwise date every payment request.
+      new OnlineWallet(wallet, gateways).askBank(Goal.AVAILABLE_BALANCE);
+    } catch (IOException | ApiException ignored) {
+      // The enrolment is complete, and the first synchronization measures it too.
+    }
+    return wallet;
   }
 
   /**
@@ -136,6 +143,7 @@ public final class OnlineWallet {
     } catch (IOException | ApiException ignored) {
       // The load is complete, and the next synchronization uploads what it replaced.
     }
+    writes.markLoadReported(request);
     return issued.signedAllowance().allowance();
   }
 
@@ -145,10 +153,13 @@ public final class OnlineWallet {
    */
   public List<PaymentRecord> unloadAllowances() throws IOException {
     writes.resumeUnansweredWrite();
+    // Before the bank is asked, because a revocation makes settled unloads pending again.
+    List<PaymentRecord> unloads = new ArrayList<>(uploader.listPendingUnloads());
     askBank(Goal.LOAD).requireAnswer();
-    new RestoreGuard(device)
-        .runSigningTransaction(rows -> new Unloader(device, rows).unloadAllowances(id -> true));
-    List<PaymentRecord> unloads = uploader.listPendingUnloads();
+    unloads.addAll(
+        new RestoreGuard(device)
+            .runSigningTransaction(
+                rows -> new Unloader(device, rows).unloadAllowances(id -> true)));
     uploader.completeUnloads();
     return unloads.stream().map(this::readAgain).collect(toList());
   }
@@ -250,7 +261,8 @@ public final class OnlineWallet {
     long checksum =
         wallet.findDenyList().map(DenyList::getChecksum).orElse(DenyList.EMPTY_CHECKSUM);
     Optional.ofNullable(gateways.execute(PublicCalls.getDenyList(checksum)).denyList())
-        .ifPresent(wallet::addDenyList);
+        .ifPresent(
+            list -> device.updateStore(rows -> new DenyListStore(device, rows).addList(list)));
   }
 
   /** Reads the balance, and measures the error of the device's clock against the bank's time. */

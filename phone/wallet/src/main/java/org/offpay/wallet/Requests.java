@@ -61,7 +61,7 @@ record Requests(Device device, StoreTransaction rows) {
                 + formatAmount(terms.amount()));
       }
       requireUnpaid(terms.requestId(), "order '" + orderReference + "'");
-      if (getState(terms.requestId()) == RequestState.UNANSWERED) {
+      if (getState(terms.requestId()) == RequestState.UNANSWERED && hasValidKeys(terms.payee())) {
         setCurrentRequest(terms);
         return earlier.get();
       }
@@ -75,6 +75,11 @@ record Requests(Device device, StoreTransaction rows) {
   Optional<PaymentRequest> findOrderRequest(String orderReference) {
     Protocol.requireRange(
         "order reference length", orderReference.length(), 1, MAX_ORDER_REFERENCE_LENGTH);
+    // Different references decode to the same replacement characters.
+    if (orderReference.indexOf('\ufffd') >= 0) {
+      throw new IllegalArgumentException(
+          "order reference '" + orderReference + "' was not decoded; pass it in a UTF-8 locale");
+    }
     return Schema.REQUESTS_BY_ORDER
         .find(rows, orderReference)
         .map(message -> message.requireType(PaymentRequest.class));
@@ -128,6 +133,11 @@ record Requests(Device device, StoreTransaction rows) {
 
   void recordUnscannedPayment(RequestId id) {
     Schema.REQUEST_STATES.put(rows, id, RequestState.PAID_UNSCANNED);
+  }
+
+  private boolean hasValidKeys(PayeeCertificate certificate) {
+    return certificate.key().equals(Schema.CERTIFICATE.get(rows).key())
+        && !Schema.BANK_KEYS.get(rows).isRevoked(KeyPurpose.SIGNING, certificate.signingKeyId());
   }
 
   private boolean isPaid(RequestId id) {

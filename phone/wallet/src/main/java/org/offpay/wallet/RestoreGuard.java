@@ -6,7 +6,7 @@ import org.offpay.wallet.store.StoreTransaction;
 
 /**
  * Detects a store that was restored from a backup. Such a store understates what it has signed, so
- * unloading would take the escrow that its payees rely on.
+ * paying would reuse a serial, and unloading would take the escrow that its payees rely on.
  */
 record RestoreGuard(Device device) {
 
@@ -31,12 +31,32 @@ record RestoreGuard(Device device) {
     Schema.SIGNED_COUNT.put(rows, getStoredCount(rows) + 1);
   }
 
+  /** A counter that is ahead proves that the store has forgotten payments. */
+  void stopSpendingIfRestored(StoreTransaction rows) {
+    stopSpendingIfBehind(rows, device.signingCounter().readCount().orElse(0));
+  }
+
   private void disableUnloadingIfRestored(StoreTransaction rows) {
     OptionalLong count = device.signingCounter().readCount();
-    if (count.isPresent() && count.getAsLong() <= getStoredCount(rows)) {
-      return;
+    if (count.isPresent()) {
+      stopSpendingIfBehind(rows, count.getAsLong());
+    } else {
+      disableUnloading(rows);
     }
-    count.ifPresent(value -> Schema.SIGNED_COUNT.put(rows, value));
+  }
+
+  private static void stopSpendingIfBehind(StoreTransaction rows, long count) {
+    if (count > getStoredCount(rows)) {
+      Schema.SIGNED_COUNT.put(rows, count);
+      Schema.ALLOWANCES
+          .scanAll(rows)
+          .forEach(
+              record ->
+                  Schema.ALLOWANCES.put(rows, record.getTerms().id(), record.withoutSpending()));
+    }
+  }
+
+  private static void disableUnloading(StoreTransaction rows) {
     Schema.ALLOWANCES
         .scanAll(rows)
         .filter(AllowanceRecord::unloadable)
@@ -47,8 +67,13 @@ record RestoreGuard(Device device) {
 
   private void advanceCounter(StoreTransaction rows) {
     long storedCount = getStoredCount(rows);
-    if (device.signingCounter().readCount().orElse(-1) < storedCount) {
-      device.signingCounter().writeCount(storedCount);
+    try {
+      if (device.signingCounter().readCount().orElse(-1) < storedCount) {
+        device.signingCounter().writeCount(storedCount);
+      }
+    } catch (RuntimeException counterFailure) {
+      // The payment is stored and will settle, so its caller must get the reply.
+      disableUnloading(rows);
     }
   }
 

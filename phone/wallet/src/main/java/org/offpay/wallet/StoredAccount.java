@@ -159,6 +159,7 @@ record StoredAccount(Device device, StoreTransaction rows) {
   }
 
   WalletSummary getSummary() {
+    new RestoreGuard(device).stopSpendingIfRestored(rows);
     long nowMillis = new BankClock(device.clock(), rows).estimateTimeMillis();
     List<AllowanceRecord> allowances =
         Schema.ALLOWANCES

@@ -56,6 +56,7 @@ record VerdictApplier(Device device, StoreTransaction rows) {
     if (merged.equals(known)) {
       return;
     }
+    new EpochRollback(rows).markStoredEpochsApplied();
     Schema.BANK_KEYS.put(rows, merged);
     if (!merged.getRevocations().equals(known.getRevocations())) {
       new BankClock(device.clock(), rows).discardObservedTimes();

@@ -32,7 +32,7 @@ record WriteSender(Device device, WalletClient client, PaymentUploader uploader)
             .store()
             .runTransaction(rows -> new UnreportedAnswers(device, rows).findAnswer(request));
     if (unreported.isPresent() && !unreported.get().write().operation().hasId()) {
-      markReported(unreported.get().write());
+      markRefundReported(unreported.get().write());
       return Optional.of(ApiJson.readResponse(unreported.get().answerJson(), answerType));
     }
     // A restore may have lost the refund since it was answered, so only the bank can answer.
@@ -63,6 +63,15 @@ record WriteSender(Device device, WalletClient client, PaymentUploader uploader)
             .runSigningTransaction(
                 rows -> storeWrite(rows, planOperation.apply(rows), bankSequence));
     return answerType.cast(sendForCaller(write));
+  }
+
+  /** A load is followed by an upload, during which its caller still has no answer. */
+  void markLoadReported(Object request) {
+    device.updateStore(
+        rows -> {
+          UnreportedAnswers answers = new UnreportedAnswers(device, rows);
+          answers.findAnswer(request).ifPresent(answer -> answers.deleteAnswer(answer.write()));
+        });
   }
 
   SyncResult.ResumedWrite resumeUnansweredWrite() throws IOException {
@@ -121,12 +130,14 @@ record WriteSender(Device device, WalletClient client, PaymentUploader uploader)
 
   private Object sendForCaller(BankWrite write) throws IOException {
     Object answer = sendStored(write, write.operation());
-    markReported(write);
+    markRefundReported(write);
     return answer;
   }
 
-  private void markReported(BankWrite write) {
-    device.updateStore(rows -> new UnreportedAnswers(device, rows).deleteAnswer(write));
+  private void markRefundReported(BankWrite write) {
+    if (write.operation() instanceof BankWrite.Refund) {
+      device.updateStore(rows -> new UnreportedAnswers(device, rows).deleteAnswer(write));
+    }
   }
 
   private <R> R sendStored(BankWrite write, Operation<R> operation) throws IOException {

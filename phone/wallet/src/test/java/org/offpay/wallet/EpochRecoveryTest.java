@@ -16,6 +16,22 @@ class EpochRecoveryTest {
   @AutoClose private final TestBank bank = new TestBank();
 
   @Test
+  void addKeys_enrolledAfterRestore_keepsItsHistorySettled() throws IOException {
+    bank.createBackup();
+    bank.restoreBackup();
+    TestPhone payer = new TestPhone(bank, "ann");
+    TestPhone seller = new TestPhone(bank, "shop");
+    payer.loadAmount(1_000);
+    payer.payAmount(seller, 100);
+    seller.online.synchronize();
+
+    bank.rotateKeys();
+    seller.online.refreshBankInfo();
+
+    assertThat(seller.wallet.getSummary().received().settled()).isEqualTo(100);
+  }
+
+  @Test
   void refundPayment_openThenCompletedBySynchronization_isNotPaidAgain() throws IOException {
     TestPhone payer = TestPhone.createWithCounter(bank, "ann", new MemoryWalletStore());
     TestPhone seller = TestPhone.createWithCounter(bank, "shop", new MemoryWalletStore());

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -145,6 +148,24 @@ class OnlineWalletTest extends TwoPhoneFixture {
             () -> OnlineWallet.enrol(device, bank.client, new BankId(new byte[16]), "Other"))
         .hasMessageContaining("expected the keys of bank");
     TestPhone.assertRefused(WalletException.Code.NOT_ENROLLED, () -> Wallet.open(device));
+  }
+
+  @Test
+  void enrol_clockAhead_requestsAtTheBanksTime() throws IOException {
+    Clock clock =
+        Clock.fixed(
+            Instant.ofEpochMilli(bank.timeMillis + 31 * TestBank.DAY_MILLIS), ZoneOffset.UTC);
+    Device device =
+        new Device(
+            new MemoryWalletStore(),
+            TestPhone.deriveKey("Stall"),
+            TestBank.CRYPTO,
+            clock,
+            bank.random);
+
+    Wallet stall = OnlineWallet.enrol(device, bank.client, bank.bankId, "Stall");
+
+    assertThat(stall.requestPayment(100).terms().createdAtMillis()).isEqualTo(bank.timeMillis);
   }
 
   private void dropAnswer(ThrowingCallable write) {

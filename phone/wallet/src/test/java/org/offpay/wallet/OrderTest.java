@@ -1,6 +1,7 @@
 package org.offpay.wallet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
@@ -9,6 +10,23 @@ import org.offpay.protocol.peer.PaymentRequest;
 
 class OrderTest extends TwoPhoneFixture {
   private final PaymentRequest request = payee.wallet.requestPayment(350, "order");
+
+  @Test
+  void requestPayment_orderOpenDuringRevocation_canBePaid() throws IOException {
+    bank.revokeSigningKey();
+    payer.online.synchronize();
+    payee.online.synchronize();
+
+    PaymentRequest second = payee.wallet.requestPayment(350, "order");
+    assertThat(payee.wallet.acceptPayment(payer.wallet.payRequest(second)).evaluateSale(second))
+        .isEqualTo(SaleResult.PAID);
+  }
+
+  @Test
+  void requestPayment_undecodedReference_isRefused() {
+    assertThatThrownBy(() -> payee.wallet.requestPayment(350, "M\ufffdller"))
+        .hasMessageContaining("UTF-8");
+  }
 
   @Test
   void requestPayment_orderPaidWithoutAScan_isRefused() throws IOException {

@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,12 +20,85 @@ import org.offpay.wallet.store.FileSigningCounter;
 import org.offpay.wallet.store.MemoryWalletStore;
 import org.offpay.wallet.store.SigningCounter;
 import org.offpay.wallet.store.SqliteWalletStore;
+import org.offpay.wallet.store.StoreTransaction;
+import org.offpay.wallet.store.WalletStore;
 
 class UnloadingTest {
   @AutoClose private final TestBank bank = new TestBank();
   private final TestPhone payer =
       TestPhone.createWithCounter(bank, "Payer", new MemoryWalletStore());
   private final TestPhone payee = new TestPhone(bank, "Payee");
+
+  @Test
+  void payRequest_counterAheadOfStore_reusesNoSerial() throws IOException {
+    payer.loadAmount(1_000);
+    payer.device.signingCounter().writeCount(1);
+
+    TestPhone.assertRefused(
+        WalletException.Code.NO_USABLE_ALLOWANCE, () -> payer.payAmount(payee, 100));
+    assertThat(payer.wallet.getSummary().computeSpendableAmount()).isZero();
+    payer.loadAmount(200);
+    assertThat(payer.payAmount(payee, 100).getStatus()).isEqualTo(AcceptanceStatus.ACCEPTED);
+  }
+
+  @Test
+  void payRequest_counterCannotBeWritten_returnsTheReply(@TempDir Path directory)
+      throws IOException {
+    Path counterDirectory = Files.createDirectory(directory.resolve("state"));
+    Path counterFile = counterDirectory.resolve("counter");
+    TestPhone visitor =
+        new TestPhone(
+            bank,
+            "Visitor",
+            new MemoryWalletStore(),
+            TestPhone.deriveKey("Visitor"),
+            new FileSigningCounter(counterFile));
+    visitor.loadAmount(1_000);
+    Files.delete(counterFile);
+    Files.delete(counterDirectory);
+
+    assertThat(visitor.payAmount(payee, 100).getStatus()).isEqualTo(AcceptanceStatus.ACCEPTED);
+  }
+
+  @Test
+  void unloadAllowances_revocationReopensEarlierUnloads_returnsOnlyItsOwn() throws IOException {
+    payer.loadAmount(600);
+    payer.loadAmount(300);
+    bank.revokeSigningKey();
+
+    assertThat(payer.online.unloadAllowances())
+        .extracting(record -> record.getPayment().amount())
+        .containsExactly(900L);
+  }
+
+  @Test
+  void loadAllowance_killedWhileUploadingTheMerge_isNotRepeated() throws IOException {
+    MemoryWalletStore store = new MemoryWalletStore();
+    AtomicBoolean isKilled = new AtomicBoolean(true);
+    WalletStore failingStore =
+        new WalletStore() {
+          @Override
+          public <T> T runTransaction(Function<StoreTransaction, T> work) {
+            return store.runTransaction(
+                rows -> {
+                  T result = work.apply(rows);
+                  if (isKilled.get()
+                      && Schema.PAYMENTS
+                          .scanAll(rows)
+                          .anyMatch(record -> record.verdict() != null)) {
+                    throw new IllegalStateException("killed");
+                  }
+                  return result;
+                });
+          }
+        };
+    TestPhone visitor = TestPhone.createWithCounter(bank, "Visitor", failingStore);
+    visitor.loadAmount(100);
+    assertThatThrownBy(() -> visitor.loadAmount(500)).hasMessage("killed");
+    isKilled.set(false);
+
+    assertThat(visitor.loadAmount(500).ceiling()).isEqualTo(600);
+  }
 
   @Test
   void unloadAllowances_storeRestoredFromBackup_leavesTheEscrowToItsPayees(@TempDir Path directory)

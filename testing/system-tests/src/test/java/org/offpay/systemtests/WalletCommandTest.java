@@ -20,11 +20,17 @@ import org.junit.jupiter.api.io.TempDir;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.localcluster.network.PortAllocator;
 import org.offpay.localcluster.process.Distribution;
+import org.offpay.protocol.DeviceId;
+import org.offpay.protocol.Verdict;
+import org.offpay.protocol.WalletKey;
+import org.offpay.protocol.crypto.PortableCryptoProvider;
+import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.peer.PeerText;
 import org.offpay.protocol.peer.RelayBundle;
 import org.offpay.relay.store.FileRelayStore;
 import org.offpay.relay.store.RelayRecord;
 import org.offpay.relay.store.StoredPacket;
+import org.offpay.relay.store.StoredVerdict;
 import org.offpay.systemtests.support.CommandResult;
 import org.offpay.systemtests.support.TestCluster;
 
@@ -123,6 +129,7 @@ class WalletCommandTest {
     payer.runCommand("pay", "--yes", stall.runCommand("request", "1"));
     payer.runCommand("sync");
     Files.write(storeFile, backup);
+    deleteSigningCounter(payer);
     String reply = payer.runCommand("pay", "--yes", stall.runCommand("request", "20"));
     payer.runCommand("sync");
     stall.runCommand("relay", "import", payer.runCommand("relay", "export"));
@@ -200,6 +207,57 @@ class WalletCommandTest {
     }
   }
 
+  @Test
+  void enrolAgain_afterKeyReplacement_locksACopyOut() throws IOException {
+    Terminal owner = enrolWallet("Owner");
+    Terminal copy = new Terminal(Files.createDirectory(home.resolve("Copy")));
+    for (String name : List.of("wallet.key", "wallet.db", "gateways.json")) {
+      Files.copy(owner.directory().resolve(name), copy.directory().resolve(name));
+    }
+    String replacement = test.runCommand("bank", "replace-key", "Owner", "--json");
+
+    test.runCommand(
+        "wallet",
+        "enrol",
+        "--again",
+        new ObjectMapper().readTree(replacement).get("code").asText(),
+        "--directory=" + owner.directory());
+
+    assertThat(copy.tryCommand("load", "1").requireFailure()).contains("unauthenticated");
+    assertThat(owner.runCommand("load", "2")).contains("Loaded 2.00 EUR");
+  }
+
+  @Test
+  void relayExport_moreVerdictsThanABundleHolds_includesTheNewest() throws IOException {
+    Terminal payer = enrolWallet("Payer");
+    Terminal stall = enrolWallet("Stall");
+    payer.runCommand("load", "5");
+    stall.runCommand("accept", payer.runCommand("pay", "--yes", stall.runCommand("request", "1")));
+    payer.runCommand("sync");
+    StoredVerdict receipt;
+    try (FileRelayStore store = new FileRelayStore(payer.directory().resolve("relay/records"))) {
+      List<RelayRecord> records = new ArrayList<>(store.readRecords());
+      receipt =
+          (StoredVerdict)
+              records.stream().filter(StoredVerdict.class::isInstance).findFirst().orElseThrow();
+      for (int index = 0; index < RelayBundle.MAX_ITEM_COUNT; index++) {
+        byte[] other =
+            ByteBuffer.wrap(receipt.verdict().encode()).putLong(Long.BYTES, index).array();
+        records.add(
+            0,
+            new StoredVerdict(
+                Verdict.decode(other), StoredVerdict.Relevance.OTHER, receipt.issuedAtMillis()));
+      }
+      store.replaceRecords(records);
+    }
+
+    assertThat(
+            PeerText.parseMessage(payer.runCommand("relay", "export"))
+                .requireType(RelayBundle.class)
+                .verdicts())
+        .contains(receipt.verdict());
+  }
+
   /** Returns the output of the side that connects. */
   private String runContact(Terminal listener, Terminal initiator) throws Exception {
     String address = ports.allocatePorts(1).toString();
@@ -217,6 +275,13 @@ class WalletCommandTest {
     } finally {
       process.destroyForcibly();
     }
+  }
+
+  private static void deleteSigningCounter(Terminal terminal) throws IOException {
+    SecretBytes scalar =
+        new SecretBytes(Files.readAllBytes(terminal.directory().resolve("wallet.key")));
+    WalletKey key = WalletKey.of(PortableCryptoProvider.INSTANCE.importP256Key(scalar));
+    Files.delete(Path.of(System.getenv("XDG_STATE_HOME"), "offpay", DeviceId.of(key) + ".counter"));
   }
 
   private Terminal enrolWallet(String name) throws IOException {
