@@ -42,6 +42,8 @@ export interface Settings {
     payerLimit?: number;
     currentRequestId?: string;
     statementCursor?: string;
+    /** Absent if release 0.6.0 or earlier, which skipped other phones' sales, stored the cursor. */
+    isCursorComplete?: boolean;
     /** The bank's version of the statement, once its last page is stored. */
     statementVersion?: string;
     /** By device id. The wallet's primary key has no name. */
@@ -71,6 +73,8 @@ export interface RequestRecord {
   privateReplyKey: Bytes;
   storedAtMillis: number;
   isCancelled?: boolean;
+  /** The seller started another sale while it was open. An unscanned payment of it is refunded. */
+  isAbandoned?: boolean;
 }
 
 export interface PacketRecord {

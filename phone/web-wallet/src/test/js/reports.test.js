@@ -4,12 +4,12 @@ import { sanitizeName } from "#web-wallet/protocol/display-name.js";
 import { formatCsv } from "#web-wallet/screens/csv-export.js";
 import { synchronizeWallet } from "#web-wallet/wallet/online.js";
 import { payRequest } from "#web-wallet/wallet/payer.js";
-import { listPaymentsSince, listRecentPayments } from "#web-wallet/wallet/payments.js";
+import { listRecentPayments } from "#web-wallet/wallet/payments.js";
 import { queueRefund } from "#web-wallet/wallet/refunds.js";
-import { requestPayment } from "#web-wallet/wallet/requests.js";
-import { computeTakings } from "#web-wallet/wallet/takings.js";
+import { cancelRequest, requestPayment } from "#web-wallet/wallet/requests.js";
+import { computeTakings, listPostingsSince } from "#web-wallet/wallet/takings.js";
 import { HOUR_MILLIS } from "./fake-ledger.js";
-import { loadMoney, runSale, Simulation } from "./simulation.js";
+import { loadMoney, runSale, Simulation, startMarket } from "./simulation.js";
 
 // A simulation starts at 13:30 on 2027-01-15 in this zone.
 process.env.TZ = "Asia/Kolkata";
@@ -27,7 +27,7 @@ test("computeTakings_salesThatSettleLater_countOnTheLocalDayOfTheSale", async ()
   await payee.updateSetting("account", { payerLimit: 1 });
   await runSale(payer, payee, 900);
 
-  const days = computeTakings(await listPaymentsSince(payee, 0));
+  const days = computeTakings(await listPostingsSince(payee, 0, Date.now()));
 
   assert.deepEqual(
     days.map((day) => [
@@ -38,11 +38,33 @@ test("computeTakings_salesThatSettleLater_countOnTheLocalDayOfTheSale", async ()
       day.refundedAmount,
     ]),
     [
-      [16, 2, 570, 70, 0],
-      [15, 1, 200, 0, 100],
+      [16, 2, 470, 70, 100],
+      [15, 1, 300, 0, 0],
     ],
   );
 });
+
+test(
+  "computeTakings_saleCancelledOnATillWithoutRefunds_isNotInTheOwnersTotal",
+  { todo: "the bank does not carry a till's declines to the owner's phone" },
+  async () => {
+    const { simulation, payer, payee: owner } = await startMarket();
+    const { walletId } = await owner.requireSetting("account");
+    const till = await simulation.enrolPhone({
+      walletId,
+      device: { name: "till", may_refund: false },
+    });
+    const request = await requestPayment(till, 900);
+    await payRequest(payer, request);
+    await cancelRequest(till, request.requestId);
+    await runSale(payer, till, 90);
+    for (const store of [payer, till, owner]) await synchronizeWallet(store);
+
+    const [day] = computeTakings(await listPostingsSince(owner, 0, Date.now()));
+
+    assert.equal(day?.netAmount, 90);
+  },
+);
 
 test("listRecentPayments_clockCorrectedBackwards_keepsTheOrderOfTheSales", async () => {
   const simulation = await Simulation.start();

@@ -1,11 +1,16 @@
-/** All payments as a spreadsheet. */
+/** All payments and refunds as a spreadsheet. */
 
-import { formatDecimal } from "../wallet/money.js";
-import { getNetAmount } from "../wallet/payment-record.js";
-import { listPaymentsSince } from "../wallet/payments.js";
+import { formatDecimal, sumAmounts } from "../wallet/money.js";
+import {
+  getPostedAmount,
+  getStartOfDay,
+  groupRecords,
+  listPostingsSince,
+} from "../wallet/takings.js";
 import { describePayment, getCounterpartyName, getPaymentTitle } from "./wording.js";
 
 /** @import { Store } from "../wallet/store.js" */
+/** @import { Posting } from "../wallet/takings.js" */
 
 const HEADER = "Date,Time,Type,Name,Device,Status,Currency,Amount,Refunded,Net,Reference";
 
@@ -21,29 +26,50 @@ export async function downloadCsv(store) {
 }
 
 /**
- * Returns RFC 4180 text. `Net` is negative for a purchase, and its sum over sales is the takings.
+ * Returns RFC 4180 text. `Net` is negative for money that leaves the wallet.
  * @param {Store} store
  */
 export async function formatCsv(store) {
   const { account, bank, nowMillis } = await store.readContext();
-  const records = (await listPaymentsSince(store, 0)).filter(
-    ({ direction }) => direction !== "unloaded",
+  const postings = (await listPostingsSince(store, 0, nowMillis)).filter(
+    ({ record }) => record.direction !== "unloaded",
   );
-  const rows = records.map((record) => {
-    const netAmount = record.direction === "sent" ? 0 - getNetAmount(record) : getNetAmount(record);
-    const amounts = [record.payment.amount, record.refundedAmount, netAmount];
+  const sameDayRefunds = new Map(
+    groupRecords(postings.filter(isSameDayRefund), ({ record }) => record.paymentId),
+  );
+  const rowPostings = postings.filter((posting) => !isSameDayRefund(posting));
+  const rows = rowPostings.map((posting) => {
+    const { timeMillis, record, refund } = posting;
+    const merged = refund ? [posting] : [posting, ...(sameDayRefunds.get(record.paymentId) ?? [])];
+    const netAmount = sumAmounts(merged, getPostedAmount);
+    const amounts = [
+      refund ? 0 : record.payment.amount,
+      sumAmounts(merged, (item) => item.refund?.amount ?? 0),
+      record.direction === "sent" ? 0 - netAmount : netAmount,
+    ];
+    const refundStatus = refund?.state === "paid" ? "Settled" : "Pending";
     return [
-      ...formatLocalTime(record.soldAtMillis),
-      getPaymentTitle(record),
+      ...formatLocalTime(timeMillis),
+      refund ? "Refund" : getPaymentTitle(record),
       quoteText(getCounterpartyName(record)),
       quoteText(record.deviceName ?? account.device?.name ?? ""),
-      describePayment(record, nowMillis).label,
+      refund ? refundStatus : describePayment(record, nowMillis).label,
       bank.currency.code,
       ...amounts.map((amount) => formatDecimal(bank.currency, amount)),
       record.paymentId,
     ].join(",");
   });
   return BYTE_ORDER_MARK + [HEADER, ...rows, ""].join("\r\n");
+}
+
+/**
+ * A refund that was paid on the day of its sale is part of that sale's row.
+ * @param {Posting} posting
+ */
+function isSameDayRefund({ timeMillis, record, refund }) {
+  return (
+    refund?.state === "paid" && getStartOfDay(timeMillis) === getStartOfDay(record.soldAtMillis)
+  );
 }
 
 /**

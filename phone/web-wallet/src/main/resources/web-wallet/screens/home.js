@@ -10,6 +10,7 @@ import { renderUnloadNotice } from "./account.js";
 import { describeEmptyWallet, describeUnspentMoney, listUnspentAllowances } from "./funds.js";
 import { renderPaymentList } from "./history.js";
 import { LOAD_STATES } from "./load.js";
+import { renderRefundRequestNotices } from "./refund-request.js";
 import { renderTotals } from "./totals.js";
 
 /** @import { App } from "../ui/app.js" */
@@ -26,6 +27,7 @@ export async function renderHome(app) {
   const content = html`
     ${renderStatusNotice(app, context)} ${renderLoadNotice(app, context)}
     ${await renderUnloadNotice(app, context)} ${await renderRefundNotice(app, context)}
+    ${await renderRefundRequestNotices(app, context)}
     ${device ? html`<p class="hint">Selling as <bdi>${device.name}</bdi>.</p>` : await renderFunds(app, context, recent[0]?.direction === "received")}
     ${await renderTotals(app, context)} ${renderPaymentList(app, context, recent)}
   `;

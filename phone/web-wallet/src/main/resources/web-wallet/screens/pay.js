@@ -60,7 +60,9 @@ export async function renderConfirmation(app, request) {
 export async function renderReply(app, paymentId) {
   const { currency } = await app.store.requireSetting("bank");
   const record = await app.store.database.get("payments", paymentId);
-  if (!record?.reply || record.state === "rejected") return renderPayment(app, paymentId);
+  if (!record?.reply || record.state === "rejected" || record.refundedAmount > 0) {
+    return renderPayment(app, paymentId);
+  }
   const content = html`
     <section class="centered">
       <p class="amount">${formatAmount(currency, record.payment.amount)}</p>

@@ -6,6 +6,7 @@ import { renderHome } from "./home.js";
 import { renderLoad } from "./load.js";
 import { renderConfirmation, renderReply } from "./pay.js";
 import { renderPayment, renderRefund } from "./payment.js";
+import { renderRefundRequest } from "./refund-request.js";
 import { renderScan } from "./scan.js";
 import { renderPrice, renderRequest, renderResult } from "./sell.js";
 import { renderTakings } from "./takings.js";
@@ -25,7 +26,7 @@ import { renderTakings } from "./takings.js";
  *   | { screen: "result", acceptance: import("../wallet/payee.js").Acceptance }
  *   | { screen: "refund", paymentId: string, isPartial?: boolean }
  *   | { screen: "takings", dayCount?: number }
- *   | { screen: "reply" | "payment", paymentId: string }
+ *   | { screen: "reply" | "payment" | "refundRequest", paymentId: string }
  *   | { screen: "history", limit: number }
  *   | { screen: "handOver", kind: "packets" | "verdicts" }} Route
  */
@@ -53,6 +54,8 @@ export async function renderRoute(app, route) {
       return renderResult(app, route.acceptance);
     case "refund":
       return renderRefund(app, route.paymentId, route.isPartial);
+    case "refundRequest":
+      return renderRefundRequest(app, route.paymentId);
     case "takings":
       return renderTakings(app, route.dayCount);
     case "unload":

@@ -10,6 +10,7 @@ import { checkRequest, confirmPayment } from "../wallet/payer.js";
 import { importBundle } from "../wallet/relay.js";
 import { WalletError } from "../wallet/wallet-error.js";
 import { parseEnrolmentLink } from "./enrolment.js";
+import { resolveRefundRequest } from "./refund-request.js";
 
 /** @import { PaymentRequest, RelayBundle } from "../protocol/messages.js" */
 /** @import { App } from "../ui/app.js" */
@@ -53,6 +54,9 @@ export function renderScan(app, sale, totals) {
 async function processText(app, text, sale, totals) {
   const code = parseEnrolmentLink(text);
   if (code) return { screen: "enrolment", code };
+  // During a sale the code is a customer's, who must not be able to open a refund.
+  const refundRoute = !sale && (await resolveRefundRequest(app, text));
+  if (refundRoute) return refundRoute;
   const { request, reply, acknowledgement, bundle } = parseMessage(text);
   if (request) {
     // Otherwise a seller in a hurry could pay the customer.

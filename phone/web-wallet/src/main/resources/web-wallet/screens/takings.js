@@ -3,8 +3,7 @@ import { DAY_MILLIS } from "../protocol/sealing.js";
 import { formatCount, formatDay } from "../ui/text.js";
 import { renderButton } from "../ui/widgets.js";
 import { formatAmount } from "../wallet/money.js";
-import { listPaymentsSince } from "../wallet/payments.js";
-import { computeTakings, getStartOfDay } from "../wallet/takings.js";
+import { computeTakings, getStartOfDay, listPostingsSince } from "../wallet/takings.js";
 import { downloadCsv } from "./csv-export.js";
 
 /** @import { App } from "../ui/app.js" */
@@ -16,7 +15,7 @@ import { downloadCsv } from "./csv-export.js";
 export async function renderTakings(app, dayCount = 31) {
   const { bank, nowMillis } = await app.store.readContext();
   const startMillis = getStartOfDay(nowMillis - dayCount * DAY_MILLIS);
-  const days = computeTakings(await listPaymentsSince(app.store, startMillis));
+  const days = computeTakings(await listPostingsSince(app.store, startMillis, nowMillis));
   const earlier = await app.store.database.getFromIndex(
     "payments",
     "soldAt",
@@ -44,6 +43,8 @@ function renderDay(currency, day) {
     formatCount(day.saleCount, "sale"),
     day.pendingAmount > 0 && `${formatAmount(currency, day.pendingAmount)} pending`,
     day.refundedAmount > 0 && `after ${formatAmount(currency, day.refundedAmount)} refunded`,
+    day.queuedRefundAmount > 0 &&
+      `after ${formatAmount(currency, day.queuedRefundAmount)} still to be refunded`,
   ];
   const devices = day.devices.map(
     ({ name, netAmount }) =>

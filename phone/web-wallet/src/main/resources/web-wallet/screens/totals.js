@@ -4,16 +4,22 @@ import { html, nothing } from "lit-html";
 import { formatTime } from "../ui/text.js";
 import { renderButton } from "../ui/widgets.js";
 import { formatAmount, sumAmounts, sumPayments } from "../wallet/money.js";
-import { getNetAmount, getRefundDue, isOverdue } from "../wallet/payment-record.js";
-import { listPaymentsSince, listPendingPayments } from "../wallet/payments.js";
+import { getRefundDue, isClaimable, isOverdue } from "../wallet/payment-record.js";
+import { listPendingPayments } from "../wallet/payments.js";
 import { mayRefund } from "../wallet/refunds.js";
-import { getStartOfDay } from "../wallet/takings.js";
+import {
+  getPostedAmount,
+  getStartOfDay,
+  listPostingsSince,
+  sumPostedRefunds,
+} from "../wallet/takings.js";
 
 /** @import { PaymentRecord } from "../../../types/schema.js" */
 /** @import { App } from "../ui/app.js" */
 /** @import { Context } from "../wallet/store.js" */
+/** @import { Posting } from "../wallet/takings.js" */
 
-/** @typedef {Record<"today" | "pending" | "declined" | "refundDue", PaymentRecord[]>} PaymentGroups */
+/** @typedef {{ today: Posting[] } & Record<"pending" | "declined" | "refundDue" | "claimable", PaymentRecord[]>} PaymentGroups */
 
 /**
  * @param {App} app
@@ -21,7 +27,11 @@ import { getStartOfDay } from "../wallet/takings.js";
  */
 export async function renderTotals(app, context) {
   const { database } = app.store;
-  const today = await listPaymentsSince(app.store, getStartOfDay(context.nowMillis));
+  const today = await listPostingsSince(
+    app.store,
+    getStartOfDay(context.nowMillis),
+    context.nowMillis,
+  );
   const pending = await listPendingPayments(app.store);
   const refundDue = await database.getAllFromIndex("payments", "refundDue");
   // A declined amount stays in the escrow of its allowance until the bank releases that.
@@ -29,11 +39,16 @@ export async function renderTotals(app, context) {
   const declined = (await database.getAllFromIndex("payments", "state", "declined")).filter(
     (record) => heldIds.includes(record.payment.allowanceId),
   );
+  const claimable = [
+    ...(await database.getAllFromIndex("payments", "state", "rejected")),
+    ...(await database.getAllFromIndex("payments", "state", "unresolved")),
+  ].filter(isClaimable);
   return ["received", "sent"].map((direction) => {
     const selectRecords = (/** @type {PaymentRecord[]} */ records) =>
       records.filter((record) => record.direction === direction);
     return renderCard(app, context, direction === "received", {
-      today: selectRecords(today),
+      today: today.filter(({ record }) => record.direction === direction),
+      claimable: selectRecords(claimable),
       pending: selectRecords(pending),
       declined: selectRecords(declined),
       refundDue: selectRecords(refundDue),
@@ -52,6 +67,10 @@ function renderCard(app, context, isSeller, groups) {
   const { currency } = context.bank;
   const title = isSeller ? "Sales" : "Purchases";
   const hints = isSeller ? listSellerHints(context, groups) : listCustomerHints(groups);
+  hints.push([
+    sumPayments(groups.claimable),
+    "was lost in a failure at the bank, which may still pay it as a claim.",
+  ]);
   return html`<section class="card" aria-label=${title}>
     <div class="card-heading">
       <h2>${title}</h2>
@@ -60,7 +79,7 @@ function renderCard(app, context, isSeller, groups) {
     <dl class="columns totals">
       <div>
         <dt>Today</dt>
-        <dd>${formatAmount(currency, sumAmounts(groups.today, getNetAmount))}</dd>
+        <dd>${formatAmount(currency, sumAmounts(groups.today, getPostedAmount))}</dd>
       </div>
       <div>
         <dt>Pending</dt>
@@ -74,7 +93,7 @@ function renderCard(app, context, isSeller, groups) {
 }
 
 /** @type {(context: Context, groups: PaymentGroups) => [amount: number, text: string][]} */
-function listSellerHints(context, { pending, refundDue }) {
+function listSellerHints(context, { today, pending, refundDue }) {
   const timely = pending.filter((record) => !isOverdue(record, context.nowMillis));
   const refundAction = mayRefund(context)
     ? "It goes back by itself."
@@ -86,6 +105,13 @@ function listSellerHints(context, { pending, refundDue }) {
     ],
     [sumPayments(pending) - sumPayments(timely), "is past its deadline and may not settle."],
     [sumAmounts(refundDue, getRefundDue), `was declined but reached the bank. ${refundAction}`],
+    [
+      sumPostedRefunds(
+        today.filter((posting) => getPostedAmount(posting) < 0),
+        "queued",
+      ),
+      "is still to be refunded, and is already deducted.",
+    ],
   ];
 }
 

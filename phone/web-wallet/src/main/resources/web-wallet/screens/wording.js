@@ -1,7 +1,13 @@
 /** The protocol's codes in the user's language. */
 
 import { sanitizeName } from "../protocol/display-name.js";
-import { getClaimState, isDeclined, isOverdue, isUnscanned } from "../wallet/payment-record.js";
+import {
+  getClaimState,
+  isClaimable,
+  isDeclined,
+  isOverdue,
+  isUnscanned,
+} from "../wallet/payment-record.js";
 
 /** @import { PaymentRecord } from "../../../types/schema.js" */
 /** @import { Acknowledgement, PayeeCertificate, Verdict } from "../protocol/messages.js" */
@@ -9,7 +15,7 @@ import { getClaimState, isDeclined, isOverdue, isUnscanned } from "../wallet/pay
 
 /** @typedef {{ label: string, severity: Severity, text: string }} Description */
 
-/** @type {Record<PaymentRecord["state"] | "overdue" | "claimed" | "claimPaid" | "unscanned" | "refundDue" | "refunded" | "partlyRefunded", Description>} */
+/** @type {Record<PaymentRecord["state"] | "overdue" | "claimed" | "claimable" | "claimPaid" | "unscanned" | "refundDue" | "refunded" | "partlyRefunded", Description>} */
 const DESCRIPTIONS = {
   unconfirmed: {
     label: "Unconfirmed",
@@ -40,7 +46,7 @@ const DESCRIPTIONS = {
   refundDue: {
     label: "Refund due",
     severity: "pending",
-    text: "It was declined but reached the bank, so it will be refunded.",
+    text: "It was declined but reached the bank, so the seller owes it back.",
   },
   refunded: {
     label: "Refunded",
@@ -56,6 +62,11 @@ const DESCRIPTIONS = {
     label: "Claimed",
     severity: "pending",
     text: "The bank lost its record of this payment in a failure. This phone sends it the proof, and the bank pays it after a check.",
+  },
+  claimable: {
+    label: "May be claimed",
+    severity: "pending",
+    text: "The bank lost its records in a failure. It still pays this from the customer's bank balance once the other phone sends it the proof.",
   },
   claimPaid: {
     label: "Claim paid",
@@ -137,7 +148,7 @@ export function describePayment(record, nowMillis) {
 function classifyPayment(record, nowMillis) {
   const { state, payment, refundedAmount } = record;
   const claimState = getClaimState(record);
-  if (record.verdict && (claimState === "unfiled" || claimState === "filed")) return "claimed";
+  if (isClaimable(record)) return claimState ? "claimed" : "claimable";
   if (isOverdue(record, nowMillis)) return "overdue";
   if (state !== "settled") return state;
   if (refundedAmount === payment.amount) return "refunded";

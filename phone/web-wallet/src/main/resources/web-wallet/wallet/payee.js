@@ -64,6 +64,8 @@ export function acceptPayment(store, reply, saleId) {
     const context = { ...known, bank: { ...known.bank, keys } };
     const paymentId = await computePaymentId(proof.payment);
     let record = await store.database.get("payments", paymentId);
+    const countedAtMillis =
+      record && isUnscanned(record) ? (record.settledAtMillis ?? record.soldAtMillis) : undefined;
     const status = record
       ? await decideStoredPayment(store, record)
       : await decideNewPayment(store, context, addressed, proof);
@@ -86,6 +88,8 @@ export function acceptPayment(store, reply, saleId) {
       paymentId,
       saleId: sale?.request.requestId,
       scannedAtMillis: context.nowMillis,
+      /** When the payment settled, if it was in the totals before its first scan. */
+      countedAtMillis,
     };
   });
 }
@@ -245,8 +249,11 @@ async function isDoubleSpend(store, { payment, allowance }) {
  */
 async function exceedsPayerLimit(store, { payment }, limit) {
   if (limit === undefined) return false;
-  const pending = await listPendingPayments(store);
-  const fromPayer = pending.filter((record) => record.payment.payer === payment.payer);
+  const unsettled = [
+    ...(await listPendingPayments(store)),
+    ...(await store.database.getAllFromIndex("payments", "state", "rejected")),
+  ];
+  const fromPayer = unsettled.filter((record) => record.payment.payer === payment.payer);
   return sumPayments(fromPayer) + payment.amount > limit;
 }
 

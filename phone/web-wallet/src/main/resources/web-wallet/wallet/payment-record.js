@@ -43,12 +43,19 @@ export function isFinal(verdict) {
 }
 
 /**
+ * Returns whether the payment and its refunds are part of the totals.
+ * @param {PaymentRecord} record
+ */
+export function isCounted(record) {
+  return !isDeclined(record) && (record.state === "settled" || isPending(record));
+}
+
+/**
  * Returns the amount that has moved or will move, less refunds. A declined payment counts as 0.
  * @param {PaymentRecord} record
  */
 export function getNetAmount(record) {
-  const isCounted = !isDeclined(record) && (record.state === "settled" || isPending(record));
-  return isCounted ? record.payment.amount - record.refundedAmount : 0;
+  return isCounted(record) ? record.payment.amount - record.refundedAmount : 0;
 }
 
 /** @param {PaymentFacts} facts */
@@ -76,6 +83,21 @@ export function getClaimState(facts) {
   )
     return undefined;
   return facts.isOnStatement ? "paid" : (facts.claimAnswer ?? "unfiled");
+}
+
+/**
+ * Returns whether a restored bank has refused a payment that it may still pay as a claim. The
+ * evidence may be on the other party's phone alone.
+ * @param {PaymentRecord} record
+ */
+export function isClaimable(record) {
+  const { direction, verdict, state, acknowledgedStatus } = record;
+  if (!verdict || state === "settled" || isDeclined(record)) return false;
+  const claimState = getClaimState(record);
+  if (claimState) return claimState !== "refused";
+  // A received payment without a decision of this phone was on the statement before the restore.
+  if (direction === "received") return acknowledgedStatus === undefined;
+  return direction === "sent" && ["forged", "unknown_payee"].includes(verdict.outcome);
 }
 
 /**

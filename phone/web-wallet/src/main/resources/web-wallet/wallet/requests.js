@@ -20,8 +20,9 @@ const REQUEST_RETENTION_MILLIS = 60 * DAY_MILLIS;
 /**
  * @param {Store} store
  * @param {number} amount
+ * @param {{ abandonsOpenRequest?: boolean }} options
  */
-export function requestPayment(store, amount) {
+export function requestPayment(store, amount, { abandonsOpenRequest = false } = {}) {
   return store.runExclusive(async () => {
     const { account, bank, publicKey, signer, nowMillis } = await store.readContext();
     const maxAmount = Math.min(bank.maxPaymentAmount, bank.maxCeiling);
@@ -46,10 +47,14 @@ export function requestPayment(store, amount) {
       signingKey,
     });
     const storedAtMillis = await computeSaleTime(store, nowMillis);
+    const abandoned = abandonsOpenRequest && (await findOpenRequest(store));
     await store.commitChanges(
       { account: { ...account, currentRequestId: requestId } },
       (transaction) => [
         transaction.objectStore("requests").add({ request, privateReplyKey, storedAtMillis }),
+        ...(abandoned
+          ? [transaction.objectStore("requests").put({ ...abandoned, isAbandoned: true })]
+          : []),
       ],
     );
     return request;
@@ -71,6 +76,18 @@ export function cancelRequest(store, requestId) {
     await store.commitChanges({}, (transaction) => [
       transaction.objectStore("requests").put({ ...record, isCancelled: true }),
     ]);
+  });
+}
+
+/**
+ * Ends a paid sale without a scan. Afterwards its reply is no longer for the current request.
+ * @param {Store} store
+ * @param {string} requestId
+ */
+export function closeRequest(store, requestId) {
+  return store.runExclusive(async () => {
+    const { currentRequestId, ...account } = await store.requireSetting("account");
+    if (currentRequestId === requestId) await store.commitChanges({ account });
   });
 }
 

@@ -22,6 +22,9 @@ import { deleteOldRequests } from "./requests.js";
 
 /** @typedef {Record<string, string | undefined>} DeviceNames by device id */
 
+/** Of a device that the bank does not name, such as the phone that this one replaces. */
+const UNNAMED_DEVICE_NAME = "Another phone";
+
 /**
  * @param {Store} store
  * @returns {Promise<StatementPosition>}
@@ -29,7 +32,8 @@ import { deleteOldRequests } from "./requests.js";
 export async function getStatementPosition(store) {
   // In this order, an epoch that is applied between the two reads invalidates the position.
   const epochCount = (await store.getSetting("appliedEpochs"))?.length ?? 0;
-  return { cursor: (await store.getSetting("account"))?.statementCursor ?? "", epochCount };
+  const { statementCursor = "", isCursorComplete } = (await store.getSetting("account")) ?? {};
+  return { cursor: isCursorComplete ? statementCursor : "", epochCount };
 }
 
 /**
@@ -39,8 +43,9 @@ export async function getStatementPosition(store) {
  */
 export async function getStatementVersion(store) {
   const { database } = store;
-  const { statementCursor, statementVersion } = await store.requireSetting("account");
-  if (!statementCursor || !statementVersion || (await database.count("requests")) > 0) {
+  const { statementVersion } = await store.requireSetting("account");
+  const { cursor } = await getStatementPosition(store);
+  if (!cursor || !statementVersion || (await database.count("requests")) > 0) {
     return UNKNOWN_VERSION;
   }
   const unreleasedIds = await database.getAllKeys("allowances");
@@ -125,7 +130,13 @@ async function applyPage(
     entries.filter(({ type }) => type === "refund").map((entry) => convertRefund(store, entry)),
   );
   const stored = await store.requireSetting("account");
-  const account = { ...stored, statementCursor, statementVersion, deviceNames };
+  const account = {
+    ...stored,
+    statementCursor,
+    isCursorComplete: true,
+    statementVersion,
+    deviceNames,
+  };
   /** @type {Map<string, PaymentRecord>} */
   const records = new Map();
   for (const entry of entries.filter(({ type }) =>
@@ -191,7 +202,7 @@ async function decodeSale(store, { type, signed_payment }) {
 }
 
 /**
- * Returns the facts of an unknown payment if it is a sale of this phone or of an added device.
+ * Returns the facts of an unknown payment if it is a sale of this wallet, on whichever device.
  * @param {Store} store
  * @param {StatementEntry} entry
  * @param {DeviceNames} deviceNames
@@ -202,8 +213,7 @@ async function adoptPayment(store, entry, deviceNames) {
   if (!payment) return undefined;
   const stored = await store.database.get("requests", payment.requestId);
   if (!stored) {
-    const deviceName = deviceNames[getDeviceId(payment.requestId)];
-    if (deviceName === undefined) return undefined;
+    const deviceName = deviceNames[getDeviceId(payment.requestId)] ?? UNNAMED_DEVICE_NAME;
     // The payer chooses createdAtMillis, but no sale is later than its settlement.
     const soldAtMillis = Math.min(Math.max(0, Number(payment.createdAtMillis)), entry.time_millis);
     return { ...(await createPaymentFacts("received", payment, soldAtMillis)), deviceName };
@@ -212,5 +222,7 @@ async function adoptPayment(store, entry, deviceNames) {
   if (payment.amount !== stored.request.amount) {
     return { ...facts, acknowledgedStatus: "request_mismatch" };
   }
-  return stored.isCancelled ? { ...facts, acknowledgedStatus: "request_cancelled" } : facts;
+  return stored.isCancelled || stored.isAbandoned
+    ? { ...facts, acknowledgedStatus: "request_cancelled" }
+    : facts;
 }

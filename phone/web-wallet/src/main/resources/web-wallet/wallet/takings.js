@@ -1,9 +1,15 @@
-/** A seller's totals, by the day of the sale in the phone's time zone. */
+/** Totals by day in the phone's time zone. A sale counts on its day, and a refund on its own. */
 
 import { sumAmounts } from "./money.js";
-import { getNetAmount, isDeclined, isPending } from "./payment-record.js";
+import { isCounted, isPending } from "./payment-record.js";
+import { listPaymentsSince } from "./payments.js";
 
-/** @import { PaymentRecord } from "../../../types/schema.js" */
+/** @import { PaymentRecord, RefundRecord } from "../../../types/schema.js" */
+
+/**
+ * The payment of `record`, or `refund` of it.
+ * @typedef {{ timeMillis: number, record: PaymentRecord, refund?: RefundRecord }} Posting
+ */
 
 /** @param {number} timeMillis */
 export function getStartOfDay(timeMillis) {
@@ -11,37 +17,80 @@ export function getStartOfDay(timeMillis) {
 }
 
 /**
- * Returns one entry for each day with a sale, newest first.
- * @param {PaymentRecord[]} records oldest first
+ * Returns the payments and refunds at or after `startMillis`, oldest first. A refund has the time
+ * of the bank's statement, or `nowMillis` while it is queued.
+ * @param {import("./store.js").Store} store
+ * @param {number} startMillis
+ * @param {number} nowMillis
  */
-export function computeTakings(records) {
-  const sales = records.filter(
-    (record) =>
-      record.direction === "received" &&
-      !isDeclined(record) &&
-      (record.state === "settled" || isPending(record)),
+export async function listPostingsSince(store, startMillis, nowMillis) {
+  const records = await listPaymentsSince(store, startMillis);
+  /** @type {Posting[]} */
+  const postings = records.map((record) => ({ timeMillis: record.soldAtMillis, record }));
+  for (const refund of await store.database.getAll("refunds")) {
+    const timeMillis = refund.paidAtMillis ?? nowMillis;
+    if (refund.state === "refused" || timeMillis < startMillis) continue;
+    const record = await store.database.get("payments", refund.paymentId);
+    if (record) postings.push({ timeMillis, record, refund });
+  }
+  return postings.sort((a, b) => a.timeMillis - b.timeMillis);
+}
+
+/**
+ * Returns the amount that moves from the payer to the payee.
+ * @param {Posting} posting
+ */
+export function getPostedAmount({ record, refund }) {
+  if (!isCounted(record)) return 0;
+  return refund ? -refund.amount : record.payment.amount;
+}
+
+/**
+ * Returns one entry for each day with a sale or a refund, newest first.
+ * @param {Posting[]} postings oldest first
+ */
+export function computeTakings(postings) {
+  const counted = postings.filter(
+    ({ record }) => record.direction === "received" && isCounted(record),
   );
-  const days = groupRecords(sales, (record) => getStartOfDay(record.soldAtMillis));
-  return days.reverse().map(([dayMillis, daySales]) => ({
-    dayMillis,
-    saleCount: daySales.length,
-    netAmount: sumAmounts(daySales, getNetAmount),
-    pendingAmount: sumAmounts(daySales.filter(isPending), getNetAmount),
-    refundedAmount: sumAmounts(daySales, (record) => record.refundedAmount),
-    devices: groupRecords(daySales, (record) => record.deviceName).map(([name, deviceSales]) => ({
-      name,
-      netAmount: sumAmounts(deviceSales, getNetAmount),
-    })),
-  }));
+  const days = groupRecords(counted, ({ timeMillis }) => getStartOfDay(timeMillis));
+  return days.reverse().map(([dayMillis, dayPostings]) => {
+    const sales = dayPostings.filter(({ refund }) => !refund);
+    return {
+      dayMillis,
+      saleCount: sales.length,
+      netAmount: sumAmounts(dayPostings, getPostedAmount),
+      pendingAmount: sumAmounts(
+        sales.filter(({ record }) => isPending(record)),
+        getPostedAmount,
+      ),
+      refundedAmount: sumPostedRefunds(dayPostings, "paid"),
+      queuedRefundAmount: sumPostedRefunds(dayPostings, "queued"),
+      devices: groupRecords(dayPostings, ({ record }) => record.deviceName).map(
+        ([name, devicePostings]) => ({
+          name,
+          netAmount: sumAmounts(devicePostings, getPostedAmount),
+        }),
+      ),
+    };
+  });
+}
+
+/**
+ * @param {Posting[]} postings
+ * @param {RefundRecord["state"]} state
+ */
+export function sumPostedRefunds(postings, state) {
+  return sumAmounts(postings, ({ refund }) => (refund?.state === state ? refund.amount : 0));
 }
 
 /**
  * @template K
- * @param {PaymentRecord[]} records
- * @param {(record: PaymentRecord) => K} getKey
+ * @param {Posting[]} records
+ * @param {(record: Posting) => K} getKey
  */
-function groupRecords(records, getKey) {
-  /** @type {Map<K, PaymentRecord[]>} */
+export function groupRecords(records, getKey) {
+  /** @type {Map<K, Posting[]>} */
   const groups = new Map();
   for (const record of records) {
     const group = groups.get(getKey(record)) ?? [];

@@ -51,6 +51,8 @@ class WebWalletFaultTest {
                 "(await database.get('settings', 'walletKey')).privateKey.extractable"))
         .isEqualTo(false);
     tabs.forEach(tab -> tab.assertShows("Ready to spend €44.00"));
+    // Online, the seller would refund the two earlier sales before she scans them.
+    phones.disconnectAndReload(seller);
     firstTab.tapButtons("Carry", "Show payments");
     seller.tapButtons("Scan");
     seller.scanUntilShown(firstTab, "2 codes read");
@@ -58,6 +60,7 @@ class WebWalletFaultTest {
     seller.tapButtons("Done");
     replies.forEach(reply -> seller.submitCode(reply, "Different sale €2.00"));
     seller.submitCode(sharedReplies.get(0), "Accepted €2.00");
+    phones.reconnectPhone(seller);
     seller.assertShows("Today €6.00 Pending €0.00");
     phones.assertLedger("Customer", 50_00, 44_00);
   }
@@ -153,6 +156,42 @@ class WebWalletFaultTest {
     customer.page().getByLabel("Paste your enrolment link").fill(phones.resetKey("Customer"));
     customer.page().keyboard().press("Enter");
     customer.assertShows("€45.00 was loaded on another phone", "Ready to spend €0.00");
+  }
+
+  @Test
+  void carry_packetWhoseReceiptIsRevoked_isTakenAgain() throws IOException {
+    WalletTab carrier = phones.enrolPayer("Carrier");
+    WalletTab customer = phones.enrolPayer("Customer");
+    WalletTab seller = phones.enrolWallet("Seller", 0);
+    phones.disconnectAndReload(seller);
+    phones.disconnectAndReload(carrier);
+    seller.submitCode(customer.payRequest(seller.createRequest("5"), "€5.00"), "Accepted");
+    customer.tapButtons("Carry", "Show receipts");
+    carrier.submitCode(customer.copyCode(), "1 new receipt");
+    test.runCommand("keys", "rotate", "signing");
+    test.runCommand("keys", "revoke", "signing", "1");
+    TestCluster.waitUntilAsserted(
+        () -> {
+          customer.synchronize();
+          String keyIds =
+              "(await database.getAll('verdicts')).map(record => record.verdict.signingKeyId)";
+          assertThat(customer.queryDatabase(keyIds)).isEqualTo(List.of(2));
+        });
+    Object revocations =
+        customer.queryDatabase(
+            """
+            (await import('/wallet/protocol/peer-text.js')).formatMessage(
+              (await import('/wallet/protocol/messages.js')).RELAY_BUNDLE,
+              { packets: [], verdicts: [], certificates: [],
+                revocations: (await database.get('settings', 'bank')).keys.revocations })
+            """);
+    seller.submitCode((String) revocations, "1 code read");
+
+    seller.tapButtons("Carry", "Show payments");
+    carrier.tapButtons("Scan");
+    carrier.scanUntilShown(seller, "1 code read");
+
+    carrier.assertShows("1 new payment");
   }
 
   @Test

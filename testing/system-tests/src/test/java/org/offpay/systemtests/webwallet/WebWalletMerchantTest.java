@@ -111,12 +111,7 @@ class WebWalletMerchantTest {
   void addedDevice_sellsForTheOwnerUntilItIsRevoked() throws IOException {
     WalletTab customer = phones.enrolPayer("Stall customer");
     WalletTab owner = phones.enrolWallet("Tea stall", 0);
-    String output =
-        cluster.test.runCommand("bank", "device", "add", "Tea stall", "Asha", "--no-refunds");
-    WalletTab staff = phones.openWithoutWallet();
-    staff.openFragment(output.replaceFirst("(?s).*#(code=[\\w-]+).*", "$1"));
-    staff.tapButtons("Set up my wallet");
-    staff.assertShows("Tea stall", "Selling as Asha");
+    WalletTab staff = enrolTill("Tea stall", "Asha");
 
     staff.submitCode(customer.payRequest(staff.createRequest("4"), "€4.00"), "Accepted");
     owner.submitCode(customer.payRequest(owner.createRequest("1"), "€1.00"), "Accepted");
@@ -139,6 +134,95 @@ class WebWalletMerchantTest {
     owner.tapButtons("Refund", "Refund €4.00");
     owner.assertShows("Refunded €4.00", "Sold by Asha");
     phones.assertLedger("Tea stall", 1_00, 0);
+  }
+
+  @Test
+  void refund_ofAnEarlierDay_countsTodayWhetherQueuedOrPaid() throws IOException {
+    WalletTab customer = phones.enrolPayer("Next day customer");
+    WalletTab seller = phones.enrolWallet("Next day seller", 0);
+    seller.submitCode(customer.payRequest(seller.createRequest("8"), "€8.00"), "Accepted");
+    seller.assertShows("Today €8.00 Pending €0.00");
+    phones.disconnectAndReload(seller);
+    // The bank's clock dates a refund and cannot be advanced, so the sale moves back by a day.
+    seller.queryDatabase(
+        "database.put('payments', { ...(await database.getAll('payments'))[0], soldAtMillis: Date.now() - 86400000 })");
+    seller.submitCode(customer.payRequest(seller.createRequest("5"), "€5.00"), "Accepted");
+    seller.page().getByText("+€8.00").tap();
+    seller.tapButtons("Refund", "Refund €8.00", "Done");
+
+    seller.assertShows("Today -€3.00", "€8.00 is still to be refunded");
+    seller.tapButtons("Takings");
+    assertThat(exportCsv(seller)).containsPattern(",Refund,.*,Pending,EUR,0.00,8.00,-8.00,");
+    phones.reconnectPhone(seller);
+
+    seller.assertShows("-€3.00 1 sale, after €8.00 refunded", "€8.00 1 sale");
+    assertThat(exportCsv(seller))
+        .containsPattern(",Sale,.*,EUR,8.00,0.00,8.00,")
+        .containsPattern(",Refund,.*,Settled,EUR,0.00,8.00,-8.00,");
+  }
+
+  @Test
+  void takings_onAReplacementPhone_includeEarlierSales() throws IOException {
+    WalletTab customer = phones.enrolPayer("Earlier customer");
+    WalletTab lostPhone = phones.enrolWallet("Replaced seller", 0);
+    lostPhone.submitCode(customer.payRequest(lostPhone.createRequest("9"), "€9.00"), "Accepted");
+    lostPhone.assertShows("Today €9.00 Pending €0.00");
+
+    WalletTab newPhone = phones.openWithoutWallet();
+    newPhone.openFragment("code=" + phones.resetKey("Replaced seller"));
+    newPhone.tapButtons("Set up my wallet");
+    newPhone.assertShows("Today €9.00", "Another phone", "Online");
+    newPhone.assertLacks("Not ready for offline use");
+
+    // Release 0.6.0 stored a cursor after the sale, and no record of it.
+    phones.disconnectAndReload(newPhone);
+    newPhone.queryDatabase(
+        """
+        Promise.all([database.clear('payments'), database.put('settings',
+          { ...(await database.get('settings', 'account')), isCursorComplete: undefined }, 'account')])
+        """);
+    newPhone.page().reload();
+    phones.reconnectPhone(newPhone);
+    newPhone.openLatestPayment();
+    newPhone.tapButtons("Refund", "Refund €9.00");
+    newPhone.assertShows("Refunded €9.00");
+    phones.assertLedger("Replaced seller", 0, 0);
+  }
+
+  @Test
+  void cancelledSale_onATillWithoutRefunds_isPassedToTheOwner() throws IOException {
+    WalletTab customer = phones.enrolPayer("Kiosk customer");
+    WalletTab owner = phones.enrolWallet("Kiosk", 0);
+    WalletTab till = enrolTill("Kiosk", "Ben");
+    till.requestPayment("9");
+    String request = till.copyCode();
+    till.tapButtons("Cancel sale");
+    customer.payRequest(request, "€9.00");
+    customer.assertShows("Today €9.00 Pending €0.00");
+    till.synchronize();
+    owner.synchronize();
+    owner.assertShows("Ben");
+
+    till.tapButtons("The owner must refund €9.00. Tap for the code.");
+    owner.tapButtons("Scan");
+    owner.scanUntilShown(till, "goes back to");
+    owner.tapButtons("Refund €9.00");
+
+    owner.assertShows("Refunded €9.00");
+    till.synchronize();
+    till.assertShows("Refunded €9.00");
+    phones.assertLedger("Kiosk", 0, 0);
+  }
+
+  /** Adds a device that may not refund. */
+  private WalletTab enrolTill(String walletName, String deviceName) throws IOException {
+    String output =
+        cluster.test.runCommand("bank", "device", "add", walletName, deviceName, "--no-refunds");
+    WalletTab till = phones.openWithoutWallet();
+    till.openFragment(output.replaceFirst("(?s).*#(code=[\\w-]+).*", "$1"));
+    till.tapButtons("Set up my wallet");
+    till.assertShows(walletName, "Selling as " + deviceName);
+    return till;
   }
 
   private static String exportCsv(WalletTab tab) throws IOException {

@@ -40,7 +40,8 @@ class WebWalletRestoreTest {
                 .containsPattern("7.00.* receipt")
                 .containsPattern("2.00.* allowance"));
     phones.reconnectPhone(customer);
-    customer.assertShows("Ready to spend €0.00");
+    customer.assertShows("Ready to spend €0.00", "May be claimed", "€9.00 was lost in a failure");
+    customer.assertLacks("Rejected");
 
     test.runCommand("bank", "claims", "pay", "--all", "--override-hold");
     seller.synchronize();
