@@ -1,0 +1,18 @@
+# A payment read "No money has moved" and was then charged
+
+`web_claimed_payment_shown_as_rejected`
+
+**Found by.** An independent model, testing release 0.6.0 in Chromium. Its report has steps and no script.
+
+**Symptom.** A restore lost an allowance. The customer read "Rejected", while the seller's phone filed a claim that the bank later
+paid from his balance.
+
+**Cause.** A phone recognized a claim only if it held the evidence itself.
+
+**Fix.** `isClaimable` also covers a payer whose own payment is `forged` or `unknown_payee`, and a seller who knew the payment
+only from the statement. They read "May be claimed", and the home screen shows the amount. "Claimed" was rejected for them,
+because they cannot know whether the other phone has filed it.
+
+**Test.** `WebWalletRestoreTest.restore_losesTheAllowance_salesBecomeClaimsThatTheBankPays`.
+
+**Cost.** None in formats or availability.
