@@ -60,6 +60,14 @@ final class AdminService implements ServiceHandler, AutoCloseable {
       }
       return CompletableFuture.completedFuture(Cbor.encode(true));
     }
+    if (replica.getGroup().isExportOnly()
+        && (request instanceof AdminRequest.ReadLog
+            || request instanceof AdminRequest.GetBackupLogIndex)) {
+      throw new IllegalArgumentException(
+          "shard "
+              + request.shard()
+              + " is export-only, and a continuous backup may hold commits that it has lost");
+    }
     if (request instanceof AdminRequest.ReadLog read) {
       return LogExport.readChunk(replica.getGroup(), read.fromIndex(), executor)
           .thenApply(Cbor::encode);

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -28,6 +29,7 @@ final class BacklogReporter {
   private final Set<Integer> reportingShards = new HashSet<>();
   private final Map<Integer, ShardTimeConverter> convertersByShard = new HashMap<>();
   private final Map<Integer, Long> nextIdleReportMillisByShard = new HashMap<>();
+  private final Set<Integer> answeringShards = ConcurrentHashMap.newKeySet();
   private volatile boolean isStopped;
 
   BacklogReporter(int gatewayId, ShardClient client, IntToLongFunction oldestReceivedAtNanos) {
@@ -40,6 +42,13 @@ final class BacklogReporter {
 
   void stop() {
     isStopped = true;
+  }
+
+  /**
+   * Counts the shards that have not answered a report since the start or a timeout. Thread-safe.
+   */
+  int countUnreachableShards() {
+    return client.getTopology().shards().size() - answeringShards.size();
   }
 
   private void sendReports() {
@@ -87,11 +96,13 @@ final class BacklogReporter {
         .whenComplete(
             (result, error) -> {
               if (error instanceof ShardUnavailableException failure && !failure.isOverloaded()) {
+                answeringShards.remove(shard);
                 sendReport(shard);
                 return;
               }
               reportingShards.remove(shard);
               if (error == null) {
+                answeringShards.add(shard);
                 converter.recordResponse(result.timeMillis(), scheduler.getNowMillis());
                 if (!hasBacklog && oldestMillis > 0) {
                   nextIdleReportMillisByShard.put(shard, nextIdleReportMillis);

@@ -123,6 +123,8 @@ public final class PacketPipeline implements AutoCloseable {
             () -> lastOverloadNanos = scheduler.getNowNanos());
     retrySchedule = new RetryAfterScheduler(scheduler.getNowNanos());
     reporter = new BacklogReporter(gatewayId, client, this::findOldestReceivedAtNanos);
+    Gauge.builder("offpay.gateway.unreachable.shards", reporter::countUnreachableShards)
+        .register(registry);
     Gauge.builder("offpay.gateway.crypto.backlog", packets::getBacklogSeconds)
         .baseUnit("seconds")
         .register(registry);

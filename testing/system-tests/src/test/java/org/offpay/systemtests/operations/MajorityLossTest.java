@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.offpay.admin.ServerId;
 import org.offpay.ledger.api.FlushOutbox;
 import org.offpay.ledger.api.command.SetFeedCursor;
+import org.offpay.ledgerclient.admin.NodeAdminClient;
 import org.offpay.ledgerclient.shard.ShardUnavailableException;
 import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.LocalClusterOptions;
@@ -72,6 +73,10 @@ class MajorityLossTest {
     assertThatThrownBy(
             cluster.getAdmin().getLedger().callShard(0, new SetFeedCursor("core", 0), 2_000)::join)
         .hasCauseInstanceOf(ShardUnavailableException.class);
+    NodeAdminClient leader =
+        new NodeAdminClient(
+            cluster.getAdmin().getLedger().getShardClient(), cluster.waitForLeader(0).index());
+    assertThatThrownBy(leader.readLog(0, 1)::join).hasMessageContaining("export-only");
     test.restoreCluster(backup);
     assertThat(test.uploadPayment(payment)).isEqualTo(receipt);
     test.settlePayment(payer.createPayment(1, payee, 20));

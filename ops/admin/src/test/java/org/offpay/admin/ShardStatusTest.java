@@ -1,0 +1,46 @@
+package org.offpay.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.offpay.cluster.config.Topology;
+import org.offpay.cluster.config.Topology.ShardState;
+import org.offpay.ledgerclient.shard.ReplicaRole;
+import org.offpay.ledgerclient.shard.ReplicaStatus;
+
+class ShardStatusTest {
+  @Test
+  void listProblems_joiningShardOrOldOutbox_isReported() {
+    assertThat(listProblems(ShardState.ACTIVE, 1_000)).isEmpty();
+    assertThat(listProblems(ShardState.ACTIVE, 49_000))
+        .containsExactly("shard 0: a credit is undelivered after 49 s");
+    assertThat(listProblems(ShardState.JOINING, 0))
+        .singleElement()
+        .asString()
+        .contains("add-shards");
+  }
+
+  private static List<String> listProblems(ShardState state, long outboxAgeMillis) {
+    ReplicaStatus leader =
+        new ReplicaStatus(
+            0,
+            ReplicaRole.LEADER,
+            1,
+            0,
+            List.of(0),
+            9,
+            9,
+            true,
+            List.of(),
+            "",
+            0,
+            0,
+            outboxAgeMillis,
+            0);
+    return new ShardStatus(new Topology.Shard(0, List.of(0), 0, state), 0, Map.of(0, leader))
+        .listProblems(Set.of());
+  }
+}
