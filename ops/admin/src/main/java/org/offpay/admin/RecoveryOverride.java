@@ -39,10 +39,12 @@ public final class RecoveryOverride {
     if (waitsByShard.isEmpty()) {
       throw new IllegalStateException(
           awaitedNodeIds.isEmpty()
-              ? node + " has no wait that an override can end"
+              ? node
+                  + " has no wait that an override can end. If it waits for a leader, override the other members that wait; if none does, restart it and repeat this"
               : describeWait()
                   + ", and an override needs a running majority with at least one log: start the lost nodes with empty disks, or restore a backup");
     }
+    listExportOnlyShards().forEach(this::requireExportableShard);
   }
 
   public String describeWait() {
@@ -67,7 +69,6 @@ public final class RecoveryOverride {
 
   public void endWaits() {
     if (!listExportOnlyShards().isEmpty()) {
-      listExportOnlyShards().forEach(this::requireExportableShard);
       requireStoppedGateways();
     }
     waitsByShard.forEach(
@@ -86,6 +87,15 @@ public final class RecoveryOverride {
       throw new IllegalStateException(
           "shard %d has a leader, so it has lost nothing: repair the links of %s"
               .formatted(shardId, node));
+    }
+    ReplicaStatus waiting = shard.replicas().get(node.index());
+    for (int nodeId : waiting == null ? awaitedNodeIds : waiting.awaitedNodeIds()) {
+      ReplicaStatus awaited = shard.replicas().get(nodeId);
+      if (awaited != null && awaited.role() != ReplicaRole.FAILED) {
+        throw new IllegalStateException(
+            "%s waits in shard %d for %s, which is running: let it finish its start, or repair their link"
+                .formatted(node, shardId, ServerId.ofNode(nodeId)));
+      }
     }
     for (int nodeId : shard.replicas().keySet()) {
       // A node of release 0.6.0 refuses this request, and would serve clients as a leader.

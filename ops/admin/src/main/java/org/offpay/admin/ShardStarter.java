@@ -105,20 +105,18 @@ final class ShardStarter {
     return isAccepted;
   }
 
+  /** A shard that is gaining its second member still has only one. */
   private void confirmSoleMember(ShardStatus shard) {
-    List<Integer> nodeIds = shard.placement().replicas();
-    if (shard.replicas().size() == 1 && nodeIds.equals(listRecoveringNodes(shard))) {
+    int shardId = shard.placement().id();
+    for (int nodeId : listRecoveringNodes(shard)) {
       // The cached topology, from which the placement comes, may be older than cluster.json.
-      boolean hasOtherMember =
-          admin.getDirectory().readTopology().shards().stream()
-              .anyMatch(
-                  other ->
-                      other.id() == shard.placement().id() && !other.replicas().equals(nodeIds));
-      if (!hasOtherMember) {
-        endWait(
-            nodeIds.get(0),
-            shard.placement().id(),
-            new RecoveryWait(RecoveryConsent.SOLE_MEMBER, ""));
+      if (shard.isSoleMember(nodeId)
+          && admin.getDirectory().readTopology().shards().stream()
+              .allMatch(
+                  saved ->
+                      saved.id() != shardId
+                          || shard.placement().replicas().containsAll(saved.replicas()))) {
+        endWait(nodeId, shardId, new RecoveryWait(RecoveryConsent.SOLE_MEMBER, ""));
       }
     }
   }

@@ -87,6 +87,20 @@ public record ShardStatus(
         : describeProblem("moving from nodes " + memberIds.get() + " to " + placement.replicas());
   }
 
+  /** Returns whether neither the placement nor a report shows a member beside {@code nodeId}. */
+  boolean isSoleMember(int nodeId) {
+    List<Integer> placedIds = placement.replicas();
+    ReplicaStatus member = replicas.get(nodeId);
+    return member != null
+        && placedIds.contains(nodeId)
+        && placedIds.size() <= 2
+        && placedIds.stream()
+            .map(replicas::get)
+            .allMatch(
+                replica -> replica != null && List.of(nodeId).containsAll(replica.memberIds()))
+        && replicas.values().stream().allMatch(replica -> replica.term() <= member.term());
+  }
+
   /** Returns the nodes of the placement that are not yet members, and run no working replica. */
   List<Integer> listFailedNewNodes() {
     List<Integer> memberIds =

@@ -57,8 +57,11 @@ class RecoveryTest extends ClusterTestBase {
   void overrideRecovery_floorIsUnreachable_allowsAnElection() throws IOException {
     recoverNode2WithoutCatchingUp();
 
-    assertThat(node2.getGroup().grantConsent(RecoveryConsent.RESUME)).isFalse();
-    assertThat(node2.getGroup().grantConsent(RecoveryConsent.EXPORT_ONLY)).isTrue();
+    // Only new rounds can tell whether a running member holds the floor.
+    assertThat(node2.getGroup().findAwaitedConsent()).isEmpty();
+    node2.kill();
+    node2.start();
+    cluster.waitUntil(() -> node2.getGroup().grantConsent(RecoveryConsent.EXPORT_ONLY));
 
     cluster.commitValues(1);
     assertThat(node3.getGroup().isExportOnly()).isTrue();
@@ -201,6 +204,28 @@ class RecoveryTest extends ClusterTestBase {
     cluster.waitUntil(() -> node2.getStatus().detail().contains("behind its recovery record"));
     node3.start();
     cluster.waitUntilConverged();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 500})
+  void start_rebootedTwiceWithADamagedLog_countsTowardNoIntactMajority(int offset)
+      throws IOException {
+    cluster.startNodes(3);
+    node3.kill();
+    cluster.commitValues(10);
+    node1.kill();
+    node2.kill();
+    node2.deleteRecoveryRecord();
+    flipByte(node2.listFiles("log").get(0), offset);
+    node3.start();
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      node2.start();
+
+      cluster.waitUntil(() -> node2.getGroup().findAwaitedConsent().isPresent());
+      assertThat(node2.getGroup().grantConsent(RecoveryConsent.RESUME)).isFalse();
+      node2.kill();
+    }
   }
 
   @Test

@@ -13,6 +13,7 @@ import org.offpay.consensus.RaftGroup;
 import org.offpay.consensus.format.Encoding;
 import org.offpay.consensus.format.Members;
 import org.offpay.io.Checksums;
+import org.offpay.io.FileIo;
 
 /**
  * The stored form of an entry: {@code checksum:i32 payload_length:i32 term:i64 index:i64 type:u8
@@ -64,6 +65,31 @@ record LogRecord(ByteBuffer header, ByteBuffer payload) {
     } catch (EOFException e) {
       return null;
     }
+  }
+
+  /**
+   * Returns whether an intact record of a later index than {@code index} follows {@code offset}.
+   */
+  static boolean hasLaterRecord(Path file, FileChannel channel, long offset, long index, int salt)
+      throws IOException {
+    ByteBuffer bytes = FileIo.readFully(channel, offset, Math.toIntExact(channel.size() - offset));
+    for (int position = HEADER_BYTES; position + HEADER_BYTES <= bytes.limit(); position++) {
+      byte type = bytes.get(position + TYPE_OFFSET);
+      long laterIndex =
+          type == DATA || type == CONFIGURATION ? bytes.getLong(position + INDEX_OFFSET) : 0;
+      if (laterIndex > index
+          && laterIndex <= index + position / HEADER_BYTES
+          && read(file, channel, offset + position, laterIndex, salt) != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether the bytes at {@code offset} name {@code index}, whatever their checksum. */
+  static boolean hasIndex(FileChannel channel, long offset, long index) throws IOException {
+    return channel.size() >= offset + HEADER_BYTES
+        && FileIo.readFully(channel, offset, HEADER_BYTES).getLong(INDEX_OFFSET) == index;
   }
 
   int getSizeBytes() {

@@ -92,6 +92,26 @@ final class Segment implements Closeable {
     return segment;
   }
 
+  /** Returns whether {@code file} has a first record, which shares its sector with the header. */
+  static boolean hasFirstRecord(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      return LogRecord.hasIndex(channel, HEADER_BYTES, parseFirstIndex(file));
+    }
+  }
+
+  /**
+   * Returns whether the first invalid record precedes a valid or unreadable one, unlike a torn
+   * write.
+   */
+  boolean hasRecordAfterGap() {
+    try {
+      return LogRecord.hasLaterRecord(
+          file, channel, getSizeBytes(), getLastIndex() + 1, header.salt());
+    } catch (IOException e) {
+      return true;
+    }
+  }
+
   /** Returns the segment files of {@code directory} in log order. */
   static List<Path> listFiles(Path directory) throws IOException {
     return FileIo.listDirectory(directory).stream()

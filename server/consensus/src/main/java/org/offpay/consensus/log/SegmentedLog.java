@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +80,15 @@ public final class SegmentedLog implements Closeable {
         publishSegment(Segment.open(file, visitor));
       }
     }
+  }
+
+  /** Returns whether a {@link #load} has cut the log at damage since {@link #clearLossMarker}. */
+  public boolean hasLossMarker() {
+    return Files.exists(getLossMarker());
+  }
+
+  public void clearLossMarker() throws IOException {
+    Files.deleteIfExists(getLossMarker());
   }
 
   /** Returns the index of the first stored entry, or 1 if there is none. */
@@ -222,8 +232,14 @@ public final class SegmentedLog implements Closeable {
         throw e; // It may hold entries, so it is set aside instead of deleted.
       }
       logger.warn("Deleting the last log segment, which has no valid header: {}", e.getMessage());
+      if (Segment.hasFirstRecord(file)) {
+        markLostEntries(file);
+      }
       Segment.deleteFile(file);
       return;
+    }
+    if (segment.hasRecordAfterGap()) {
+      markLostEntries(file);
     }
     if (segment.getLastIndex() < segment.getFirstIndex()) {
       segment.delete();
@@ -231,6 +247,16 @@ public final class SegmentedLog implements Closeable {
       segment.truncateAfter(segment.getLastIndex());
       publishSegment(segment);
     }
+  }
+
+  /** The marker is durable before the cut removes the evidence. */
+  private void markLostEntries(Path file) throws IOException {
+    logger.error("{} is damaged, and is cut before entries that may have been acknowledged", file);
+    DurableFiles.write(getLossMarker(), new byte[0]);
+  }
+
+  private Path getLossMarker() {
+    return directory.resolve("lost-entries");
   }
 
   private void publishSegment(Segment segment) {

@@ -157,7 +157,7 @@ public final class RecoveryRounds {
     if (members.getAllIds().equals(List.of(localNodeId))) {
       return new Wait(
           List.of(),
-          "its log names no other member; it waits for 'offpay status' to confirm that the shard has not grown since",
+          "its log names no other member; it waits for 'offpay status' to reach every node of the shard and confirm that",
           RecoveryConsent.SOLE_MEMBER);
     }
     return null;

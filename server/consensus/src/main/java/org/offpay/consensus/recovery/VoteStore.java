@@ -84,13 +84,6 @@ public final class VoteStore implements RaftMetaStorage, Closeable {
     saveState(new VoterState(highestTerm, localNodeId, floor));
   }
 
-  /** Discards the entries between the local log and the floor, if the group is export-only. */
-  public synchronized void clearFloor() throws IOException {
-    if (state.term() >= RecoveryRounds.EXPORT_ONLY_TERM) {
-      saveState(state.withFloor(EntryId.NONE));
-    }
-  }
-
   /** Rewrites a damaged file from memory, and returns whether it did. */
   public synchronized boolean repairFile() throws IOException {
     if (state.equals(VoterState.INITIAL) || !DurableFiles.repairFile(file, state.encode())) {

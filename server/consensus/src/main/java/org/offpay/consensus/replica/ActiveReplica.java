@@ -33,7 +33,6 @@ import org.offpay.consensus.leader.MembershipReconciler;
 import org.offpay.consensus.leader.ProgressWatchdog;
 import org.offpay.consensus.network.RequestHeader;
 import org.offpay.consensus.recovery.MemberReport;
-import org.offpay.consensus.recovery.RecoveryRounds;
 import org.offpay.consensus.recovery.StateQuery;
 import org.offpay.consensus.recovery.VoteStore;
 import org.offpay.ledgerclient.shard.ReplicaRole;
@@ -214,12 +213,6 @@ final class ActiveReplica<P extends Proposal> {
 
   ByteBuffer answerProbe(int requesterId) {
     return health.answerProbe(requesterId);
-  }
-
-  /** Makes the group export-only, and then supports candidates behind the recovery floor. */
-  void discardFloor() throws IOException {
-    node.endTerm(Math.max(RecoveryRounds.EXPORT_ONLY_TERM, storage.getVotes().getTerm()));
-    storage.getVotes().clearFloor();
   }
 
   void resignLeadership() {

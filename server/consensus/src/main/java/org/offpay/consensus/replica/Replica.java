@@ -213,11 +213,7 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
 
   @Override
   public Optional<RecoveryConsent> findAwaitedConsent() {
-    boolean isWaitingForFloor =
-        findRunning().filter(replica -> replica.getLeaderId().isEmpty()).isPresent()
-            && !startup.getStorage().getVotes().hasReachedFloor();
-    return Optional.ofNullable(
-        isWaitingForFloor ? RecoveryConsent.EXPORT_ONLY : startup.getProgress().consent());
+    return Optional.ofNullable(startup.getProgress().consent());
   }
 
   @Override
@@ -226,12 +222,7 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
       return false;
     }
     logger.info("An operator has given consent {} to group {}", consent, getGroupId());
-    ActiveReplica<P> replica = findRunning().orElse(null);
-    if (replica == null) {
-      startup.setConsent(consent);
-    } else if (consent == RecoveryConsent.EXPORT_ONLY) {
-      context.workers().execute(() -> context.failureHandler().runOrFail(replica::discardFloor));
-    }
+    startup.setConsent(consent);
     return true;
   }
 

@@ -65,17 +65,19 @@ final class ReplicaStartup implements Closeable {
                   progress = wait;
                   return consent != null;
                 });
-    if (getStorage().getRecord().hasStateAtStart()
-        && getRestarts().getIncarnations().isSuperseded()) {
-      // These files are known to be an old copy, so they count toward no intact majority.
-      localReport = requireNonNull(localReport).withUnknownLoss();
-    }
+    // A shutdown record or a later incarnation may have revealed a loss.
+    MemberReport report = getStorage().createReport();
+    boolean isOldCopy =
+        getStorage().getRecord().hasStateAtStart()
+            && getRestarts().getIncarnations().isSuperseded();
+    localReport = isOldCopy ? report.withUnknownLoss() : report;
     Optional<Members> members =
         cause.isEmpty()
             ? Optional.of(requireNonNull(localReport).members())
             : recoverReplica(cause.get());
     if (members.isPresent()) {
       getRestarts().deleteShutdownRecord();
+      getStorage().getLog().clearLossMarker();
       repairSnapshot(members.get(), cause.isPresent() || getStorage().hasFailureMarker());
     }
     progress = createProgress("it is loading its snapshot");

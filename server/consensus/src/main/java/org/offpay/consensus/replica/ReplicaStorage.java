@@ -178,8 +178,10 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
   MemberReport createReport() {
     EntryId tail = getDurableTail();
     EntryId promisedTail = votes.getPromisedTail();
-    if (promisedTail.equals(EntryId.NONE)
-        && Files.exists(context.options().directory().resolve(CORRUPT))) {
+    boolean isSetAside =
+        promisedTail.equals(EntryId.NONE)
+            && Files.exists(context.options().directory().resolve(CORRUPT));
+    if (isSetAside || (log.hasLossMarker() && !record.hasStateAtStart())) {
       promisedTail = MemberReport.UNKNOWN_TAIL;
     }
     return new MemberReport(
