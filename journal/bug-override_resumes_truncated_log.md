@@ -10,4 +10,4 @@
 
 **Cost.** A start reads the unused rest of one segment.
 
-**Still open.** Damage in the very last record cannot be told from a torn write. It loses that entry only together with a reboot, a member that lacks the entry, a lost third member and an override.
+**Still open** (`override_resumes_damaged_log_end`). Damage that no valid record follows cannot be told from a torn write. It loses entries only together with a reboot, a member that lacks them, a lost third member and an override.

@@ -12,4 +12,4 @@
 
 **Cost.** Such a replica needs its witness's answer at its next start even without a reboot, or the unused token would later confirm an old image. So if C is down, B is stopped, A fails, and then B and C start, they wait for A or for `override-recovery`, which loses nothing here.
 
-**Still open.** After a power loss, or if the other member fails during the reboot, the shard needs that member or the override.
+**Still open** (`power_loss_with_member_down`). After a power loss, or if the other member fails during the reboot, the shard needs that member or the override.
