@@ -37,6 +37,8 @@ import org.offpay.gateway.packets.PacketCrypto;
 import org.offpay.gateway.packets.PacketPipeline;
 import org.offpay.gateway.packets.RequestVerifier;
 import org.offpay.gateway.routes.JsonApi;
+import org.offpay.gateway.spool.CopyReplayer;
+import org.offpay.gateway.spool.NodeCopies;
 import org.offpay.gateway.spool.Spool;
 import org.offpay.gateway.sync.PublicPort;
 import org.offpay.gateway.sync.SyncService;
@@ -127,6 +129,13 @@ public final class GatewayServer implements AutoCloseable {
     RequestVerifier requestVerifier =
         addResource(RequestVerifier.start(batchVerifier, ledger.getShardClient()));
     PacketCrypto crypto = new BatchPacketCrypto(batchVerifier, requestVerifier);
+    CopyReplayer copyReplayer =
+        addResource(
+            new CopyReplayer(
+                config.gatewayId(),
+                ledger.getShardClient(),
+                spool,
+                dataDirectory.resolve("spool").resolve("copies-checked")));
     PacketPipeline pipeline =
         addResource(
             new PacketPipeline(
@@ -135,9 +144,12 @@ public final class GatewayServer implements AutoCloseable {
                 workers,
                 crypto,
                 spool,
+                new NodeCopies(
+                    config.gatewayId(), ledger.getShardClient(), copyReplayer::holdsExpiry),
                 budget,
                 CACHE_CAPACITY,
                 registry));
+    copyReplayer.startPolling(pipeline::replayCopies);
 
     JsonApi api =
         addResource(

@@ -142,6 +142,9 @@ public final class NodeServer implements AutoCloseable {
         () -> clock.updateCap(replicas.getLatestTimeMillis()), 1, 1, TimeUnit.SECONDS);
     ShardServer.registerServices(
         server, new ReplicaRouter(nodeId, replicas, () -> topology.getCurrent().version()));
+    server.register(
+        Service.PACKET_COPIES,
+        addComponent(new PacketCopyService(dataPath.resolve("packet-copies"), System::nanoTime)));
     server.register(Service.VERDICT_CACHE, new EmptyVerdictCache());
     client.getDocuments().watchDocument(DocumentType.OPAQUE_KEY_RING, new byte[0]);
     client.getDocuments().watchDocument(DocumentType.OPAQUE_POLICY, new byte[0]);

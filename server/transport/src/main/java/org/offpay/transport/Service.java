@@ -19,6 +19,8 @@ public enum Service {
   LEGACY_BALANCES(9),
   /** The queries of balance reads, in batches. */
   BALANCES(10),
+  /** The second copies of packets that gateways have answered with {@code pending}. */
+  PACKET_COPIES(11),
   /** A newer topology for a node that has not reached shard 0 since its start. */
   TOPOLOGY_OFFER(12);
 
@@ -35,7 +37,7 @@ public enum Service {
   boolean allowsRole(Role role) {
     return switch (this) {
       case SHARD, STATUS, TOPOLOGY -> true;
-      case PAYMENTS, VERDICT_CACHE -> role.isGateway();
+      case PAYMENTS, VERDICT_CACHE, PACKET_COPIES -> role.isGateway();
       case RAFT, RECOVERY, TOPOLOGY_OFFER -> role == Role.NODE;
       case BALANCES, LEGACY_BALANCES -> role != Role.NODE;
       case ADMINISTRATION -> role == Role.OPERATOR;

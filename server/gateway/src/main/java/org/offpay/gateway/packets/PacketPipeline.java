@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.budget.WorkClass;
 import org.offpay.gateway.spool.Partition;
+import org.offpay.gateway.spool.RemoteCopies;
 import org.offpay.gateway.spool.Spool;
 import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.protocol.PacketHeader;
@@ -74,6 +75,7 @@ public final class PacketPipeline implements AutoCloseable {
 
   final Scheduler scheduler;
   final Spool spool;
+  final RemoteCopies copies;
   final PacketMetrics metrics;
 
   private final ShardClient client;
@@ -102,10 +104,12 @@ public final class PacketPipeline implements AutoCloseable {
       Workers workers,
       PacketCrypto crypto,
       Spool spool,
+      RemoteCopies copies,
       ByteBudget budget,
       int cacheCapacity,
       MeterRegistry registry) {
     this.spool = spool;
+    this.copies = copies;
     this.budget = budget;
     client = cluster.getShardClient();
     scheduler = client.getScheduler();
@@ -175,6 +179,20 @@ public final class PacketPipeline implements AutoCloseable {
    */
   public long getBatchDelayNanos(long leadNanos) {
     return client.getBatchingDelayNanos(PacketScheduler.BATCH_LEAD_NANOS + leadNanos);
+  }
+
+  /** Replays packets that another machine keeps, and returns those that remain undecided. */
+  public CompletableFuture<List<byte[]>> replayCopies(List<byte[]> copiedPackets) {
+    if (copiedPackets.isEmpty()) {
+      return CompletableFuture.completedFuture(copiedPackets);
+    }
+    return submitReplay(copiedPackets, scheduler.getNowNanos() - Spool.UNKNOWN_AGE_NANOS)
+        .thenApply(
+            replay ->
+                IntStream.range(0, copiedPackets.size())
+                    .filter(index -> replay.getVerdict(index) == null)
+                    .mapToObj(copiedPackets::get)
+                    .toList());
   }
 
   public ByteBudget getBudget() {
@@ -290,6 +308,9 @@ public final class PacketPipeline implements AutoCloseable {
   /** Reads the uploads first, because a packet leaves them only once it is in the spool. */
   private long findOldestReceivedAtNanos(int shard) {
     long nowNanos = scheduler.getNowNanos();
+    if (copies.holdsExpiry(shard)) {
+      return nowNanos - Spool.UNKNOWN_AGE_NANOS;
+    }
     long oldestNanos;
     synchronized (this) {
       oldestNanos =

@@ -162,7 +162,8 @@ final class Upload {
     for (int index = 0; index < storages.length; index++) {
       boolean isDeferred = submission.getAwaitedPartition(index) != null;
       deferredCount +=
-          isDeferred && storages[index] != Storage.PENDING && storages[index] != Storage.WRITING
+          isDeferred
+                  && (storages[index] == Storage.MEMORY || storages[index] == Storage.WRITE_FAILED)
               ? 1
               : 0;
     }
@@ -225,12 +226,18 @@ final class Upload {
     if (senderState == SenderState.WAITING && !isTimely) {
       return CompletableFuture.completedFuture(Storage.WRITE_FAILED);
     }
-    Storage success = isTimely ? Storage.PENDING : Storage.DURABLE;
     Storage failure = isRefused ? Storage.DISCARDED : Storage.WRITE_FAILED;
+    CompletableFuture<Storage> success =
+        isTimely
+            ? pipeline
+                .copies
+                .storePackets(partition, packets)
+                .thenApply(isCopied -> isCopied ? Storage.PENDING : Storage.DURABLE)
+            : CompletableFuture.completedFuture(Storage.DURABLE);
     return pipeline
         .spool
         .appendPackets(partition, packets, submission.receivedAtNanos, Spool.Limit.DISK)
-        .thenApply(isDurable -> isDurable ? success : failure);
+        .thenCombine(success, (isDurable, storage) -> isDurable ? storage : failure);
   }
 
   private void resetFailedWrites() {

@@ -34,6 +34,9 @@ public final class Spool implements AutoCloseable {
     NONE
   }
 
+  /** The age of a packet from another process, whose wall clock cannot be trusted. */
+  public static final long UNKNOWN_AGE_NANOS = TimeUnit.DAYS.toNanos(3_650);
+
   // The disk space, in multiples of the capacity: of the partition REFUSED, and of all others.
   private static final int REFUSED_DISK_FACTOR = 4;
   private static final int DISK_FACTOR = 8;

@@ -25,9 +25,6 @@ class SpoolFile {
       Pattern.compile(
           "(shard-\\d{1,5}|unconfirmed|unopened|refused)_(\\d{1,18})_(\\d{1,18})(_v2)?\\.spool");
 
-  /** The wall clock may have changed since an earlier process wrote a file, so assume the worst. */
-  private static final long RECOVERED_AGE_NANOS = TimeUnit.DAYS.toNanos(3_650);
-
   private static final int BLOCK_BYTES = 4 << 10;
 
   // How long a file holds expiry while a part of it is unreadable, and while all of it is. The
@@ -86,7 +83,7 @@ class SpoolFile {
                   Partition.parse(name.group(1)),
                   Long.parseLong(name.group(2)),
                   Long.parseLong(name.group(3)),
-                  nowNanos - RECOVERED_AGE_NANOS);
+                  nowNanos - Spool.UNKNOWN_AGE_NANOS);
           file.path = path;
           file.byteCount = Files.size(path);
           files.add(file);

@@ -8,6 +8,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.offpay.api.wallet.BankInfo;
 import org.offpay.cluster.config.Address;
@@ -87,6 +88,7 @@ public record GatewayWarmUp(
                 workers,
                 crypto,
                 spool,
+                (partition, packets) -> CompletableFuture.completedFuture(false),
                 ByteBudget.createForHeap(),
                 CACHE_CAPACITY,
                 registry);

@@ -335,6 +335,17 @@ class PacketPipelineTest {
   }
 
   @Test
+  void uploadPackets_shardDownAndNoSecondCopy_answersRetryButSettles() {
+    gateway.canStoreCopies = false;
+    cluster.downShards.add(1);
+    assertThat(gateway.uploadPackets(cluster.createPackets(1, 3))).containsOnly(RETRY);
+
+    cluster.downShards.clear();
+
+    waitUntil(() -> cluster.decisions.size() == 3);
+  }
+
+  @Test
   void close_packetsOfConnectedSenderInProgress_settleAfterRestart() throws IOException {
     cluster.downShards.add(1);
     gateway.startUpload(cluster.createPackets(1, 3), true, 100);

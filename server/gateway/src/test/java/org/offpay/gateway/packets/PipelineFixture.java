@@ -31,6 +31,7 @@ public final class PipelineFixture implements Workers, AutoCloseable {
   public final ByteBudget budget = ByteBudget.createForHeap();
   public final Spool spool;
   public final PacketPipeline pipeline;
+  volatile boolean canStoreCopies = true;
   private final AtomicInteger jobCount = new AtomicInteger();
   private final CryptoWorkers workers = new CryptoWorkers(1);
 
@@ -55,7 +56,17 @@ public final class PipelineFixture implements Workers, AutoCloseable {
       throws IOException {
     budget.registerMetrics(registry);
     spool = spoolFactory.openSpool(registry);
-    pipeline = new PacketPipeline(0, cluster, this, crypto, spool, budget, 1 << 14, registry);
+    pipeline =
+        new PacketPipeline(
+            0,
+            cluster,
+            this,
+            crypto,
+            spool,
+            (partition, packets) -> CompletableFuture.completedFuture(canStoreCopies),
+            budget,
+            1 << 14,
+            registry);
   }
 
   /**

@@ -95,7 +95,17 @@ final class SimulatedGateway implements Cluster, NodeCaller, Scheduler {
       throw new UncheckedIOException(e);
     }
     SimulatedCpu cpu = new SimulatedCpu(this, packetsPerSecond);
-    pipeline = new PacketPipeline(id, this, cpu, cpu, spool, budget, 1 << 14, registry);
+    pipeline =
+        new PacketPipeline(
+            id,
+            this,
+            cpu,
+            cpu,
+            spool,
+            (partition, packets) -> CompletableFuture.completedFuture(true),
+            budget,
+            1 << 14,
+            registry);
   }
 
   boolean acceptsConnections() {

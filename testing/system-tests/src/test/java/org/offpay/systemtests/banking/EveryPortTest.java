@@ -53,17 +53,19 @@ class EveryPortTest {
 
   /** The table in docs/internals/internal-rpc.md. */
   private static final Map<Service, Set<Role>> PERMITTED_ROLES =
-      Map.of(
-          Service.SHARD, Set.of(Role.values()),
-          Service.PAYMENTS, Set.of(Role.GATEWAY),
-          Service.STATUS, Set.of(Role.values()),
-          Service.RAFT, Set.of(Role.NODE),
-          Service.RECOVERY, Set.of(Role.NODE),
-          Service.VERDICT_CACHE, Set.of(Role.GATEWAY),
-          Service.ADMINISTRATION, Set.of(Role.OPERATOR),
-          Service.LEGACY_BALANCES, Set.of(Role.GATEWAY, Role.OPERATOR, Role.AUDITOR),
-          Service.BALANCES, Set.of(Role.GATEWAY, Role.OPERATOR, Role.AUDITOR),
-          Service.TOPOLOGY, Set.of(Role.values()));
+      Map.ofEntries(
+          Map.entry(Service.PACKET_COPIES, Set.of(Role.GATEWAY)),
+          Map.entry(Service.SHARD, Set.of(Role.values())),
+          Map.entry(Service.PAYMENTS, Set.of(Role.GATEWAY)),
+          Map.entry(Service.STATUS, Set.of(Role.values())),
+          Map.entry(Service.TOPOLOGY_OFFER, Set.of(Role.NODE)),
+          Map.entry(Service.RAFT, Set.of(Role.NODE)),
+          Map.entry(Service.RECOVERY, Set.of(Role.NODE)),
+          Map.entry(Service.VERDICT_CACHE, Set.of(Role.GATEWAY)),
+          Map.entry(Service.ADMINISTRATION, Set.of(Role.OPERATOR)),
+          Map.entry(Service.LEGACY_BALANCES, Set.of(Role.GATEWAY, Role.OPERATOR, Role.AUDITOR)),
+          Map.entry(Service.BALANCES, Set.of(Role.GATEWAY, Role.OPERATOR, Role.AUDITOR)),
+          Map.entry(Service.TOPOLOGY, Set.of(Role.values())));
 
   private static final HttpClient HTTP = HttpClient.newHttpClient();
   private static ClusterDirectory directory;

@@ -132,7 +132,7 @@ class FixtureGenerator {
       assertThat(
               bank.uploadPackets(
                   0, List.of(payer.createPayment(0, payee, SPOOLED_AMOUNT).packet())))
-          .containsExactly(UploadResult.Undecided.PENDING);
+          .containsExactly(UploadResult.Undecided.RETRY);
       cluster.killServer(ServerId.ofGateway(0));
     }
     FileUtils.copyDirectory(

@@ -67,7 +67,7 @@ class DeliveredPaymentTest {
       SamplePayer payer = createShortLivedPayer();
       SamplePayment payment = payer.createPayment(0, payee, AMOUNT);
       cluster.killServer(NODE);
-      assertPending(List.of(payment.packet()));
+      assertOnlySpooled(List.of(payment.packet()));
       cluster.killServer(GATEWAY);
 
       cluster.startServer(NODE);
@@ -124,7 +124,7 @@ class DeliveredPaymentTest {
       List<List<byte[]>> requests =
           List.of(packets.subList(0, 750), packets.subList(750, packetCount));
       cluster.killServer(NODE);
-      requests.forEach(DeliveredPaymentTest.this::assertPending);
+      requests.forEach(DeliveredPaymentTest.this::assertOnlySpooled);
       cluster.killServer(GATEWAY);
       var damage =
           new FlippedBit(cluster.getDataDirectory(GATEWAY), "spool/*.spool", new Random(1));
@@ -156,7 +156,7 @@ class DeliveredPaymentTest {
           () -> {
             cluster.pauseServer(NODE);
             try {
-              assertPending(createPackets(forger, 10));
+              assertOnlySpooled(createPackets(forger, 10));
             } finally {
               cluster.resumeServer(NODE);
             }
@@ -198,7 +198,7 @@ class DeliveredPaymentTest {
         cluster.pauseServer(node);
       }
       cluster.startServer(GATEWAY);
-      waitUntilAsserted(() -> assertPending(List.of(payment.packet())));
+      waitUntilAsserted(() -> assertOnlySpooled(List.of(payment.packet())));
 
       for (ServerId node : healthyNodes) {
         cluster.resumeServer(node);
@@ -272,6 +272,13 @@ class DeliveredPaymentTest {
     return IntStream.range(0, count)
         .mapToObj(index -> payer.createPayment(index, payee, 1).packet())
         .toList();
+  }
+
+  /** A gateway that reaches no node has no second copy, so it must not answer pending. */
+  private void assertOnlySpooled(List<byte[]> packets) {
+    assertThat(test.getBank().uploadPackets(GATEWAY.index(), packets)).containsOnly(RETRY);
+    assertThat(cluster.getDataDirectory(GATEWAY).resolve("spool"))
+        .isDirectoryContaining("glob:**.spool");
   }
 
   private void assertPending(List<byte[]> packets) {

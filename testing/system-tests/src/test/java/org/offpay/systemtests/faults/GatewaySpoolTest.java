@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.offpay.systemtests.support.TestCluster.waitUntilAsserted;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -34,7 +36,7 @@ class GatewaySpoolTest {
     for (ServerId node : test.waitForReplicas(1)) {
       cluster.killServer(node);
     }
-    assertThat(test.getBank().uploadPackets(0, packets)).containsOnly(Undecided.PENDING);
+    assertThat(test.getBank().uploadPackets(0, packets)).containsOnly(Undecided.RETRY);
 
     cluster.killServer(ServerId.ofGateway(0));
     cluster.getServers().startAll();
@@ -42,6 +44,31 @@ class GatewaySpoolTest {
     waitUntilAsserted(() -> test.assertTransferred(payer, payee, PAYMENT_COUNT));
     assertThat(test.getBank().uploadUntilDecided(0, packets)).allMatch(Verdict::isReceipt);
     test.assertTransferred(payer, payee, PAYMENT_COUNT);
+    test.assertLedgerConsistent();
+  }
+
+  @Test
+  void gatewayLosesItsDisk_afterPending_settlesFromTheCopyOnANode() throws IOException {
+    LocalCluster cluster = test.getCluster();
+    SamplePayer payer = test.createPayer(1);
+    SampleWallet payee = test.createWallet(2);
+    List<byte[]> packets = List.of(payer.createPayment(0, payee, 7).packet());
+    List<ServerId> nodes = test.waitForReplicas(1);
+    cluster.killServer(nodes.get(0));
+    cluster.killServer(nodes.get(1));
+    assertThat(test.getBank().uploadPackets(0, packets)).containsOnly(Undecided.PENDING);
+
+    cluster.killServer(ServerId.ofGateway(0));
+    cluster.killServer(nodes.get(2));
+    Path dataDirectory = cluster.getDataDirectory(ServerId.ofGateway(0));
+    Files.move(dataDirectory, dataDirectory.resolveSibling("lost-gateway-data"));
+    cluster.getServers().startAll();
+
+    waitUntilAsserted(() -> test.assertTransferred(payer, payee, 7));
+    waitUntilAsserted(
+        () ->
+            assertThat(cluster.getDataDirectory(nodes.get(2)).resolve("packet-copies"))
+                .isEmptyDirectory());
     test.assertLedgerConsistent();
   }
 }

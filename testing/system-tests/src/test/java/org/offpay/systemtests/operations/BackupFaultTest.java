@@ -191,7 +191,7 @@ class BackupFaultTest {
     TestCluster.waitUntilAsserted(
         () ->
             assertThat(api.execute(PublicCalls.uploadPackets(List.of(payment.packet()))))
-                .containsExactly(UploadResult.Undecided.PENDING));
+                .containsExactly(UploadResult.Undecided.RETRY));
     old.getServers().stopAll();
     ServerId gateway = ServerId.ofGateway(0);
 

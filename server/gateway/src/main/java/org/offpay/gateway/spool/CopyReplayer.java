@@ -1,0 +1,207 @@
+package org.offpay.gateway.spool;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.offpay.cluster.config.Topology;
+import org.offpay.gateway.budget.ByteBudget;
+import org.offpay.gateway.budget.WorkClass;
+import org.offpay.io.DurableFiles;
+import org.offpay.ledger.api.Cbor;
+import org.offpay.ledgerclient.PacketCopyCall;
+import org.offpay.ledgerclient.PacketCopyCall.CopyFile;
+import org.offpay.ledgerclient.shard.ShardClient;
+import org.offpay.transport.Scheduler;
+import org.offpay.transport.Service;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replays the copies that any gateway has stored on the nodes, as the spool replays its own files.
+ * Confined to the client's scheduler.
+ */
+public final class CopyReplayer implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(CopyReplayer.class);
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long TIMEOUT_MILLIS = 5_000;
+
+  /** Long enough for the shard to get a backlog report that holds its expiry. */
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** How long a gateway with a new disk holds expiry for a silent node after another's answer. */
+  private static final long SILENT_NODE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private final ShardClient client;
+  private final Scheduler scheduler;
+  private final Spool spool;
+  private final Path markerFile;
+  private final Set<Integer> busyNodeIds = new HashSet<>();
+
+  /** The partition of each node's file that is being repeated. */
+  private final Map<Integer, Integer> repeatedPartitionsByNodeId = new HashMap<>();
+
+  /** The partitions that each node has listed in all of its answers. */
+  private final Map<Integer, Set<Integer>> initialPartitionsByNodeId = new HashMap<>();
+
+  /** Whether the nodes may hold copies of packets that this gateway has lost with its disk. */
+  private boolean isDiskNew;
+
+  private long firstAnswerNanos;
+  private long pollCount;
+  private volatile Function<List<byte[]>, CompletableFuture<List<byte[]>>> replayer =
+      CompletableFuture::completedFuture;
+  private volatile boolean isClosed;
+
+  /** {@code markerFile} is created once the nodes hold no copy from before the first start. */
+  public CopyReplayer(int gatewayId, ShardClient client, Spool spool, Path markerFile) {
+    this.client = client;
+    this.spool = spool;
+    this.markerFile = markerFile;
+    scheduler = client.getScheduler();
+    isDiskNew = !Files.exists(markerFile);
+    Topology topology = client.getTopology();
+    pollCount =
+        (long) gatewayId * topology.nodes().size() / Math.max(1, topology.gateways().size());
+  }
+
+  /** Call it after {@link Spool#startReplay}. {@code replayer} returns all undecided packets. */
+  public void startPolling(Function<List<byte[]>, CompletableFuture<List<byte[]>>> replayer) {
+    this.replayer = replayer;
+    scheduler.execute(this::pollNodes);
+  }
+
+  /** See {@link RemoteCopies#holdsExpiry}. */
+  public boolean holdsExpiry(int shard) {
+    List<Integer> partitions = List.of(shard, Partition.UNCONFIRMED.id());
+    return repeatedPartitionsByNodeId.values().stream().anyMatch(partitions::contains)
+        || (isDiskNew
+            && (awaitsNode()
+                || initialPartitionsByNodeId.values().stream()
+                    .flatMap(Set::stream)
+                    .anyMatch(partitions::contains)));
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+  }
+
+  private boolean awaitsNode() {
+    return initialPartitionsByNodeId.isEmpty()
+        || (initialPartitionsByNodeId.size() < client.getTopology().nodes().size()
+            && scheduler.getNowNanos() - firstAnswerNanos < SILENT_NODE_TIMEOUT_NANOS);
+  }
+
+  private void pollNodes() {
+    if (isClosed) {
+      return;
+    }
+    List<Integer> nodeIds = client.getTopology().nodes().stream().map(Topology.Node::id).toList();
+    pollNode(nodeIds.get((int) (pollCount++ % nodeIds.size())), null);
+    if (isDiskNew) {
+      initialPartitionsByNodeId.keySet().retainAll(nodeIds);
+      nodeIds.stream()
+          .filter(nodeId -> !initialPartitionsByNodeId.containsKey(nodeId))
+          .forEach(nodeId -> pollNode(nodeId, null));
+      if (!awaitsNode() && initialPartitionsByNodeId.values().stream().allMatch(Set::isEmpty)) {
+        isDiskNew = false;
+        spool.scheduler.execute(this::createMarkerFile);
+      }
+    }
+    scheduler.scheduleTask(this::pollNodes, POLL_INTERVAL_NANOS);
+  }
+
+  /** Replays one file after another, until the node has none or one remains undecided. */
+  private void pollNode(int nodeId, @Nullable Long decidedFileId) {
+    ByteBudget.Lease lease =
+        isClosed || busyNodeIds.contains(nodeId)
+            ? null
+            : spool.budget.tryReserve(WorkClass.REPLAY, 0);
+    if (lease == null) {
+      return;
+    }
+    busyNodeIds.add(nodeId);
+    List<Integer> unavailable =
+        IntStream.range(Partition.UNCONFIRMED.id(), client.getTopology().shards().size())
+            .filter(id -> !spool.availability.test(new Partition(id)))
+            .boxed()
+            .toList();
+    var call = new PacketCopyCall(null, decidedFileId, new PacketCopyCall.Fetch(unavailable));
+    client
+        .callNode(nodeId, Service.PACKET_COPIES, Cbor.encode(call), TIMEOUT_MILLIS)
+        .thenComposeAsync(
+            response ->
+                handleResult(nodeId, Cbor.decode(response, PacketCopyCall.Result.class), lease),
+            scheduler)
+        .whenCompleteAsync(
+            (fileId, error) -> {
+              lease.release();
+              busyNodeIds.remove(nodeId);
+              repeatedPartitionsByNodeId.remove(nodeId);
+              if (fileId != null) {
+                pollNode(nodeId, fileId);
+              }
+            },
+            scheduler);
+  }
+
+  /** Completes with the id of the result's file once all of its packets are decided, or null. */
+  private CompletableFuture<@Nullable Long> handleResult(
+      int nodeId, PacketCopyCall.Result result, ByteBudget.Lease lease) {
+    if (initialPartitionsByNodeId.isEmpty()) {
+      firstAnswerNanos = scheduler.getNowNanos();
+    }
+    initialPartitionsByNodeId
+        .computeIfAbsent(nodeId, unused -> new HashSet<>(result.partitions()))
+        .retainAll(result.partitions());
+    CopyFile file = result.file();
+    if (file == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    lease.forceResize(file.records().length);
+    SpoolCodec.Content content = SpoolCodec.decodeRecords(file.records());
+    if (content.isDamaged()) {
+      logger.warn(
+          "Copy file {} of node-{} is damaged; replaying its {} readable packets",
+          file.id(),
+          nodeId,
+          content.packets().size());
+    }
+    Partition partition = new Partition(file.partition());
+    return replayer
+        .apply(content.packets())
+        .thenComposeAsync(remaining -> repeatReplay(nodeId, partition, remaining), scheduler)
+        .<@Nullable Long>thenApply(remaining -> remaining.isEmpty() ? file.id() : null);
+  }
+
+  /**
+   * After a payment's upload deadline, its shard decides it only for a gateway that holds expiry.
+   */
+  private CompletableFuture<List<byte[]>> repeatReplay(
+      int nodeId, Partition partition, List<byte[]> remaining) {
+    if (remaining.isEmpty() || !spool.availability.test(partition)) {
+      return CompletableFuture.completedFuture(remaining);
+    }
+    repeatedPartitionsByNodeId.put(nodeId, partition.id());
+    return CompletableFuture.completedFuture(remaining)
+        .thenComposeAsync(replayer, task -> scheduler.scheduleTask(task, RETRY_DELAY_NANOS));
+  }
+
+  private void createMarkerFile() {
+    try {
+      DurableFiles.write(markerFile, new byte[0]);
+    } catch (IOException e) {
+      logger.warn("Cannot create {}: {}", markerFile, e.toString());
+    }
+  }
+}
