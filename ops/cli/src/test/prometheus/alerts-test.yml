@@ -103,3 +103,12 @@ tests:
         eval_time: 4m
         exp_samples:
           - { labels: '{alertname="OffpayBackupLagging"}', value: 1 }
+
+  - name: A spool error before the first scrape fires its alert
+    interval: 1m
+    input_series:
+      - { series: 'offpay_gateway_spool_errors_total', values: 1+0x3 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="OffpaySpoolErrors",alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{ labels: '{}', value: 1 }]

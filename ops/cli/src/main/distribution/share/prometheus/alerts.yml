@@ -39,7 +39,10 @@ groups:
           summary: "{{ $labels.instance }} has held a packet for {{ $value | humanizeDuration }}."
 
       - alert: OffpaySpoolErrors
-        expr: increase(offpay_gateway_spool_errors_total[5m]) > 0
+        # increase() alone would miss errors before the first scrape.
+        expr: >
+          increase(offpay_gateway_spool_errors_total[5m]) > 0
+          or (offpay_gateway_spool_errors_total > 0 unless offpay_gateway_spool_errors_total offset 5m)
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} cannot write or read its spool."

@@ -212,12 +212,13 @@ public final class ByteBudget {
         return false;
       }
       long nowNanos = clockNanos.getAsLong();
-      Lease victim = share.leasesByDeadline.first();
+      Lease oldest = share.evictableLeases.iterator().next();
+      Lease victim = nowNanos - oldest.deadlineNanos >= 0 ? oldest : share.leasesByDeadline.first();
       if (nowNanos - victim.deadlineNanos < 0) {
-        victim = share.evictableLeases.iterator().next();
-        if (!isSmallRequest || nowNanos - victim.evictableSinceNanos < MIN_TRANSFER_NANOS) {
+        if (!isSmallRequest || nowNanos - oldest.evictableSinceNanos < MIN_TRANSFER_NANOS) {
           return false;
         }
+        victim = oldest;
       }
       if (victim == this) {
         return false;

@@ -12,12 +12,15 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -56,6 +59,11 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
 
   /** After these, an upload that has arrived whole is refused if its client is still connected. */
   private static final int MAX_ADMISSION_RETRIES = 3;
+
+  private static final int RESPONSE_SLICE_BYTES = 16 << 10;
+
+  /** A read with a longer response gets 429 if the budget has no room for that. */
+  private static final int MAX_UNRESERVED_RESPONSE_BYTES = 512 << 10;
 
   private final Channel channel;
   private final Router router;
@@ -394,11 +402,16 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
     if (!channel.isOpen()) {
       return;
     }
-    FullHttpResponse message =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1,
-            HttpResponseStatus.valueOf(response.status()),
-            isHeadRequest ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(response.body()));
+    if (response.body().length > MAX_UNRESERVED_RESPONSE_BYTES
+        && request != null
+        && request.getMethod().equals(HttpMethod.GET.name())
+        && !lease.tryResize(response.body().length)) {
+      handleFailure(createOverloadError());
+      return;
+    }
+    HttpResponse message =
+        new DefaultHttpResponse(
+            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()));
     response.headers().forEach(message.headers()::add);
     message.headers().add(HttpHeaderNames.DATE, DateHeader.formatTime(System.currentTimeMillis()));
     if (response.status() != HttpURLConnection.HTTP_NOT_MODIFIED) {
@@ -407,15 +420,42 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
     HttpUtil.setKeepAlive(message.headers(), version, isKeepAlive);
 
     table.markIdle(this);
-    ChannelFuture write = channel.writeAndFlush(message);
+    ChannelFuture write = writeMessage(message, isHeadRequest ? new byte[0] : response.body());
     if (!write.isDone()) {
       if (lease.tryResize(response.body().length)) {
-        lease.allowEviction(this::evictConnection, 0, 0);
+        lease.allowEviction(this::evictConnection, 0, response.body().length);
       } else {
         drop(DropReason.BUFFER_LIMIT);
       }
     }
     write.addListener(result -> handleWriteResult(result.isSuccess()));
+  }
+
+  /** Writes a long body in slices, each of which shows that the client is reading. */
+  private ChannelFuture writeMessage(HttpResponse head, byte[] content) {
+    if (content.length <= RESPONSE_SLICE_BYTES) {
+      return channel.writeAndFlush(
+          new DefaultFullHttpResponse(
+              head.protocolVersion(),
+              head.status(),
+              Unpooled.wrappedBuffer(content),
+              head.headers(),
+              EmptyHttpHeaders.INSTANCE));
+    }
+    channel.write(head);
+    for (int offset = 0; offset < content.length; offset += RESPONSE_SLICE_BYTES) {
+      int endOffset = Math.min(content.length, offset + RESPONSE_SLICE_BYTES);
+      channel
+          .write(
+              new DefaultHttpContent(Unpooled.wrappedBuffer(content, offset, endOffset - offset)))
+          .addListener(
+              result -> {
+                if (result.isSuccess() && endOffset < content.length) {
+                  lease.allowEviction(this::evictConnection, endOffset, content.length);
+                }
+              });
+    }
+    return channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
   }
 
   /** Runs on any thread. */

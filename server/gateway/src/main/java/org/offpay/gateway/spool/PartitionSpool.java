@@ -44,6 +44,17 @@ final class PartitionSpool {
 
   private record Append(List<byte[]> packets, long receivedAtNanos) {}
 
+  private static final class WrittenPacket {
+    final long receivedAtNanos;
+
+    /** Null during the commit that writes it. */
+    @Nullable SpoolFile file;
+
+    WrittenPacket(long receivedAtNanos) {
+      this.receivedAtNanos = receivedAtNanos;
+    }
+  }
+
   private final Partition partition;
   private final Spool spool;
 
@@ -59,7 +70,7 @@ final class PartitionSpool {
   private final Map<SpoolFile, ByteBudget.Lease> replayingFiles = new HashMap<>();
 
   /** When recently written packets were received, so that later copies take no space. */
-  private final Map<PacketDigest, Long> writtenDigests = new HashMap<>();
+  private final Map<PacketDigest, WrittenPacket> writtenDigests = new HashMap<>();
 
   private @Nullable SpoolFile openFile;
   private int openPacketCount;
@@ -147,14 +158,21 @@ final class PartitionSpool {
       writtenDigests.clear();
     }
     List<byte[]> packets = new ArrayList<>();
+    List<WrittenPacket> records = new ArrayList<>();
+    Map<SpoolFile, Boolean> isIntactByFile = new HashMap<>();
     long oldestNanos = appends.get(0).receivedAtNanos();
     for (Append append : appends) {
       oldestNanos += Math.min(0, append.receivedAtNanos() - oldestNanos);
       for (byte[] packet : append.packets()) {
         PacketDigest digest = PacketDigest.compute(packet);
-        Long writtenNanos = writtenDigests.get(digest);
-        if (writtenNanos == null || writtenNanos - append.receivedAtNanos() > 0) {
-          writtenDigests.put(digest, append.receivedAtNanos());
+        WrittenPacket written = writtenDigests.get(digest);
+        if (written == null
+            || written.receivedAtNanos - append.receivedAtNanos() > 0
+            || (written.file != null
+                && !isIntactByFile.computeIfAbsent(written.file, this::isIntact))) {
+          WrittenPacket record = new WrittenPacket(append.receivedAtNanos());
+          writtenDigests.put(digest, record);
+          records.add(record);
           packets.add(packet);
         }
       }
@@ -178,12 +196,18 @@ final class PartitionSpool {
         file.receivedAtNanos = oldestNanos;
       }
       file.appendPackets(packets.subList(start, start + count));
+      records.subList(start, start + count).forEach(record -> record.file = file);
       if (openPacketCount == 0) {
         addFile(file);
       }
       openPacketCount += count;
       start += count;
     }
+  }
+
+  /** An overloaded gateway has no time to read refused packets again, and promises them nothing. */
+  private boolean isIntact(SpoolFile file) {
+    return partition.equals(Partition.REFUSED) || file.verifyChecksum();
   }
 
   private void schedulePoll() {

@@ -13,7 +13,9 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.offpay.io.Checksums;
 import org.offpay.io.DurableFiles;
 
 /**
@@ -54,6 +56,7 @@ class SpoolFile {
   long nextReplayNanos;
 
   private volatile @Nullable ReadFailure readFailure;
+  private final CRC32C appendedChecksum = new CRC32C();
   private Path path;
 
   SpoolFile(
@@ -105,7 +108,19 @@ class SpoolFile {
       Files.write(path, records, StandardOpenOption.APPEND);
       DurableFiles.sync(path);
     }
+    appendedChecksum.update(records);
     byteCount = Files.size(path);
+  }
+
+  /** Returns whether the file holds exactly what this process has appended to it. */
+  boolean verifyChecksum() {
+    try {
+      byte[] content = Files.readAllBytes(path);
+      return Checksums.computeCrc32c(content, 0, content.length)
+          == (int) appendedChecksum.getValue();
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   /** Skips unreadable blocks, and throws only if no block is readable. */

@@ -302,13 +302,30 @@ class HttpListenerTest {
     ServerResponse large = ServerResponse.ofContent("text/plain", new byte[LARGE_BYTES]);
     for (int index = 0; index < 4; index++) {
       ServerRequest request = startHeldRequest(connect(), 0);
-      budgetClockNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
+      budgetClockNanos.addAndGet(TimeUnit.SECONDS.toNanos(5));
       request.sendResponse(large);
     }
 
     await().until(() -> getDropCount("buffer_limit") == 1);
     assertThat(clients.get(0).readResponse().body().length()).isLessThan(LARGE_BYTES);
     assertThat(clients.get(3).readResponse().body().length()).isEqualTo(LARGE_BYTES);
+  }
+
+  @Test
+  void sendResponse_readersProgress_evictsOnlyTheOneThatStalled() throws Exception {
+    ServerResponse large = ServerResponse.ofContent("text/plain", new byte[LARGE_BYTES]);
+    for (int index = 0; index < 3; index++) {
+      startHeldRequest(connect().limitReceiveBuffer(), 0).sendResponse(large);
+      clients.get(index).readHead();
+    }
+    assertServed(connect());
+    budgetClockNanos.addAndGet(TimeUnit.SECONDS.toNanos(10));
+    assertThat(clients.get(0).skipBytes(LARGE_BYTES / 2)).isEqualTo(LARGE_BYTES / 2);
+
+    startHeldRequest(connect(), 0).sendResponse(large);
+
+    await().until(() -> getDropCount("buffer_limit") == 1);
+    assertThat(clients.get(0).skipBytes(LARGE_BYTES / 2)).isEqualTo(LARGE_BYTES / 2);
   }
 
   @Test

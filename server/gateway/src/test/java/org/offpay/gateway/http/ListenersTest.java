@@ -173,7 +173,7 @@ class ListenersTest {
     RawClient client = new RawClient(socket);
     connections.add(client);
 
-    client.writeGet("/").writeGet("/").closeOutput();
+    client.writeGet("/").writeText("\r\n").writeGet("/").closeOutput();
 
     for (int index = 0; index < 2; index++) {
       ServerRequest request = heldRequests.take();
@@ -181,6 +181,22 @@ class ListenersTest {
       request.sendResponse(ServerResponse.ofJson(index));
       assertThat(client.readResponse().body()).isEqualTo(Integer.toString(index));
     }
+  }
+
+  @Test
+  void publicListener_emptyLineAsLongAsAnAlert_keepsConnection() throws Exception {
+    BlockingQueue<ServerRequest> heldRequests = new LinkedBlockingQueue<>();
+    List<Route> heldRoutes = List.of(new Route("GET", "/", 0, heldRequests::add));
+    int port = listeners.startPublicListener(FREE_PORT, heldRoutes, registry).getPort();
+    RawClient client = connect(port, createSocketFactory(directory, null));
+    client.writeGet("/").writeText("\r\n");
+    // The same event loop answers this only after it has read the empty line.
+    connect(port, createSocketFactory(directory, null)).writeGet("/absent").readResponse();
+
+    heldRequests.take().sendResponse(ServerResponse.ofJson(true));
+
+    assertThat(client.readResponse().body()).isEqualTo("true");
+    assertThat(client.writeGet("/absent").readResponse().status()).isEqualTo(404);
   }
 
   @Test

@@ -66,6 +66,17 @@ final class RawClient implements Closeable {
         new String(socket.getInputStream().readNBytes(length), US_ASCII));
   }
 
+  /** Stops the kernel from growing the buffer until it holds a whole large response. */
+  RawClient limitReceiveBuffer() throws IOException {
+    socket.setReceiveBufferSize(128 << 10);
+    return this;
+  }
+
+  /** Returns how many of {@code byteCount} bytes arrived before the end of the input. */
+  int skipBytes(int byteCount) throws IOException {
+    return socket.getInputStream().readNBytes(byteCount).length;
+  }
+
   RawResponse readHead() throws IOException {
     String statusLine = readLine();
     assertThat(statusLine).startsWith("HTTP/1.1 ");

@@ -149,6 +149,20 @@ class SpoolTest {
   }
 
   @Test
+  void appendPackets_repeatedAfterItsRecordWasDamaged_isWrittenAgain() throws IOException {
+    try (Spool spool = openSpool()) {
+      spool.appendPackets(SHARD, createPackets(7, 1), 0, Spool.Limit.CAPACITY).join();
+      Path path = Path.of(SpoolFile.recoverFiles(directory, 0).get(0).toString());
+      Files.write(path, new byte[(int) Files.size(path)]);
+
+      spool.appendPackets(SHARD, createPackets(7, 1), 0, Spool.Limit.CAPACITY).join();
+    }
+    drainSpool();
+
+    assertThat(decidedNumbers).containsExactly(7);
+  }
+
+  @Test
   void replay_failsAndThenDecidesPart_keepsRestWithItsAge() throws IOException {
     new SpoolFile(directory, SHARD, 1, System.currentTimeMillis() - 61_000, 0)
         .appendPackets(createPackets(0, 5));
