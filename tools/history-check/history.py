@@ -66,7 +66,7 @@ class FinalRead(NamedTuple):
 
 
 class Pending(NamedTuple):
-    """An intact copy that got `pending` from gateway, and that its client did not retry."""
+    """An intact copy that gateway has spooled, and that its client did not retry."""
 
     payment_id: str
     gateway: int

@@ -12,7 +12,7 @@ from typing import TypeVar
 from client import Request, generate_attempts
 from cluster import GATEWAYS, Cluster, wait_until
 from conditions import SECOND_US, SETTLEMENT_TIMEOUT_US
-from history import FinalRead
+from history import FinalRead, Pending
 from operations import SERIAL_COUNT, Copy, Operations
 from recorder import get_time_us
 from tasks import Tasks
@@ -158,10 +158,19 @@ class Traffic:
         ]
         cluster.set_isolated(gateway, True)
         start_us = get_time_us()
-        for _ in generate_attempts(f"`pending` from {gateway}"):
-            copies = self.operations.attempt_upload(
-                GATEWAYS.index(gateway), copies, start_us, stops_at_pending=True
-            )
+        index, spool_directory = GATEWAYS.index(gateway), cluster.directory / gateway / "data/spool"
+        for _ in generate_attempts(f"the spooling at {gateway}"):
+            copies = self.operations.attempt_upload(index, copies, start_us, stops_at_pending=True)
+            # Without a node for the second copy, a gateway spools a packet but answers `retry`.
+            content = b""
+            for path in spool_directory.glob("shard-*.spool"):
+                with contextlib.suppress(FileNotFoundError):
+                    content += path.read_bytes()
+            for copy in copies:
+                if copy.intact and copy.packet in content:
+                    record = Pending(copy.payment.record.payment_id, index, start_us, get_time_us())
+                    self.operations.recorder.add_record(record)
+            copies = [copy for copy in copies if copy.packet not in content]
             if not copies:
                 return
 
