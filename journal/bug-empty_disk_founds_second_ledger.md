@@ -7,7 +7,7 @@
 **Fix.** A first start and a replaced host have identical files, so the permission to found comes from outside.
 
 - `init` writes one pending founding for each shard in the operator's directory. The first command that reaches all members records the random ids of their directories, sends the consent with them, and deletes the record after the first commit. A restore writes none.
-- `add-shards` needs no record: a shard that shard 0 lists as `joining` holds no wallet.
+- Nodes found an added shard themselves, once shard 0 has confirmed that it is `joining` and so holds no wallet. At first `add-shards` did that, and an independent model found that 0.6.0's command then hung on upgraded nodes (`old_tool_cannot_add_shards`; tested by `NodeServerTest`).
 - Nodes send their topology to peers with an older one. A peer accepts it only until shard 0 has answered it, because the topology is unsigned.
 - A disk image from when a shard had one member has the same flaw. So a sole member waits after a reboot until a command confirms it from the operator's topology.
 

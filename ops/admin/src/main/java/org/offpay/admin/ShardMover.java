@@ -266,16 +266,10 @@ public final class ShardMover {
         STEP_TIMEOUT,
         () ->
             Polling.waitForValue(
-                BLOCKED_STEP_TIMEOUT, () -> pollShard(shardId), ShardStatus::findMoveBlocker),
+                BLOCKED_STEP_TIMEOUT,
+                () -> admin.readShardStatus(shardId),
+                ShardStatus::findMoveBlocker),
         findProblem);
-  }
-
-  private ShardStatus pollShard(int shardId) {
-    ShardStatus status = admin.readShardStatus(shardId);
-    if (status.placement().state() == ShardState.JOINING) {
-      new ShardStarter(admin).foundJoiningShard(status);
-    }
-    return status;
   }
 
   private void publishShard(Shard shard) throws IOException {

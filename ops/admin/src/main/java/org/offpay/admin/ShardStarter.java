@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.offpay.admin.PendingFoundings.Founding;
-import org.offpay.cluster.config.Topology.ShardState;
 import org.offpay.ledgerclient.admin.NodeAdminClient;
 import org.offpay.ledgerclient.admin.RecoveryConsent;
 import org.offpay.ledgerclient.admin.RecoveryWait;
@@ -50,16 +49,6 @@ final class ShardStarter {
               ShardStarter::hasCommit))) {
         foundings.deleteFounding(shardId);
       }
-    }
-  }
-
-  /** Needs no record: a shard that shard 0 still lists as joining has never held a wallet. */
-  void foundJoiningShard(ShardStatus shard) {
-    int shardId = shard.placement().id();
-    Map<Integer, String> foundingIds = readFoundingIds(shard);
-    if (!foundingIds.isEmpty()
-        && admin.fetchTopology().getShard(shardId).state() == ShardState.JOINING) {
-      sendFoundings(shardId, foundingIds);
     }
   }
 

@@ -16,12 +16,13 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.apache.commons.io.FileUtils;
 import org.offpay.cluster.config.Topology;
 import org.offpay.consensus.RaftGroup;
 import org.offpay.io.CriticalThreads;
 import org.offpay.io.DurableFiles;
+import org.offpay.ledgerclient.admin.RecoveryConsent;
+import org.offpay.ledgerclient.document.DocumentWatcher;
 import org.offpay.ledgerclient.shard.ReplicaRole;
 import org.offpay.ledgerclient.shard.ReplicaStatus;
 import org.offpay.node.replica.ReplicaDirectory;
@@ -53,7 +54,7 @@ final class HostedReplicas implements AutoCloseable {
 
   private final int nodeId;
   private final DataDirectory dataDirectory;
-  private final Supplier<Topology> topologySource;
+  private final DocumentWatcher<Topology> topologySource;
   private final ReplicaFactory replicaFactory;
   private final Map<Integer, ShardReplica> replicas = new ConcurrentHashMap<>();
   private final Map<Integer, String> failures = new ConcurrentHashMap<>();
@@ -63,7 +64,7 @@ final class HostedReplicas implements AutoCloseable {
   HostedReplicas(
       int nodeId,
       DataDirectory dataDirectory,
-      Supplier<Topology> topologySource,
+      DocumentWatcher<Topology> topologySource,
       ReplicaFactory replicaFactory) {
     this.nodeId = nodeId;
     this.dataDirectory = dataDirectory;
@@ -125,7 +126,7 @@ final class HostedReplicas implements AutoCloseable {
   }
 
   private synchronized void reconcileShards() {
-    Topology topology = topologySource.get();
+    Topology topology = topologySource.getValue();
     for (int shard = 0; shard < topology.shards().size() && !scheduler.isShutdown(); shard++) {
       try {
         ShardReplica replica = replicas.get(shard);
@@ -174,6 +175,23 @@ final class HostedReplicas implements AutoCloseable {
         stopReplica(shard, replica, directory.getStoreDirectory());
       }
       default -> replica.updateTopology(topology);
+    }
+    if (topology.getShard(shard).state() == Topology.ShardState.JOINING) {
+      foundJoiningShard(shard, replica.getGroup());
+    }
+  }
+
+  /** Needs no operator: a shard that shard 0 still lists as joining has never held a wallet. */
+  private void foundJoiningShard(int shard, RaftGroup<?> group) {
+    if (group.findAwaitedConsent().equals(Optional.of(RecoveryConsent.FOUND))) {
+      topologySource
+          .refresh()
+          .thenAccept(
+              latest -> {
+                if (latest.value().getShard(shard).state() == Topology.ShardState.JOINING) {
+                  group.grantConsent(RecoveryConsent.FOUND);
+                }
+              });
     }
   }
 

@@ -134,7 +134,7 @@ public final class NodeServer implements AutoCloseable {
                 clock.getLowerBound(),
                 selectStoreLimits(shard, current.getShardsOn(nodeId)));
     HostedReplicas replicas =
-        addComponent(new HostedReplicas(nodeId, dataDirectory, topology::getValue, replicaFactory));
+        addComponent(new HostedReplicas(nodeId, dataDirectory, topology, replicaFactory));
     warmUp.stopUnderLoad(replicas::listStatuses);
     ScheduledExecutorService clockThread = CriticalThreads.createScheduler("clock");
     components.push(clockThread::shutdown);

@@ -176,7 +176,6 @@ class NodeServerTest {
                         new Topology.Shard(2, List.of(0, 1, 3), 0, Topology.ShardState.JOINING))))
         .join();
 
-    nodes.foundShard(2);
     waitUntil(() -> nodes.getStatus(3).leadsShard(0) && nodes.getStatus(0).leadsShard(2));
     waitUntil(() -> Files.notExists(nodes.getDataDirectory(0).resolve("shard-0")));
     assertThat(settlePayments(0, 100)).isEqualTo(decisions);

@@ -221,7 +221,7 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
     if (!findAwaitedConsent().equals(Optional.of(consent))) {
       return false;
     }
-    logger.info("An operator has given consent {} to group {}", consent, getGroupId());
+    logger.info("The replica of group {} has received consent {}", getGroupId(), consent);
     startup.setConsent(consent);
     return true;
   }
