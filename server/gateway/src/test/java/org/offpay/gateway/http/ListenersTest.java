@@ -34,6 +34,7 @@ import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,6 +47,7 @@ import org.offpay.io.DurableFiles;
 import org.offpay.ledger.api.Limits;
 import org.offpay.testsupport.TestAuthority;
 
+@Timeout(120)
 class ListenersTest {
   private static final Address FREE_PORT = new Address("127.0.0.1", 0);
   private static final int EVENT_LOOP_COUNT = 3;
