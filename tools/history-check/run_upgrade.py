@@ -150,14 +150,16 @@ def run_upgrade(arguments: argparse.Namespace) -> bool:
         wait_for_follower(cluster)
         cluster.run_command("keys", "rotate", "signing", "sealing")
 
+        cluster.stop_process(FOLLOWER, signal.SIGTERM)
+        with use_distribution(cluster, new):
+            start_follower(cluster)
+        wait_for_follower(cluster)
         upgrade_nodes(cluster, traffic, old, new)
         for gateway in GATEWAYS:
             restart_server(cluster, traffic, gateway, new)
         operations.uses_sync = True
         wait_until(lambda: count_accepted_datagrams(cluster), "a gateway accepts a datagram")
         cluster.distribution = new
-        cluster.stop_process(FOLLOWER, signal.SIGTERM)
-        start_follower(cluster)
         change_gateway_roles(cluster, traffic, bank=[GATEWAYS[-1]], public=list(GATEWAYS[:-1]))
         change_gateway_roles(cluster, traffic, both=list(GATEWAYS))
         cluster.run_command("keys", "rotate", "signing", "sealing")

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.admin.ServerId;
-import org.offpay.ledger.api.FlushOutbox;
 import org.offpay.ledger.api.command.SetFeedCursor;
 import org.offpay.ledgerclient.admin.NodeAdminClient;
 import org.offpay.ledgerclient.shard.ShardUnavailableException;
@@ -38,14 +37,11 @@ class MajorityLossTest {
     SamplePayer payer = test.createPayer(0);
     SampleWallet payee = test.createWallet(1);
     SamplePayment payment = payer.createPayment(0, payee, 100);
-    Verdict receipt = test.settlePayment(payment);
     LocalCluster cluster = test.getCluster();
-    cluster
-        .getAdmin()
-        .getLedger()
-        .callShard(0, new FlushOutbox(1), TestCluster.TIMEOUT.toMillis())
-        .join();
+    // Every later commit needs node 2, also that of a transfer which is still in flight.
+    cluster.killServer(ServerId.ofNode(0));
     cluster.waitUntilCaughtUp(SURVIVOR);
+    Verdict receipt = test.settlePayment(payment);
     List<ServerId> lostNodes = List.of(ServerId.ofNode(0), ServerId.ofNode(1));
     for (ServerId node : lostNodes) {
       cluster.powerOffNode(node);
