@@ -23,7 +23,7 @@ public record Column(String name, boolean isRequired, List<String> aliases) {
         .anyMatch(normalizeHeader(header)::equals);
   }
 
-  private static String normalizeHeader(String header) {
+  static String normalizeHeader(String header) {
     return IGNORED_CHARACTERS.matcher(header).replaceAll("").toLowerCase(Locale.ROOT);
   }
 

@@ -44,8 +44,11 @@ public record CsvRow(
     int index = requireNonNull(indexesByColumn.get(column.name()));
     String cell = cells.get(index);
     String trimmed = stripSpaces(cell);
-    if (paddingRule == PaddingRule.KEEP || cell.equals(trimmed)) {
+    if (cell.equals(trimmed)) {
       return cell;
+    }
+    if (paddingRule == PaddingRule.KEEP) {
+      return removeSeparatorSpacing(index);
     }
     if (paddingRule == PaddingRule.TRIM || hasSeparatorSpacing(cell, headers.get(index))) {
       return trimmed;
@@ -53,6 +56,19 @@ public record CsvRow(
     throw new IllegalArgumentException(
         "%s '%s' has spaces around it. Pass --padded-references keep if the bank's systems send it so, and --padded-references trim if not"
             .formatted(column, Validation.abbreviate(cell)));
+  }
+
+  /** Removes the single spaces that the header shows to be part of the separators. */
+  private String removeSeparatorSpacing(int index) {
+    String cell = cells.get(index);
+    boolean hasLeadingSpace = followsOneSpace(index) && cell.startsWith(" ");
+    boolean hasTrailingSpace =
+        followsOneSpace(index + 1) && headers.get(index).matches(".*\\S ") && cell.endsWith(" ");
+    return cell.substring(hasLeadingSpace ? 1 : 0, cell.length() - (hasTrailingSpace ? 1 : 0));
+  }
+
+  private boolean followsOneSpace(int index) {
+    return index > 0 && index < headers.size() && headers.get(index).matches(" \\S.*");
   }
 
   /** Recognizes {@code a, b, c}: single spaces beside the separators, as in the header. */

@@ -157,7 +157,7 @@ public final class CsvTable {
         List<String> cells = record.getFields();
         if (lineNumber > header.getStartingLineNumber()
             && hasText(cells, 0)
-            && !cells.equals(header.getFields())) {
+            && !repeatsHeader(cells)) {
           consumer.accept(createRow(record, followsEmptyRow));
         }
         followsEmptyRow = !hasText(cells, 0);
@@ -167,6 +167,16 @@ public final class CsvTable {
       throw new IllegalArgumentException(
           file + " has a misplaced or unclosed quote: " + e.getMessage(), e);
     }
+  }
+
+  /** Concatenated files repeat it, perhaps with a byte order mark or in another letter case. */
+  private boolean repeatsHeader(List<String> cells) {
+    return cells.size() == header.getFieldCount()
+        && IntStream.range(0, cells.size())
+            .allMatch(
+                index ->
+                    Column.normalizeHeader(cells.get(index))
+                        .equals(Column.normalizeHeader(header.getField(index))));
   }
 
   private void assignColumn(int index, String text, List<Column> columns) {

@@ -34,6 +34,7 @@ class CsvTableTest {
         "sep=;\nCustomers, May\n\n;;\n\"name\";\"external_reference\";\n\"Zoë\";\"007\";\n;;\n;b;\n",
         "\tEXTERNAL-REFERENCE \tname\r\t007\u00a0\t Zoë\r\tb\r",
         "external_reference, name\n007, \"Zoë\"\nexternal_reference, name\nb,\n",
+        "external_reference,name\n007,Zoë\n\ufeffExternal_Reference,Name\nb,",
         "external_reference,name\n007,Zoe\u0308\nb,"
       })
   void readRows_spreadsheetVariant_givesSameRows(String content) throws IOException {

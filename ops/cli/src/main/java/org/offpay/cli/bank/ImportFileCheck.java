@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.offpay.admin.csv.BatchPipeline;
 import org.offpay.admin.csv.Column;
@@ -25,6 +26,10 @@ import org.offpay.protocol.crypto.Sha256;
  * @param <T> a parsed row
  */
 final class ImportFileCheck<T> {
+  /** Also matches ambiguous, negative and foreign amounts, but no date. */
+  private static final Pattern AMOUNT_SHAPE =
+      Pattern.compile("(?!\\d+\\.\\d\\d?\\.)\\D{0,5}\\d[\\d.,'’\\h]*+\\D{0,4}");
+
   private final ImportFile<T> file;
   private final Consumer<String> errorPrinter;
   private final Long2LongOpenHashMap linesByKeyDigest = new Long2LongOpenHashMap();
@@ -114,7 +119,10 @@ final class ImportFileCheck<T> {
     boolean hasRequiredCells =
         file.getFormat().getColumns().stream()
             .noneMatch(column -> column.isRequired() && cells.getCell(column).isEmpty());
-    if (hasRequiredCells && file.parseRow(cells).amount() > 0) {
+    Column amountColumn = file.getFormat().getAmountColumn();
+    boolean hasAmount =
+        amountColumn != null && AMOUNT_SHAPE.matcher(cells.getCell(amountColumn)).matches();
+    if (hasRequiredCells && hasAmount) {
       reportError(
           cells.lineNumber(),
           "the row has an amount, but is above the header; move it below the header, or remove it");

@@ -24,6 +24,13 @@ import org.offpay.client.BankCalls;
 final class ReferenceSpellings {
   /** The references to send for a row, and what the ledger holds under them. */
   record Match(Lookup references, BatchItem<LookupResult> found) {
+    /** A registered wallet is never replaced by another one. */
+    private boolean supersedes(Match other) {
+      return countKnownReferences() > other.countKnownReferences()
+          && (other.found.result() == null
+              || references.walletReference().equals(other.references.walletReference()));
+    }
+
     private int countKnownReferences() {
       LookupResult result = found.result();
       if (result == null) {
@@ -51,9 +58,7 @@ final class ReferenceSpellings {
             row ->
                 listSpellings(row)
                     .map(spelling -> requireNonNull(matches.get(spelling)))
-                    .reduce(
-                        (best, next) ->
-                            next.countKnownReferences() > best.countKnownReferences() ? next : best)
+                    .reduce((best, next) -> next.supersedes(best) ? next : best)
                     .orElseThrow())
         .toList();
   }

@@ -266,9 +266,10 @@ class CsvImportTest {
     assertThat(
             cluster
                 .runOffpay(
-                    "bank import-deposits", writeFile("sorted,1,a", DEPOSIT_HEADER, "sorted,2,b"))
+                    "bank import-deposits",
+                    writeFile("sorted,1,a", "sorted,$1.250,c", DEPOSIT_HEADER, "sorted,2,b"))
                 .requireFailure())
-        .contains("line 1", "above the header");
+        .contains("line 1: the row has an amount", "line 2: the row has an amount");
     assertThat(
             cluster
                 .runOffpay(
@@ -307,6 +308,21 @@ class CsvImportTest {
         .contains("line 2", "--padded-references");
     cluster.runOffpay("bank import-deposits --padded-references=keep", file).requireSuccess();
     assertCredited(300);
+  }
+
+  @Test
+  void importDeposits_walletsEqualInNfcAndSpacedSeparators_creditsEachRowOnce() throws IOException {
+    for (String name : List.of("神", "\ufa19")) {
+      cluster.callBank(BankCalls.registerWallet(new Registration(name, "", null)));
+    }
+    cluster.callBank(BankCalls.depositFunds(new TransactionRequest(null, "神", 100, "may  ")));
+    Path file = writeFile(DEPOSIT_HEADER.replace(",", ", "), "神, 1, may  ", "\ufa19, 1, may  ");
+
+    cluster
+        .runOffpay("bank import-deposits --padded-references=keep --expected-total=2", file)
+        .requireSuccess();
+
+    assertCredited(200);
   }
 
   private void assertCredited(long expectedAmount) throws IOException {
