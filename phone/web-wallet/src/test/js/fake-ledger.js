@@ -169,7 +169,13 @@ export class FakeLedger {
       decision.isPaid = true;
       this.getAccount(payer).balance -= amount;
       this.getAccount(payee).balance += amount;
-      this.#addEntry(payment, { type: "compensation", amount, reference, counterparty: payer });
+      this.#addEntry(payment, {
+        type: "compensation",
+        amount,
+        reference,
+        counterparty: payer,
+        signed_payment: encodeHex(PAYMENT.encode(payment)),
+      });
     }
     this.openClaims.clear();
   }

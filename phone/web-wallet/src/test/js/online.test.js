@@ -237,6 +237,25 @@ test("synchronizeWallet_restoreLosesRefundOfTillsClaim_ownerRepeatsItWithoutTheT
   assert.equal((await simulation.getBankAccount(owner)).balance, OPENING_BALANCE + 300);
 });
 
+test("synchronizeWallet_unknownSaleIsPaidAsClaim_storesIt", async () => {
+  const simulation = await Simulation.start();
+  const [payer, owner] = [await simulation.enrolPhone(), await simulation.enrolPhone()];
+  const { walletId } = await owner.requireSetting("account");
+  const device = { name: "Gate", may_refund: false };
+  const gate = await simulation.enrolPhone({ walletId, device });
+  const restoreBackup = simulation.gateway.createBackup();
+  await loadMoney(payer, 1000);
+  const { paymentId } = await runSale(payer, gate, 350);
+  await synchronizeWallet(payer);
+
+  await restoreBackup();
+  await synchronizeWallet(payer);
+  simulation.ledger.payClaims();
+  await synchronizeWallet(owner);
+
+  assert.equal((await owner.database.get("payments", paymentId))?.state, "settled");
+});
+
 test("synchronizeWallet_lockedOutAfterRestore_repeatsOnlyItsLostRefunds", async () => {
   const { simulation, payer, payee } = await startMarket();
   const restoreBackup = simulation.gateway.createBackup();

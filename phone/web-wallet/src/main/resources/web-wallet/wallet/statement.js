@@ -196,7 +196,7 @@ async function convertRefund(store, entry) {
  * @param {StatementEntry} entry
  */
 async function decodeSale(store, { type, signed_payment }) {
-  if (type !== "payment" || !signed_payment) return undefined;
+  if (!["payment", "compensation"].includes(type) || !signed_payment) return undefined;
   const payment = decodeValue(PAYMENT, decodeHex(signed_payment));
   return payment.payer === (await store.requireSetting("account")).walletId ? undefined : payment;
 }
