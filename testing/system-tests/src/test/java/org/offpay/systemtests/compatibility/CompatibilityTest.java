@@ -19,6 +19,7 @@ import org.offpay.admin.ServerId;
 import org.offpay.admin.ShardMover;
 import org.offpay.admin.TopologyEditor;
 import org.offpay.admin.provision.ClusterLayout;
+import org.offpay.api.history.FeedConsumers.FeedConsumer;
 import org.offpay.api.policy.VersionedPolicy;
 import org.offpay.api.wallet.Consistency;
 import org.offpay.client.ApiCall;
@@ -70,6 +71,12 @@ class CompatibilityTest {
 
     try (LocalCluster cluster = fixture.restoreBackup(fixture.getCluster().getOfflineDirectory());
         SampleBank bank = new SampleBank(cluster.getDirectory())) {
+      // A restore suspends each consumer. Resuming it must yield the recorded cursor.
+      for (FeedConsumer consumer :
+          bank.getBankApi().execute(BankCalls.listConsumers()).consumers()) {
+        assertThat(consumer.lostFrom()).isNotNull();
+        bank.getBankApi().execute(BankCalls.commitCursor(consumer.name(), consumer.resumeCursor()));
+      }
       fixture
           .readExpectations()
           .atBackup()
