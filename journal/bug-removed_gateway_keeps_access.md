@@ -6,7 +6,7 @@
 **Cause.** The command revoked the serial numbers in the local index, even if there were none. Most commands changed the index without saying so.
 
 **Fix.** A removal also revokes the name. The entry is the hexadecimal form of `holder:NAME` in `revoked_certificates`, which each TLS check looks up.
-`tls revoke` does the same for a client or a former server, and `tls renew NAME` readmits a client. A new server's id is checked against the topology
+`tls revoke` does the same for a client or a former server. A new server's id is checked against the topology
 too. Every command that issues a certificate says that `offline/` has changed.
 
 **Other options and wrong guesses.** A new topology field would be unreadable for 0.6.0. Failing if the index lacks the server would miss a lost
@@ -15,5 +15,4 @@ renewal. A server that is still a member is revoked by serial number only, since
 **Test.** `TransportTest.revokeHolder_*` and `OutdatedOperatorFilesTest.revocations_*` failed with the fix disabled. The reproduction was reported to
 fail on 0.6.0, and passed in one run with the fix.
 
-**Cost.** One more entry for each revocation, which 0.6.0 servers read and ignore. A readmission also readmits certificates of that client which the
-index lacks.
+**Cost.** One more entry for each revocation, which 0.6.0 servers read and ignore. A revoked name [cannot be used again](bug-reissue_revives_revoked_certificate.md).

@@ -111,7 +111,7 @@ public final class CertificateOperations {
     Path clientDirectory = directory.getPath().resolve(name);
     ClusterProvisioner.requireEmpty(clientDirectory);
     if (!authority.listSerialNumbers(name).isEmpty()) {
-      readmitHolders(List.of(name));
+      requireNotRevoked(List.of(name));
     }
     authority.issueCertificate(new Identity(role, name), List.of());
     if (role == Role.OPERATOR) {
@@ -122,8 +122,8 @@ public final class CertificateOperations {
   }
 
   /**
-   * Renews the certificates of {@code names}, which readmits revoked clients, or if it is empty,
-   * those of all holders that are not revoked.
+   * Renews the certificates of {@code names} or, if it is empty, those of all holders that are not
+   * revoked.
    */
   public List<String> renewCertificates(List<String> names) throws IOException {
     List<IssuedCertificate> certificates;
@@ -132,7 +132,7 @@ public final class CertificateOperations {
       certificates = selectCertificates(topology, State.CURRENT);
     } else {
       certificates = names.stream().map(this::getNewestCertificate).toList();
-      readmitHolders(names);
+      requireNotRevoked(names);
     }
     for (IssuedCertificate certificate : certificates) {
       authority.issueCertificate(certificate.identity(), certificate.hostNames());
@@ -177,7 +177,7 @@ public final class CertificateOperations {
       throw new IllegalArgumentException(
           "offpay itself uses this certificate: run 'offpay tls renew operator', then revoke the old serial number");
     }
-    // A member is not revoked by name, because its readmission could depend on the member itself.
+    // A member is not revoked by name, because it must remain renewable.
     boolean coversHolder =
         isServer ? isFormerServer : selected.get(0).identity().name().equals(nameOrSerialNumber);
     List<String> serialNumbers = listSerialNumbers(selected);
@@ -208,18 +208,19 @@ public final class CertificateOperations {
     authority.retireOldAuthorities(selectCertificates(topology, State.CURRENT));
   }
 
-  private void readmitHolders(List<String> names) throws IOException {
+  /** Readmitting a name would also readmit its certificates that the index lacks. */
+  private void requireNotRevoked(List<String> names) {
     Topology current = tryFetchTopology().orElseGet(directory::readTopology);
-    List<String> revokedNames = names.stream().filter(current::isHolderRevoked).toList();
-    for (String name : revokedNames) {
-      if (ServerId.isServerName(name)) {
-        throw new IllegalArgumentException(name + " was removed: add a new server instead");
+    for (String name : names) {
+      if (current.isHolderRevoked(name)) {
+        throw new IllegalArgumentException(
+            "the name %s is revoked permanently: %s"
+                .formatted(
+                    name,
+                    ServerId.isServerName(name)
+                        ? "add a new server instead"
+                        : "issue a certificate under another name"));
       }
-    }
-    for (String name : revokedNames) {
-      updateTopology(
-          topology ->
-              topology.revokeCertificates(authority.listSerialNumbers(name)).readmitHolder(name));
     }
   }
 

@@ -184,13 +184,6 @@ public record Topology(
     return revokeCertificates(List.of(Identity.encodeHolderRevocation(holderName)));
   }
 
-  /** Undoes {@link #revokeHolder}. Revoked serial numbers stay revoked. */
-  public Topology readmitHolder(String holderName) {
-    String entry = Identity.encodeHolderRevocation(holderName);
-    return withRevokedCertificates(
-        revokedCertificates.stream().filter(other -> !other.equals(entry)).toList());
-  }
-
   public boolean isHolderRevoked(String holderName) {
     return revokedCertificates.contains(Identity.encodeHolderRevocation(holderName));
   }

@@ -45,11 +45,11 @@ class OutdatedOperatorFilesTest {
       assertThat(runCommand("tls revoke-superseded").requireFailure()).contains("node-2");
     }
 
+    assertThat(runCommand("tls renew mallory").requireFailure()).contains("revoked permanently");
     assertThat(test.getCluster().getAdmin().fetchTopology().isHolderRevoked("mallory")).isTrue();
-    runCommand("tls renew mallory").requireSuccess();
     assertThat(runCommand("tls list").requireSuccess())
         .containsPattern("mallory .* revoked")
-        .containsPattern("mallory .* current");
+        .doesNotContainPattern("mallory .* current");
   }
 
   @Test
