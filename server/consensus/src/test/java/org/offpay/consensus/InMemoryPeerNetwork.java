@@ -66,6 +66,11 @@ final class InMemoryPeerNetwork implements AutoCloseable {
     dropRule = rule;
   }
 
+  /** Returns once every request that was sent without a delay has been delivered or dropped. */
+  void flushRequests() {
+    CompletableFuture.runAsync(() -> {}, eventLoop).join();
+  }
+
   void healLinks() {
     cutLinks.clear();
     entryDroppingNodeIds.clear();

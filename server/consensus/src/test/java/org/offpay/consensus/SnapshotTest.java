@@ -88,11 +88,14 @@ class SnapshotTest extends ClusterTestBase {
                 && network.getRequestCount(MessageType.READ_CHUNK) == 6);
 
     node3.kill();
+    network.flushRequests(); // A queued request of the killed process would count too.
     network.healLinks();
     node3.start();
 
     cluster.waitUntilConverged();
-    assertThat(network.getRequestCount(MessageType.READ_CHUNK)).isEqualTo(10);
+    // An election during the writes can commit unacknowledged values, and so add files.
+    int fileCount = node1.getValues().size() / ValueListStateMachine.VALUES_PER_FILE + 1;
+    assertThat(network.getRequestCount(MessageType.READ_CHUNK)).isEqualTo(fileCount);
   }
 
   @Test
