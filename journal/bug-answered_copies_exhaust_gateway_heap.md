@@ -6,6 +6,6 @@
 
 **Fix.** That of [dropped datagram packets](bug-datagram_dropped_in_short_outage.md): the upload takes its own lease when it answers.
 
-**Tests.** `PacketPipelineTest.submitUpload_shardFailsAfterAnswerInProgress_holdsExpiryAndSettles` checks the lease.
+**Tests.** `PacketPipelineTest.submitUpload_shardFailsAfterAnswerInProgress_holdsExpiryAndSettles` checks the lease. The script failed before and passes now.
 
 **Cost.** Such a storm now gets refusals.

@@ -6,6 +6,6 @@
 
 **Fix.** The filter follows the record boundaries, and withholds every record while a response is due.
 
-**Tests.** `ListenersTest.publicListener_pipelinedRequestsAndAlertInSingleBytes_answersEach` and `publicListener_emptyLineAsLongAsAnAlert_keepsConnection`.
+**Tests.** `ListenersTest.publicListener_pipelinedRequestsAndAlertInSingleBytes_answersEach` and `publicListener_emptyLineAsLongAsAnAlert_keepsConnection`. The script failed before and passes now.
 
 **Cost.** A client counts as disconnected only from its FIN.

@@ -1,6 +1,6 @@
 # A flood of hang-ups closed a gateway to everyone
 
-Known bug 2. A model that reviewed the journal and the code found that two full junk requests that hang up close all new connections.
+Known bug 2. A model that reviewed the journal and the code found that a few full junk requests that hang up close all new connections.
 
 **Cause.** The backlog of disconnected senders counted against every client.
 

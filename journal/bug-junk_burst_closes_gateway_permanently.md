@@ -6,6 +6,6 @@
 
 **Fix.** A file ends at 512 KiB. A larger one from an earlier release is admitted like one of that size and then overdraws the share, so nothing else starts until it is done. Replaying in slices was rejected: it needs more state, and does not work for format 1.
 
-**Tests.** `SpoolTest.replay_fileExceedsReplayShare_decidesItAndLaterFiles` and `appendPackets_burstOfLongPackets_isDurableInBoundedFiles`. The first script failed before and passes now.
+**Tests.** `SpoolTest.replay_fileExceedsReplayShare_decidesItAndLaterFiles` and `appendPackets_burstOfLongPackets_isDurableInBoundedFiles`. Both scripts failed before and pass now; the second was adapted to a gateway that answers `retry` without a node.
 
 **Cost.** An old file of 64 MiB takes twice that much heap while it is read.

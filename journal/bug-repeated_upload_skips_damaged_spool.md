@@ -6,6 +6,6 @@
 
 **Fix.** It first compares the file with the checksum of what it wrote, once in each commit.
 
-**Tests.** `SpoolTest.appendPackets_repeatedAfterItsRecordWasDamaged_isWrittenAgain`.
+**Tests.** `SpoolTest.appendPackets_repeatedAfterItsRecordWasDamaged_isWrittenAgain`. The script failed before, and passes once it accepts `retry` from a gateway without a node.
 
 **Cost.** Copies during an outage cause reads of their files, usually from the page cache.
