@@ -1,0 +1,52 @@
+"""At several times a cluster's capacity, with slow disks, some payments settle over 30
+s after their delivery.
+
+It depends on the machine's speed, needs 4 cores and takes about 3 minutes. CONTROL=1 sends
+2,000 uploads a second.
+"""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+workload = {
+    "name": "small-overload-slow-disk",
+    "wallet_count": 20000,
+    "payer_count": 15000,
+    "payee_count": 200,
+    "copies": {"min": 1, "max": 1},
+    "hpke_fraction": 0.3,
+    "datagram_fraction": 0.3,
+    "balance_reads_per_s": 20,
+    "allowance_issues_per_s": 2,
+    "uplink": {"hangup_fraction": 0.1},
+    "phases": [
+        {"duration_s": 8, "uploads_per_s": 80000},
+        {"duration_s": 15, "uploads_per_s": 1000},
+    ],
+    "faults": [{"at_s": 1, "action": "slow_disk", "target": "node", "count": 3, "duration_s": 20}],
+}
+if os.environ.get("CONTROL") == "1":
+    workload["phases"][0]["uploads_per_s"] = 2000
+directory = Path(os.environ["RUN_DIRECTORY"])
+(directory / "workload.json").write_text(json.dumps(workload))
+server_cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:3]))
+result = subprocess.run(
+    [
+        sys.argv[1],
+        "bench",
+        "--workload",
+        directory / "workload.json",
+        "--report",
+        directory / "report.json",
+        "--cpus",
+        server_cores,
+    ],
+    stdout=subprocess.PIPE,
+    stderr=subprocess.STDOUT,
+    text=True,
+)
+print(result.stdout)
+sys.exit(1 if "s after delivery" in result.stdout else 2 if result.returncode else 0)

@@ -1,0 +1,25 @@
+"""A packet that a gateway has read and explicitly refused never settles if its spool
+cannot keep it.
+
+The shard is down and the spool is read-only; a full partition `refused` does the same.
+CONTROL=1 leaves the disk writable.
+"""
+
+from support.gateway_support import IS_CONTROL, SPOOL_READ_ONLY, count_outcomes, start_test_cluster
+from support.harness import log_message, report_violations, wait_until
+
+cluster, client = start_test_cluster("refused_packets_discarded", gateway_count=1, shard_count=1)
+seller = client.register_wallet("seller")
+packets = client.create_bulk_packets([seller], 11)
+cluster.kill_servers("node-1", "node-2")
+if not wait_until(lambda: client.upload_packets(0, packets[:1]) == ["pending"], 20):
+    raise RuntimeError("the first packet was not answered pending within 20 s")
+cluster.kill_servers("node-0")
+if not IS_CONTROL:
+    cluster.set_fault("gateway-0", spool_fault=SPOOL_READ_ONLY)
+log_message(count_outcomes(client.upload_packets(0, packets[1:])))
+cluster.start_cluster()
+wait_until(lambda: client.read_funds(seller)["balance"] == len(packets), 31, 1)
+missing_count = len(packets) - client.read_funds(seller)["balance"]
+log_message(cluster.select_metrics("gateway-0", "discarded"))
+report_violations([f"{missing_count} refused packets never settled"] if missing_count else [])

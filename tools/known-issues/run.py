@@ -1,0 +1,94 @@
+#!/usr/bin/env python3
+"""Runs the test of each known issue. Every one is expected to fail, and no result is an error.
+
+A case exits with 1 if it shows its issue, with 0 if not, and with 2 on a set-up error.
+This program fails only if the README's known issues and the cases differ.
+"""
+
+import argparse
+import contextlib
+import os
+import re
+import signal
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+DIRECTORY = Path(__file__).resolve().parent
+ROOT = DIRECTORY.parent.parent
+LOG_DIRECTORY = ROOT / "tools/target/known-issues"
+PORTS_PER_CASE = 200
+CORES_PER_CASE = 4
+RESULTS = {0: "UNEXPECTED PASS", 1: "expected failure"}
+QUICK_TIMEOUT_SECONDS = 180
+SLOW_CASES = {"late_receipts_under_overload", "load_repeats_after_an_hour"}
+
+
+def run_case(name: str, executable: Path, base_port: int, timeout_seconds: int | None) -> str:
+    with (
+        tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as run_directory,
+        (LOG_DIRECTORY / f"{name}.log").open("wb") as log_file,
+    ):
+        process = subprocess.Popen(
+            [sys.executable, "-B", DIRECTORY / f"cases/{name}.py", executable.resolve()],
+            env=os.environ
+            | {
+                "BASE_PORT": str(base_port),
+                "RUN_DIRECTORY": run_directory,
+                "XDG_STATE_HOME": run_directory,
+                "PYTHONPATH": str(DIRECTORY),
+            },
+            stdin=subprocess.DEVNULL,
+            stdout=log_file,
+            stderr=log_file,
+            start_new_session=True,
+        )
+        try:
+            exit_code = process.wait(timeout_seconds)
+        except subprocess.TimeoutExpired:
+            return "TIMEOUT"
+        finally:
+            # SIGTERM lets the case stop its servers and delete their recovery records.
+            process.terminate()
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(10)
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+    # Python also exits with 1 if an import fails.
+    has_verdict = b"violation_count=" in Path(log_file.name).read_bytes()
+    return RESULTS[exit_code] if has_verdict and exit_code in RESULTS else "SET-UP ERROR"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help="default: the cases of at most three minutes")
+    parser.add_argument(
+        "--executable", type=Path, default=ROOT / "ops/cli/target/offpay/bin/offpay"
+    )
+    parser.add_argument("--base-port", type=int, default=10_000)
+    arguments = parser.parse_args()
+    case_names = {path.stem for path in DIRECTORY.glob("cases/*.py")}
+    listed_names = set(re.findall(r"cases/(\w+)\.py\)", (ROOT / "README.md").read_text()))
+    if case_names != listed_names:
+        sys.exit(f"README.md and the cases differ in {sorted(case_names ^ listed_names)}")
+    if unknown_names := set(arguments.names) - case_names:
+        parser.error(f"no case is named {sorted(unknown_names)}")
+    LOG_DIRECTORY.mkdir(parents=True, exist_ok=True)
+
+    def report_case(index: int, name: str) -> None:
+        result = "skipped (slow)"
+        if arguments.names or name not in SLOW_CASES:
+            base_port = arguments.base_port + index * PORTS_PER_CASE
+            timeout_seconds = None if arguments.names else QUICK_TIMEOUT_SECONDS
+            result = run_case(name, arguments.executable, base_port, timeout_seconds)
+        print(f"known issue {name}: {result}", flush=True)
+
+    names = arguments.names or sorted(case_names)
+    with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // CORES_PER_CASE)) as executor:
+        list(executor.map(report_case, range(len(names)), names))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,218 @@
+"""Drives `offpay wallet` and Java programs on the shipped jars, for the reproductions of client
+faults.
+"""
+
+import json
+import os
+import re
+import ssl
+import subprocess
+import sys
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+from support.fault_harness import OFFPAY, FaultCluster
+from support.harness import RUN_DIRECTORY, Client, create_run_directory, log_message
+
+IS_CONTROL = os.environ.get("CONTROL") == "1"
+BASE_PORT = int(os.environ.get("BASE_PORT", 16000))
+LIBRARY_DIRECTORY = Path(OFFPAY).resolve().parent.parent / "lib"
+
+
+def start_new_cluster(name, **layout):
+    """Returns the run directory and a running cluster. A restore uses the 40 ports after the
+    cluster's 40.
+    """
+    directory = create_run_directory(name + "_control" * IS_CONTROL)
+    cluster = FaultCluster(
+        OFFPAY, directory / "cluster", BASE_PORT, **{"gateway_count": 1, **layout}
+    )
+    cluster.start_cluster()
+    return directory, cluster
+
+
+def build_java_command(source_name, *arguments, options=()):
+    """Returns the command that runs the single-file program source_name, which is beside the
+    script.
+    """
+    return [
+        "java",
+        "-Xmx1g",
+        "-XX:+UseSerialGC",
+        *options,
+        "-cp",
+        f"{LIBRARY_DIRECTORY}/*",
+        str(Path(sys.argv[0]).resolve().parent / source_name),
+        *map(str, arguments),
+    ]
+
+
+class TerminalWallet:
+    """One wallet directory of `offpay wallet`. deposit and load are major units, and
+    clock_offset is a faketime offset, such as "+30d".
+    """
+
+    max_heap = "512m"
+
+    def __init__(self, cluster, reference, deposit=None, load=None, clock_offset=None):
+        self.cluster, self.reference, self.clock_offset = cluster, reference, clock_offset
+        self.directory = cluster.directory.parent / reference
+        self.wallet_id = self.call_bank(
+            "POST", "/v1/bank/wallets", {"external_reference": reference}
+        )["wallet"]
+        self.read_json(
+            "enrol",
+            "--",
+            self.call_bank("POST", f"/v1/bank/wallets/{self.wallet_id}/enrolment-codes", {})[
+                "code"
+            ],
+        )
+        if deposit:
+            self.call_bank(
+                "POST",
+                "/v1/bank/deposits",
+                {
+                    "wallet": self.wallet_id,
+                    "amount": 100 * deposit,
+                    "external_reference": "opening",
+                },
+            )
+        if load:
+            self.read_json("load", load)
+
+    def call_bank(self, *arguments):
+        return Client(self.cluster, self.directory.parent / "history.jsonl").require_success(
+            0, *arguments
+        )
+
+    def start_command(self, command, *arguments):
+        # A class data archive halves the start-up time of each command.
+        archive = RUN_DIRECTORY / "wallet-classes.jsa"
+        flag = "SharedArchiveFile" if archive.exists() else "ArchiveClassesAtExit"
+        options = f"-Xmx{self.max_heap} -Xlog:disable -XX:{flag}={archive}"
+        environment = dict(
+            os.environ,
+            OFFPAY_CLUSTER=str(self.cluster.directory),
+            OFFPAY_JAVA_OPTS=options,
+            FAKETIME_DONT_FAKE_MONOTONIC="1",
+            FAKETIME_FORCE_MONOTONIC_FIX="0",
+        )
+        prefix = ["faketime", "-m", "-f", self.clock_offset] if self.clock_offset else []
+        return subprocess.Popen(
+            [
+                *prefix,
+                self.cluster.executable,
+                "wallet",
+                *command.split(),
+                "-d",
+                str(self.directory),
+                *map(str, arguments),
+            ],
+            env=environment,
+            text=True,
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+        )
+
+    def run_command(self, command, *arguments, input_text=""):
+        process = self.start_command(command, *arguments)
+        try:
+            output, errors = process.communicate(input_text, timeout=180)
+        finally:
+            process.kill()
+        return subprocess.CompletedProcess(process.args, process.returncode, output, errors)
+
+    def run_logged(self, command, *arguments, input_text=""):
+        result = self.run_command(command, *arguments, input_text=input_text)
+        lines = [
+            re.sub(r"OFFPAY:[^\s\"]+", "OFFPAY:...", " ".join(line.split()))
+            for line in (result.stdout + result.stderr).splitlines()
+            if line.strip()
+        ]
+        log_message(
+            f"{self.reference}: {command}",
+            *[str(argument)[:16] for argument in arguments],
+            f"-> exit {result.returncode}:",
+            " | ".join(lines)[:700],
+        )
+        return result
+
+    def read_json(self, command, *arguments, input_text=""):
+        result = self.run_command(command, "--json", *arguments, input_text=input_text)
+        if result.returncode:
+            raise RuntimeError(
+                f"wallet {command} of {self.reference} exited with {result.returncode}: "
+                f"{result.stdout}{result.stderr}"
+            )
+        return json.loads(result.stdout)
+
+    def create_request(self, amount, *arguments):
+        return self.read_json("request", amount, *arguments)["message"]
+
+    def pay_request(self, request):
+        return self.read_json("pay", "--yes", request)["message"]
+
+    def sell_to(self, payer, amount):
+        """Runs request, pay and accept, and returns the JSON output of accept."""
+        return self.read_json("accept", payer.pay_request(self.create_request(amount)))
+
+    def export_bundle(self):
+        return self.read_json("relay export")
+
+    def read_totals(self, direction):
+        return self.read_json("balance", "--offline")[direction]
+
+    def read_bank_funds(self):
+        return self.call_bank("GET", f"/v1/bank/wallets/{self.wallet_id}")["funds"]
+
+
+class ResponseDroppingProxy:
+    """An HTTPS proxy for gateway-0. It forwards every request, and closes the connection
+    instead of answering if drops_response(path, body).
+    """
+
+    def __init__(self, cluster, port):
+        self.cluster, self.port, self.drops_response = cluster, port, lambda path, body: False
+        client, proxy = Client(cluster, cluster.directory.parent / "history.jsonl"), self
+
+        class Handler(BaseHTTPRequestHandler):
+            def forward_request(self):
+                body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                headers = {
+                    name: value
+                    for name, value in self.headers.items()
+                    if name.lower() in ("authorization", "content-type")
+                    or name.lower().startswith("offpay")
+                }
+                status, content = client.send_request(0, self.command, self.path, body, headers, 10)
+                client.close_connections()
+                if not proxy.drops_response(self.path, body):
+                    self.send_response(status)
+                    self.send_header("Content-Length", len(content))
+                    self.end_headers()
+                    self.wfile.write(content)
+
+            do_GET = do_POST = forward_request  # noqa: N815
+
+            def log_message(self, *arguments):
+                pass
+
+        server, context = (
+            ThreadingHTTPServer(("127.0.0.1", port), Handler),
+            ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER),
+        )
+        server.handle_error = lambda *arguments: None
+        context.load_cert_chain(cluster.directory / "gateway-0/tls-identity.pem")
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+
+    def route_wallet(self, wallet):
+        wallet.read_json(
+            "gateways",
+            "--gateway",
+            f"https://127.0.0.1:{self.port}",
+            "--ca-certificate",
+            self.cluster.directory / "operator/tls-ca.pem",
+        )
