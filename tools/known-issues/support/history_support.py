@@ -11,6 +11,7 @@ import os
 import signal
 import struct
 import time
+from pathlib import Path
 
 from support import fault_harness
 from support.fault_harness import OFFPAY, FaultCluster, TicketClient
@@ -28,20 +29,9 @@ IS_CONTROL = os.environ.get("CONTROL") == "1"
 FORWARD, DELAY, STALL, RESET = range(4)
 # Each server reads its boot id from FAULT_CONTROL.boot if that file exists, as on separate
 # machines.
-fault_harness.FAULT_LIBRARY_SOURCE += r"""
-#include <stdarg.h>
-#include <stdio.h>
-#include <string.h>
-static int open_path(const char *path, int flags, int mode) {
-  if (!strcmp(path, "/proc/sys/kernel/random/boot_id")) {
-    char replacement[4096]; snprintf(replacement, sizeof replacement, "%s.boot", getenv("FAULT_CONTROL"));
-    int fd = syscall(SYS_openat, AT_FDCWD, replacement, flags, mode);
-    if (fd >= 0) return fd;
-  }
-  return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
-}
-int open64(const char *path, int flags, ...) { va_list list; va_start(list, flags); int mode = va_arg(list, int); va_end(list); return open_path(path, flags, mode); }
-"""
+fault_harness.FAULT_LIBRARY_SOURCE += (
+    Path(__file__).with_name("history_fault_library.c").read_text()
+)
 
 
 def run_proxies(links, modes):
