@@ -30,6 +30,7 @@ import org.offpay.ledger.api.command.CutSnapshot;
 import org.offpay.ledger.api.query.PendingCredits;
 import org.offpay.ledger.api.query.ReadPendingCredits;
 import org.offpay.ledger.api.query.ReadShard;
+import org.offpay.ledger.api.query.ReadSnapshotSummary;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.LocalClusterOptions;
@@ -96,13 +97,16 @@ class TransferCrashTest {
       for (int round = 0; round < 10; round++) {
         long epoch = callShard(SOURCE_SHARD, new ReadShard()).snapshotEpoch() + 1;
         callShard(SOURCE_SHARD, new CutSnapshot(epoch));
+        long endBeforeRefund = callShard(DESTINATION_SHARD, new ReadShard()).feedEndPosition();
         SamplePayment payment = payer.createPayment(round, payee, 1);
         test.settlePayment(payment);
         client.execute(
             new WalletCalls(gateways.bankId(), payee.id(), payee.key(), System.currentTimeMillis())
                 .refundPayment(RefundRequest.of(payment.body(), 1), round + 1));
 
-        assertThat(callShard(DESTINATION_SHARD, new ReadShard()).snapshotEpoch()).isEqualTo(epoch);
+        callShard(DESTINATION_SHARD, new CutSnapshot(epoch));
+        assertThat(callShard(DESTINATION_SHARD, new ReadSnapshotSummary(epoch)).feedPosition())
+            .isEqualTo(endBeforeRefund);
       }
     }
   }
