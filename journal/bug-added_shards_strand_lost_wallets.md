@@ -6,7 +6,7 @@ repeated registrations got other ids.
 **Cause.** The home shard follows from the current shard count.
 
 **Fix.** The restore stores the old cluster's count of active shards, and ids are assigned under it until the recovery period ends. `add-shards` says
-so.
+so. A second restore in that period keeps the count, unless `--shards` names a higher one.
 
 **Other options and wrong guesses.** Refusing `add-shards` for that period would also prevent the recreation of a lost shard for its claims.
 

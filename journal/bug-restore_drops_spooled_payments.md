@@ -5,8 +5,9 @@ answered with `pending` settled after the documented restore.
 
 **Cause.** Neither the procedure nor the output mentioned the old spools.
 
-**Fix.** Copying their files to any new gateway is now a step of both. The restore cannot do it: the files are on other hosts, whose processes must be
+**Still open; only mitigated.** Copying their files to any new gateway is now a step of both. The restore cannot do it: the files are on other hosts, whose processes must be
 stopped.
+An automatic transfer, such as a follower that also saves undecided packets, was not tried.
 
 **Test.** `BackupFaultTest.restore_rehearsed*` requires the printed step, follows it, and waits for the settlement. The reproduction, reported to fail
 on 0.6.0, passed once it followed the printed step.

@@ -28,10 +28,13 @@ import org.offpay.admin.backup.restore.BackupVerifier;
 import org.offpay.admin.backup.restore.RestoreOptions;
 import org.offpay.admin.provision.ClusterLayout;
 import org.offpay.admin.provision.ClusterProvisioner;
+import org.offpay.api.bank.Registration;
 import org.offpay.client.ApiClient;
+import org.offpay.client.BankCalls;
 import org.offpay.client.PublicCalls;
 import org.offpay.cluster.config.Topology;
 import org.offpay.io.FileIo;
+import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.localcluster.sample.SampleBank;
@@ -212,6 +215,31 @@ class BackupFaultTest {
         SampleBank bank = new SampleBank(restored.getDirectory())) {
       TestCluster.waitUntilAsserted(
           () -> assertThat(bank.readBalance(payee).balance()).isEqualTo(100));
+    }
+  }
+
+  @Test
+  void restore_restoredClusterWithShardsOption_assignsIdsUnderThatCount() throws IOException {
+    BackupWriter.writeBackup(test.getCluster().getAdmin(), getBackup().path());
+    test.restoreCluster(getBackup().path());
+    Path secondBackup = root.resolve("second");
+    BackupWriter.writeBackup(test.getCluster().getAdmin(), secondBackup);
+    test.getCluster().getServers().stopAll();
+
+    try (LocalCluster restored =
+            LocalCluster.start(
+                new LocalClusterOptions(1, 1),
+                Restores.of(secondBackup, test.getCluster(), "--shards=3"));
+        SampleBank bank = new SampleBank(restored.getDirectory())) {
+      for (int index = 0; index < 8; index++) {
+        String reference = "lost-" + index;
+        assertThat(
+                bank.getBankApi()
+                    .execute(BankCalls.registerWallet(new Registration(reference, reference, null)))
+                    .wallet()
+                    .shard())
+            .isEqualTo(RegisterWallet.selectShard(reference, 3));
+      }
     }
   }
 

@@ -143,7 +143,8 @@ public record BackupRestorer(
         wallet ->
             cluster.getLedger(RestoredLedger.getDirectoryShard(wallet)).reserveWalletId(wallet));
     RestorePoint point = RestorePoint.create(nowMillis, options.gracePeriod());
-    int homeShardCount = cluster.getLedger(0).getHomeShardCount(activeCount);
+    int homeShardCount =
+        Math.max(cluster.getLedger(0).getHomeShardCount(activeCount), options.minShardCount());
     List<String> consumers = cluster.getLedger(0).listFeedConsumers();
     for (int shard = 0; shard < shardCount; shard++) {
       RestoredLedger ledger = cluster.getLedger(shard);
