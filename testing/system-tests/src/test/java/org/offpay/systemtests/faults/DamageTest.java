@@ -111,7 +111,7 @@ class DamageTest {
     test.getCluster().getAdmin().waitUntilHealthy(TestCluster.TIMEOUT);
   }
 
-  /** Needs a shard without a leader, so it follows the load. A spool has no second copy. */
+  /** Needs a shard without a leader, so it follows the load. A node has the second copy. */
   private void damageSpool() throws IOException {
     SamplePayer payer = test.createPayer(1);
     SampleWallet payee = test.createWallet(1);
@@ -129,7 +129,7 @@ class DamageTest {
     test.getCluster().getServers().startAll();
 
     waitUntilRepaired(flippedBits);
-    test.assertTransferred(payer, payee, SPOOLED_PACKET_COUNT - 1);
+    TestCluster.waitUntilAsserted(() -> test.assertTransferred(payer, payee, SPOOLED_PACKET_COUNT));
     assertThat(test.getBank().uploadUntilDecided(0, packets)).allMatch(Verdict::isReceipt);
   }
 
