@@ -6,7 +6,7 @@ import ssl
 import struct
 
 from support.fault_harness import OFFPAY, FaultCluster, TicketClient
-from support.harness import create_run_directory, wait_until
+from support.harness import create_run_directory, log_message, wait_until
 
 BASE_PORT = int(os.environ.get("BASE_PORT", 19000))
 IS_CONTROL = os.environ.get("CONTROL") == "1"
@@ -48,6 +48,18 @@ def find_leader(cluster, shard=0):
 def require_condition(predicate, timeout_seconds, description):
     if not wait_until(predicate, timeout_seconds, 0.05):
         raise RuntimeError(f"timeout after {timeout_seconds} s: {description}")
+
+
+def log_problems(cluster):
+    """Logs the last lines of `offpay status`, and returns its exit code."""
+    result = cluster.run_command("status")
+    log_message(
+        f"status -> exit {result.returncode}:",
+        " | ".join(
+            " ".join(line.split()) for line in result.stdout.splitlines()[-5:] if line.strip()
+        )[:900],
+    )
+    return result.returncode
 
 
 def encode_cbor(value):

@@ -21,8 +21,7 @@ class DiskFaultCluster(FaultCluster):
     """A cluster whose nodes' file operations can fail, block or be throttled."""
 
     java_options = (
-        ("-Xms128m -Xmx512m -Doffpay.warmUp.maxSeconds=0 "
-"")
+        "-Xms128m -Xmx512m -Doffpay.warmUp.maxSeconds=0 "
         "-XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1"
     )
 
@@ -124,7 +123,7 @@ class DiskFaultCluster(FaultCluster):
             def list_unsaved_shards():
                 return {
                     shard
-                    for (node, shard), snapshots in previous.items()  # noqa: B023  # noqa: B023
+                    for (node, shard), snapshots in previous.items()  # noqa: B023
                     if self.list_snapshots(node, shard)[-1:] == snapshots
                 }
 

@@ -63,8 +63,7 @@ class FaultCluster(Cluster):
                 LD_PRELOAD=str(self.build_fault_library()),
                 FAULT_CONTROL=str(self.directory / f"{name}.fault"),
                 OFFPAY_JAVA_OPTS=(
-                    ("-Xms512m -Xmx768m -Doffpay.warmUp.maxSeconds=0 "
-"")
+                    "-Xms512m -Xmx768m -Doffpay.warmUp.maxSeconds=0 "
                     f"-XX:ActiveProcessorCount=2 {compiler} {self.extra_options}"
                 ),
             )

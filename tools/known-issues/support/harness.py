@@ -168,8 +168,7 @@ class Cluster:
             environment = dict(
                 os.environ,
                 OFFPAY_JAVA_OPTS=(
-                    ("-Xms384m -Xmx384m -Doffpay.warmUp.maxSeconds=0 "
-"")
+                    "-Xms384m -Xmx384m -Doffpay.warmUp.maxSeconds=0 "
                     "-XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1"
                 ),
             )
@@ -313,7 +312,7 @@ class Client:
     def __init__(self, cluster, history_path):
         self.cluster, self.history_file, self.lock, self.local = (
             cluster,
-            open(history_path, "a", buffering=1),  # noqa: SIM115  # noqa: SIM115
+            open(history_path, "a", buffering=1),  # noqa: SIM115
             threading.Lock(),
             threading.local(),
         )

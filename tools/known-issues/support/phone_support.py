@@ -90,7 +90,6 @@ class TerminalWallet:
         # A class data archive halves the start-up time of each command.
         archive = RUN_DIRECTORY / "wallet-classes.jsa"
         flag = "SharedArchiveFile" if archive.exists() else "ArchiveClassesAtExit"
-        flag = flag
         options = f"-Xmx{self.max_heap} -Xlog:disable -XX:{flag}={archive}"
         environment = dict(
             os.environ,
@@ -195,7 +194,7 @@ class ResponseDroppingProxy:
                     self.end_headers()
                     self.wfile.write(content)
 
-            do_GET = do_POST = forward_request  # noqa: N815  # noqa: N815
+            do_GET = do_POST = forward_request  # noqa: N815
 
             def log_message(self, *arguments):
                 pass
