@@ -39,12 +39,10 @@ export function renderOverview(overview) {
           )
         : nothing
     }
-    <div class="figures">
-      ${renderTrafficFigures(overview.samples)} ${renderPaymentTotal(shards)}
-    </div>
+    <div class="figures">${renderTrafficFigures(overview)} ${renderPaymentTotal(shards)}</div>
     <div class="columns">
       ${renderTrafficCharts(overview.samples)} ${renderRejections(overview)}
-      ${renderAudits(overview)} ${renderShards(shards)} ${renderServers(servers)}
+      ${renderAudits(overview)} ${renderShards(shards, servers)} ${renderServers(servers)}
     </div>`;
 }
 
@@ -60,7 +58,7 @@ function renderPaymentTotal(shards) {
   return renderFigure(
     "Settled payments",
     isComplete ? total : `≥ ${total}`,
-    "Since the ledger was created",
+    "With unloads, since the ledger was created",
   );
 }
 
@@ -83,15 +81,18 @@ function renderAudits({ audits, audits_confirmed: isConfirmed, currency }) {
     BigInt(latest.balance_total) +
     BigInt(latest.escrow_total) -
     (BigInt(latest.deposit_total) - BigInt(latest.withdrawal_total));
+  /** @param {import("./types.js").Amount} amount */
+  const formatTotal = (amount) =>
+    currency ? formatAmount(amount, currency) : `${amount} minor units`;
   const fields = renderFields({
     ...Object.fromEntries(
       audits.map((audit) => [`${formatEnum(audit.scope)} audit`, renderAuditResult(audit)]),
     ),
-    Deposits: formatAmount(latest.deposit_total, currency),
-    Withdrawals: formatAmount(latest.withdrawal_total, currency),
-    Balances: formatAmount(latest.balance_total, currency),
-    Escrow: formatAmount(latest.escrow_total, currency),
-    Difference: html`<strong>${formatAmount(difference, currency)}</strong>`,
+    Deposits: formatTotal(latest.deposit_total),
+    Withdrawals: formatTotal(latest.withdrawal_total),
+    Balances: formatTotal(latest.balance_total),
+    Escrow: formatTotal(latest.escrow_total),
+    Difference: html`<strong>${formatTotal(difference)}</strong>`,
   });
   return renderCard(
     "Last audit",
@@ -107,13 +108,27 @@ function renderAuditResult(audit) {
     ${audit.violation_count === 0 ? renderBadge("ok", "Passed") : renderBadge("error", "Failed")}`;
 }
 
-/** @param {Shard[]} shards */
-function renderShards(shards) {
+/**
+ * A node that is ready but gives this console no report may be the leader.
+ * @type {(shard: Shard, servers: Server[]) => boolean}
+ */
+function isLeaderUnknown({ leader_id, placement, replicas }, servers) {
+  const silentNames = placement.replicas.filter((id) => !replicas[id]).map((id) => `node-${id}`);
+  return (
+    leader_id === undefined &&
+    servers.some(({ name, problem }) => problem === undefined && silentNames.includes(name))
+  );
+}
+
+/** @type {(shards: Shard[], servers: Server[]) => unknown} */
+function renderShards(shards, servers) {
   const rows = shards.map((shard) => {
     const leader = shard.leader_id === undefined ? undefined : shard.replicas[shard.leader_id];
     return [
       shard.placement.id,
-      leader ? renderBadge("ok", `node-${shard.leader_id}`) : renderBadge("error", "No leader"),
+      leader
+        ? renderBadge("ok", `node-${shard.leader_id}`)
+        : renderBadge("error", isLeaderUnknown(shard, servers) ? "Unknown" : "No leader"),
       shard.placement.replicas
         .filter((nodeId) => nodeId !== shard.leader_id)
         .map((nodeId) => renderFollower(shard, nodeId)),
@@ -123,9 +138,12 @@ function renderShards(shards) {
     ];
   });
   const leaderCount = shards.filter((shard) => shard.leader_id !== undefined).length;
+  const unknownCount = shards.filter((shard) => isLeaderUnknown(shard, servers)).length;
   return renderCard(
     "Shards",
-    `${leaderCount} of ${shards.length} have a leader`,
+    unknownCount > 0
+      ? `The leader of ${unknownCount} of ${shards.length} is unknown`
+      : `${leaderCount} of ${shards.length} have a leader`,
     renderTable(
       {
         Shard: "text",

@@ -14,8 +14,22 @@ const REJECTION_CAUSES = {
   unknown_payee: "Not this bank's payee",
 };
 
-/** @param {Sample[]} allSamples */
-export function renderTrafficFigures(allSamples) {
+/**
+ * Marks a sum as unknown if none of its sources has reported, and as a lower bound if only some have.
+ * @type {(text: string, reportedCount: number, sourceCount: number) => string}
+ */
+function formatPartialSum(text, reportedCount, sourceCount) {
+  if (reportedCount === 0) return "–";
+  return reportedCount < sourceCount ? `≥ ${text}` : text;
+}
+
+/** @param {Overview} overview */
+export function renderTrafficFigures({
+  samples: allSamples,
+  status,
+  gateway_count,
+  silent_gateway_count,
+}) {
   const samples = allSamples.slice(-FIGURE_SAMPLE_COUNT);
   /** @param {"duration_seconds" | "upload_count" | "payment_count"} field */
   const sumField = (field) => samples.reduce((sum, sample) => sum + sample[field], 0);
@@ -24,13 +38,24 @@ export function renderTrafficFigures(allSamples) {
   const formatRate = (count) => (seconds > 0 ? `${formatCount(count / seconds)}/s` : "–");
   const p99 = findPercentile(sumCounts(samples.map((sample) => sample.latency_buckets)), 0.99);
   const period = `last ${Math.round(seconds)} s`;
+  const leaderCount = status.shards.filter((shard) => shard.leader_id !== undefined).length;
+  const uploadRate = formatPartialSum(
+    formatRate(sumField("upload_count")),
+    gateway_count - silent_gateway_count,
+    gateway_count,
+  );
+  const paymentRate = formatPartialSum(
+    formatRate(sumField("payment_count")),
+    leaderCount,
+    status.shards.length,
+  );
   return [
-    renderFigure("Uploads", formatRate(sumField("upload_count")), `All copies, ${period}`),
-    renderFigure("New payments", formatRate(sumField("payment_count")), `Settled, ${period}`),
+    renderFigure("Uploads", uploadRate, `All copies, ${period}`),
+    renderFigure("New payments", paymentRate, `Settled, with unloads, ${period}`),
     renderFigure(
       "Latency, p99",
       p99 ? `${p99.relation} ${formatCount(p99.boundMillis)} ms` : "–",
-      `At the gateways, ${period}`,
+      `Until any answer, even "retry", ${period}`,
     ),
   ];
 }
@@ -41,7 +66,9 @@ export function renderTrafficCharts(samples) {
   const rates = [
     {
       label: "Uploads",
-      values: samples.map((sample) => sample.upload_count / sample.duration_seconds),
+      values: samples.map((sample) =>
+        sample.gateway_count > 0 ? sample.upload_count / sample.duration_seconds : undefined,
+      ),
     },
     {
       label: "New payments",
@@ -65,16 +92,24 @@ export function renderTrafficCharts(samples) {
 }
 
 /** @param {Overview} overview */
-export function renderRejections({ samples, verdict_counts: totals }) {
+export function renderRejections({
+  samples,
+  verdict_counts: totals,
+  gateway_count,
+  silent_gateway_count,
+}) {
+  /** @param {number} count */
+  const formatSum = (count) =>
+    formatPartialSum(formatCount(count), gateway_count - silent_gateway_count, gateway_count);
   const recent = sumCounts(samples.map((sample) => sample.verdict_counts));
   const rows = Object.entries(REJECTION_CAUSES).map(([outcome, meaning]) => [
     html`${formatEnum(outcome)} <span class="note">${meaning}</span>`,
-    formatCount(recent[outcome] ?? 0),
-    totals[outcome] === undefined ? "–" : formatCount(totals[outcome]),
+    formatSum(recent[outcome] ?? 0),
+    totals[outcome] === undefined ? "–" : formatSum(totals[outcome]),
   ]);
   return renderCard(
     "Rejections",
-    "Copies answered from a cache are not counted",
+    "Verdicts signed, not payments: a copy can count again",
     renderTable(
       { Cause: "text", "Charted period": "number", "Since gateway start": "number" },
       rows,

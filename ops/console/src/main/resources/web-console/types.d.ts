@@ -33,6 +33,7 @@ export interface Server {
 export interface Sample {
   time_millis: number;
   duration_seconds: number;
+  gateway_count: number;
   upload_count: number;
   payment_count: number;
   verdict_counts: Counts;
@@ -59,7 +60,9 @@ export interface Overview {
   status: { servers: Server[]; shards: Shard[] };
   samples: Sample[];
   verdict_counts: Counts;
-  currency: Currency;
+  gateway_count: number;
+  silent_gateway_count: number;
+  currency?: Currency;
   audits: Audit[];
   audits_confirmed: boolean;
 }

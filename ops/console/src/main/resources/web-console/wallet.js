@@ -1,4 +1,4 @@
-/** @import { Amount, StatementEntry, WalletView } from "./types.js" */
+/** @import { AllowanceUsage, Amount, StatementEntry, WalletView } from "./types.js" */
 import {
   renderAlert,
   renderBadge,
@@ -12,6 +12,8 @@ import { formatAmount, formatDateTime, formatEnum } from "./format.js";
 import { renderPaymentLink, renderWalletLink } from "./links.js";
 import { html, nothing } from "./lit-html.js";
 import { renderPaymentList } from "./payment.js";
+
+const MAX_CLOSED_ALLOWANCE_COUNT = 100;
 
 /** @type {Record<string, string>} */
 const STATUS_EFFECTS = {
@@ -78,9 +80,22 @@ function renderDevices({ devices: page }) {
 
 /** @param {WalletView} view */
 function renderAllowances({ allowances: page, currency }) {
-  const rows = page.allowances.map(({ allowance, spent, decided_count, released }) => [
+  /** @param {AllowanceUsage} usage */
+  const holdsEscrow = ({ allowance, spent, released }) => !released && spent < allowance.ceiling;
+  const newestFirst = [...page.allowances].reverse();
+  const shown = [
+    ...newestFirst.filter(holdsEscrow),
+    ...newestFirst.filter((usage) => !holdsEscrow(usage)).slice(0, MAX_CLOSED_ALLOWANCE_COUNT),
+  ];
+  const order =
+    shown.length < newestFirst.length
+      ? `${shown.length} of ${newestFirst.length}: all with escrow, then the newest`
+      : nothing;
+  const rows = shown.map(({ allowance, spent, decided_count, released }) => [
     `${allowance.first_serial}–${allowance.first_serial + allowance.serial_count - 1}`,
-    released ? renderBadge("neutral", "Released") : renderBadge("ok", "Holds escrow"),
+    holdsEscrow({ allowance, spent, decided_count, released })
+      ? renderBadge("ok", "Holds escrow")
+      : renderBadge("neutral", released ? "Released" : "Spent"),
     formatDateTime(allowance.expires_at_millis),
     formatDateTime(allowance.upload_deadline_millis),
     decided_count,
@@ -89,7 +104,9 @@ function renderAllowances({ allowances: page, currency }) {
   ]);
   return renderCard(
     "Allowances",
-    page.next_serial === undefined ? nothing : `Only the first ${rows.length}`,
+    page.next_serial === undefined
+      ? order
+      : `Incomplete: timed out after the oldest ${newestFirst.length}`,
     renderTable(
       {
         Serials: "text",

@@ -29,14 +29,19 @@ public record ClusterStatus(
       }
     }
     Set<Integer> silentNodeIds = findSilentNodes();
+    Set<Integer> readySilentNodeIds = new TreeSet<>();
     for (int nodeId : silentNodeIds) {
       String name = ServerId.ofNode(nodeId).toString();
       if (servers.stream()
           .noneMatch(server -> server.name().equals(name) && server.problem() != null)) {
-        problems.add("no report from " + name);
+        readySilentNodeIds.add(nodeId);
+        problems.add(
+            "no report from "
+                + name
+                + ", which is ready; check the network, and that this machine's certificate is not revoked or expired");
       }
     }
-    shards.forEach(shard -> problems.addAll(shard.listProblems(silentNodeIds)));
+    shards.forEach(shard -> problems.addAll(shard.listProblems(silentNodeIds, readySilentNodeIds)));
     return problems;
   }
 

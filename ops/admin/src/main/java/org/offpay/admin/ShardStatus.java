@@ -48,9 +48,13 @@ public record ShardStatus(
    * Returns every problem of the shard's membership and of its replicas on other nodes than {@code
    * ignoredNodeIds}.
    */
-  List<String> listProblems(Set<Integer> ignoredNodeIds) {
+  List<String> listProblems(Set<Integer> ignoredNodeIds, Set<Integer> readySilentNodeIds) {
     List<String> problems = new ArrayList<>();
-    findMembershipProblem().ifPresent(problems::add);
+    // A node that is ready but gives no report may be the leader.
+    boolean isLeaderUnknown =
+        leaderId == null && placement.replicas().stream().anyMatch(readySilentNodeIds::contains);
+    (isLeaderUnknown ? describeProblem("leader unknown") : findMembershipProblem())
+        .ifPresent(problems::add);
     if (placement.state() == ShardState.JOINING) {
       describeProblem("joining until 'offpay topology add-shards' has finished")
           .ifPresent(problems::add);

@@ -46,6 +46,6 @@ class ShardStatusTest {
   private static List<String> listProblems(ShardState state, long outboxAgeMillis) {
     ReplicaStatus leader = createReplica(ReplicaRole.LEADER, List.of(0), outboxAgeMillis);
     return new ShardStatus(new Topology.Shard(0, List.of(0), 0, state), 0, Map.of(0, leader))
-        .listProblems(Set.of());
+        .listProblems(Set.of(), Set.of());
   }
 }

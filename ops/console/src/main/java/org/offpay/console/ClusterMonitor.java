@@ -36,6 +36,7 @@ final class ClusterMonitor implements AutoCloseable {
    * The result of one poll.
    *
    * @param verdictCounts by outcome, since the start of each gateway that answered
+   * @param currency null until the policy is confirmed
    * @param auditsConfirmed whether shard 0 confirmed {@code audits}; otherwise they are a cached
    *     copy
    */
@@ -46,7 +47,9 @@ final class ClusterMonitor implements AutoCloseable {
       ClusterStatus status,
       List<TrafficSample> samples,
       Map<String, Double> verdictCounts,
-      Currency currency,
+      int gatewayCount,
+      int silentGatewayCount,
+      @Nullable Currency currency,
       List<AuditResult> audits,
       boolean auditsConfirmed) {}
 
@@ -153,7 +156,9 @@ final class ClusterMonitor implements AutoCloseable {
             status,
             List.copyOf(samples),
             counters.sumVerdicts(),
-            policy.getValue().currency(),
+            scrapes.size(),
+            silentGatewayIds.size(),
+            policy.findConfirmed().map(confirmed -> confirmed.value().currency()).orElse(null),
             audits.getValue().audits(),
             areAuditsConfirmed);
     return new Poll(overview, silentGatewayIds, System.nanoTime());

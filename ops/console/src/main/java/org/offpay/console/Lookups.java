@@ -94,6 +94,7 @@ final class Lookups {
         bank -> {
           WalletDetails details = resolveWallet(bank, walletText);
           WalletId wallet = details.wallet();
+          long deadlineNanos = System.nanoTime() + SEARCH_TIMEOUT.toNanos();
           PaymentSearch search = new PaymentSearch(bank, SEARCH_TIMEOUT);
           List<PaymentDetails> rejected = listRejected(search, wallet);
           return new WalletView(
@@ -105,7 +106,7 @@ final class Lookups {
                   rejected.stream()
                       .flatMap(payment -> Stream.of(payment.payer(), payment.payee()))),
               bank.execute(BankCalls.listDevices(wallet, null)),
-              bank.execute(BankCalls.listAllowances(wallet, 0)),
+              readAllowances(bank, wallet, deadlineNanos),
               bank.execute(BankCalls.getStatement(wallet, STATEMENT_QUERY)),
               search.listGaps());
         });
@@ -119,6 +120,19 @@ final class Lookups {
   PaymentView readPayment(String walletText, String paymentText) throws IOException {
     return runSession(
         bank -> readPayment(bank, resolveWallet(bank, walletText).wallet(), paymentText));
+  }
+
+  /** The newest allowances are on the last page. The result has a next serial after a timeout. */
+  private static AllowancePage readAllowances(BankSession bank, WalletId wallet, long deadlineNanos)
+      throws IOException {
+    List<AllowancePage.AllowanceUsage> allowances = new ArrayList<>();
+    Long nextSerial = 0L;
+    do {
+      AllowancePage page = bank.execute(BankCalls.listAllowances(wallet, nextSerial));
+      allowances.addAll(page.allowances());
+      nextSerial = page.nextSerial();
+    } while (nextSerial != null && System.nanoTime() - deadlineNanos < 0);
+    return new AllowancePage(allowances, nextSerial);
   }
 
   /** Returns those made and those received, newest first. A rejected unload is both. */

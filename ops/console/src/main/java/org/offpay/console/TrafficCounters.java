@@ -33,6 +33,8 @@ final class TrafficCounters {
   /** The last reported values, including those of gateways that missed this reading. */
   private final Map<Series, Double> gatewayBaselines = new HashMap<>();
 
+  private int gatewayCount;
+
   TrafficCounters(long readAtNanos, List<NodeStatus> nodes) {
     this.readAtNanos = readAtNanos;
     nodes.stream()
@@ -45,6 +47,7 @@ final class TrafficCounters {
 
   /** Adds the counters in a gateway's Prometheus text. */
   void addGateway(int gatewayId, String metrics) {
+    gatewayCount++;
     SERIES_LINE
         .matcher(metrics)
         .results()
@@ -79,6 +82,7 @@ final class TrafficCounters {
     return new TrafficSample(
         timeMillis,
         (readAtNanos - previous.readAtNanos) / NANOS_PER_SECOND,
+        gatewayCount,
         sumByLabel(increases, UPLOADS).values().stream().reduce(0.0, Double::sum),
         paymentCount,
         sumByLabel(increases, VERDICTS),

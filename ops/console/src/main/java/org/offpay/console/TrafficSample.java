@@ -5,12 +5,14 @@ import java.util.Map;
 /**
  * What happened between two polls.
  *
- * @param paymentCount payments that settled for the first time
+ * @param gatewayCount the gateways that reported their counters
+ * @param paymentCount payments and unloads that settled for the first time
  * @param latencyBuckets by upper bound in seconds, the upload requests that were answered within it
  */
 record TrafficSample(
     long timeMillis,
     double durationSeconds,
+    int gatewayCount,
     double uploadCount,
     long paymentCount,
     Map<String, Double> verdictCounts,

@@ -19,7 +19,7 @@ class TrafficCountersTest {
         createCounters(3, Map.of(0, 130, 1, 60), createNode(15, true), createNode(17, true));
 
     assertThat(after.computeSample(before, 5))
-        .isEqualTo(new TrafficSample(5, 2, 80, 7, Map.of("forged", 40.0), Map.of("+Inf", 40.0)));
+        .isEqualTo(new TrafficSample(5, 2, 2, 80, 7, Map.of("forged", 40.0), Map.of("+Inf", 40.0)));
     assertThat(after.sumVerdicts()).isEqualTo(Map.of("forged", 190.0));
   }
 
@@ -35,7 +35,8 @@ class TrafficCountersTest {
                 replaying.computeSample(healthy, 0),
                 returned.computeSample(replaying, 0),
                 restarted.computeSample(returned, 0)))
-        .containsOnly(new TrafficSample(0, 1, 2, 0, Map.of("forged", 1.0), Map.of("+Inf", 1.0)));
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("gatewayCount")
+        .containsOnly(new TrafficSample(0, 1, 2, 2, 0, Map.of("forged", 1.0), Map.of("+Inf", 1.0)));
   }
 
   @Test

@@ -167,7 +167,9 @@ public final class PaymentSearch {
         SignedPayment signed = entry.signedPayment();
         // A claim has no decision, and another payment may have its serial.
         if (signed == null || entry.type() == EventType.COMPENSATION) {
-          matches.putIfAbsent(entry.reference(), new Match(entry.reference(), null));
+          if (!matches.containsKey(entry.reference())) {
+            matches.put(entry.reference(), new Match(entry.reference(), findCompensated(entry)));
+          }
         } else {
           matches.put(
               entry.reference(),
@@ -181,9 +183,23 @@ public final class PaymentSearch {
       throw new IllegalArgumentException(
           "several payment ids start with " + prefix + "; enter one of " + matches.keySet());
     }
+    // A refund is on the payee's shard, so it can be readable while its payment is not.
     return matches.values().stream()
+        .filter(match -> match.details() != null || gaps.isEmpty())
         .findAny()
         .orElseThrow(() -> createNoMatchError(wallet, prefix));
+  }
+
+  /** The wallet that pays a compensation is no party to the payment, but the recipient is. */
+  private @Nullable PaymentDetails findCompensated(StatementEntry entry) throws IOException {
+    WalletId payee = entry.counterparty();
+    if (entry.type() != EventType.COMPENSATION || entry.balanceChange() >= 0 || payee == null) {
+      return null;
+    }
+    return listRejected(payee, PaymentRole.PAYEE).stream()
+        .filter(payment -> payment.paymentId().toString().equals(entry.reference()))
+        .findAny()
+        .orElse(null);
   }
 
   private ApiException createNoMatchError(WalletId wallet, String prefix) {

@@ -14,8 +14,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.offpay.admin.ServerId;
+import org.offpay.api.wallet.RefundRequest;
 import org.offpay.cluster.config.Topology;
 import org.offpay.localcluster.LocalClusterOptions;
+import org.offpay.localcluster.sample.SamplePayment;
 import org.offpay.localcluster.sample.SampleWallet;
 import org.offpay.systemtests.support.ConsolePage;
 import org.offpay.systemtests.support.TestBrowser;
@@ -47,6 +49,12 @@ class ConsoleOutageTest {
     SampleWallet payee = test.createWallet(healthyShard);
     test.settlePayment(test.createPayer(healthyShard).createPayment(0, payee, 3_00));
     SampleWallet unreachable = test.createWallet(0);
+    SampleWallet refunder = test.createWallet(healthyShard);
+    SamplePayment refunded = test.createPayer(0).createPayment(0, refunder, 5_00);
+    test.settlePayment(refunded);
+    test.getBank()
+        .createWalletClient(refunder)
+        .execute(calls -> calls.refundPayment(RefundRequest.of(refunded.body(), 1_00), 1));
 
     try (ConsolePage started =
         ConsolePage.start(browser, test.getCluster().getDirectory().getPath())) {
@@ -59,6 +67,8 @@ class ConsoleOutageTest {
       checkOneNodeDown(ServerId.ofNode(lostNodes.get(0)));
       test.getCluster().killServer(ServerId.ofNode(lostNodes.get(1)));
       checkShardDown(payee, unreachable);
+      console.submitLookup(refunder.id().toString(), refunded.body().computeId().toString());
+      assertThat(alert).containsText(Pattern.compile("cannot tell .* shard 0 is unreachable"));
       checkClusterDown(payee, lostNodes);
     }
   }

@@ -32,6 +32,7 @@ import org.offpay.api.bank.TransactionRequest;
 import org.offpay.api.policy.Guarantee;
 import org.offpay.api.policy.VersionedPolicy;
 import org.offpay.api.snapshot.AuditResult;
+import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.client.ApiClient;
 import org.offpay.client.BankCalls;
@@ -91,6 +92,30 @@ class ConsoleTest {
 
     checkChartAcrossOutage(payer.createPayment(PAYMENT_COUNT, payee, 1));
     checkFailures();
+  }
+
+  @Test
+  void console_manyLoadsThenARevokedCertificate_showsTheLiveAllowanceAndNoFalseOutage()
+      throws IOException {
+    SamplePayer payer = test.createPayer(0);
+    test.settlePayment(payer.createPayment(0, payer.wallet(), payer.allowance().ceiling()));
+    for (int index = 0; index < 100; index++) {
+      SamplePayer next = test.getBank().createPayer(payer.wallet(), 1, AllowanceRequest.of(1));
+      test.settlePayment(next.createPayment(0, payer.wallet(), 1));
+    }
+    test.getBank().createPayer(payer.wallet(), 1, AllowanceRequest.of(103));
+
+    page.navigate(link.toString());
+    console.submitLookup(payer.wallet().name(), "");
+    Locator rows = console.getCard("Allowances").locator("tbody tr");
+    assertThat(rows.first())
+        .containsText(Pattern.compile("Holds escrow.*1.03 EUR", Pattern.DOTALL));
+    assertThat(rows.last()).containsText("Spent");
+
+    page.getByText("Overview").click();
+    test.runCommand("tls", "revoke", "auditor");
+    assertThat(page.getByRole(AriaRole.ALERT)).containsText("shard 0: leader unknown");
+    assertThat(console.getCard("Shards")).containsText("The leader of 2 of 2 is unknown");
   }
 
   private void checkAccessToken() {
@@ -232,7 +257,7 @@ class ConsoleTest {
             policy.version(), policy.policy().withGuarantee(new Guarantee(fund, 100, 100))));
     bank.execute(BankCalls.compensatePayee(rejected.sign(payer.bankId(), payer.wallet().key())));
 
-    for (String wallet : List.of(PAYEE_NAME, payer.wallet().name())) {
+    for (String wallet : List.of(fund.toString(), PAYEE_NAME, payer.wallet().name())) {
       console.submitLookup(wallet, formatShortId(rejected));
       assertThat(page.locator("h1"))
           .hasText("Payment of 0.01 EUR Double spend Compensated 0.01 EUR");
@@ -334,6 +359,8 @@ class ConsoleTest {
     test.getCluster().killServer(ServerId.ofGateway(0));
     assertThat(page.getByRole(AriaRole.ALERT)).containsText("shard 0: no leader");
     assertThat(console.getCard("Servers")).containsText("0 of 3 are ready");
+    assertThat(console.getFigure("Uploads")).hasText("–");
+    assertThat(console.getFigure("New payments")).hasText("–");
     TestBrowser.saveScreenshot(page, "console-outage");
 
     console.submitLookup(PAYEE_NAME, "");
