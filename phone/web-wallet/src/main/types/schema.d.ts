@@ -65,6 +65,8 @@ export interface AllowanceRecord {
   spentAmount: number;
   /** False if another copy of the wallet may have used its serials. */
   isSpendable: boolean;
+  /** The bank has refused its key or a payment after a restore, so it may have no record of it. */
+  mayBeLost?: boolean;
   ticketBook?: TicketBook;
 }
 

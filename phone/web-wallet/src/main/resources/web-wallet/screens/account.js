@@ -61,7 +61,7 @@ export async function renderAccount(app) {
  */
 export async function renderUnloadNotice(app, { bank }) {
   const amount = sumPayments(await listPendingUnloads(app.store));
-  const text = `${formatAmount(bank.currency, amount)} is on its way to your bank balance.`;
+  const text = `The bank has yet to confirm that ${formatAmount(bank.currency, amount)} is back in your bank balance, which may include it already.`;
   return amount > 0 ? renderNotice("pending", text) : nothing;
 }
 
@@ -94,7 +94,9 @@ export async function renderPayerLimit(app) {
     return { screen: "account" };
   };
   const content = html`
-    <p class="hint">The most that you accept from one customer until the bank has settled it.</p>
+    <p class="hint">
+      The most that this phone accepts from one customer until the bank has settled it.
+    </p>
     ${await renderAmountForm(app, "Set limit", saveLimit)}
   `;
   const actions = renderButton("No limit", () => app.runAction(() => saveLimit(undefined)), "link");

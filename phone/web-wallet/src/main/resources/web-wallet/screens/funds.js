@@ -1,6 +1,7 @@
 /** Texts about the bank balance and the loaded money. */
 
 import { isBehindCounter } from "../wallet/serial-counter.js";
+import { listEpochs } from "../protocol/restore-epoch.js";
 import { formatTime } from "../ui/text.js";
 import { getUnspentAmount, isUsable } from "../wallet/allowances.js";
 import { formatAmount } from "../wallet/money.js";
@@ -45,10 +46,20 @@ export async function listUnspentAllowances({ database }) {
 export function describeUnspentMoney({ bank, nowMillis }, record) {
   const { expiresAtMillis, uploadDeadlineMillis } = record.allowance;
   const amount = formatAmount(bank.currency, getUnspentAmount(record));
+  if (record.mayBeLost) {
+    return `${amount} cannot be spent, because the bank may have lost this load in a failure. Your bank statement shows where the money is.`;
+  }
   const subject = isUsable(record, bank, nowMillis)
     ? `Unless spent by ${formatTime(expiresAtMillis)}, ${amount}`
     : `${amount} ${explainUnusable(record, nowMillis)}. It`;
-  return `${subject} returns to your bank balance on ${formatTime(uploadDeadlineMillis)}.`;
+  // A restore suspends the release of escrow for a period that the phone does not know.
+  const delayText =
+    listEpochs(bank.keys).length > 0 ? " After a failure the bank may hold it longer." : "";
+  const returnText =
+    nowMillis > uploadDeadlineMillis
+      ? "is due back in your bank balance, which the bank has yet to confirm."
+      : `returns to your bank balance on ${formatTime(uploadDeadlineMillis)}.`;
+  return `${subject} ${returnText}${delayText}`;
 }
 
 /**

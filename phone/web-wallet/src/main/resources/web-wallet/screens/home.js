@@ -9,7 +9,7 @@ import { findOpenRequest } from "../wallet/requests.js";
 import { renderUnloadNotice } from "./account.js";
 import { describeEmptyWallet, describeUnspentMoney, listUnspentAllowances } from "./funds.js";
 import { renderPaymentList } from "./history.js";
-import { LOAD_STATES } from "./load.js";
+import { describeLoadState } from "./load.js";
 import { renderRefundRequestNotices } from "./refund-request.js";
 import { renderTotals } from "./totals.js";
 
@@ -25,7 +25,7 @@ export async function renderHome(app) {
   const recent = await listRecentPayments(app.store, RECENT_PAYMENT_COUNT);
   const request = (await findOpenRequest(app.store))?.request;
   const content = html`
-    ${renderStatusNotice(app, context)} ${renderLoadNotice(app, context)}
+    ${renderStatusNotice(app, context)} ${await renderLoadNotice(app, context)}
     ${await renderUnloadNotice(app, context)} ${await renderRefundNotice(app, context)}
     ${await renderRefundRequestNotices(app, context)}
     ${device ? html`<p class="hint">Selling as <bdi>${device.name}</bdi>.</p>` : await renderFunds(app, context, recent[0]?.direction === "received")}
@@ -75,10 +75,10 @@ function renderStatusNotice(app, { account }) {
  * @param {App} app
  * @param {Context} context
  */
-function renderLoadNotice(app, context) {
+async function renderLoadNotice(app, context) {
   const load = findReportableLoad(context);
   if (!load) return nothing;
-  const { label, severity } = LOAD_STATES[load.state];
+  const { label, severity } = await describeLoadState(app, context, load);
   const text = `${label}: ${formatAmount(context.bank.currency, load.amount)}`;
   return renderNotice(severity, text, () => app.openRoute({ screen: "load" }));
 }

@@ -3,6 +3,7 @@
 import { html } from "lit-html";
 import { renderAmountForm } from "../ui/amount-form.js";
 import { describeError, renderButton, renderOutcome } from "../ui/widgets.js";
+import { isUsable, sumUnspentAmounts } from "../wallet/allowances.js";
 import { discardLoad, findReportableLoad, queueLoad } from "../wallet/loads.js";
 import { formatAmount } from "../wallet/money.js";
 import { formatBalance } from "./funds.js";
@@ -11,12 +12,28 @@ import { formatBalance } from "./funds.js";
 /** @import { App } from "../ui/app.js" */
 
 /** @type {Record<Load["state"], { label: string, severity: import("../ui/widgets.js").Severity }>} */
-export const LOAD_STATES = {
+const LOAD_STATES = {
   queued: { label: "Loading", severity: "pending" },
   sent: { label: "Loading", severity: "pending" },
   loaded: { label: "Loaded", severity: "success" },
   refused: { label: "Not loaded", severity: "failure" },
 };
+
+/**
+ * A finished load may since have been spent, unloaded or lost in a restore.
+ * @param {App} app
+ * @param {import("../wallet/store.js").Context} context
+ * @param {Load} load
+ */
+export async function describeLoadState(app, { bank, nowMillis }, load) {
+  const records = await app.store.database.getAll("allowances");
+  const amount = sumUnspentAmounts(records.filter((record) => isUsable(record, bank, nowMillis)));
+  if (load.state !== "loaded" || amount >= load.amount) {
+    return { ...LOAD_STATES[load.state], text: describeLoad(app, load) };
+  }
+  const text = `This phone now has ${formatAmount(bank.currency, amount)} to spend.`;
+  return { label: "Earlier load", severity: /** @type {const} */ ("neutral"), text };
+}
 
 /** @param {App} app */
 export async function renderLoad(app) {
@@ -24,9 +41,9 @@ export async function renderLoad(app) {
   const load = findReportableLoad(context);
   const title = "Load money";
   if (load) {
-    const { label, severity } = LOAD_STATES[load.state];
+    const { label, severity, text } = await describeLoadState(app, context, load);
     const amount = formatAmount(context.bank.currency, load.amount);
-    const content = renderOutcome(severity, label, amount, describeLoad(app, load));
+    const content = renderOutcome(severity, label, amount, text);
     return { title, content, actions: renderActions(app, load) };
   }
   const form = await renderAmountForm(app, "Load onto this phone", async (amount) => {

@@ -87,11 +87,12 @@ export const STATUS_TEXTS = {
   already_accepted: "You scanned this payment before. It is not new money.",
   request_mismatch: "The payment does not match this sale.",
   request_already_paid: "Someone has paid this sale already.",
-  invalid_signature: "The payment has an invalid signature.",
+  invalid_signature:
+    "The payment has an invalid signature, or the bank has replaced its keys. If so, the customer must connect once.",
   outside_allowance: "The bank does not cover this payment.",
   expired: "The customer's money has expired, or the date on a phone is wrong.",
   double_spend: "The customer's phone has spent this money before.",
-  payer_limit_exceeded: "It is over the seller's limit for one customer.",
+  payer_limit_exceeded: "It is over the selling phone's limit for one customer.",
   allowance_denied: "The bank has stopped this money. The customer must contact the bank.",
   request_cancelled: "This sale was cancelled.",
 };

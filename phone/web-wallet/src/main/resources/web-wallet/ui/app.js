@@ -10,7 +10,7 @@ import { renderError } from "./widgets.js";
 /**
  * The state of one visit to a screen. Navigation replaces it, so an action that outlasts its screen
  * neither blocks nor disturbs the next one.
- * @typedef {{ route: Route | null, isBusy: boolean, error?: unknown }} Visit
+ * @typedef {{ route: Route | null, isBusy: boolean, error?: unknown, showsSyncError?: boolean }} Visit
  */
 
 const CONNECTIVITY_LABELS = {
@@ -81,7 +81,7 @@ export class App {
     const visit = this.#visit;
     if (visit.isBusy) return;
     this.#tapShield.coverLastTap();
-    Object.assign(visit, { isBusy: true, error: undefined });
+    Object.assign(visit, { isBusy: true, error: undefined, showsSyncError: false });
     this.requestRender();
     try {
       const route = await action();
@@ -123,7 +123,10 @@ export class App {
    * @param {Visit} visit
    * @param {Screen} screen
    */
-  #renderPage({ route, isBusy, error }, { title, content, actions, isHome }) {
+  #renderPage(visit, { title, content, actions, isHome }) {
+    const { route, isBusy } = visit;
+    visit.showsSyncError &&= this.sync.lastError !== undefined;
+    const error = visit.showsSyncError ? this.sync.lastError : visit.error;
     const backButton = html`<button class="back" aria-label="Back" @click=${() => this.openHome()}>
       ‹
     </button>`;
@@ -148,7 +151,7 @@ export class App {
     const status = this.sync.getStatus();
     const retrySync = async () => {
       this.sync.requestSync();
-      if (status !== "current" && this.sync.lastError) throw this.sync.lastError;
+      this.#visit.showsSyncError = this.sync.lastError !== undefined;
     };
     return html`<button class="connectivity ${status}" @click=${() => this.runAction(retrySync)}>
       ${CONNECTIVITY_LABELS[status]}

@@ -46,7 +46,7 @@ export async function stopSpendingLostAllowances(store, isLost) {
   if (lost.length === 0) return;
   await store.commitChanges({}, (transaction) =>
     lost.map((record) =>
-      transaction.objectStore("allowances").put({ ...record, isSpendable: false }),
+      transaction.objectStore("allowances").put({ ...record, isSpendable: false, mayBeLost: true }),
     ),
   );
 }

@@ -80,6 +80,15 @@ async function verifyRequest(store, request) {
   const { bankId, payee, signingKey } = request;
   if (bankId !== context.signer.bankId) throw new WalletError("This seller uses another bank.");
   const keys = await mergeKeys(context.bank.keys, { certificates: [signingKey] });
+  if (
+    keys.revocations.some(
+      ({ purpose, keyId }) => purpose === "signing" && keyId === signingKey.keyId,
+    )
+  ) {
+    throw new WalletError(
+      "The bank has replaced the key of this code. Do not pay it. The seller must connect once and make a new code.",
+    );
+  }
   const isAuthentic =
     (await verifyCertificate(keys, signingKey)) &&
     (await verifyBankSignature(keys, PAYEE_CERTIFICATE, payee)) &&

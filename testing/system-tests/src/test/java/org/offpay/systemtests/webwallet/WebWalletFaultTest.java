@@ -140,7 +140,7 @@ class WebWalletFaultTest {
               .containsOnly(2);
         });
 
-    customer.submitCode(oldRequest, "invalid signature");
+    customer.submitCode(oldRequest, "Do not pay it", "The seller must connect once");
     seller.submitCode(customer.payRequest(seller.createRequest("5"), "€5.00"), "Accepted €5.00");
     customer.assertShows("Today €5.00 Pending €0.00");
 

@@ -23,6 +23,8 @@ class WebWalletRestoreTest {
     WalletTab customer = phones.enrolWallet("Maya", 100_00);
     WalletTab seller = phones.enrolWallet("Rosa", 0);
     test.runCommand("backup", "create", backup.toString());
+    WalletTab lostCustomer = phones.enrolPayer("Omar");
+    phones.disconnectAndReload(lostCustomer);
     customer.loadMoney("50");
     seller.submitCode(customer.payRequest(seller.createRequest("7"), "€7.00"), "€7.00");
     seller.synchronize();
@@ -42,6 +44,8 @@ class WebWalletRestoreTest {
     phones.reconnectPhone(customer);
     customer.assertShows("Ready to spend €0.00", "May be claimed", "€9.00 was lost in a failure");
     customer.assertLacks("Rejected");
+    phones.reconnectPhone(lostCustomer);
+    lostCustomer.assertShows("€50.00 cannot be spent, because the bank may have lost this load");
 
     test.runCommand("bank", "claims", "pay", "--all", "--override-hold");
     seller.synchronize();

@@ -150,6 +150,9 @@ class WebWalletScreensTest {
 
     customer.assertShows("Ready to spend €0.00", "€41.00 expired on", "€7.00 expired on");
     customer.saveScreenshot("expired");
+    customer.setClockError(Duration.ofDays(15));
+    customer.page().reload();
+    customer.assertShows("is due back in your bank balance");
     seller.assertShows("€9.00 is past its deadline");
     seller.openLatestPayment();
     seller.assertShows("Overdue €9.00");
@@ -159,6 +162,39 @@ class WebWalletScreensTest {
     seller.assertLacks("claim");
     storeRejection(seller, "overspend");
     seller.assertShows("Copy the claim for your bank");
+  }
+
+  @Test
+  void notices_afterTheirCauseHasEnded_areWithdrawn() throws IOException {
+    WalletTab customer = phones.enrolWallet("Notified customer", 10_00);
+    WalletTab seller = phones.enrolWallet("Notified seller", 0);
+    customer.submitLoad("10");
+    customer.assertShows("You can now spend it");
+    customer.tapButtons("Back");
+    String request = seller.createRequest("3");
+    String reply = customer.payRequest(request, "€3.00");
+    customer.tapButtons("Wallet", "Unload", "Unload €7.00");
+    customer.assertShows("Bank balance €7.00");
+    customer.tapButtons("Back");
+    customer.assertShows("Earlier load: €10.00");
+
+    seller.submitCode(reply, "Accepted");
+    seller.openLatestPayment();
+    seller.tapButtons("Refund", "Refund €3.00");
+    seller.assertShows("Refunded €3.00");
+    seller.tapButtons("Done");
+    seller.submitCode(reply, "Already counted", "You have refunded €3.00");
+    customer.synchronize();
+    customer.submitCode(request, "The money is back in the customer's bank balance");
+
+    customer.page().context().route("**/v1/sync", route -> route.abort());
+    customer.synchronize();
+    customer.assertShows("Offline");
+    customer.synchronize();
+    customer.assertShows("cannot be reached");
+    customer.page().context().unrouteAll();
+    customer.assertShows("Online");
+    customer.assertLacks("cannot be reached");
   }
 
   /** A real rejection for lateness would need a deadline that races with the sale. */
