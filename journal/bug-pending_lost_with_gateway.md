@@ -10,6 +10,6 @@ Letting the owner delete its copies would save a verification, but needs a failu
 
 **Limits.** The choice of the node ignores zones, because the topology has none for gateways. If a gateway loses its disk while the copy's node is down for over 30 s, expiry does not wait for that copy.
 
-**Tests.** `GatewaySpoolTest.gatewayLosesItsDisk_afterPending_settlesFromTheCopyOnANode`, `PacketPipelineTest.uploadPackets_shardDownAndNoSecondCopy_answersRetryButSettles`. The script failed before and passes now. Tests that stop every node now expect `retry`. No test covers the two expiry holds.
+**Tests.** `GatewaySpoolTest.gatewayLosesItsDisk_afterPending_settlesFromTheCopyOnANode`, `PacketPipelineTest.uploadPackets_shardDownAndNoSecondCopy_answersRetryButSettles`. The script failed before and passes now. Tests that stop every node now expect `retry`. `CopyReplayerTest` covers the hold at a start.
 
 **Cost.** A round trip and a node's fsync before `pending`, a second verification, and up to 512 MiB on each node. Service 11 is new, so nodes are upgraded first.

@@ -38,8 +38,11 @@ public final class CopyReplayer implements AutoCloseable {
   /** Long enough for the shard to get a backlog report that holds its expiry. */
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** How long a gateway with a new disk holds expiry for a silent node after another's answer. */
+  /** How long a check holds expiry for a silent node after another's answer. */
   private static final long SILENT_NODE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** The same after a restart with a used disk, which lacks packets only if it is an old image. */
+  private static final long RESTART_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final ShardClient client;
   private final Scheduler scheduler;
@@ -53,8 +56,11 @@ public final class CopyReplayer implements AutoCloseable {
   /** The partitions that each node has listed in all of its answers. */
   private final Map<Integer, Set<Integer>> initialPartitionsByNodeId = new HashMap<>();
 
-  /** Whether the nodes may hold copies of packets that this gateway has lost with its disk. */
-  private boolean isDiskNew;
+  /** Whether the nodes may hold copies of packets for which no gateway's spool holds expiry. */
+  private boolean isCheckingCopies = true;
+
+  private long silentNodeTimeoutNanos;
+  private List<Topology.Gateway> knownGateways;
 
   private long firstAnswerNanos;
   private long pollCount;
@@ -68,8 +74,10 @@ public final class CopyReplayer implements AutoCloseable {
     this.spool = spool;
     this.markerFile = markerFile;
     scheduler = client.getScheduler();
-    isDiskNew = !Files.exists(markerFile);
+    silentNodeTimeoutNanos =
+        Files.exists(markerFile) ? RESTART_TIMEOUT_NANOS : SILENT_NODE_TIMEOUT_NANOS;
     Topology topology = client.getTopology();
+    knownGateways = topology.gateways();
     pollCount =
         (long) gatewayId * topology.nodes().size() / Math.max(1, topology.gateways().size());
   }
@@ -82,9 +90,10 @@ public final class CopyReplayer implements AutoCloseable {
 
   /** See {@link RemoteCopies#holdsExpiry}. */
   public boolean holdsExpiry(int shard) {
+    detectRemovedGateways();
     List<Integer> partitions = List.of(shard, Partition.UNCONFIRMED.id());
     return repeatedPartitionsByNodeId.values().stream().anyMatch(partitions::contains)
-        || (isDiskNew
+        || (isCheckingCopies
             && (awaitsNode()
                 || initialPartitionsByNodeId.values().stream()
                     .flatMap(Set::stream)
@@ -96,10 +105,27 @@ public final class CopyReplayer implements AutoCloseable {
     isClosed = true;
   }
 
+  /** A removed gateway no longer holds expiry for its copies, so every other one checks them. */
+  private void detectRemovedGateways() {
+    List<Topology.Gateway> gateways = client.getTopology().gateways();
+    if (gateways.equals(knownGateways)) {
+      // The next comparison is then by identity.
+      knownGateways = gateways;
+      return;
+    }
+    List<Integer> gatewayIds = gateways.stream().map(Topology.Gateway::id).toList();
+    if (!knownGateways.stream().map(Topology.Gateway::id).allMatch(gatewayIds::contains)) {
+      isCheckingCopies = true;
+      silentNodeTimeoutNanos = SILENT_NODE_TIMEOUT_NANOS;
+      initialPartitionsByNodeId.clear();
+    }
+    knownGateways = gateways;
+  }
+
   private boolean awaitsNode() {
     return initialPartitionsByNodeId.isEmpty()
         || (initialPartitionsByNodeId.size() < client.getTopology().nodes().size()
-            && scheduler.getNowNanos() - firstAnswerNanos < SILENT_NODE_TIMEOUT_NANOS);
+            && scheduler.getNowNanos() - firstAnswerNanos < silentNodeTimeoutNanos);
   }
 
   private void pollNodes() {
@@ -108,13 +134,13 @@ public final class CopyReplayer implements AutoCloseable {
     }
     List<Integer> nodeIds = client.getTopology().nodes().stream().map(Topology.Node::id).toList();
     pollNode(nodeIds.get((int) (pollCount++ % nodeIds.size())), null);
-    if (isDiskNew) {
+    if (isCheckingCopies) {
       initialPartitionsByNodeId.keySet().retainAll(nodeIds);
       nodeIds.stream()
           .filter(nodeId -> !initialPartitionsByNodeId.containsKey(nodeId))
           .forEach(nodeId -> pollNode(nodeId, null));
       if (!awaitsNode() && initialPartitionsByNodeId.values().stream().allMatch(Set::isEmpty)) {
-        isDiskNew = false;
+        isCheckingCopies = false;
         spool.scheduler.execute(this::createMarkerFile);
       }
     }
