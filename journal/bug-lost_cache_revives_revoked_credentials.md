@@ -15,3 +15,6 @@ signed. The scrubber also replaces an older cache after a failed write.
 processes: it failed on 0.6.0 and passes now.
 
 **Cost and limits.** An upload just after a start can be `pending`.
+
+If the only nodes that answer have lost their caches too, and cannot reach shard 0, they confirm the initial keys and topology. Refusing that
+would stop all receipts after a restart without shard 0 in a bank that has never changed either.

@@ -14,3 +14,5 @@
 
 **Cost and limits.** A gateway whose reachable nodes are all cut off from shard 0 still misses the revocation. It cannot tell that from an
 outage of shard 0, during which the bank must be able to freeze wallets.
+
+An independent model then saw that this check ignored revocations by name. It now shares their definition with the TLS check (`RevocationGuardTest`).

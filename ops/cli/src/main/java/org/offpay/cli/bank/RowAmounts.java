@@ -20,7 +20,7 @@ import org.offpay.protocol.Protocol;
 final class RowAmounts {
   private static final Pattern TOTAL_LABEL =
       Pattern.compile(
-          "(?iU)\\b((sub|grand)?tota(l|ls|le|al)|sum|suma|somme|(zwischen|gesamt)?summe|gesamt|итого)\\b|[合小総总][計计]");
+          "(?iU)\\b((sub|grand)?tota(l|ls|le|al)|sum|suma|somme|(zwischen|gesamt)?summe|gesamt|(gesamt|teil)?ergebnis|итого)\\b|[合小総总][計计]");
 
   /** Two amounts add up to the next one too often by chance. */
   private static final int MIN_UNLABELLED_ROW_COUNT = 3;
@@ -31,7 +31,7 @@ final class RowAmounts {
   private long total;
 
   static boolean isTotalLabel(String cell) {
-    return TOTAL_LABEL.matcher(cell).find();
+    return TOTAL_LABEL.matcher(cell.replace('_', ' ')).find();
   }
 
   void addRow(long lineNumber, long amount, boolean hasTotalLabel) {

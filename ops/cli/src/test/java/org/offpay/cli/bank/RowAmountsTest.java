@@ -58,7 +58,14 @@ class RowAmountsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"Subtotal north, 30, 4", "SUMME, 9, 4", "Total, 31, ''", "TotalEnergies, 30, ''"})
+  @CsvSource({
+    "Subtotal north, 30, 4",
+    "SUMME, 9, 4",
+    "subtotal_c0, 30, 4",
+    "c0 Ergebnis, 30, 4",
+    "Total, 31, ''",
+    "TotalEnergies, 30, ''"
+  })
   void findLinesWithTotals_labelledRow_needsLabelAndSum(
       String label, long amount, String expectedLines) {
     RowAmounts rows = new RowAmounts();

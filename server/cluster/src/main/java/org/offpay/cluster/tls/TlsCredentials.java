@@ -15,6 +15,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -144,8 +145,8 @@ public final class TlsCredentials {
       contexts.trustManager().checkClientTrusted(chain, chain[0].getPublicKey().getAlgorithm());
       Identity identity = Identity.fromCertificate(chain[0]);
       BigInteger serialNumber = chain[0].getSerialNumber();
-      BigInteger holder = new BigInteger(Identity.encodeHolderRevocation(identity.name()), 16);
-      if (revokedSerialNumbers.contains(serialNumber) || revokedSerialNumbers.contains(holder)) {
+      if (!Collections.disjoint(
+          revokedSerialNumbers, getRevocationNumbers(serialNumber, identity))) {
         throw new SSLPeerUnverifiedException(
             "certificate " + serialNumber.toString(16) + " of " + identity + " is revoked");
       }
@@ -153,6 +154,13 @@ public final class TlsCredentials {
     } catch (CertificateException e) {
       throw new SSLException("peer certificate is refused: " + e.getMessage(), e);
     }
+  }
+
+  /**
+   * Returns the entries of a revocation list that refuse a certificate: its own and its holder's.
+   */
+  public static Set<BigInteger> getRevocationNumbers(BigInteger serialNumber, Identity holder) {
+    return Set.of(serialNumber, new BigInteger(Identity.encodeHolderRevocation(holder.name()), 16));
   }
 
   private Contexts createContexts() {

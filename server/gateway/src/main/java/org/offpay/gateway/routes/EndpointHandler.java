@@ -1,8 +1,9 @@
 package org.offpay.gateway.routes;
 
 import java.math.BigInteger;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
@@ -27,14 +28,14 @@ final class EndpointHandler<Q> implements RequestHandler {
   private final Endpoint<Q, ?> endpoint;
   private final BiFunction<ApiRequest<Q>, Executor, CompletableFuture<ServerResponse>> operation;
   private final TlsCredentials tls;
-  private final Function<Optional<BigInteger>, CompletableFuture<?>> callerCheck;
+  private final Function<Set<BigInteger>, CompletableFuture<?>> callerCheck;
   private final boolean isPaged;
 
   EndpointHandler(
       Endpoint<Q, ?> endpoint,
       BiFunction<ApiRequest<Q>, Executor, CompletableFuture<ServerResponse>> operation,
       TlsCredentials tls,
-      Function<Optional<BigInteger>, CompletableFuture<?>> callerCheck) {
+      Function<Set<BigInteger>, CompletableFuture<?>> callerCheck) {
     this.callerCheck = callerCheck;
     this.endpoint = endpoint;
     this.operation = operation;
@@ -74,20 +75,22 @@ final class EndpointHandler<Q> implements RequestHandler {
       serverRequest.reserveBytes(ByteBudget.estimatePageBytes(request.getLimit()));
     }
     callerCheck
-        .apply(findSerialNumber(serverRequest))
+        .apply(getRevocationNumbers(serverRequest))
         .thenCompose(unused -> operation.apply(request, serverRequest.getEventLoop()))
         .exceptionally(error -> ServerResponse.ofProblem(ErrorMapping.toProblem(error)))
         .thenAccept(serverRequest::sendResponse);
   }
 
-  private Optional<BigInteger> findSerialNumber(ServerRequest request) {
+  private Set<BigInteger> getRevocationNumbers(ServerRequest request) {
     if (!endpoint.access().isBankListener()) {
-      return Optional.empty();
+      return Set.of();
     }
     try {
-      return Optional.of(
-          ((X509Certificate) request.getTlsSession().getPeerCertificates()[0]).getSerialNumber());
-    } catch (SSLException e) {
+      X509Certificate certificate =
+          (X509Certificate) request.getTlsSession().getPeerCertificates()[0];
+      return TlsCredentials.getRevocationNumbers(
+          certificate.getSerialNumber(), Identity.fromCertificate(certificate));
+    } catch (SSLException | CertificateException e) {
       throw new ApiException(ErrorCode.UNAUTHENTICATED, "client certificate: " + e.getMessage());
     }
   }

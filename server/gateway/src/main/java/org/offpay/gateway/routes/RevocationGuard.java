@@ -2,7 +2,7 @@ package org.offpay.gateway.routes;
 
 import java.math.BigInteger;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
@@ -22,20 +22,21 @@ final class RevocationGuard {
     ledger.getDocuments().acceptProvisionalCopies(ledger.getTopologyWatcher());
   }
 
-  /** Fails unless a request may proceed. {@code serialNumber} is that of its client certificate. */
-  CompletableFuture<?> checkCaller(Optional<BigInteger> serialNumber) {
+  /** Fails unless a request may proceed. {@code revocationNumbers} are its client certificate's. */
+  CompletableFuture<?> checkCaller(Set<BigInteger> revocationNumbers) {
     return bank.policies()
         .waitForFirstPoll()
         .thenRun(
-            () -> {
-              List<String> revoked = bank.context().requireRevocations().revokedCertificates();
-              if (serialNumber.isPresent()
-                  && revoked.stream()
-                      .anyMatch(text -> new BigInteger(text, 16).equals(serialNumber.get()))) {
-                throw new ApiException(
-                    ErrorCode.UNAUTHENTICATED,
-                    "client certificate " + serialNumber.get().toString(16) + " is revoked");
-              }
-            });
+            () ->
+                requireUnrevoked(
+                    revocationNumbers, bank.context().requireRevocations().revokedCertificates()));
+  }
+
+  static void requireUnrevoked(Set<BigInteger> revocationNumbers, List<String> revoked) {
+    if (!revocationNumbers.isEmpty()
+        && revoked.stream()
+            .anyMatch(text -> revocationNumbers.contains(new BigInteger(text, 16)))) {
+      throw new ApiException(ErrorCode.UNAUTHENTICATED, "the client certificate is revoked");
+    }
   }
 }

@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -21,13 +21,13 @@ final class RouteTable {
   private final List<Route> routes = new ArrayList<>();
   private final UnaryOperator<Executor> executorSelector;
   private final TlsCredentials tls;
-  private final Function<Optional<BigInteger>, CompletableFuture<?>> callerCheck;
+  private final Function<Set<BigInteger>, CompletableFuture<?>> callerCheck;
 
   /** {@code executorSelector} maps a request's event loop to the executor of its work. */
   RouteTable(
       UnaryOperator<Executor> executorSelector,
       TlsCredentials tls,
-      Function<Optional<BigInteger>, CompletableFuture<?>> callerCheck) {
+      Function<Set<BigInteger>, CompletableFuture<?>> callerCheck) {
     this.callerCheck = callerCheck;
     this.executorSelector = executorSelector;
     this.tls = tls;
