@@ -112,6 +112,23 @@ class DeliveredPaymentTest {
     }
 
     @Test
+    void escrow_deadGatewayIsRemovedAfterRestartOfShard_isHeldUntilThenAndReleased()
+        throws IOException {
+      cluster.killServer(GATEWAY);
+      SamplePayer payer = createShortLivedPayer();
+      cluster.killServer(NODE);
+      cluster.startServer(NODE);
+      cluster.waitForLeader(0);
+      waitPastDeadline(payer);
+      assertThat(readAvailableFunds().escrow()).isEqualTo(ESCROW_AMOUNT);
+
+      test.runCommand("topology", "remove", GATEWAY.toString(), "--discard-spool");
+
+      waitUntilAsserted(() -> assertThat(readAvailableFunds().escrow()).isZero());
+      assertThat(readAvailableFunds().balance()).isEqualTo(ESCROW_AMOUNT);
+    }
+
+    @Test
     void spool_oneBitFlipped_losesOnePacketUntilItsNextUpload() throws IOException {
       int packetCount = 1_500;
       SamplePayer payer =
