@@ -36,6 +36,12 @@ public final class ByteBudget {
   /** A small request may evict a client that has had this time, even one that is not late. */
   private static final long MIN_TRANSFER_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** A client can send this much while the gateway does not read, into the sockets' buffers. */
+  private static final int SOCKET_BUFFER_BYTES = 48 << 10;
+
+  /** The time in which the gateway reads those bytes. */
+  private static final long CATCH_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
   private static final int MAX_SMALL_REQUEST_BYTES = 32 << 10;
 
   private static final int HEADROOM_FACTOR = 256;
@@ -134,6 +140,7 @@ public final class ByteBudget {
     private long evictableSinceNanos;
     private long deadlineNanos;
     private long sequence;
+    private long waitNanos;
 
     private Lease(Share share) {
       this.share = share;
@@ -172,24 +179,42 @@ public final class ByteBudget {
       long nextRecordNanos =
           TimeUnit.SECONDS.toNanos(
               Math.min(totalBytes - transferredBytes, TLS_RECORD_BYTES) / MIN_BYTES_PER_SECOND);
-      long earnedNanos = MAX_TRANSFER_NANOS / Math.max(1, totalBytes) * transferredBytes;
+      long nanosPerByte = MAX_TRANSFER_NANOS / Math.max(1, totalBytes);
       synchronized (share) {
+        long stallNanos = STALL_NANOS + nextRecordNanos;
         if (this.evictor == null) {
+          stallNanos -= waitNanos;
           this.evictor = evictor;
           evictableSinceNanos = nowNanos;
           sequence = share.nextSequence++;
           share.evictableLeases.add(this);
         }
         share.leasesByDeadline.remove(this);
-        long remainingNanos = MIN_TRANSFER_NANOS + earnedNanos - (nowNanos - evictableSinceNanos);
-        deadlineNanos = nowNanos + Math.min(STALL_NANOS + nextRecordNanos, remainingNanos);
+        long countedWaitNanos =
+            Math.min(waitNanos, MIN_TRANSFER_NANOS + nanosPerByte * SOCKET_BUFFER_BYTES);
+        long elapsedNanos = nowNanos - evictableSinceNanos;
+        long remainingNanos =
+            MIN_TRANSFER_NANOS + nanosPerByte * transferredBytes - elapsedNanos - countedWaitNanos;
+        deadlineNanos =
+            nowNanos
+                + Math.max(CATCH_UP_NANOS - elapsedNanos, Math.min(stallNanos, remainingNanos));
         share.leasesByDeadline.add(this);
+      }
+    }
+
+    /**
+     * Counts the time for which the request waited unread against a client that sent too little.
+     */
+    public void recordWait(long durationNanos) {
+      synchronized (share) {
+        waitNanos = durationNanos;
       }
     }
 
     /** Marks the request as waiting for the gateway. */
     public void preventEviction() {
       synchronized (share) {
+        waitNanos = 0;
         if (evictor != null) {
           evictor = null;
           share.evictableLeases.remove(this);

@@ -257,6 +257,8 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
       lease.forceResize(arrivedBytes);
     }
     if (isDue && lease.tryResize(isLast ? arrivedBytes : buffer.getMaxLength())) {
+      lease.recordWait(
+          TimeUnit.MILLISECONDS.toNanos(admissionRetryCount * ADMISSION_INTERVAL_MILLIS));
       buffer.appendChunk(prefix);
       prefix.release();
       unadmittedPrefix = null;

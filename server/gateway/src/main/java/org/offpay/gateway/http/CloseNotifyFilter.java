@@ -56,6 +56,9 @@ final class CloseNotifyFilter extends ChannelDuplexHandler {
       withheld.release();
       withheld = rest;
     }
+    if (withheld.readableBytes() > MAX_RECORD_LENGTH) {
+      context.channel().config().setAutoRead(false);
+    }
   }
 
   @Override
@@ -63,9 +66,15 @@ final class CloseNotifyFilter extends ChannelDuplexHandler {
     withheld =
         ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), withheld, (ByteBuf) message);
     forwardRecords(context);
-    if (withheld.readableBytes() > MAX_RECORD_LENGTH) {
-      context.channel().config().setAutoRead(false);
+  }
+
+  /** The TLS handler requests more input whenever a read has produced no message. */
+  @Override
+  public void read(ChannelHandlerContext context) {
+    if (decoder.isPaused() && withheld.readableBytes() > MAX_RECORD_LENGTH) {
+      return;
     }
+    context.read();
   }
 
   @Override

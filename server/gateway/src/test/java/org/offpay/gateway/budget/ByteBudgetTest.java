@@ -39,4 +39,23 @@ class ByteBudgetTest {
         .isEqualTo(isEvictionExpected);
     assertThat(isEvicted.get()).isEqualTo(isEvictionExpected);
   }
+
+  @ParameterizedTest
+  @CsvSource({"17000,true", "34000,true", "100000,false"})
+  void tryReserve_otherRequestHasWaitedUnread_evictsItIfItsClientSentLittle(
+      int sentBytes, boolean isEvictionExpected) {
+    AtomicLong clockNanos = new AtomicLong();
+    ByteBudget budget = new ByteBudget(8 << 20, clockNanos::get);
+    ByteBudget.Lease lease = budget.createLease(WorkClass.UPLOAD);
+    lease.forceResize(3 << 20);
+    lease.recordWait(TimeUnit.SECONDS.toNanos(30));
+    lease.allowEviction(() -> {}, 17_000, BODY_BYTES);
+    lease.allowEviction(() -> {}, sentBytes, BODY_BYTES);
+    assertThat(budget.tryReserve(WorkClass.UPLOAD, BODY_BYTES)).isNull();
+
+    clockNanos.set(TimeUnit.MILLISECONDS.toNanos(300));
+
+    assertThat(budget.tryReserve(WorkClass.UPLOAD, BODY_BYTES) != null)
+        .isEqualTo(isEvictionExpected);
+  }
 }

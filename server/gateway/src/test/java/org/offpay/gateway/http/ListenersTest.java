@@ -26,7 +26,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
@@ -199,6 +202,22 @@ class ListenersTest {
 
     assertThat(client.readResponse().body()).isEqualTo("true");
     assertThat(client.writeGet("/absent").readResponse().status()).isEqualTo(404);
+  }
+
+  @Test
+  void publicListener_clientPipelinesBehindHeldRequest_isBlockedByTcp() throws Exception {
+    List<Route> heldRoutes = List.of(new Route("GET", "/", 0, request -> {}));
+    int port = listeners.startPublicListener(FREE_PORT, heldRoutes, registry).getPort();
+    // Closing the TLS socket itself would wait for the blocked write.
+    try (Socket socket = new Socket(FREE_PORT.host(), port)) {
+      SSLSocketFactory tls = (SSLSocketFactory) createSocketFactory(directory, null);
+      RawClient client = new RawClient(tls.createSocket(socket, FREE_PORT.host(), port, true));
+      client.writeGet("/");
+      FutureTask<RawClient> write = new FutureTask<>(() -> client.writeText("x".repeat(24 << 20)));
+      new Thread(write).start();
+
+      assertThatThrownBy(() -> write.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+    }
   }
 
   @Test
