@@ -144,7 +144,8 @@ export class App {
     // A browser applies the attribute only once for each page load.
     const field = document.querySelector("[autofocus]");
     if (field instanceof HTMLElement && document.activeElement === document.body) field.focus();
-    if (!route && !isBusy) this.installation.applyUpdate();
+    // A request restarts the old service worker, and Chromium then postpones the switch.
+    if (!route && !isBusy && !this.sync.isRunning) this.installation.applyUpdate();
   }
 
   #renderConnectivity() {

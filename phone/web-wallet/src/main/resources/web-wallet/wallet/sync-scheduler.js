@@ -47,6 +47,10 @@ export class SyncScheduler {
     return this.#isRunning ? "updating" : "outdated";
   }
 
+  get isRunning() {
+    return this.#isRunning;
+  }
+
   requestSync() {
     if (this.#isRunning) this.#isRerunRequested = true;
     else if (navigator.onLine && performance.now() >= this.#notBeforeMillis) void this.#runSync();

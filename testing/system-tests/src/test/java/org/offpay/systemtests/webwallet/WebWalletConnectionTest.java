@@ -193,9 +193,13 @@ class WebWalletConnectionTest {
       proxy.serveChangedRelease("screens/home.js", "Ready to spend", "Next release");
       TestCluster.waitUntilAsserted(
           () -> {
-            current.page().clock().fastForward(Duration.ofMinutes(15).toMillis());
-            assertThat(current.page().evaluate("caches.has('offpay-wallet/changed')"))
-                .isEqualTo(true);
+            boolean hasStarted =
+                (Boolean) current.page().evaluate("caches.has('offpay-wallet/changed')");
+            // Each jump also starts a synchronization, which must not coincide with the switch.
+            if (!hasStarted) {
+              current.page().clock().fastForward(Duration.ofMinutes(15).toMillis());
+            }
+            assertThat(hasStarted).isTrue();
           });
       current.assertShows("Next release €4.00");
     }
