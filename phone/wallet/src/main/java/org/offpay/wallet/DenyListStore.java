@@ -16,15 +16,6 @@ record DenyListStore(Device device, StoreTransaction rows) {
             list -> !Schema.BANK_KEYS.get(rows).isRevoked(KeyPurpose.SIGNING, list.signingKeyId()));
   }
 
-  /**
-   * A list keeps its date while its content is current, so the date alone cannot rank two lists.
-   */
-  void addPeerList(DenyList list) {
-    if (list.getIssuedAtMillis() >= Schema.DENY_LIST_CONFIRMED_MILLIS.find(rows).orElse(0L)) {
-      addList(list);
-    }
-  }
-
   void addList(DenyList list) {
     if (list.supersedesList(findList().orElse(null))
         && Schema.BANK_KEYS.get(rows).verifySignature(device.crypto(), list)) {

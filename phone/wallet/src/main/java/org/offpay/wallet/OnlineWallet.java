@@ -152,9 +152,9 @@ public final class OnlineWallet {
    * that did so. {@link Wallet#getSummary} shows what could not be unloaded.
    */
   public List<PaymentRecord> unloadAllowances() throws IOException {
-    writes.resumeUnansweredWrite();
-    // Before the bank is asked, because a revocation makes settled unloads pending again.
+    // First, because a resumed load signs unloads, and a revocation reopens settled ones.
     List<PaymentRecord> unloads = new ArrayList<>(uploader.listPendingUnloads());
+    writes.resumeUnansweredWrite();
     askBank(Goal.LOAD).requireAnswer();
     unloads.addAll(
         new RestoreGuard(device)
@@ -261,8 +261,7 @@ public final class OnlineWallet {
     long checksum =
         wallet.findDenyList().map(DenyList::getChecksum).orElse(DenyList.EMPTY_CHECKSUM);
     Optional.ofNullable(gateways.execute(PublicCalls.getDenyList(checksum)).denyList())
-        .ifPresent(
-            list -> device.updateStore(rows -> new DenyListStore(device, rows).addList(list)));
+        .ifPresent(wallet::addDenyList);
   }
 
   /** Reads the balance, and measures the error of the device's clock against the bank's time. */

@@ -48,6 +48,8 @@ record RestoreGuard(Device device) {
   private static void stopSpendingIfBehind(StoreTransaction rows, long count) {
     if (count > getStoredCount(rows)) {
       Schema.SIGNED_COUNT.put(rows, count);
+      // The forgotten payments may be under the allowance that this load would return as unused.
+      WriteSender.discardSequencedWrite(rows);
       Schema.ALLOWANCES
           .scanAll(rows)
           .forEach(

@@ -99,7 +99,6 @@ final class Schema {
           TicketBooks.StoredBook::encode,
           TicketBooks.StoredBook::readFrom);
   static final Cell<DenyList> DENY_LIST = new Cell<>(65, DenyList::encode, DenyList::readFrom);
-  static final Cell<Long> DENY_LIST_CONFIRMED_MILLIS = createLongCell(66);
 
   // For the recovery from a restore of the bank's ledger.
   static final WalletTable<Long, Long> APPLIED_EPOCHS = createSums(80, Schema::encodeLong);

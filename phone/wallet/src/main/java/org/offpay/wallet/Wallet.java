@@ -226,7 +226,7 @@ public final class Wallet {
    * one.
    */
   public void addDenyList(DenyList list) {
-    device.updateStore(rows -> new DenyListStore(device, rows).addPeerList(list));
+    device.updateStore(rows -> new DenyListStore(device, rows).addList(list));
   }
 
   public Optional<DenyList> findDenyList() {

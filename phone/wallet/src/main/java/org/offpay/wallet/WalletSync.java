@@ -19,7 +19,6 @@ import org.offpay.api.wallet.BankInfo;
 import org.offpay.api.wallet.SyncUpdates;
 import org.offpay.client.SyncClient;
 import org.offpay.client.SyncHandler;
-import org.offpay.protocol.DenyList;
 import org.offpay.protocol.Payment;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.WalletKey;
@@ -235,9 +234,8 @@ final class WalletSync implements SyncHandler {
 
   /** Returns whether the statement is complete, as far as the goal needs it. */
   private boolean storeUpdates(SyncStatus status, SyncUpdates updates) throws IOException {
-    DenyList denyList = updates.denyList();
-    if (denyList != null) {
-      device.updateStore(rows -> new DenyListStore(device, rows).addList(denyList));
+    if (updates.denyList() != null) {
+      wallet.addDenyList(updates.denyList());
     }
     device.updateStore(
         rows -> {
@@ -271,9 +269,6 @@ final class WalletSync implements SyncHandler {
   private void storeStatus(StoreTransaction rows, SyncStatus status) {
     new BankClock(device.clock(), rows).setCurrentTime(status.bankTimeMillis());
     new StoredAccount(device, rows).storeUsage(status.allowances(), List.of());
-    if (new StoredVersions(device, rows).getVersions().denyList() == status.versions().denyList()) {
-      Schema.DENY_LIST_CONFIRMED_MILLIS.put(rows, status.bankTimeMillis());
-    }
     latestStatus = status;
   }
 

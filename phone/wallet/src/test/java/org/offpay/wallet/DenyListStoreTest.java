@@ -13,18 +13,6 @@ import org.offpay.protocol.peer.AcceptanceStatus;
 
 class DenyListStoreTest extends TwoPhoneFixture {
   @Test
-  void addDenyList_issuedBeforeLatestSynchronization_isIgnored() throws IOException {
-    DenyList outdated = bank.signer.signDenyList(bank.timeMillis, List.of(allowance.id()));
-    bank.advanceTime(1);
-    payee.online.synchronize();
-
-    payee.wallet.addDenyList(outdated);
-    assertThat(payAndGetStatus()).isEqualTo(AcceptanceStatus.ACCEPTED);
-    payee.wallet.addDenyList(bank.signer.signDenyList(bank.timeMillis, List.of(allowance.id())));
-    assertThat(payAndGetStatus()).isEqualTo(AcceptanceStatus.ALLOWANCE_DENIED);
-  }
-
-  @Test
   void acceptPayment_listedThenCleared_declinesOnlyMeanwhileDespiteReplayedList()
       throws IOException {
     bank.deniedIds = List.of(allowance.id());

@@ -30,6 +30,30 @@ class UnloadingTest {
   private final TestPhone payee = new TestPhone(bank, "Payee");
 
   @Test
+  void synchronize_counterAheadOfUnansweredLoad_leavesItUnspendable() throws IOException {
+    bank.setDropsAnswers(true);
+    assertThatThrownBy(() -> payer.loadAmount(500)).isInstanceOf(IOException.class);
+    bank.setDropsAnswers(false);
+    payer.device.signingCounter().writeCount(1);
+
+    payer.online.synchronize();
+
+    assertThat(payer.wallet.getSummary().computeSpendableAmount()).isZero();
+  }
+
+  @Test
+  void unloadAllowances_resumesAMerge_countsTheRemainderOnce() throws IOException {
+    payer.loadAmount(600);
+    bank.setDropsAnswers(true);
+    assertThatThrownBy(() -> payer.loadAmount(90)).isInstanceOf(IOException.class);
+    bank.setDropsAnswers(false);
+
+    assertThat(payer.online.unloadAllowances())
+        .extracting(record -> record.getPayment().amount())
+        .containsExactly(690L);
+  }
+
+  @Test
   void payRequest_counterAheadOfStore_reusesNoSerial() throws IOException {
     payer.loadAmount(1_000);
     payer.device.signingCounter().writeCount(1);
