@@ -1,0 +1,13 @@
+# What the fixes of 0.7.0 cost
+
+`offpay bench` with 3 nodes, 4 gateways and 60,000 wallets sent 60,000 uploads/s for 35 s, half in datagrams with 0.5% loss. A node was
+killed at 3 s, paused at 16 s and cut off at 26 s, each for 5 s. Runs alternated on a dedicated 32-core AMD EPYC machine, and all passed every check.
+
+| | 0.6.0 | ef5bc9c6 |
+|---|--:|--:|
+| Gateway CPU, s | 39.9, 36.8, 44.6 | 45.1, 41.5, 44.0 |
+| Node CPU, s | 50.7, 44.3, 52.5 | 52.9, 51.4, 50.6 |
+| Upload p99, ms | 763, 826, 758 | 873, 827, 788 |
+| Longest upload, ms | 3,658, 3,545, 3,643 | 3,666, 3,578, 3,713 |
+
+The medians rose by 10% for gateway CPU and 8% for p99, but the ranges overlap. First copies and `phones.json` were not timed.
