@@ -145,6 +145,12 @@ record WalletTab(Page page) {
     submitLoad(amount);
     assertShows("Loaded");
     tapButtons("Done");
+    waitForHomeScreen();
+  }
+
+  /** The app returns home by an asynchronous history traversal, which would abort a reload. */
+  void waitForHomeScreen() {
+    findButton("Sell").waitFor();
   }
 
   void submitLoad(String amount) {
