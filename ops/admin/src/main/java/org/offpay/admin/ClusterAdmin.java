@@ -34,6 +34,7 @@ public final class ClusterAdmin implements AutoCloseable {
   private ClusterAdmin(ClusterDirectory directory) {
     this.directory = directory;
     monitoring = new MonitoringClient(directory);
+    directory.renameForeignCaches();
     ledger = LedgerClient.connectAsOperator(directory.configFile());
   }
 

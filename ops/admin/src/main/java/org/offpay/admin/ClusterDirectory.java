@@ -1,8 +1,10 @@
 package org.offpay.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -10,6 +12,9 @@ import org.offpay.cluster.config.ClusterConfig;
 import org.offpay.cluster.config.ConfigCodec;
 import org.offpay.cluster.config.FileNames;
 import org.offpay.cluster.config.Topology;
+import org.offpay.crypto.keyring.KeyRingDocument;
+import org.offpay.ledgerclient.document.ForeignCaches;
+import org.offpay.protocol.keys.RestoreEpoch;
 
 /** The directory that {@code offpay init} writes, identified by its {@code cluster.json}. */
 public record ClusterDirectory(Path configFile) {
@@ -70,5 +75,28 @@ public record ClusterDirectory(Path configFile) {
   /** Returns the nodes, then the gateways. */
   public List<ServerId> listServers() {
     return ServerId.listServers(readTopology());
+  }
+
+  /** After a restore, the new files are copied over those of the old cluster. */
+  void renameForeignCaches() {
+    Path operatorDirectory = getOperatorDirectory();
+    byte[] clusterId = readConfig().clusterId().getBytes(UTF_8);
+    try {
+      if (Files.isDirectory(operatorDirectory)) {
+        ForeignCaches.renameFiles(
+            operatorDirectory, operatorDirectory, clusterId, this::hasRestoredKeyRing);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Credentials from {@code tls issue} have no key ring. */
+  private boolean hasRestoredKeyRing() {
+    Path directory = getOperatorDirectory();
+    return Files.exists(FileNames.getInitialDocumentFile(directory, KeyRingDocument.NAME))
+        && !RestoreEpoch.listEpochs(
+                KeyRingDocument.TYPE.readInitialValue(directory).decodeRing().publicKeys())
+            .isEmpty();
   }
 }

@@ -46,6 +46,7 @@ import org.offpay.gateway.warmup.BackgroundWarmUp;
 import org.offpay.gateway.warmup.GatewayWarmUp;
 import org.offpay.gateway.web.WebWalletRoutes;
 import org.offpay.ledgerclient.LedgerClient;
+import org.offpay.ledgerclient.document.ForeignCaches;
 import org.offpay.protocol.keys.RestoreEpoch;
 import org.offpay.transport.Transport;
 import org.slf4j.Logger;
@@ -102,8 +103,12 @@ public final class GatewayServer implements AutoCloseable {
         new KeyRingOpener(NativeCryptoProvider.INSTANCE, KeyFiles.readWrappingKey(directory));
     DocumentType<OnlineKeys> keyType = KeyRingDocument.createOpenedType(opener::openRing);
     OnlineKeys initialKeys = keyType.readInitialValue(directory);
+    // Each restore generates new keys.
     ForeignCaches.renameFiles(
-        directory, dataDirectory, !RestoreEpoch.listEpochs(initialKeys.getPublicKeys()).isEmpty());
+        directory,
+        dataDirectory,
+        KeyRingDocument.TYPE.readInitialValue(directory).signedRing(),
+        () -> !RestoreEpoch.listEpochs(initialKeys.getPublicKeys()).isEmpty());
     TlsCredentials credentials = TlsCredentials.load(directory);
     Transport transport = addResource(new Transport(credentials, 1));
     LedgerClient ledger =

@@ -32,8 +32,23 @@ final class RestoreState {
     return serial >= 0 && serial < point.serialFloor();
   }
 
-  /** Takes effect when the ledger is next opened. */
-  void writePoint(RestorePoint newPoint) {
+  /**
+   * Returns the serial floor of the first restore among those with overlapping recovery periods.
+   */
+  long getFirstRecoveryFloor() {
+    return Objects.requireNonNullElse(
+        Rows.read(rows, Table.FIRST_RECOVERY_FLOOR.createKey(), Long.class), point.serialFloor());
+  }
+
+  /**
+   * Takes effect when the ledger is next opened.
+   *
+   * @param isRecovering whether the backup ends within the recovery period of the previous point
+   */
+  void writePoint(RestorePoint newPoint, boolean isRecovering) {
+    rows.put(
+        Table.FIRST_RECOVERY_FLOOR.createKey(),
+        Cbor.encode(isRecovering ? getFirstRecoveryFloor() : newPoint.serialFloor()));
     rows.put(Table.RESTORE.createKey(), Cbor.encode(newPoint));
   }
 

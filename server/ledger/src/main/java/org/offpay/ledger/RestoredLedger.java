@@ -75,7 +75,7 @@ public record RestoredLedger(Ledger ledger) {
     // The rules of the recovery period hold from the first request on.
     shard.format.advanceTo(EntryFormat.V5);
     shard.transfers.raiseShardCount(shardCount);
-    shard.restore.writePoint(point);
+    shard.restore.writePoint(point, shard.openWrites.isRecovering());
     // No shard averages one record in a microsecond, so this also exceeds every lost position.
     shard.feed.skipPositions(point.serialFloor());
     // Likewise for snapshots, so that no export continues in the restored ledger.

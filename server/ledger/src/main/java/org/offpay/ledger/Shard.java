@@ -89,7 +89,7 @@ final class Shard {
   private final FraudEvidence evidence;
   private final ExternalTransactions transactions;
   final Reimbursements reimbursements;
-  private final OpenWrites openWrites;
+  final OpenWrites openWrites;
   private long snapshotEpoch;
 
   Shard(ShardRow stored, RowStore rows, Archive archive) {
@@ -198,7 +198,7 @@ final class Shard {
   /** The restore may have lost the consumer's registration along with events that it has read. */
   private void suspendIfRecovering(String consumer) {
     if (number == 0 && format.isAtLeast(EntryFormat.V5) && openWrites.isRecovering()) {
-      new SuspendedConsumers(rows).suspendConsumer(consumer, restore.getPoint().serialFloor());
+      new SuspendedConsumers(rows).suspendConsumer(consumer, restore.getFirstRecoveryFloor());
     }
   }
 

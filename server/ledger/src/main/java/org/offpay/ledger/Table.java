@@ -103,6 +103,10 @@ enum Table {
   SUSPENDED_CONSUMER(82),
   /** No fields: the shard count under which the cluster assigned wallet ids before its restore. */
   HOME_SHARD_COUNT(83),
+  /**
+   * No fields: the serial floor of an earlier restore whose recovery period the latest continues.
+   */
+  FIRST_RECOVERY_FLOOR(84),
   /** Archive index: the feed position of the first record after a restore. */
   FEED_GAP(55),
   /** Wallet: the bank's latest status change, on a restored shard. */

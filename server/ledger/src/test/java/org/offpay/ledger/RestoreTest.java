@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.command.CutSnapshot;
@@ -151,6 +153,25 @@ class RestoreTest {
     assertThat(listSuspendedConsumers()).containsExactly("lost", "saved");
     shard.call(new ResumeFeedConsumer("saved"));
     assertThat(listSuspendedConsumers()).containsExactly("lost");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "8, false"})
+  void restore_consumerLostBeforeTwoRestores_isSuspendedFromTheFirstUnfinishedRecovery(
+      int intervalDays, boolean isFirstUnfinished) {
+    long firstFloor = RestorePoint.create(shard.timeMillis, Duration.ZERO).serialFloor();
+    restoreBackup(ledger -> {});
+    shard.advanceTo(shard.timeMillis + Duration.ofDays(intervalDays).toMillis());
+    RestorePoint second = RestorePoint.create(shard.timeMillis, Duration.ZERO);
+    new RestoredLedger(shard.ledger).setRestorePoint(2, second);
+    shard.restart();
+
+    shard.call(new SetFeedCursor("lost", 0));
+
+    assertThat(shard.call(new ReadRestoreStatus()).consumers())
+        .containsExactly(
+            new ReadRestoreStatus.SuspendedConsumer(
+                "lost", isFirstUnfinished ? firstFloor : second.serialFloor()));
   }
 
   @Test

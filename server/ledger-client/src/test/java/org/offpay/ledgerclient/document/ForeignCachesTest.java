@@ -1,5 +1,6 @@
-package org.offpay.gateway;
+package org.offpay.ledgerclient.document;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -10,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.offpay.io.FileIo;
 
 class ForeignCachesTest {
   @TempDir Path directory;
@@ -18,17 +20,17 @@ class ForeignCachesTest {
   @Test
   void renameFiles_anotherInitialKeyRing_setsAsideOnlyTheEarlierCaches() throws IOException {
     Path ringFile = Files.writeString(directory.resolve("key-ring.json"), "old cluster");
-    ForeignCaches.renameFiles(directory, dataDirectory, false);
+    renameFiles(dataDirectory, false);
     Path cache = Files.writeString(dataDirectory.resolve("topology.cache.json"), "version 3");
-    ForeignCaches.renameFiles(directory, dataDirectory, false);
+    renameFiles(dataDirectory, false);
     assertThat(cache).exists();
 
     Files.writeString(ringFile, "restored cluster");
-    ForeignCaches.renameFiles(directory, dataDirectory, true);
+    renameFiles(dataDirectory, true);
     assertThat(cache).doesNotExist();
 
     Files.writeString(cache, "version 1");
-    ForeignCaches.renameFiles(directory, dataDirectory, true);
+    renameFiles(dataDirectory, true);
     assertThat(cache).exists();
   }
 
@@ -41,8 +43,30 @@ class ForeignCachesTest {
     Path cache = Files.writeString(dataDirectory.resolve("policy.cache.json"), "version 3");
     Files.setLastModifiedTime(cache, FileTime.fromMillis(cacheMillis));
 
-    ForeignCaches.renameFiles(directory, dataDirectory, isRestored);
+    renameFiles(dataDirectory, isRestored);
 
     assertThat(Files.exists(cache)).isEqualTo(isKept);
+  }
+
+  @Test
+  void renameFiles_restoredDirectoryCopiedOverTheOldOne_setsAsideTheCache(
+      @TempDir Path restoredDirectory) throws IOException {
+    Path ringFile = Files.writeString(directory.resolve("key-ring.json"), "old cluster");
+    renameFiles(dataDirectory, false);
+    Files.writeString(ringFile, "restored cluster");
+    renameFiles(restoredDirectory, true);
+    Path cache = Files.writeString(dataDirectory.resolve("topology.cache.json"), "version 3");
+    for (Path file : FileIo.listDirectory(restoredDirectory)) {
+      Files.copy(file, dataDirectory.resolve(file.getFileName()), REPLACE_EXISTING);
+    }
+
+    renameFiles(dataDirectory, true);
+
+    assertThat(cache).doesNotExist();
+  }
+
+  private void renameFiles(Path cacheDirectory, boolean isRestored) throws IOException {
+    byte[] owner = Files.readAllBytes(directory.resolve("key-ring.json"));
+    ForeignCaches.renameFiles(directory, cacheDirectory, owner, () -> isRestored);
   }
 }
