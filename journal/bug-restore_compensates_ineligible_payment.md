@@ -12,3 +12,7 @@ compensation open during the recovery period.
 run with the fix.
 
 **Cost.** A compensation under a lost allowance waits until some payee's phone files that allowance. Entry format 5.
+
+**The payee's address.** A restored bank does not verify a compensation's address MAC, which was listed as a possible bug. The MAC proves only that the
+wallet is registered, and the compensation reads that from the ledger. Verifying it under known key versions was considered and rejected: after a restore with
+an outdated `offline/`, a later rotation reuses the lost version, so a genuine payee would get a final refusal, while a forger could name an unknown version.

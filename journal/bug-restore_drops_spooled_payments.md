@@ -5,11 +5,16 @@ answered with `pending` settled after the documented restore.
 
 **Cause.** Neither the procedure nor the output mentioned the old spools.
 
-**Still open; only mitigated.** Copying their files to any new gateway is now a step of both. The restore cannot do it: the files are on other hosts, whose processes must be
-stopped.
-An automatic transfer, such as a follower that also saves undecided packets, was not tried.
+**First step.** Copying their files to any new gateway became a step of both. The restore cannot do it: the files are on other hosts, whose
+processes must be stopped. `BackupFaultTest.restore_rehearsed*` follows the printed step.
 
-**Test.** `BackupFaultTest.restore_rehearsed*` requires the printed step, follows it, and waits for the settlement. The reproduction, reported to fail
-on 0.6.0, passed once it followed the printed step.
+**Fix.** Every `pending` packet has a copy on a node, so the follower now saves those files each second, and a restore installs them on the new
+nodes. That also covers the loss of the whole site. It deletes a file after 5 minutes in which no node listed it and the log was current: a node
+that lost its disk lists nothing too. `SiteLossTest` failed without the installation. `SavedPacketCopiesTest` covers the deletion.
 
-**Cost.** A manual step. If it is skipped, those payments settle only when a phone uploads them again.
+**Rejected.** Making the restore refuse until it is given every old spool would stop each existing restore script during a disaster.
+
+**What stays open.** A backup from `backup create` cannot hold a later packet, and a follower lacks those of its last second. Only the manual step
+recovers them. The expected failure shows the former.
+
+**Cost.** One call a second to each node, and up to 512 MiB for each on the follower's disk.

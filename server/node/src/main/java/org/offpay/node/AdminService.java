@@ -11,6 +11,7 @@ import org.offpay.cluster.tls.Identity;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledgerclient.admin.AdminRequest;
 import org.offpay.ledgerclient.admin.NodeAdminClient;
+import org.offpay.ledgerclient.admin.PacketCopyExport;
 import org.offpay.ledgerclient.admin.RecoveryConsent;
 import org.offpay.ledgerclient.admin.RecoveryWait;
 import org.offpay.node.proposal.AdmissionLimit;
@@ -24,13 +25,15 @@ final class AdminService implements ServiceHandler, AutoCloseable {
   private static final byte[] EMPTY_RESPONSE = new byte[0];
 
   private final HostedReplicas replicas;
+  private final PacketCopyExport packetCopies;
   private final AdmissionLimit limit =
       new AdmissionLimit("the unanswered administration calls", 64 << 10);
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("administration", true));
 
-  AdminService(HostedReplicas replicas) {
+  AdminService(HostedReplicas replicas, PacketCopyExport packetCopies) {
     this.replicas = replicas;
+    this.packetCopies = packetCopies;
   }
 
   @Override
@@ -44,6 +47,20 @@ final class AdminService implements ServiceHandler, AutoCloseable {
   }
 
   private CompletableFuture<byte[]> executeRequest(AdminRequest request) {
+    try {
+      if (request instanceof AdminRequest.ListPacketCopies) {
+        return CompletableFuture.completedFuture(Cbor.encode(packetCopies.listFiles()));
+      }
+      if (request instanceof AdminRequest.ReadPacketCopy read) {
+        return CompletableFuture.completedFuture(packetCopies.readFile(read.name()));
+      }
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    return executeReplicaRequest(request);
+  }
+
+  private CompletableFuture<byte[]> executeReplicaRequest(AdminRequest request) {
     ShardReplica replica =
         replicas
             .findReplica(request.shard())

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.offpay.cluster.config.DocumentType;
+import org.offpay.cluster.config.FileNames;
 import org.offpay.cluster.config.NodeConfig;
 import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.monitoring.CertificateMetrics;
@@ -22,6 +23,7 @@ import org.offpay.consensus.RaftHost;
 import org.offpay.io.CriticalThreads;
 import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.ledgerclient.admin.NodeAdminClient;
+import org.offpay.ledgerclient.admin.PacketCopyExport;
 import org.offpay.ledgerclient.document.DocumentWatcher;
 import org.offpay.ledgerclient.document.TopologyAnnouncer;
 import org.offpay.ledgerclient.shard.ShardServer;
@@ -142,9 +144,10 @@ public final class NodeServer implements AutoCloseable {
         () -> clock.updateCap(replicas.getLatestTimeMillis()), 1, 1, TimeUnit.SECONDS);
     ShardServer.registerServices(
         server, new ReplicaRouter(nodeId, replicas, () -> topology.getCurrent().version()));
+    Path copyDirectory = dataPath.resolve(FileNames.PACKET_COPY_DIRECTORY);
     server.register(
         Service.PACKET_COPIES,
-        addComponent(new PacketCopyService(dataPath.resolve("packet-copies"), System::nanoTime)));
+        addComponent(new PacketCopyService(copyDirectory, System::nanoTime)));
     server.register(Service.VERDICT_CACHE, new EmptyVerdictCache());
     client.getDocuments().watchDocument(DocumentType.OPAQUE_KEY_RING, new byte[0]);
     client.getDocuments().watchDocument(DocumentType.OPAQUE_POLICY, new byte[0]);
@@ -159,7 +162,9 @@ public final class NodeServer implements AutoCloseable {
             .createService(
                 query ->
                     replicas.findReplica(0).map(replica -> replica.readAppliedDocument(query))));
-    server.register(Service.ADMINISTRATION, addComponent(new AdminService(replicas)));
+    server.register(
+        Service.ADMINISTRATION,
+        addComponent(new AdminService(replicas, new PacketCopyExport(copyDirectory))));
 
     PrometheusMeterRegistry registry = MonitoringServer.createRegistry();
     CertificateMetrics.registerGauge(registry, transport.getCredentials());

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
 import org.offpay.admin.ClusterAdmin;
 import org.offpay.admin.backup.log.SavedLogWriter;
+import org.offpay.cluster.config.FileNames;
 import org.offpay.io.CorruptStorageException;
 import org.offpay.io.DurableFiles;
 import org.offpay.io.FileIo;
@@ -26,7 +27,8 @@ import org.offpay.ledger.api.Limits;
 
 /**
  * The layout of a backup. That of {@code backup create} is one {@link BaseBackup}. That of {@code
- * backup follow} has {@code base-TIME/} directories, {@code log/shard-N/} and {@code progress}.
+ * backup follow} has {@code base-TIME/} directories, {@code log/shard-N/}, {@code packet-copies/}
+ * and {@code progress}.
  */
 public record BackupDirectory(Path path) {
   private static final String BASE_PREFIX = "base-";
@@ -84,6 +86,10 @@ public record BackupDirectory(Path path) {
 
   public Path getLogDirectory(int shard) {
     return path.resolve("log").resolve("shard-" + shard);
+  }
+
+  public Path getPacketCopyDirectory() {
+    return path.resolve(FileNames.PACKET_COPY_DIRECTORY);
   }
 
   /** Returns the number of shards that have a saved log. */

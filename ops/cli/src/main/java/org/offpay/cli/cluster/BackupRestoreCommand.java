@@ -39,8 +39,8 @@ final class BackupRestoreCommand implements Callable<Integer> {
   private static final String RECOVERY_TEXT =
       """
       The old cluster must never run again: both would settle the same payments.
-      The old gateways hold pending payments. Before you start the new ones, copy the *.spool files
-      in the data directory of each into the 'spool' directory of a new gateway's data directory.
+      The old gateways may hold pending payments that the backup lacks. Before you start the new ones,
+      copy the *.spool files in the data directory of each into a new gateway's 'data/spool'.
       The root key was copied to %s, which replaces %s: move it to offline storage.
       The ledger feed continues at cursor %s.
       Admit phones, and have the bank's systems repeat their applied requests since that time,

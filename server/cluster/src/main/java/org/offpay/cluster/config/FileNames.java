@@ -13,6 +13,9 @@ public final class FileNames {
   /** A server's default data directory, inside its own directory. */
   public static final String DATA_DIRECTORY = "data";
 
+  /** In a node's data directory and in a continuous backup: copies of undecided packets. */
+  public static final String PACKET_COPY_DIRECTORY = "packet-copies";
+
   /** PKCS#8 private key and its certificate in one file, so that one rename replaces both. */
   public static final String TLS_IDENTITY = "tls-identity.pem";
 

@@ -19,10 +19,14 @@ public sealed interface AdminRequest {
           ReadLog.class,
           GetRecoveryWait.class,
           EndRecoveryWait.class,
-          ReleaseBackup.class);
+          ReleaseBackup.class,
+          ListPacketCopies.class,
+          ReadPacketCopy.class);
 
-  /** Returns the shard of the replica that the request is for. */
-  int shard();
+  /** Returns the shard of the replica that the request is for, or -1 if it is for the node. */
+  default int shard() {
+    return -1;
+  }
 
   /** {@link RecoveryConsent#RESUME} from the tools of release 0.6.0. */
   record OverrideRecovery(int shard) implements AdminRequest {}
@@ -53,6 +57,12 @@ public sealed interface AdminRequest {
 
   /** See {@link NodeAdminClient#endRecoveryWait}. */
   record EndRecoveryWait(int shard, RecoveryWait expectedWait) implements AdminRequest {}
+
+  /** See {@link NodeAdminClient#listPacketCopies}. */
+  record ListPacketCopies() implements AdminRequest {}
+
+  /** See {@link NodeAdminClient#readPacketCopy}. */
+  record ReadPacketCopy(String name) implements AdminRequest {}
 
   /** Encodes {@code request} for the wire. */
   static byte[] encode(AdminRequest request) {

@@ -91,6 +91,16 @@ public final class NodeAdminClient {
         .thenApply(response -> Cbor.decode(response, LogChunk.class));
   }
 
+  public CompletableFuture<PacketCopyListing> listPacketCopies() {
+    return call(new AdminRequest.ListPacketCopies(), LOG_TIMEOUT_MILLIS)
+        .thenApply(response -> Cbor.decode(response, PacketCopyListing.class));
+  }
+
+  /** Reads a listed file, which is empty if the node has deleted it since. */
+  public CompletableFuture<byte[]> readPacketCopy(String name) {
+    return call(new AdminRequest.ReadPacketCopy(name));
+  }
+
   private CompletableFuture<byte[]> call(AdminRequest request) {
     return call(request, TIMEOUT_MILLIS);
   }

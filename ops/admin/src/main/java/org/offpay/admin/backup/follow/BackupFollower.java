@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -22,7 +24,9 @@ import org.offpay.admin.backup.BackupDirectory.Progress;
 import org.offpay.admin.backup.BaseBackup;
 import org.offpay.admin.backup.follow.ShardFollower.CaughtUp;
 import org.offpay.admin.provision.ClusterProvisioner;
+import org.offpay.cluster.config.Topology;
 import org.offpay.io.DirectoryLock;
+import org.offpay.ledgerclient.admin.NodeAdminClient;
 import org.offpay.transport.Futures;
 
 /**
@@ -31,6 +35,8 @@ import org.offpay.transport.Futures;
  */
 public final class BackupFollower implements AutoCloseable {
   private static final long PROGRESS_INTERVAL_MILLIS = 250;
+  private static final long COPY_INTERVAL_MILLIS = 1_000;
+  private static final double MAX_CURRENT_LAG_SECONDS = 30;
   private static final long BASE_RETRY_DELAY_MILLIS = 5_000;
   private static final long MAX_BASE_RETRY_DELAY_MILLIS = 600_000;
 
@@ -44,6 +50,8 @@ public final class BackupFollower implements AutoCloseable {
   private final BaseSchedule schedule;
   private final Consumer<String> reporter;
   private final DirectoryLock lock;
+  private final SavedPacketCopies packetCopies;
+  private final Set<Integer> followedNodeIds = new HashSet<>();
   private final List<ShardFollower> shards = new CopyOnWriteArrayList<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final CountDownLatch stopRequest = new CountDownLatch(1);
@@ -72,11 +80,13 @@ public final class BackupFollower implements AutoCloseable {
         DirectoryLock.acquire(
             directory.path(), "another follower is writing to " + directory.path());
     directory.prepareForFollower();
+    packetCopies = new SavedPacketCopies(directory.getPacketCopyDirectory(), System::nanoTime);
   }
 
   public void start() {
     repeatStep(this::recordProgress);
     repeatStep(this::addBaseIfDue);
+    repeatStep(this::followPacketCopies);
   }
 
   /**
@@ -159,6 +169,36 @@ public final class BackupFollower implements AutoCloseable {
     }
     shards.addAll(added);
     added.forEach(shard -> repeatStep(shard::copyChunk));
+  }
+
+  private long followPacketCopies() throws IOException {
+    for (int nodeId : listNodeIds()) {
+      if (followedNodeIds.add(nodeId)) {
+        repeatStep(() -> savePacketCopies(nodeId));
+      }
+    }
+    packetCopies.deleteDecidedFiles(getLagSeconds() < MAX_CURRENT_LAG_SECONDS);
+    return COPY_INTERVAL_MILLIS;
+  }
+
+  private long savePacketCopies(int nodeId) {
+    NodeAdminClient node = new NodeAdminClient(admin.getLedger().getShardClient(), nodeId);
+    try {
+      if (listNodeIds().contains(nodeId)) {
+        packetCopies.saveFiles(node.listPacketCopies().join(), node::readPacketCopy);
+      }
+    } catch (CompletionException e) {
+      // The node is down, or runs a release that keeps no copies.
+      return COPY_INTERVAL_MILLIS;
+    } catch (IOException e) {
+      reporter.accept("Cannot save the packet copies of node-" + nodeId + ": " + e);
+      return BASE_RETRY_DELAY_MILLIS;
+    }
+    return COPY_INTERVAL_MILLIS;
+  }
+
+  private List<Integer> listNodeIds() {
+    return admin.getLedger().getTopology().nodes().stream().map(Topology.Node::id).toList();
   }
 
   /** Returns whether every shard's log is gapless from {@code base} on. */

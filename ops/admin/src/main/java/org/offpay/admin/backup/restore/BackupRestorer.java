@@ -22,8 +22,11 @@ import org.offpay.cluster.config.Topology;
 import org.offpay.crypto.keyring.KeyRing;
 import org.offpay.crypto.keyring.KeyRingDocument;
 import org.offpay.crypto.keyring.OfflineRing;
+import org.offpay.io.DurableFiles;
 import org.offpay.ledger.RestorePoint;
 import org.offpay.ledger.RestoredLedger;
+import org.offpay.ledgerclient.admin.PacketCopyExport;
+import org.offpay.ledgerclient.admin.PacketCopyListing;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -96,6 +99,7 @@ public record BackupRestorer(
             base.manifest().foundingShardCount());
         new ShardHistory(offlineDirectory).copyTo(staged.getDirectory().getOfflineDirectory());
         installReplicas(cluster, staged.getDirectory());
+        installPacketCopies(staged.getDirectory());
         staged.publishFiles();
       }
       return content;
@@ -167,6 +171,23 @@ public record BackupRestorer(
         installer.restoreReplica(
             nodeDirectory, nodeDirectory.resolve(FileNames.DATA_DIRECTORY), shard.id(), files);
       }
+    }
+  }
+
+  /** The new gateways replay these {@code pending} payments like any other node's copies. */
+  private void installPacketCopies(ClusterDirectory directory) throws IOException {
+    List<Topology.Node> nodes = directory.readTopology().nodes();
+    PacketCopyExport saved = new PacketCopyExport(backup.getPacketCopyDirectory());
+    int fileCount = 0;
+    for (PacketCopyListing.Entry entry : saved.listFiles().files()) {
+      ServerId node = ServerId.ofNode(nodes.get(fileCount++ % nodes.size()).id());
+      Path copyDirectory =
+          directory
+              .getServerDirectory(node)
+              .resolve(FileNames.DATA_DIRECTORY)
+              .resolve(FileNames.PACKET_COPY_DIRECTORY);
+      DurableFiles.createDirectories(copyDirectory);
+      DurableFiles.write(copyDirectory.resolve(entry.name()), saved.readFile(entry.name()));
     }
   }
 }
