@@ -8,7 +8,7 @@
 
 **Rejected.** A rejection during the hold could give one payment both answers, or reject a timely one. A time of arrival in each payment is more exact, but needs a new request format. `pending` would promise a settlement.
 
-**Remaining.** A packet can settle if it is late by less than the report interval, or while its own gateway holds older packets. A phone whose `pending` packet is only on a dead gateway cannot replace it after the deadline.
+**Since then** the gateway [judges each packet by its own time of receipt](bug-late_payment_settles_from_node_copy.md), and no longer the leader by reports.
 
 **Tests.** The two `shardWithholds` cases of `PacketPipelineTest`, and `DeliveredPaymentTest.escrow_idleGatewayStaysDown_isHeldAndReportedUntilItReturns`. The reproduction expected `expired` during the hold. Its replacement expects no verdict then, and `expired` with the escrow returned afterwards.
 

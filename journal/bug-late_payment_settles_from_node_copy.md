@@ -1,7 +1,15 @@
-# A late payment settles through its second copy (open)
+# A late payment settled through its second copy, or under a new leader
 
-`late_payment_settles_from_node_copy`. An independent model, testing the second copies, uploaded a payment 8 s after its upload deadline while another gateway was down, and again during a short outage of its shard. It got `pending`, and then a receipt. The escrow was still there, so no money is created; release 0.6.0 settled every late payment during a hold.
+`late_payment_settles_from_node_copy`. An independent model, testing the second copies, uploaded a payment 8 s after its upload deadline while another gateway was down, and again during a short outage of its shard. It got `pending`, and then a receipt. It also settled if the leader was killed while the phone retried. The escrow was still there, so no money was created; release 0.6.0 settled every late payment during a hold.
 
-**Cause.** A copy has no time of receipt. If its shard withholds it, the replaying gateway reports an unknown age and repeats it, which also admits that gateway's other late packets for about 3 s.
+**Cause.** The leader judged each payment by its gateway's latest backlog report. A copy had no time of receipt, so its replay lowered that report to an unknown age. A new leader had no report at all.
 
-**Why it is open.** No fix was attempted. Without the repetition, a timely `pending` payment would wait for its dead gateway, beyond 30 s. A real fix stores a lower bound of the time of receipt, in the shard's confirmed time, with each copy, and reports that instead of an unknown age.
+**Fix.** Reports no longer decide this. The leader answers every new payment past its deadline with that deadline, and also counts its wall clock, since its confirmed time is stale after an outage. The gateway compares the deadline with the packet's own time of receipt, which a copy now carries. It releases a late packet, and submits any other again in a call that cannot be withheld, as those of 0.6.0 are.
+
+**Rejected on paper.** Reporting the copy's time would still admit the gateway's other late packets. A time in each payment needs a request that 0.6.0 nodes cannot parse. The gateway cannot judge alone, because a packet does not hold its deadline.
+
+**What remains.** A packet of unknown age counts as timely: one from the spool of an earlier process, one received before the shard's first answer, and a copy of `unconfirmed`. A spool file has one time, that of its oldest packet.
+
+**Tests.** `PacketPipelineTest.replayCopies_receivedBeforeAndAfterDeadline_settlesOnlyTheTimelyOne`, `SettlementTest.screenPayments_deadlinePassedSinceLatestEntry_withholdsOnlyNewPayments`. The script failed before with the outage and with the killed leader, and passes now with both and with a restarted gateway.
+
+**Cost.** A timely payment that is decided after its deadline takes a second round trip. A copy has 8 bytes more.

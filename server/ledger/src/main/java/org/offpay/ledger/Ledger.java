@@ -130,27 +130,26 @@ public final class Ledger {
   }
 
   /**
-   * Also gives {@link Decision#WITHHELD} to late payments.
+   * Also {@linkplain Decision#packWithheld withholds} new payments that are past their deadline.
    *
-   * @param minReceivedAtMillis a confirmed time before which their gateway received none, or 0
+   * @param nowMillis the leader's wall clock, or 0 to withhold none
    */
-  public PaymentScreening screenPayments(byte[] payments, long minReceivedAtMillis) {
+  public PaymentScreening screenPayments(byte[] payments, long nowMillis) {
     lock.lock();
-    return screenAndUnlock(new PaymentView(payments), minReceivedAtMillis);
+    return screenAndUnlock(new PaymentView(payments), nowMillis);
   }
 
   /** Like {@link #screenPayments}, but returns null instead of waiting for the lock. */
-  public @Nullable PaymentScreening tryScreenPayments(byte[] payments, long minReceivedAtMillis) {
-    return lock.tryLock() ? screenAndUnlock(new PaymentView(payments), minReceivedAtMillis) : null;
+  public @Nullable PaymentScreening tryScreenPayments(byte[] payments, long nowMillis) {
+    return lock.tryLock() ? screenAndUnlock(new PaymentView(payments), nowMillis) : null;
   }
 
-  private PaymentScreening screenAndUnlock(PaymentView payments, long minReceivedAtMillis) {
+  private PaymentScreening screenAndUnlock(PaymentView payments, long nowMillis) {
     BitSet decidedIndexes = new BitSet();
     PaymentScreening screening;
     try {
       screening =
-          callLocked(
-              () -> shard.settlement.screenPayments(payments, minReceivedAtMillis, decidedIndexes));
+          callLocked(() -> shard.settlement.screenPayments(payments, nowMillis, decidedIndexes));
     } finally {
       lock.unlock();
     }

@@ -60,8 +60,7 @@ final class Settlement {
   }
 
   /** Reads only memory. Sets {@code decidedIndexes} to the used serials of live allowances. */
-  PaymentScreening screenPayments(
-      PaymentView payments, long minReceivedAtMillis, BitSet decidedIndexes) {
+  PaymentScreening screenPayments(PaymentView payments, long nowMillis, BitSet decidedIndexes) {
     int count = payments.getCount();
     PaymentScreening screening =
         new PaymentScreening(new BitSet(count), new BitSet(), new long[count]);
@@ -76,10 +75,10 @@ final class Settlement {
         decidedIndexes.set(index, allowance != null);
       } else if (allowance.matches(payment)) {
         screening.matchingIndexes().set(index);
-        if (minReceivedAtMillis > allowance.uploadDeadlineMillis
-            && clock.isHeldBefore(allowance.uploadDeadlineMillis)
+        if (nowMillis > 0
+            && clock.isHeldBefore(allowance.uploadDeadlineMillis, nowMillis)
             && payment.getCreatedAtMillis() <= allowance.expiresAtMillis) {
-          screening.decisions()[index] = Decision.WITHHELD;
+          screening.decisions()[index] = Decision.packWithheld(allowance.uploadDeadlineMillis);
         }
       }
     }

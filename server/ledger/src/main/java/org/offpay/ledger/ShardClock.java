@@ -40,11 +40,12 @@ final class ShardClock {
 
   /**
    * Returns whether only the expiry hold keeps the expiry time from passing {@code deadlineMillis}.
+   * After an outage, the next entry may advance the confirmed time up to {@code nowMillis}.
    */
-  boolean isHeldBefore(long deadlineMillis) {
+  boolean isHeldBefore(long deadlineMillis, long nowMillis) {
     long confirmedMillis = getConfirmedTimeMillis();
     return expiryTimeMillis <= deadlineMillis
-        && confirmedMillis > deadlineMillis
+        && Math.max(confirmedMillis, nowMillis) > deadlineMillis
         && confirmedMillis >= graceEndMillis;
   }
 

@@ -195,6 +195,18 @@ class SettlementTest {
   }
 
   @Test
+  void screenPayments_deadlinePassedSinceLatestEntry_withholdsOnlyNewPayments() {
+    byte[] next = createNext(first, 1, 1).bytes();
+
+    assertThat(shard.ledger.screenPayments(next, DEADLINE).decisions())
+        .containsExactly(Decision.NONE);
+    assertThat(shard.ledger.screenPayments(next, DEADLINE + 1).decisions())
+        .containsExactly(Decision.packWithheld(DEADLINE));
+    assertThat(shard.ledger.screenPayments(first.bytes(), DEADLINE + 1).decisions())
+        .doesNotContain(Decision.packWithheld(DEADLINE));
+  }
+
+  @Test
   void screenPayments_copyNewAndForgedPayments_matchesOnlyTheNewOne() {
     TestPayment next = createNext(first, 1, 1);
     byte[] batch =

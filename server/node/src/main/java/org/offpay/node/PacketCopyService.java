@@ -3,6 +3,7 @@ package org.offpay.node;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +27,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.offpay.cluster.tls.Identity;
+import org.offpay.io.BlockReader;
 import org.offpay.io.CriticalThreads;
 import org.offpay.io.DurableFiles;
 import org.offpay.ledger.api.Cbor;
@@ -58,11 +61,17 @@ final class PacketCopyService implements ServiceHandler, AutoCloseable {
   /** A fetched file is offered again after this time. */
   private static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(8);
 
+  /** An unreadable file holds expiry for this long, as a silent node does. */
+  private static final long UNREADABLE_HOLD_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private static final class StoredFile {
     final long id;
     final int partition;
     long byteCount;
     long nextFetchNanos;
+
+    /** Null unless the latest read missed bytes, which a later one may get. */
+    @Nullable Long unreadableSinceNanos;
 
     StoredFile(long id, int partition, long nextFetchNanos) {
       this.id = id;
@@ -146,10 +155,7 @@ final class PacketCopyService implements ServiceHandler, AutoCloseable {
         deleteFile(call.deletedFileId());
       }
       CopyFile file = call.fetch() == null ? null : fetchFile(call.fetch());
-      List<Integer> partitions =
-          call.fetch() == null
-              ? List.of()
-              : filesById.values().stream().map(stored -> stored.partition).distinct().toList();
+      List<Integer> partitions = call.fetch() == null ? List.of() : listPartitions();
       queued.response().complete(Cbor.encode(new PacketCopyCall.Result(partitions, file)));
     }
   }
@@ -199,9 +205,7 @@ final class PacketCopyService implements ServiceHandler, AutoCloseable {
       file.nextFetchNanos = nowNanos + LEASE_NANOS;
       openFilesByPartition.remove(file.partition, file);
       try {
-        return new CopyFile(file.id, file.partition, Files.readAllBytes(getPath(file)));
-      } catch (NoSuchFileException e) {
-        return new CopyFile(file.id, file.partition, new byte[0]);
+        return new CopyFile(file.id, file.partition, readRecords(file, nowNanos));
       } catch (IOException e) {
         LOGGER.warn("Cannot read {}: {}", getPath(file), e.toString());
       }
@@ -209,10 +213,42 @@ final class PacketCopyService implements ServiceHandler, AutoCloseable {
     return null;
   }
 
+  /** Skips unreadable blocks, and throws only if no block is readable. */
+  private byte[] readRecords(StoredFile file, long nowNanos) throws IOException {
+    Long unreadableSinceNanos = file.unreadableSinceNanos;
+    file.unreadableSinceNanos = null;
+    try {
+      return Files.readAllBytes(getPath(file));
+    } catch (NoSuchFileException e) {
+      return new byte[0];
+    } catch (IOException e) {
+      file.unreadableSinceNanos = Objects.requireNonNullElse(unreadableSinceNanos, nowNanos);
+      try (SeekableByteChannel channel = Files.newByteChannel(getPath(file))) {
+        byte[] records = BlockReader.readBlocks(channel, e);
+        LOGGER.warn("Cannot read all of {}: {}", getPath(file), e.toString());
+        return records;
+      }
+    }
+  }
+
+  /** Returns the partitions for which gateways hold expiry. */
+  private List<Integer> listPartitions() {
+    long nowNanos = clockNanos.getAsLong();
+    return filesById.values().stream()
+        .filter(
+            file ->
+                file.unreadableSinceNanos == null
+                    || nowNanos - file.unreadableSinceNanos < UNREADABLE_HOLD_NANOS)
+        .map(file -> file.partition)
+        .distinct()
+        .toList();
+  }
+
   /** Needs no fsync, and may fail: replaying a decided packet changes nothing. */
   private void deleteFile(long id) {
-    StoredFile file = filesById.remove(id);
-    if (file != null) {
+    StoredFile file = filesById.get(id);
+    if (file != null && file.unreadableSinceNanos == null) {
+      filesById.remove(id);
       openFilesByPartition.remove(file.partition, file);
       try {
         Files.deleteIfExists(getPath(file));

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
-import org.offpay.cluster.tls.Identity;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.ShardRequest;
 import org.offpay.ledger.api.query.Query;
@@ -34,9 +33,8 @@ final class ReplicaRouter implements ShardHandler {
   }
 
   @Override
-  public CompletableFuture<long[]> decideOrWithholdPayments(
-      int shard, ByteBuffer payments, Identity gateway) {
-    return getReplica(shard).decidePayments(payments, gateway);
+  public CompletableFuture<long[]> decideOrWithholdPayments(int shard, ByteBuffer payments) {
+    return getReplica(shard).decideOrWithholdPayments(payments);
   }
 
   @Override

@@ -27,14 +27,19 @@ final class BacklogReporter {
   private final Scheduler scheduler;
   private final IntToLongFunction oldestReceivedAtNanos;
   private final Set<Integer> reportingShards = new HashSet<>();
-  private final Map<Integer, ShardTimeConverter> convertersByShard = new HashMap<>();
+  private final ShardTimes shardTimes;
   private final Map<Integer, Long> nextIdleReportMillisByShard = new HashMap<>();
   private final Set<Integer> answeringShards = ConcurrentHashMap.newKeySet();
   private volatile boolean isStopped;
 
-  BacklogReporter(int gatewayId, ShardClient client, IntToLongFunction oldestReceivedAtNanos) {
+  BacklogReporter(
+      int gatewayId,
+      ShardClient client,
+      ShardTimes shardTimes,
+      IntToLongFunction oldestReceivedAtNanos) {
     this.gatewayId = gatewayId;
     this.client = client;
+    this.shardTimes = shardTimes;
     this.oldestReceivedAtNanos = oldestReceivedAtNanos;
     scheduler = client.getScheduler();
     scheduler.execute(this::sendReports);
@@ -86,8 +91,7 @@ final class BacklogReporter {
         scheduler.getNowMillis()
             + ReportBacklog.getIdleIntervalMillis(client.getTopology().gateways().size())
             - INTERVAL_MILLIS / 2;
-    ShardTimeConverter converter =
-        convertersByShard.computeIfAbsent(shard, unused -> new ShardTimeConverter());
+    ShardTimeConverter converter = shardTimes.getConverter(shard);
     long oldestMillis =
         converter.convertToShardTime(
             TimeUnit.NANOSECONDS.toMillis(oldestReceivedAtNanos.applyAsLong(shard)));

@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.budget.WorkClass;
+import org.offpay.gateway.spool.CopiedPacket;
 import org.offpay.gateway.spool.Partition;
 import org.offpay.gateway.spool.RemoteCopies;
 import org.offpay.gateway.spool.Spool;
@@ -58,7 +59,7 @@ public final class PacketPipeline implements AutoCloseable {
      * Takes one result for each packet, in order.
      *
      * @param retryAfterSeconds 0 unless a packet was refused. A {@code RETRY} without it means that
-     *     the packet is still in progress.
+     *     the packet is still in progress, or late while expiry is held.
      */
     void handleResults(List<UploadResult> results, long retryAfterSeconds);
 
@@ -77,6 +78,7 @@ public final class PacketPipeline implements AutoCloseable {
   final Spool spool;
   final RemoteCopies copies;
   final PacketMetrics metrics;
+  final ShardTimes shardTimes = new ShardTimes();
 
   private final ShardClient client;
   private final ByteBudget budget;
@@ -123,10 +125,11 @@ public final class PacketPipeline implements AutoCloseable {
             crypto,
             new VerdictTable(cacheCapacity),
             confirmer,
+            shardTimes,
             metrics,
             () -> lastOverloadNanos = scheduler.getNowNanos());
     retrySchedule = new RetryAfterScheduler(scheduler.getNowNanos());
-    reporter = new BacklogReporter(gatewayId, client, this::findOldestReceivedAtNanos);
+    reporter = new BacklogReporter(gatewayId, client, shardTimes, this::findOldestReceivedAtNanos);
     Gauge.builder("offpay.gateway.unreachable.shards", reporter::countUnreachableShards)
         .register(registry);
     Gauge.builder("offpay.gateway.crypto.backlog", packets::getBacklogSeconds)
@@ -181,18 +184,22 @@ public final class PacketPipeline implements AutoCloseable {
     return client.getBatchingDelayNanos(PacketScheduler.BATCH_LEAD_NANOS + leadNanos);
   }
 
-  /** Replays packets that another machine keeps, and returns those that remain undecided. */
-  public CompletableFuture<List<byte[]>> replayCopies(List<byte[]> copiedPackets) {
+  /** Replays packets that another machine keeps, and returns whether each is decided or late. */
+  public CompletableFuture<Boolean> replayCopies(List<CopiedPacket> copiedPackets) {
     if (copiedPackets.isEmpty()) {
-      return CompletableFuture.completedFuture(copiedPackets);
+      return CompletableFuture.completedFuture(true);
     }
-    return submitReplay(copiedPackets, scheduler.getNowNanos() - Spool.UNKNOWN_AGE_NANOS)
-        .thenApply(
-            replay ->
-                IntStream.range(0, copiedPackets.size())
-                    .filter(index -> replay.getVerdict(index) == null)
-                    .mapToObj(copiedPackets::get)
-                    .toList());
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    Submission replay =
+        new Submission(
+            copiedPackets.stream().map(CopiedPacket::packet).toList(),
+            scheduler.getNowNanos(),
+            Submission.NO_TIMEOUT,
+            completed -> result.complete(!completed.hasDeferredPackets()));
+    replay.minReceivedAtMillis =
+        copiedPackets.stream().mapToLong(CopiedPacket::minReceivedAtMillis).toArray();
+    packets.submitPackets(replay);
+    return result;
   }
 
   public ByteBudget getBudget() {

@@ -36,6 +36,7 @@ record PacketProcessor(
     Workers workers,
     PacketCrypto crypto,
     DocumentConfirmer confirmer,
+    ShardTimes shardTimes,
     BiConsumer<List<PacketTask>, OnlineKeys> resultHandler,
     Runnable overloadListener,
     PacketMetrics metrics) {
@@ -49,11 +50,19 @@ record PacketProcessor(
 
   private static final int SIGNATURE_MICROS = 10;
 
-  /** Verified payments for one call. */
+  /**
+   * Verified payments for one call.
+   *
+   * @param acceptsWithheld false for payments that were withheld, but may have arrived in time
+   */
   private record ShardBatch(
-      int shard, PaymentSource source, List<PacketTask> tasks, List<Verified> payments) {
-    ShardBatch(int shard, PaymentSource source) {
-      this(shard, source, new ArrayList<>(), new ArrayList<>());
+      int shard,
+      PaymentSource source,
+      boolean acceptsWithheld,
+      List<PacketTask> tasks,
+      List<Verified> payments) {
+    ShardBatch(int shard, PaymentSource source, boolean acceptsWithheld) {
+      this(shard, source, acceptsWithheld, new ArrayList<>(), new ArrayList<>());
     }
   }
 
@@ -106,7 +115,7 @@ record PacketProcessor(
           tasks.get(index).submission.hasSender() ? PaymentSource.UPLOAD : PaymentSource.REPLAY;
       int slot = source == PaymentSource.UPLOAD ? shard : shardCount + shard;
       if (batches[slot] == null) {
-        batches[slot] = new ShardBatch(shard, source);
+        batches[slot] = new ShardBatch(shard, source, /* acceptsWithheld= */ true);
       }
       batches[slot].tasks().add(tasks.get(index));
       batches[slot].payments().add(payment);
@@ -144,7 +153,12 @@ record PacketProcessor(
       body.put(payment.signedPayment()).putShort(signingKeyId);
     }
     client
-        .submitPayments(batch.shard(), body.array(), batch.source(), SHARD_TIMEOUT_MILLIS)
+        .submitPayments(
+            batch.shard(),
+            body.array(),
+            batch.source(),
+            batch.acceptsWithheld(),
+            SHARD_TIMEOUT_MILLIS)
         .whenComplete(
             (decisions, error) -> {
               if (error == null) {
@@ -171,12 +185,19 @@ record PacketProcessor(
     OnlineKeys keys = known.keys();
     List<PacketTask> signed = new ArrayList<>(decisions.length);
     List<PacketTask> unconfirmed = new ArrayList<>();
+    ShardBatch timely = new ShardBatch(batch.shard(), batch.source(), /* acceptsWithheld= */ false);
     for (int index = 0; index < decisions.length; index++) {
       PacketTask task = batch.tasks().get(index);
-      if (decisions[index] == Decision.WITHHELD) {
-        task.verdict = PacketTask.WITHHELD;
-        task.awaitedPartition = new Partition(batch.shard());
-        signed.add(task);
+      if (Decision.isWithheld(decisions[index])) {
+        task.uploadDeadlineMillis = Decision.getUploadDeadlineMillis(decisions[index]);
+        if (shardTimes.isLate(task, batch.shard(), task.uploadDeadlineMillis)) {
+          task.verdict = PacketTask.WITHHELD;
+          task.awaitedPartition = new Partition(batch.shard());
+          signed.add(task);
+        } else {
+          timely.tasks().add(task);
+          timely.payments().add(batch.payments().get(index));
+        }
         continue;
       }
       Decision decision = Decision.unpack(decisions[index]);
@@ -196,6 +217,9 @@ record PacketProcessor(
     recordStage(Stage.SIGN, getNowNanos() - responseNanos);
     resultHandler.accept(signed, keys);
     confirmDocuments(unconfirmed, known);
+    if (!timely.tasks().isEmpty()) {
+      decidePayments(timely);
+    }
   }
 
   /**

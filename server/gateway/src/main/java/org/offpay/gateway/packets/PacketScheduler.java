@@ -28,7 +28,7 @@ final class PacketScheduler {
   private final VerdictTable cache;
   private final PacketMetrics metrics;
   private final PacketProcessor processor;
-  private final long startNanos;
+  private final ShardTimes shardTimes;
 
   // Guarded by this.
   private final Map<PacketKey, PacketTask> startedTasks = new HashMap<>();
@@ -44,6 +44,7 @@ final class PacketScheduler {
       PacketCrypto crypto,
       VerdictTable cache,
       DocumentConfirmer confirmer,
+      ShardTimes shardTimes,
       PacketMetrics metrics,
       Runnable overloadListener) {
     this.cluster = cluster;
@@ -51,12 +52,19 @@ final class PacketScheduler {
     this.crypto = crypto;
     this.cache = cache;
     this.metrics = metrics;
+    this.shardTimes = shardTimes;
     scheduler = cluster.getShardClient().getScheduler();
-    startNanos = scheduler.getNowNanos();
     queue = new VerificationQueue(scheduler.getNowNanos(), overloadListener);
     processor =
         new PacketProcessor(
-            cluster, workers, crypto, confirmer, this::finishTasks, overloadListener, metrics);
+            cluster,
+            workers,
+            crypto,
+            confirmer,
+            shardTimes,
+            this::finishTasks,
+            overloadListener,
+            metrics);
   }
 
   /** Gives each packet a result. Nothing cancels the work. */
@@ -209,9 +217,10 @@ final class PacketScheduler {
 
   private void publishResult(PacketTask task, long nowNanos) {
     for (PacketTask copy = task; copy != null; copy = copy.nextCopy) {
-      // The leader judges by this gateway's reports, which cover only what it received itself.
+      // A timely copy that has joined a late task is deferred, and then submitted on its own.
       boolean mayBeTimely =
-          task.verdict == PacketTask.WITHHELD && copy.submission.receivedAtNanos - startNanos < 0;
+          task.verdict == PacketTask.WITHHELD
+              && !shardTimes.isLate(copy, task.awaitedPartition.id(), task.uploadDeadlineMillis);
       copy.submission.recordResult(
           copy.index, mayBeTimely ? null : task.verdict, task.awaitedPartition, nowNanos);
     }

@@ -25,6 +25,9 @@ final class PacketTask {
 
   Partition awaitedPartition = Partition.UNOPENED;
 
+  /** Known only with the verdict {@link #WITHHELD}. */
+  long uploadDeadlineMillis;
+
   PacketTask(Submission submission, int index, PacketKey key) {
     this.submission = submission;
     this.index = index;

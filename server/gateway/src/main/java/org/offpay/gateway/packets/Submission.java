@@ -23,11 +23,14 @@ final class Submission {
   final List<byte[]> packets;
   final long receivedAtNanos;
 
+  /**
+   * For copies from a node, a lower bound of when each was received, in its shard's confirmed time.
+   * Set before the packets are submitted.
+   */
+  long @Nullable [] minReceivedAtMillis;
+
   /** Whether some of the packets are also in the spool. */
   volatile boolean isSpooled;
-
-  /** Whether a verdict is {@link PacketTask#WITHHELD}. */
-  volatile boolean hasWithheldPacket;
 
   private final long timeoutNanos;
   private final Consumer<Submission> completionHandler;
@@ -69,9 +72,6 @@ final class Submission {
       int index, byte @Nullable [] verdict, @Nullable Partition awaited, long nowNanos) {
     if (verdict != null) {
       verdicts[index] = verdict;
-      if (verdict == PacketTask.WITHHELD) {
-        hasWithheldPacket = true;
-      }
       firstVerdictNanos = verdictCount++ == 0 ? nowNanos : firstVerdictNanos;
     } else {
       if (awaitedPartitions == null) {

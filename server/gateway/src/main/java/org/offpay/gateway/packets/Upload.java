@@ -138,12 +138,7 @@ final class Upload {
     }
     pipeline.recordVerdicts(results.size());
     pipeline.removeUpload(this);
-    sender.handleResults(results, getMinRetryAfterSeconds());
-  }
-
-  /** A withheld packet is not in progress. Unless a gateway is down, it expires within 2 s. */
-  private long getMinRetryAfterSeconds() {
-    return submission.hasWithheldPacket ? 2 : 0;
+    sender.handleResults(results, 0);
   }
 
   private UploadResult getResult(int index) {
@@ -170,14 +165,21 @@ final class Upload {
     long retryAfterSeconds = 0;
     if (deferredCount > 0) {
       retryAfterSeconds = pipeline.refuseUpload(deferredCount);
-    } else if (pipeline.isOverloaded() && results.contains(Undecided.RETRY)) {
+    } else if (pipeline.isOverloaded() && hasPacketInProgress()) {
       // An accepted packet cannot be shed, so accepting these would leave the backlog unbounded.
       retryAfterSeconds = 1;
     }
     if (senderState == SenderState.WAITING) {
       senderState = retryAfterSeconds == 0 ? SenderState.ACCEPTED : SenderState.REFUSED;
     }
-    sender.handleResults(results, Math.max(retryAfterSeconds, getMinRetryAfterSeconds()));
+    sender.handleResults(results, retryAfterSeconds);
+  }
+
+  /** A withheld packet does not count: a refusal would stop all of its sender's other requests. */
+  private boolean hasPacketInProgress() {
+    return IntStream.range(0, storages.length)
+        .anyMatch(
+            index -> submission.getVerdict(index) == null && storages[index] != Storage.PENDING);
   }
 
   private void spoolPackets() {
@@ -231,7 +233,11 @@ final class Upload {
         isTimely
             ? pipeline
                 .copies
-                .storePackets(partition, packets)
+                .storePackets(
+                    partition,
+                    packets,
+                    pipeline.shardTimes.findLowerBoundMillis(
+                        partition.id(), submission.receivedAtNanos))
                 .thenApply(isCopied -> isCopied ? Storage.PENDING : Storage.DURABLE)
             : CompletableFuture.completedFuture(Storage.DURABLE);
     return pipeline

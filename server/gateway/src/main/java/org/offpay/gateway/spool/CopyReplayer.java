@@ -35,9 +35,6 @@ public final class CopyReplayer implements AutoCloseable {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long TIMEOUT_MILLIS = 5_000;
 
-  /** Long enough for the shard to get a backlog report that holds its expiry. */
-  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
-
   /** How long a check holds expiry for a silent node after another's answer. */
   private static final long SILENT_NODE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -50,9 +47,6 @@ public final class CopyReplayer implements AutoCloseable {
   private final Path markerFile;
   private final Set<Integer> busyNodeIds = new HashSet<>();
 
-  /** The partition of each node's file that is being repeated. */
-  private final Map<Integer, Integer> repeatedPartitionsByNodeId = new HashMap<>();
-
   /** The partitions that each node has listed in all of its answers. */
   private final Map<Integer, Set<Integer>> initialPartitionsByNodeId = new HashMap<>();
 
@@ -64,8 +58,8 @@ public final class CopyReplayer implements AutoCloseable {
 
   private long firstAnswerNanos;
   private long pollCount;
-  private volatile Function<List<byte[]>, CompletableFuture<List<byte[]>>> replayer =
-      CompletableFuture::completedFuture;
+  private volatile Function<List<CopiedPacket>, CompletableFuture<Boolean>> replayer =
+      copies -> CompletableFuture.completedFuture(false);
   private volatile boolean isClosed;
 
   /** {@code markerFile} is created once the nodes hold no copy from before the first start. */
@@ -82,8 +76,11 @@ public final class CopyReplayer implements AutoCloseable {
         (long) gatewayId * topology.nodes().size() / Math.max(1, topology.gateways().size());
   }
 
-  /** Call it after {@link Spool#startReplay}. {@code replayer} returns all undecided packets. */
-  public void startPolling(Function<List<byte[]>, CompletableFuture<List<byte[]>>> replayer) {
+  /**
+   * Call it after {@link Spool#startReplay}. {@code replayer} returns whether no copy is needed any
+   * longer.
+   */
+  public void startPolling(Function<List<CopiedPacket>, CompletableFuture<Boolean>> replayer) {
     this.replayer = replayer;
     scheduler.execute(this::pollNodes);
   }
@@ -92,12 +89,11 @@ public final class CopyReplayer implements AutoCloseable {
   public boolean holdsExpiry(int shard) {
     detectRemovedGateways();
     List<Integer> partitions = List.of(shard, Partition.UNCONFIRMED.id());
-    return repeatedPartitionsByNodeId.values().stream().anyMatch(partitions::contains)
-        || (isCheckingCopies
-            && (awaitsNode()
-                || initialPartitionsByNodeId.values().stream()
-                    .flatMap(Set::stream)
-                    .anyMatch(partitions::contains)));
+    return isCheckingCopies
+        && (awaitsNode()
+            || initialPartitionsByNodeId.values().stream()
+                .flatMap(Set::stream)
+                .anyMatch(partitions::contains));
   }
 
   @Override
@@ -173,7 +169,6 @@ public final class CopyReplayer implements AutoCloseable {
             (fileId, error) -> {
               lease.release();
               busyNodeIds.remove(nodeId);
-              repeatedPartitionsByNodeId.remove(nodeId);
               if (fileId != null) {
                 pollNode(nodeId, fileId);
               }
@@ -203,24 +198,9 @@ public final class CopyReplayer implements AutoCloseable {
           nodeId,
           content.packets().size());
     }
-    Partition partition = new Partition(file.partition());
     return replayer
-        .apply(content.packets())
-        .thenComposeAsync(remaining -> repeatReplay(nodeId, partition, remaining), scheduler)
-        .<@Nullable Long>thenApply(remaining -> remaining.isEmpty() ? file.id() : null);
-  }
-
-  /**
-   * After a payment's upload deadline, its shard decides it only for a gateway that holds expiry.
-   */
-  private CompletableFuture<List<byte[]>> repeatReplay(
-      int nodeId, Partition partition, List<byte[]> remaining) {
-    if (remaining.isEmpty() || !spool.availability.test(partition)) {
-      return CompletableFuture.completedFuture(remaining);
-    }
-    repeatedPartitionsByNodeId.put(nodeId, partition.id());
-    return CompletableFuture.completedFuture(remaining)
-        .thenComposeAsync(replayer, task -> scheduler.scheduleTask(task, RETRY_DELAY_NANOS));
+        .apply(content.packets().stream().map(CopiedPacket::decode).toList())
+        .<@Nullable Long>thenApply(isFinished -> isFinished ? file.id() : null);
   }
 
   private void createMarkerFile() {

@@ -3,8 +3,10 @@ package org.offpay.gateway.spool;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +31,10 @@ public final class NodeCopies implements RemoteCopies {
   private final int gatewayId;
   private final ShardClient client;
   private final IntPredicate expiryHold;
-  private final Set<PacketDigest> storedDigests = new HashSet<>();
+
+  /** The time of receipt in each recent copy. An earlier upload needs a copy with its own time. */
+  private final Map<PacketDigest, Long> storedDigests = new HashMap<>();
+
   private long digestsClearedAtNanos;
 
   /** The node that took the last copy, or -1. */
@@ -43,9 +48,11 @@ public final class NodeCopies implements RemoteCopies {
   }
 
   @Override
-  public CompletableFuture<Boolean> storePackets(Partition partition, List<byte[]> packets) {
+  public CompletableFuture<Boolean> storePackets(
+      Partition partition, List<byte[]> packets, long minReceivedAtMillis) {
     // These wait only for this gateway's capacity, and copying them would spread its overload.
-    if (partition.equals(Partition.UNOPENED)) {
+    if (partition.equals(Partition.UNOPENED)
+        || packets.stream().anyMatch(packet -> packet.length > CopiedPacket.MAX_PACKET_BYTES)) {
       return CompletableFuture.completedFuture(false);
     }
     long nowNanos = client.getScheduler().getNowNanos();
@@ -56,19 +63,29 @@ public final class NodeCopies implements RemoteCopies {
     }
     List<byte[]> missing =
         packets.stream()
-            .filter(packet -> !storedDigests.contains(PacketDigest.compute(packet)))
+            .filter(
+                packet ->
+                    storedDigests.getOrDefault(PacketDigest.compute(packet), Long.MAX_VALUE)
+                        > minReceivedAtMillis)
             .toList();
     if (missing.isEmpty()) {
       return CompletableFuture.completedFuture(true);
     }
-    var store = new PacketCopyCall.Store(partition.id(), SpoolCodec.encodeRecords(missing));
+    List<byte[]> records =
+        missing.stream()
+            .map(packet -> new CopiedPacket(minReceivedAtMillis, packet).encode())
+            .toList();
+    var store = new PacketCopyCall.Store(partition.id(), SpoolCodec.encodeRecords(records));
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     callNodes(selectNodeIds(), Cbor.encode(new PacketCopyCall(store, null, null)), result)
         .thenRun(() -> result.complete(false));
     return result.thenApply(
         isStored -> {
           if (isStored) {
-            missing.forEach(packet -> storedDigests.add(PacketDigest.compute(packet)));
+            missing.forEach(
+                packet ->
+                    storedDigests.merge(
+                        PacketDigest.compute(packet), minReceivedAtMillis, Math::min));
           }
           return isStored;
         });

@@ -15,6 +15,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.offpay.io.BlockReader;
 import org.offpay.io.Checksums;
 import org.offpay.io.DurableFiles;
 
@@ -26,8 +27,6 @@ class SpoolFile {
   private static final Pattern NAME =
       Pattern.compile(
           "(shard-\\d{1,5}|unconfirmed|unopened|refused)_(\\d{1,18})_(\\d{1,18})(_v2)?\\.spool");
-
-  private static final int BLOCK_BYTES = 4 << 10;
 
   // How long a file holds expiry while a part of it is unreadable, and while all of it is. The
   // former is a bad sector, but the latter can be a device that returns.
@@ -136,7 +135,9 @@ class SpoolFile {
       ReadFailure previous = readFailure;
       long startNanos = previous == null ? nowNanos : previous.startNanos();
       readFailure = new ReadFailure(startNanos, previous != null && previous.isPartial());
-      content = readBlocks(e);
+      try (SeekableByteChannel channel = openChannel()) {
+        content = BlockReader.readBlocks(channel, e);
+      }
       readFailure = new ReadFailure(startNanos, true);
     }
     return path.endsWith(getName())
@@ -163,26 +164,6 @@ class SpoolFile {
   /** Needs no fsync: replaying a decided packet changes nothing. */
   void delete() throws IOException {
     Files.deleteIfExists(path);
-  }
-
-  /** Returns the content with zeros for unreadable blocks, or throws {@code error} if all are. */
-  private byte[] readBlocks(IOException error) throws IOException {
-    try (SeekableByteChannel channel = openChannel()) {
-      byte[] content = new byte[Math.toIntExact(channel.size())];
-      int unreadableBytes = 0;
-      for (int offset = 0; offset < content.length; offset += BLOCK_BYTES) {
-        int length = Math.min(BLOCK_BYTES, content.length - offset);
-        try {
-          Channels.newInputStream(channel.position(offset)).readNBytes(content, offset, length);
-        } catch (IOException e) {
-          unreadableBytes += length;
-        }
-      }
-      if (unreadableBytes == content.length) {
-        throw error;
-      }
-      return content;
-    }
   }
 
   private String getName() {

@@ -88,7 +88,8 @@ public record GatewayWarmUp(
                 workers,
                 crypto,
                 spool,
-                (partition, packets) -> CompletableFuture.completedFuture(false),
+                (partition, packets, minReceivedAtMillis) ->
+                    CompletableFuture.completedFuture(false),
                 ByteBudget.createForHeap(),
                 CACHE_CAPACITY,
                 registry);

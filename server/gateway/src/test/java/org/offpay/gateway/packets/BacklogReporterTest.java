@@ -55,6 +55,7 @@ class BacklogReporterTest {
     new BacklogReporter(
         0,
         new ShardClient(new CountingNode(), scheduler, topology),
+        new ShardTimes(),
         shard -> scheduler.getNowNanos() - backlogAgeNanos);
     scheduler.runForSeconds(5);
     reportCount = 0;

@@ -51,6 +51,9 @@ public final class FakeCluster implements Cluster, NodeCaller {
   final AtomicInteger submittedPaymentCount = new AtomicInteger();
   final Map<Integer, Long> reportedMillisByShard = new ConcurrentHashMap<>();
 
+  /** The upload deadlines that have passed while expiry is held. */
+  final Map<PaymentId, Long> heldDeadlinesByPayment = new ConcurrentHashMap<>();
+
   /** Decisions are returned only once this has completed. */
   public volatile CompletableFuture<Void> commitGate = CompletableFuture.completedFuture(null);
 
@@ -129,8 +132,7 @@ public final class FakeCluster implements Cluster, NodeCaller {
   public CompletableFuture<byte[]> call(
       int nodeId, Service service, ByteBuf request, long timeoutMillis) {
     byte[] bytes = ShardFrames.consumeRequest(request);
-    return Futures.captureError(
-            () -> callShard(ShardFrames.getShard(bytes), service, ShardFrames.getBody(bytes)))
+    return Futures.captureError(() -> callShard(ShardFrames.getShard(bytes), service, bytes))
         .whenCompleteAsync((response, error) -> {}, SCHEDULER);
   }
 
@@ -140,7 +142,8 @@ public final class FakeCluster implements Cluster, NodeCaller {
   @Override
   public void close() {}
 
-  private CompletableFuture<byte[]> callShard(int shard, Service service, byte[] body) {
+  private CompletableFuture<byte[]> callShard(int shard, Service service, byte[] request) {
+    byte[] body = ShardFrames.getBody(request);
     if (downShards.contains(shard)) {
       throw new RpcException(RpcException.Reason.UNREACHABLE, "the shard is down");
     }
@@ -155,12 +158,18 @@ public final class FakeCluster implements Cluster, NodeCaller {
     if (saturatedShards.contains(shard)) {
       throw new RpcException(RpcException.Reason.OVERLOADED, "the queue is full");
     }
-    byte[] response = ShardFrames.encodeDecisions(body, offset -> decidePayment(body, offset));
+    byte[] response =
+        ShardFrames.encodeDecisions(
+            body, offset -> decidePayment(body, offset, ShardFrames.acceptsWithheld(request)));
     return commitGate.thenApply(unused -> response);
   }
 
-  private long decidePayment(byte[] payments, int offset) {
+  private long decidePayment(byte[] payments, int offset, boolean acceptsWithheld) {
     submittedPaymentCount.incrementAndGet();
+    Long deadlineMillis = heldDeadlinesByPayment.get(PaymentId.compute(payments, offset));
+    if (acceptsWithheld && deadlineMillis != null) {
+      return Decision.packWithheld(deadlineMillis);
+    }
     int keyId = ByteBuffer.wrap(payments).getShort(offset + PaymentLayout.SIGNED_LENGTH);
     return decisions.computeIfAbsent(
         PaymentId.compute(payments, offset),

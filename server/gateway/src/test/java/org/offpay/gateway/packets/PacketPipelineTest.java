@@ -25,6 +25,7 @@ import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.crypto.keyring.KeyKind;
 import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.gateway.packets.PipelineFixture.Answer;
+import org.offpay.gateway.spool.CopiedPacket;
 import org.offpay.gateway.spool.Partition;
 import org.offpay.gateway.spool.Spool;
 import org.offpay.ledger.api.Decision;
@@ -32,6 +33,7 @@ import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PacketDigest;
 import org.offpay.protocol.PacketHeader;
+import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.upload.PacketCheck;
 import org.offpay.protocol.upload.UploadResult;
@@ -79,32 +81,55 @@ class PacketPipelineTest {
   void uploadPackets_shardWithholdsOne_answersRetryAndKeepsNothing() {
     List<byte[]> packets = cluster.createPackets(0, 2);
     var lateId = PacketHeader.tryParse(packets.get(0)).paymentId();
-    cluster.decisions.put(lateId, Decision.WITHHELD);
+    passDeadline(packets.get(0));
 
-    List<UploadResult> results = gateway.uploadPackets(packets);
+    Answer answer = gateway.startUpload(packets, true, 60_000).join();
 
+    List<UploadResult> results = answer.results();
     assertThat(results.get(0)).isEqualTo(RETRY);
+    assertThat(answer.retryAfterSeconds())
+        .as("a refusal stops the phone's other requests")
+        .isZero();
     assertThat(decodeVerdicts(results.subList(1, 2))).allMatch(Verdict::isReceipt);
     assertThat(gateway.spool.isEmpty()).isTrue();
+    cluster.heldDeadlinesByPayment.clear();
     cluster.decisions.put(lateId, Decision.pack(Outcome.EXPIRED));
     assertThat(getVerdicts(packets).get(0).outcome()).isEqualTo(Outcome.EXPIRED);
   }
 
   @Test
-  void replay_shardWithholdsAPacketOfUnknownAge_keepsIt() throws IOException {
+  void replay_shardWithholdsAPacketOfUnknownAge_settlesIt() throws IOException {
     List<byte[]> packets = cluster.createPackets(1, 1);
     cluster.downShards.add(1);
     assertThat(gateway.uploadPackets(packets)).containsOnly(PENDING);
     restartGateway();
-    cluster.decisions.put(PacketHeader.tryParse(packets.get(0)).paymentId(), Decision.WITHHELD);
+    cluster.heldDeadlinesByPayment.put(PacketHeader.tryParse(packets.get(0)).paymentId(), 1L);
 
     cluster.downShards.clear();
 
-    waitUntil(() -> cluster.submittedPaymentCount.get() >= 2);
-    assertThat(gateway.spool.isEmpty()).isFalse();
-    cluster.decisions.clear();
     waitUntil(gateway.spool::isEmpty);
     assertThat(cluster.decisions).hasSize(1);
+  }
+
+  @Test
+  void replayCopies_receivedBeforeAndAfterDeadline_settlesOnlyTheTimelyOne(
+      @TempDir Path otherDirectory) throws IOException {
+    List<byte[]> packets = cluster.createPackets(1, 2);
+    PaymentId timelyId = PacketHeader.tryParse(packets.get(0)).paymentId();
+    passDeadline(packets.get(1));
+    cluster.downShards.add(1);
+    assertThat(gateway.uploadPackets(packets)).containsOnly(PENDING);
+    cluster.heldDeadlinesByPayment.put(timelyId, System.currentTimeMillis());
+    List<CopiedPacket> copies = List.copyOf(gateway.copies);
+    gateway.close();
+    cluster.restartClient();
+    cluster.downShards.clear();
+    gateway = new PipelineFixture(cluster, otherDirectory, MAX_PARTITION_BYTES);
+    waitUntil(() -> waitForReport(1) > 0);
+
+    assertThat(gateway.pipeline.replayCopies(copies).join()).isTrue();
+
+    assertThat(cluster.decisions).containsOnlyKeys(timelyId);
   }
 
   @Test
@@ -547,6 +572,16 @@ class PacketPipelineTest {
         .limit(requestCount)
         .flatMap(List::stream)
         .toList();
+  }
+
+  /** Makes a later upload of {@code packet} late, while expiry is held. */
+  private void passDeadline(byte[] packet) {
+    waitUntil(
+        () ->
+            cluster.reportedMillisByShard.size() == 2
+                && cluster.reportedMillisByShard.values().stream().allMatch(millis -> millis > 0));
+    cluster.heldDeadlinesByPayment.put(
+        PacketHeader.tryParse(packet).paymentId(), System.currentTimeMillis() - 60_000);
   }
 
   private long waitForReport(int shard) {

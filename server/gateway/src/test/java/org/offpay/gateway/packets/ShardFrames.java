@@ -26,6 +26,10 @@ public final class ShardFrames {
     return ByteBuffer.wrap(request).getShort();
   }
 
+  public static boolean acceptsWithheld(byte[] request) {
+    return (request[2] & 2) != 0;
+  }
+
   public static byte[] getBody(byte[] request) {
     return Arrays.copyOfRange(request, 3, request.length);
   }

@@ -102,7 +102,7 @@ final class SimulatedGateway implements Cluster, NodeCaller, Scheduler {
             cpu,
             cpu,
             spool,
-            (partition, packets) -> CompletableFuture.completedFuture(true),
+            (partition, packets, minReceivedAtMillis) -> CompletableFuture.completedFuture(true),
             budget,
             1 << 14,
             registry);

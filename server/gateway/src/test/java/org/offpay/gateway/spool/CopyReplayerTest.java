@@ -41,7 +41,7 @@ class CopyReplayerTest implements NodeCaller {
       spool.budget = ByteBudget.createForHeap();
       client = new ShardClient(this, spool.scheduler, createTopology(2));
       replayer = new CopyReplayer(0, client, spool, markerFile);
-      replayer.startPolling(CompletableFuture::completedFuture);
+      replayer.startPolling(copies -> CompletableFuture.completedFuture(true));
       assertShard0IsHeldUntilCopiesAreGone();
 
       copiedPartitions = List.of(0);

@@ -134,6 +134,16 @@ public final class ShardClient implements AutoCloseable {
    */
   public CompletableFuture<long[]> submitPayments(
       int shard, byte[] payments, PaymentSource source, long timeoutMillis) {
+    return submitPayments(shard, payments, source, /* acceptsWithheld= */ false, timeoutMillis);
+  }
+
+  /** With {@code acceptsWithheld}, a result can also be {@link Decision#packWithheld}. */
+  public CompletableFuture<long[]> submitPayments(
+      int shard,
+      byte[] payments,
+      PaymentSource source,
+      boolean acceptsWithheld,
+      long timeoutMillis) {
     lastPaymentNanos = scheduler.getNowNanos();
     int paymentCount = ShardMessages.validatePayments(shard, ByteBuffer.wrap(payments));
     return submitOperation(
@@ -142,6 +152,7 @@ public final class ShardClient implements AutoCloseable {
         createOperation(
             payments,
             source == PaymentSource.REPLAY,
+            acceptsWithheld ? ShardMessages.ACCEPTS_WITHHELD : 0,
             timeoutMillis,
             answer -> readDecisions(answer, paymentCount)));
   }
@@ -176,6 +187,7 @@ public final class ShardClient implements AutoCloseable {
           createOperation(
               balanceQuery,
               /* isReplay= */ false,
+              /* flags= */ 0,
               timeoutMillis,
               answer -> BalanceMessages.decodeReply(shard, request, answer)));
     }
@@ -185,6 +197,7 @@ public final class ShardClient implements AutoCloseable {
         createOperation(
             ShardCodec.encodeRequest(request),
             /* isReplay= */ false,
+            /* flags= */ 0,
             timeoutMillis,
             answer -> ShardMessages.decodeReply(request, answer)));
   }
@@ -193,7 +206,8 @@ public final class ShardClient implements AutoCloseable {
   public <R> CompletableFuture<R> callReplica(
       int nodeId, int shard, ShardRequest<R> request, long timeoutMillis) {
     byte[] body = ShardCodec.encodeRequest(request);
-    ByteBuf message = ShardMessages.allocateRequest(shard, body.length).writeBytes(body);
+    ByteBuf message =
+        ShardMessages.allocateRequest(shard, /* flags= */ 0, body.length).writeBytes(body);
     byte[] payload = ByteBufUtil.getBytes(message);
     message.release();
     return callNode(nodeId, Service.SHARD, payload, timeoutMillis)
@@ -219,10 +233,15 @@ public final class ShardClient implements AutoCloseable {
   }
 
   private <R> Operation<R> createOperation(
-      byte[] body, boolean isReplay, long timeoutMillis, Function<ByteBuffer, R> decoder) {
+      byte[] body,
+      boolean isReplay,
+      int flags,
+      long timeoutMillis,
+      Function<ByteBuffer, R> decoder) {
     return new Operation<>(
         body,
         isReplay,
+        flags,
         scheduler.getNowNanos(),
         TimeUnit.MILLISECONDS.toNanos(timeoutMillis),
         decoder,

@@ -3,7 +3,6 @@ package org.offpay.ledgerclient.shard;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.offpay.cluster.tls.Identity;
 import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.ShardRequest;
@@ -27,11 +26,10 @@ public interface ShardHandler {
   CompletableFuture<long[]> decidePayments(int shard, ByteBuffer payments);
 
   /**
-   * Like {@link #decidePayments}, but may answer {@code Decision.WITHHELD} for a payment that
-   * {@code gateway}, by its own reports, received after the upload deadline.
+   * Like {@link #decidePayments}, but answers {@code Decision.packWithheld} for a new payment whose
+   * upload deadline has passed while expiry is held.
    */
-  default CompletableFuture<long[]> decideOrWithholdPayments(
-      int shard, ByteBuffer payments, Identity gateway) {
+  default CompletableFuture<long[]> decideOrWithholdPayments(int shard, ByteBuffer payments) {
     return decidePayments(shard, payments);
   }
 

@@ -17,8 +17,8 @@ final class ShardMessages {
   static final int REQUEST_HEADER_BYTES = 3;
 
   /**
-   * The flag of a client that understands {@link Decision#WITHHELD}. Releases before 0.7.0 neither
-   * set nor read it.
+   * The flag of a call whose payments may be {@linkplain Decision#packWithheld withheld}. Releases
+   * before 0.7.0 neither set nor read it.
    */
   static final int ACCEPTS_WITHHELD = 2;
 
@@ -28,11 +28,11 @@ final class ShardMessages {
   private ShardMessages() {}
 
   /** Returns a request with its header written and capacity for {@code bodyBytes}. */
-  static ByteBuf allocateRequest(int shard, int bodyBytes) {
+  static ByteBuf allocateRequest(int shard, int flags, int bodyBytes) {
     return ByteBufAllocator.DEFAULT
         .directBuffer(REQUEST_HEADER_BYTES + bodyBytes)
         .writeShort(shard)
-        .writeByte(ACCEPTS_WITHHELD);
+        .writeByte(flags);
   }
 
   /** Returns a response with its header written and capacity for exactly {@code bodyBytes}. */

@@ -171,15 +171,19 @@ final class ShardQueue {
     int maxBytes = Math.min(trafficClass.maxBatchBytes, getFreeCreditBytes());
     long timeoutNanos = 0;
     boolean isOverloaded = queueTimeout.isOverloaded(call.startNanos);
-    for (Operation<?> next = unsent.pollNext(Integer.MAX_VALUE, isOverloaded);
-        next != null;
-        next = unsent.pollNext(maxBytes - call.bodyBytes, isOverloaded)) {
+    Predicate<Operation<?>> fitsCall =
+        next ->
+            call.operations.isEmpty()
+                || (next.body().length <= maxBytes - call.bodyBytes
+                    && next.flags() == call.operations.get(0).flags());
+    for (Operation<?> next; (next = unsent.pollNext(fitsCall, isOverloaded)) != null; ) {
       call.operations.add(next);
       call.bodyBytes += next.body().length;
       call.chargedBytes += next.getChargedBytes();
       timeoutNanos = Math.max(timeoutNanos, next.timeoutNanos());
     }
-    ByteBuf request = ShardMessages.allocateRequest(shard, call.bodyBytes);
+    ByteBuf request =
+        ShardMessages.allocateRequest(shard, call.operations.get(0).flags(), call.bodyBytes);
     call.operations.forEach(operation -> request.writeBytes(operation.body()));
     calls.add(call);
     inFlightBytes += call.chargedBytes;

@@ -31,7 +31,7 @@ public final class ShardServer {
     server.register(Service.SHARD, encodeLeaderHints(shardServer::handleRequest));
     server.register(
         Service.PAYMENTS,
-        encodeLeaderHints((caller, payload) -> shardServer.handlePayments(caller, payload)));
+        encodeLeaderHints((caller, payload) -> shardServer.handlePayments(payload)));
     server.register(
         Service.BALANCES,
         encodeLeaderHints((caller, payload) -> shardServer.handleBalanceQueries(payload, false)));
@@ -52,7 +52,7 @@ public final class ShardServer {
         .thenApply(ShardServer::encodeReply);
   }
 
-  private CompletableFuture<byte[]> handlePayments(Identity caller, ByteBuf payload) {
+  private CompletableFuture<byte[]> handlePayments(ByteBuf payload) {
     boolean acceptsWithheld =
         (payload.getByte(payload.readerIndex() + Short.BYTES) & ShardMessages.ACCEPTS_WITHHELD)
             != 0;
@@ -61,7 +61,7 @@ public final class ShardServer {
     ShardMessages.validatePayments(shard, payments);
     CompletableFuture<long[]> decisions =
         acceptsWithheld
-            ? handler.decideOrWithholdPayments(shard, payments, caller)
+            ? handler.decideOrWithholdPayments(shard, payments)
             : handler.decidePayments(shard, payments);
     return decisions.thenApply(ShardServer::encodeDecisions);
   }

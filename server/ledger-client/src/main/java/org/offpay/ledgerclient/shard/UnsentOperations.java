@@ -34,15 +34,15 @@ final class UnsentOperations {
   }
 
   /**
-   * Removes the next operation, or returns null if there is none or it exceeds {@code maxBytes}.
+   * Removes the next operation, or returns null if there is none or it fails {@code condition}.
    * Under overload most live operations are shed anyway, and the newest has the most time left.
    */
-  @Nullable Operation<?> pollNext(int maxBytes, boolean isOverloaded) {
+  @Nullable Operation<?> pollNext(Predicate<Operation<?>> condition, boolean isOverloaded) {
     Deque<Operation<?>> queue =
         replays.isEmpty() || (turn == 0 && !live.isEmpty()) ? live : replays;
     boolean isNewestFirst = isOverloaded && queue == live;
     Operation<?> next = isNewestFirst ? queue.peekLast() : queue.peekFirst();
-    if (next == null || next.body().length > maxBytes) {
+    if (next == null || !condition.test(next)) {
       return null;
     }
     if (isNewestFirst) {

@@ -29,7 +29,7 @@ final class GatewayBacklogs {
   }
 
   /** Returns a time before which the gateway received no undecided packet, or 0. */
-  synchronized long getOldestMillis(int gatewayId) {
+  private long getOldestMillis(int gatewayId) {
     return oldestMillisByGatewayId.getOrDefault(gatewayId, 0L);
   }
 

@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.monitoring.StageTimers.Stage;
-import org.offpay.cluster.tls.Identity;
 import org.offpay.consensus.GroupOptions;
 import org.offpay.consensus.GroupStatus;
 import org.offpay.consensus.Membership;
@@ -165,11 +164,11 @@ public final class ShardReplica implements AutoCloseable {
   }
 
   /** See {@link ShardHandler#decideOrWithholdPayments}. */
-  public CompletableFuture<long[]> decidePayments(ByteBuffer payments, Identity gateway) {
-    return decidePayments(payments, timekeeper.getOldestReceivedAtMillis(gateway));
+  public CompletableFuture<long[]> decideOrWithholdPayments(ByteBuffer payments) {
+    return decidePayments(payments, System.currentTimeMillis());
   }
 
-  private CompletableFuture<long[]> decidePayments(ByteBuffer payments, long minReceivedAtMillis) {
+  private CompletableFuture<long[]> decidePayments(ByteBuffer payments, long nowMillis) {
     requireCompleteHistory();
     return serveCall(
         paymentLimit,
@@ -179,7 +178,7 @@ public final class ShardReplica implements AutoCloseable {
           long startNanos = System.nanoTime();
           byte[] copy = new byte[payments.remaining()];
           payments.get(copy);
-          return screenPayments(copy, minReceivedAtMillis)
+          return screenPayments(copy, nowMillis)
               .thenCompose(screening -> decideScreenedPayments(copy, screening, startNanos));
         });
   }
@@ -306,15 +305,13 @@ public final class ShardReplica implements AutoCloseable {
     return group.isExportOnly() ? EXPORT_ONLY_DETAIL : timekeeper.describeSilentGateways();
   }
 
-  private CompletableFuture<PaymentScreening> screenPayments(
-      byte[] payments, long minReceivedAtMillis) {
+  private CompletableFuture<PaymentScreening> screenPayments(byte[] payments, long nowMillis) {
     boolean isSmall = payments.length <= MAX_INLINE_CHECK_PAYMENTS * Decision.PAYMENT_LENGTH;
     PaymentScreening screening =
-        isSmall ? stateMachine.getLedger().tryScreenPayments(payments, minReceivedAtMillis) : null;
+        isSmall ? stateMachine.getLedger().tryScreenPayments(payments, nowMillis) : null;
     return screening != null
         ? CompletableFuture.completedFuture(screening)
-        : readLedger(
-            ledger -> ledger.screenPayments(payments, minReceivedAtMillis), resources.copyExecutor);
+        : readLedger(ledger -> ledger.screenPayments(payments, nowMillis), resources.copyExecutor);
   }
 
   private CompletableFuture<long[]> decideScreenedPayments(

@@ -4,10 +4,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.offpay.cluster.config.Topology;
-import org.offpay.cluster.tls.Identity;
 import org.offpay.consensus.RaftGroup;
 import org.offpay.ledger.ClockState;
 import org.offpay.ledger.Ledger;
@@ -23,8 +20,6 @@ import org.offpay.node.proposal.EntryTiming;
 
 /** Creates the commands with which a leader advances its shard's times. Thread-safe. */
 final class Timekeeper {
-  private static final Pattern GATEWAY_NAME = Pattern.compile("gateway-(\\d{1,9})");
-
   private final RaftGroup<?> group;
   private final Supplier<Ledger> ledgerSource;
   private final Supplier<Topology> topologySource;
@@ -117,12 +112,6 @@ final class Timekeeper {
     if (!group.isLeader()) {
       backlogs.resetSilence();
     }
-  }
-
-  /** Returns a time before which {@code gateway} received no undecided packet, or 0. */
-  long getOldestReceivedAtMillis(Identity gateway) {
-    Matcher name = GATEWAY_NAME.matcher(gateway.name());
-    return name.matches() ? backlogs.getOldestMillis(Integer.parseInt(name.group(1))) : 0;
   }
 
   int findLimitingGatewayId() {

@@ -1,0 +1,32 @@
+package org.offpay.gateway.packets;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/** Tells when packets were received, in the confirmed time of each shard. Thread-safe. */
+final class ShardTimes {
+  private final Map<Integer, ShardTimeConverter> convertersByShard = new ConcurrentHashMap<>();
+
+  ShardTimeConverter getConverter(int shard) {
+    return convertersByShard.computeIfAbsent(shard, unused -> new ShardTimeConverter());
+  }
+
+  /** Returns a lower bound of {@code monotonicNanos} in the time of {@code shard}, or 0. */
+  long findLowerBoundMillis(int shard, long monotonicNanos) {
+    ShardTimeConverter converter = convertersByShard.get(shard);
+    return converter == null
+        ? 0
+        : converter.findLowerBoundMillis(TimeUnit.NANOSECONDS.toMillis(monotonicNanos));
+  }
+
+  /** Returns whether the packet of {@code task} was certainly received after the deadline. */
+  boolean isLate(PacketTask task, int shard, long uploadDeadlineMillis) {
+    long[] copiedMillis = task.submission.minReceivedAtMillis;
+    long minReceivedAtMillis =
+        copiedMillis == null
+            ? findLowerBoundMillis(shard, task.submission.receivedAtNanos)
+            : copiedMillis[task.index];
+    return minReceivedAtMillis > uploadDeadlineMillis;
+  }
+}

@@ -1,0 +1,48 @@
+package org.offpay.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.offpay.cluster.tls.Identity;
+import org.offpay.ledger.api.Cbor;
+import org.offpay.ledgerclient.PacketCopyCall;
+
+class PacketCopyServiceTest {
+  private final AtomicLong clockNanos = new AtomicLong();
+
+  @Test
+  void fetch_fileIsUnreadable_listsItFor30SecondsAndOffersItOnceReadable(@TempDir Path directory)
+      throws IOException {
+    // Every read of a directory fails.
+    Path file = Files.createDirectory(directory.resolve("3_7.copy"));
+    try (PacketCopyService service = new PacketCopyService(directory, clockNanos::get)) {
+      assertThat(fetchAt(service, 10, null).partitions()).containsExactly(3);
+      assertThat(fetchAt(service, 39, 7L).partitions()).containsExactly(3);
+      assertThat(fetchAt(service, 40, null).partitions()).isEmpty();
+
+      Files.delete(file);
+      Files.write(file, new byte[] {1, 2});
+
+      assertThat(fetchAt(service, 50, null).file().records()).containsExactly(1, 2);
+      assertThat(fetchAt(service, 51, 7L).partitions()).isEmpty();
+      assertThat(file).doesNotExist();
+    }
+  }
+
+  private PacketCopyCall.Result fetchAt(
+      PacketCopyService service, int seconds, Long deletedFileId) {
+    clockNanos.set(TimeUnit.SECONDS.toNanos(seconds));
+    var call = new PacketCopyCall(null, deletedFileId, new PacketCopyCall.Fetch(List.of()));
+    return Cbor.decode(
+        service.handleCall(Identity.ofGateway(0), Unpooled.wrappedBuffer(Cbor.encode(call))).join(),
+        PacketCopyCall.Result.class);
+  }
+}
