@@ -10,4 +10,16 @@
 
 **Cost.** A start reads the unused rest of one segment.
 
-**Still open** (`override_resumes_damaged_log_end`). Damage that no valid record follows cannot be told from a torn write. It loses entries only together with a reboot, a member that lacks them, a lost third member and an override.
+## Damage at the end of the log
+
+`override_resumes_damaged_log_end`. Damage that no valid record follows, or a missing last segment, still looked like a torn write, and the override lost the last receipts.
+
+**Fix.** After each fsync of the log, and before the acknowledgement, the replica writes the last entry's id to the file `tail`. A log that ends before it has lost entries. The file is synced every 100 ms by another thread, and at once before the log shrinks, so it is never ahead of an intact log.
+
+Two designs were rejected by analysis. An id that shares the log's fsync can be durable without its entry, so an ordinary power failure of all nodes would look like a majority's loss. A second fsync before each acknowledgement would double the disk latency of every commit.
+
+**Test.** `RecoveryTest.start_rebootedWithoutTheEndOfItsLog_*`, which fails without the fix. The reproduction failed before and passes now: the override refuses.
+
+**Cost.** One buffered write for each append, and up to 10 small fsyncs a second for each replica. Not measured.
+
+**Limit.** After a power loss, `tail` can lag by 100 ms and one fsync. Damage confined to the entries of that interval, with a lagging member, a lost member and an override, is not detected.

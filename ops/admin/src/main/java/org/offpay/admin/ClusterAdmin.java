@@ -97,7 +97,7 @@ public final class ClusterAdmin implements AutoCloseable {
   }
 
   /**
-   * Founds the shards of a new cluster and confirms rebooted shards of one member.
+   * Starts the shards of a new or restored cluster for the first time.
    *
    * @return what the nodes reported before
    */
@@ -113,6 +113,19 @@ public final class ClusterAdmin implements AutoCloseable {
       throw new UncheckedIOException(e);
     }
     return shards;
+  }
+
+  /**
+   * Also resumes the rebooted shards of one member, if every node has a loopback address. Such a
+   * cluster cannot have grown onto another host, which would hold a later history.
+   */
+  public void startLocalShards() {
+    List<ShardStatus> shards = startWaitingShards();
+    if (ledger.getTopology().nodes().stream()
+        .map(node -> node.address().resolve().getAddress())
+        .allMatch(address -> address != null && address.isLoopbackAddress())) {
+      shards.forEach(new ShardStarter(this)::confirmSoleMember);
+    }
   }
 
   /** Asks the nodes on which the topology places the shard. */

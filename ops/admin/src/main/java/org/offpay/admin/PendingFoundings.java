@@ -10,19 +10,36 @@ import java.util.Optional;
 import org.offpay.cluster.config.ConfigCodec;
 import org.offpay.cluster.config.Topology;
 import org.offpay.io.DurableFiles;
+import org.offpay.ledgerclient.admin.RecoveryConsent;
 
 /**
- * The shards of {@code init} that have no log yet, one file each. A first start and a replaced disk
- * look the same to a node, so only this record permits a founding.
+ * The shards of {@code init} or of a restore that await their first start, one file each. To a node
+ * it looks like a replaced or old disk, so only this record permits it.
  */
 public record PendingFoundings(ClusterDirectory directory) {
-  /** {@code foundingIds} is by node id, and empty until every member has answered once. */
-  record Founding(Map<Integer, String> foundingIds) {}
+  /**
+   * The permission for one shard.
+   *
+   * @param consent {@code FOUND}, or {@code SOLE_MEMBER} for a restored shard
+   * @param foundingIds by node id, and empty until every member has asked for {@code FOUND}
+   */
+  record Founding(RecoveryConsent consent, Map<Integer, String> foundingIds) {}
 
   /** Permits the founding of every shard of a new bank. */
   public void addAllShards() throws IOException {
     for (Topology.Shard shard : directory.readTopology().shards()) {
-      saveFounding(shard.id(), new Founding(Map.of()));
+      saveFounding(shard.id(), new Founding(RecoveryConsent.FOUND, Map.of()));
+    }
+  }
+
+  /**
+   * Permits the first start of each restored shard that has one replica. Others need no consent.
+   */
+  public void addRestoredShards() throws IOException {
+    for (Topology.Shard shard : directory.readTopology().shards()) {
+      if (shard.replicas().size() == 1) {
+        saveFounding(shard.id(), new Founding(RecoveryConsent.SOLE_MEMBER, Map.of()));
+      }
     }
   }
 

@@ -61,8 +61,17 @@ public final class RecoveryOverride {
 
   /** Returns the shards that may have lost commits, and would serve only backups. */
   public List<Integer> listExportOnlyShards() {
+    return listShards(RecoveryConsent.EXPORT_ONLY);
+  }
+
+  /** Returns the shards in which the node's log names no other member. */
+  public List<Integer> listSoleMemberShards() {
+    return listShards(RecoveryConsent.SOLE_MEMBER);
+  }
+
+  private List<Integer> listShards(RecoveryConsent consent) {
     return waitsByShard.entrySet().stream()
-        .filter(entry -> entry.getValue().consent() == RecoveryConsent.EXPORT_ONLY)
+        .filter(entry -> entry.getValue().consent() == consent)
         .map(Map.Entry::getKey)
         .toList();
   }

@@ -27,9 +27,8 @@ final class ShardStarter {
     foundings = new PendingFoundings(admin.getDirectory());
   }
 
-  /** Founds the pending shards of {@code init}, and confirms the shards that have one member. */
+  /** Starts the pending shards of {@code init} or of a restore. */
   void startShards(List<ShardStatus> shards) throws IOException {
-    shards.forEach(this::confirmSoleMember);
     if (foundings.isEmpty()) {
       return;
     }
@@ -59,8 +58,11 @@ final class ShardStarter {
     if (founding == null || !shard.replicas().keySet().containsAll(shard.placement().replicas())) {
       return false;
     }
+    if (founding.consent() == RecoveryConsent.SOLE_MEMBER) {
+      return confirmSoleMember(shard);
+    }
     if (founding.foundingIds().isEmpty()) {
-      founding = new Founding(readFoundingIds(shard));
+      founding = new Founding(RecoveryConsent.FOUND, readFoundingIds(shard));
       if (!founding.foundingIds().keySet().containsAll(shard.placement().replicas())) {
         return false;
       }
@@ -94,8 +96,10 @@ final class ShardStarter {
     return isAccepted;
   }
 
-  /** A shard that is gaining its second member still has only one. */
-  private void confirmSoleMember(ShardStatus shard) {
+  /**
+   * Returns whether a member has accepted. A shard that is gaining its second still has only one.
+   */
+  boolean confirmSoleMember(ShardStatus shard) {
     int shardId = shard.placement().id();
     for (int nodeId : listRecoveringNodes(shard)) {
       // The cached topology, from which the placement comes, may be older than cluster.json.
@@ -105,9 +109,10 @@ final class ShardStarter {
                   saved ->
                       saved.id() != shardId
                           || shard.placement().replicas().containsAll(saved.replicas()))) {
-        endWait(nodeId, shardId, new RecoveryWait(RecoveryConsent.SOLE_MEMBER, ""));
+        return endWait(nodeId, shardId, new RecoveryWait(RecoveryConsent.SOLE_MEMBER, ""));
       }
     }
+    return false;
   }
 
   private boolean endWait(int nodeId, int shardId, RecoveryWait wait) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -226,6 +227,40 @@ class RecoveryTest extends ClusterTestBase {
       assertThat(node2.getGroup().grantConsent(RecoveryConsent.RESUME)).isFalse();
       node2.kill();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void start_rebootedWithoutTheEndOfItsLog_countsTowardNoIntactMajority(boolean isDeleted)
+      throws IOException {
+    startWithSnapshotAndSegments();
+    node2.start();
+    cluster.waitUntilConverged();
+    node3.kill();
+    cluster.commitValues(10);
+    node1.kill();
+    node2.kill();
+    node2.deleteRecoveryRecord();
+    List<Path> segments = node2.listFiles("log");
+    Path segment = segments.get(segments.size() - 1);
+    if (isDeleted) {
+      Files.delete(segment);
+    } else {
+      byte[] bytes = Files.readAllBytes(segment);
+      Arrays.fill(bytes, 50, bytes.length, (byte) 0);
+      Files.write(segment, bytes);
+    }
+    node3.start();
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      node2.start();
+      cluster.waitUntil(() -> node2.getGroup().findAwaitedConsent().isPresent());
+      assertThat(node2.getGroup().findAwaitedConsent()).contains(RecoveryConsent.EXPORT_ONLY);
+      node2.kill();
+    }
+    node1.start();
+    node2.start();
+    cluster.waitUntilConverged();
   }
 
   @Test

@@ -79,15 +79,23 @@ public final class LocalServers {
     getProcess(server).start(options, capacity.pinnedCpus());
   }
 
-  /** Starts every server that is not running, and waits until all are ready. */
+  /**
+   * Starts every server that is not running, and waits until all are ready. Like {@code offpay
+   * status}, it permits only the first start of a new or restored shard.
+   */
   public void startAll() throws IOException {
+    startAll(ClusterAdmin::startWaitingShards);
+  }
+
+  /** Runs {@code shardStarter} repeatedly while a server is not ready. */
+  public void startAll(Consumer<ClusterAdmin> shardStarter) throws IOException {
     new MonitoringTokens(directory).createTokensIfAbsent();
     List<ServerId> servers = directory.listServers();
     for (ServerId server : servers) {
       startServer(server, List.of());
     }
     try (ClusterAdmin admin = ClusterAdmin.connect(directory)) {
-      servers.forEach(server -> waitUntilReady(server, admin::startWaitingShards));
+      servers.forEach(server -> waitUntilReady(server, () -> shardStarter.accept(admin)));
     }
   }
 

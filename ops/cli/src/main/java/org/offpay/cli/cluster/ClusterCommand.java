@@ -59,7 +59,7 @@ public final class ClusterCommand {
       Topology topology = directory.readTopology();
       checkCount("--nodes", nodeCount, topology.nodes().size());
       checkCount("--gateways", gatewayCount, topology.gateways().size());
-      attachServers(directory).startAll();
+      attachServers(directory).startAll(ClusterAdmin::startLocalShards);
     }
     try (ClusterAdmin admin = ClusterAdmin.connect(directory)) {
       getOutput().println(StatusFormatter.formatStatus(admin.waitUntilHealthy(HEALTH_TIMEOUT)));

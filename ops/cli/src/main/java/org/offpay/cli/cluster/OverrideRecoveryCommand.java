@@ -64,6 +64,11 @@ public final class OverrideRecoveryCommand implements Runnable {
           "%s, and shards %s have no intact majority, so they cannot resume: bring a lost disk back, restore a continuous backup, or pass --accept-data-loss --export-only to back up and restore what remains"
               .formatted(override.describeWait(), override.listExportOnlyShards()));
     }
+    if (!isDataLossAccepted && !override.listSoleMemberShards().isEmpty()) {
+      throw new IllegalArgumentException(
+          "the disk of %s names no other member of shards %s. If it is an old copy, it would start a second ledger: start the cluster's other nodes, or pass --accept-data-loss if the disk is current"
+              .formatted(name, override.listSoleMemberShards()));
+    }
     if (!isDataLossAccepted) {
       throw new IllegalArgumentException(
           override.describeWait()

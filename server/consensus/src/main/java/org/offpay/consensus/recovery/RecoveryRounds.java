@@ -157,7 +157,8 @@ public final class RecoveryRounds {
     if (members.getAllIds().equals(List.of(localNodeId))) {
       return new Wait(
           List.of(),
-          "its log names no other member; it waits for 'offpay status' to reach every node of the shard and confirm that",
+          "its log names no other member, like a copy from before the shard grew; it waits for another member, or for 'offpay override-recovery node-%d' if its disk is current"
+              .formatted(localNodeId),
           RecoveryConsent.SOLE_MEMBER);
     }
     return null;

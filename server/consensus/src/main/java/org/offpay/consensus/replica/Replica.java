@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -65,6 +66,9 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
 
   private volatile boolean isStarted;
   private volatile boolean isShutdownPlanned;
+
+  /** Confined to the control thread. */
+  private Future<?> tailSync = CompletableFuture.completedFuture(null);
 
   public Replica(
       HostEnvironment host,
@@ -277,6 +281,12 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
       return;
     }
     startup.repairRecoveryRecord();
+    if (tailSync.isDone()) {
+      tailSync =
+          context
+              .workers()
+              .submit(() -> context.failureHandler().runOrFail(startup.getStorage()::syncLogTail));
+    }
     CompletableFuture<Void> requestedTransfer = transfer;
     if (!replica.holdsLeadership()) {
       requestedTransfer.complete(null);

@@ -77,7 +77,7 @@ final class ReplicaStartup implements Closeable {
             : recoverReplica(cause.get());
     if (members.isPresent()) {
       getRestarts().deleteShutdownRecord();
-      getStorage().getLog().clearLossMarker();
+      getStorage().clearLossEvidence();
       repairSnapshot(members.get(), cause.isPresent() || getStorage().hasFailureMarker());
     }
     progress = createProgress("it is loading its snapshot");

@@ -27,6 +27,7 @@ import org.offpay.consensus.format.EntryId;
 import org.offpay.consensus.format.FailureHandler;
 import org.offpay.consensus.format.Members;
 import org.offpay.consensus.log.JraftLogStorage;
+import org.offpay.consensus.log.LogTailFile;
 import org.offpay.consensus.log.SegmentedLog;
 import org.offpay.consensus.recovery.MemberReport;
 import org.offpay.consensus.recovery.RecoveryRecord;
@@ -42,14 +43,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The files of a replica: {@code current/} holds {@code vote}, {@code log/} and {@code snapshots/},
- * and {@code corrupt/} holds the last {@code current/} that failed verification.
+ * The files of a replica: {@code current/} holds {@code vote}, {@code log/}, {@code tail} and
+ * {@code snapshots/}, and {@code corrupt/} holds the last {@code current/} that failed
+ * verification.
  */
 public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
   private static final Logger logger = LoggerFactory.getLogger(ReplicaStorage.class);
   private static final String CURRENT = "current";
   private static final String CORRUPT = "corrupt";
   private static final String VOTE = "vote";
+  private static final String TAIL = "tail";
   private static final String SNAPSHOTS = "snapshots";
   private static final int SEGMENTS_PER_SNAPSHOT = 8;
   private static final long MAX_SEGMENT_BYTES = 256 << 20;
@@ -60,6 +63,7 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
   private final SnapshotIntegrity integrity;
   private final SnapshotReplacer replacer;
   private final SegmentedLog log;
+  private final LogTailFile tailFile;
   private final RecoveryRecord record;
   private final VoteStore votes;
   private final JraftLogStorage logStorage;
@@ -87,8 +91,11 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
     record = new RecoveryRecord(recordFile, loadLog(), snapshots.getLastEntryId());
     opened.add(record);
     votes = new VoteStore(directory.resolve(VOTE), record, disk, failureHandler);
-    logStorage = new JraftLogStorage(log, configurations, record::setLogTail, failureHandler);
     opened.add(votes);
+    // The untimed disk: no commit waits for the periodic syncs of this file.
+    tailFile = new LogTailFile(directory.resolve(TAIL), context.host().disk());
+    opened.add(tailFile);
+    logStorage = new JraftLogStorage(log, configurations, this::setLogTail, failureHandler);
     context.repairCounters().trackDamagedFiles(() -> integrity.listDamagedFiles().size());
   }
 
@@ -174,10 +181,21 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
     return record.getDurableTail();
   }
 
+  /** Call it once the recovery floor or the other members account for what the log has lost. */
+  void clearLossEvidence() throws IOException {
+    log.clearLossMarker();
+    tailFile.setTail(getDurableTail());
+  }
+
+  /** Blocks on the disk. */
+  void syncLogTail() throws IOException {
+    tailFile.syncIfDirty();
+  }
+
   /** Describes the files as they were opened; valid until the Raft library starts. */
   MemberReport createReport() {
     EntryId tail = getDurableTail();
-    EntryId promisedTail = votes.getPromisedTail();
+    EntryId promisedTail = EntryId.max(votes.getPromisedTail(), tailFile.getTail());
     boolean isSetAside =
         promisedTail.equals(EntryId.NONE)
             && Files.exists(context.options().directory().resolve(CORRUPT));
@@ -218,7 +236,7 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
   @Override
   public void close() throws IOException {
     logStorage.shutdown(); // The library omits this after a failure.
-    IOUtils.close(log, record, votes);
+    IOUtils.close(log, tailFile, record, votes);
   }
 
   private static ReplicaStorage openCurrent(ReplicaContext context) throws IOException {
@@ -233,13 +251,19 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
 
   private static boolean holdsEntries(Path current) throws IOException {
     try (Stream<Path> paths = Files.walk(current)) {
-      return paths.anyMatch(path -> Files.isRegularFile(path) && !path.endsWith(VOTE));
+      return paths.anyMatch(
+          path -> Files.isRegularFile(path) && !path.endsWith(VOTE) && !path.endsWith(TAIL));
     }
   }
 
   private static void moveCurrent(Path directory, String newName) throws IOException {
     FileUtils.deleteDirectory(directory.resolve(newName).toFile());
     DurableFiles.rename(directory.resolve(CURRENT), directory.resolve(newName));
+  }
+
+  private void setLogTail(EntryId lastEntryId) throws IOException {
+    tailFile.setTail(lastEntryId);
+    record.setLogTail(lastEntryId);
   }
 
   /** Returns the last entry of the log. */

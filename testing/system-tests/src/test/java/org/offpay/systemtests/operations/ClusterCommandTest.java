@@ -4,16 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.admin.ClusterDirectory;
+import org.offpay.admin.ServerId;
 import org.offpay.admin.provision.ClusterLayout;
 import org.offpay.api.wallet.AllowanceRequest;
+import org.offpay.consensus.RaftHost;
+import org.offpay.localcluster.LocalServers;
 import org.offpay.localcluster.network.PortAllocator;
+import org.offpay.localcluster.process.MachineCapacity;
 import org.offpay.localcluster.sample.SampleBank;
 import org.offpay.localcluster.sample.SampleWallet;
 import org.offpay.systemtests.support.CommandResult;
+import org.offpay.systemtests.support.TestCluster;
 
 class ClusterCommandTest {
   @TempDir private Path root;
@@ -31,6 +37,7 @@ class ClusterCommandTest {
         SampleWallet wallet =
             bank.createPayer(bank.createWallet("Alice"), 500, AllowanceRequest.of(200)).wallet();
 
+        rebootOnlyNode(directory);
         replaceOnlyNode(directory);
         assertThat(bank.readBalance(wallet).balance()).isEqualTo(300);
         CommandResult.runOffpay("cluster", "restart", option).requireSuccess();
@@ -41,6 +48,7 @@ class ClusterCommandTest {
             .contains("node-1: no response", "gateway-0: no response");
         assertThat(CommandResult.runOffpay("cluster", "up", option, "--nodes=3").requireFailure())
             .contains("the existing cluster has 1");
+        RaftHost.deleteRecoveryRecords(directory.readConfig().clusterId());
         CommandResult.runOffpay(
                 Map.of("OFFPAY_CLUSTER", directory.configFile().toString()), "cluster", "up")
             .requireSuccess();
@@ -63,6 +71,27 @@ class ClusterCommandTest {
     assertThat(CommandResult.runOffpay("cluster", "down", option, "--delete").requireFailure())
         .contains("never started");
     assertThat(root.resolve("offline")).isNotEmptyDirectory();
+  }
+
+  /**
+   * The disk and {@code cluster.json} could be from an old image, so {@code status} starts nothing.
+   */
+  private static void rebootOnlyNode(ClusterDirectory directory) throws IOException {
+    String option = "--cluster=" + directory.getPath();
+    LocalServers servers =
+        new LocalServers(directory, MachineCapacity.detect(), /* warmedUp= */ false);
+    servers.getProcess(ServerId.ofNode(0)).kill();
+    RaftHost.deleteRecoveryRecords(directory.readConfig().clusterId());
+    servers.startServer(ServerId.ofNode(0), List.of());
+    TestCluster.waitUntilAsserted(
+        () ->
+            assertThat(CommandResult.runOffpay("status", option).output())
+                .contains("its log names no other member"));
+
+    assertThat(CommandResult.runOffpay("override-recovery", "node-0", option).requireFailure())
+        .contains("second ledger");
+    CommandResult.runOffpay("override-recovery", "node-0", "--accept-data-loss", option)
+        .requireSuccess();
   }
 
   /** The old and the new replica set have no member in common. */

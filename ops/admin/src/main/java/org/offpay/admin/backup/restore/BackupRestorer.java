@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.offpay.admin.ClusterDirectory;
+import org.offpay.admin.PendingFoundings;
 import org.offpay.admin.ServerId;
 import org.offpay.admin.ShardHistory;
 import org.offpay.admin.backup.BackupDirectory;
@@ -100,6 +101,7 @@ public record BackupRestorer(
         new ShardHistory(offlineDirectory).copyTo(staged.getDirectory().getOfflineDirectory());
         installReplicas(cluster, staged.getDirectory());
         installPacketCopies(staged.getDirectory());
+        new PendingFoundings(staged.getDirectory()).addRestoredShards();
         staged.publishFiles();
       }
       return content;

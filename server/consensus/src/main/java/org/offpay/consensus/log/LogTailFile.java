@@ -1,0 +1,77 @@
+package org.offpay.consensus.log;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.offpay.consensus.format.Disk;
+import org.offpay.consensus.format.Encoding;
+import org.offpay.consensus.format.EntryId;
+import org.offpay.io.CorruptStorageException;
+import org.offpay.io.DurableFiles;
+import org.offpay.io.FileIo;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The id of the log's last synced entry, stored outside the log. It is never ahead of an intact
+ * log, so a log that ends before it is damaged, and not merely torn. One thread sets the id, and
+ * another one syncs it, so that no commit waits for a second fsync.
+ */
+public final class LogTailFile implements Closeable {
+  private static final Logger logger = LoggerFactory.getLogger(LogTailFile.class);
+
+  private final FileChannel channel;
+  private final Disk disk;
+  private final AtomicBoolean isDirty = new AtomicBoolean();
+  private volatile EntryId tail;
+
+  public LogTailFile(Path file, Disk disk) throws IOException {
+    this.disk = disk;
+    tail = readTail(file);
+    channel = FileIo.openOrCreate(file);
+    DurableFiles.syncParent(file);
+  }
+
+  public EntryId getTail() {
+    return tail;
+  }
+
+  /** Call it after the log has grown, and before it shrinks. A decrease is durable on return. */
+  public void setTail(EntryId lastEntryId) throws IOException {
+    FileIo.writeFully(
+        channel, 0, ByteBuffer.wrap(Encoding.encodeChecksummed(lastEntryId::writeTo)));
+    if (lastEntryId.isBehind(tail)) {
+      disk.syncData(channel);
+    } else {
+      isDirty.set(true);
+    }
+    tail = lastEntryId;
+  }
+
+  public void syncIfDirty() throws IOException {
+    if (isDirty.getAndSet(false)) {
+      disk.syncData(channel);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  private static EntryId readTail(Path file) throws IOException {
+    if (Files.notExists(file) || Files.size(file) == 0) {
+      return EntryId.NONE;
+    }
+    try {
+      return Encoding.readChecksummed(file, EntryId::readFrom);
+    } catch (CorruptStorageException e) {
+      logger.warn("Ignoring the saved tail of a log: {}", e.getMessage());
+      return EntryId.NONE;
+    }
+  }
+}
