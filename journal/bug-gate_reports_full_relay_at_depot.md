@@ -1,11 +1,14 @@
-# A gate falsely reports a full relay
+# A gate falsely reported a full relay
 
 `gate_reports_full_relay_at_depot`. Found by an independent model, testing the wallet command of 0.6.0.
 
-**Symptom.** After a complete contact with a depot that holds over 10,000 packets, `relay connect` advises `relay depot on`.
+**Symptom.** After a complete contact with a depot that held over 10,000 packets, `relay connect` advised `relay depot on`.
 
-**Cause.** `Contact.getSummary` counts packets that a depot never offers.
+**Cause.** `Contact.getSummary` counted packets that the peer never offers.
 
-**Why it stays open.** Not attempted yet.
+**Fix.** Packets count as refused only if the peer used all of the announced capacity. If there was none, a peer that announces the online
+score, as a depot does, refuses nothing.
 
-**Test.** The expected failure `gate_reports_full_relay_at_depot` in `tools/known-issues`.
+**Test.** `CapacityTest.getSummary_*` failed without the fix. The reproduction passed in one run.
+
+**Cost.** A full relay does not say so to an online peer that would have forwarded packets.

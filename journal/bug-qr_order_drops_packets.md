@@ -1,12 +1,15 @@
-# A carrier discards packets that it scans before a revocation
+# A carrier discarded packets that it scanned before a revocation
 
 `qr_order_drops_packets`. Found by an independent model, testing the wallet command of 0.6.0.
 
 **Symptom.** A carrier with a revoked receipt scanned the codes of `relay export --qr` in the order 2, 3, 1, and took no packet. The seller
-keeps it.
+kept it.
 
-**Cause.** `QrBundles` puts revocations in parts of their own, and the old verdict refuses the packet.
+**Cause.** `QrBundles` put revocations in parts of their own, and the old verdict refused the packet. A restore's epoch had the same effect.
 
-**Why it stays open.** Not attempted yet. The web wallet repeats them in each code.
+**Fix.** Each part with packets repeats the latest epoch and the four latest revocations of signing keys, as the web wallet's codes do. A
+relay keeps a verdict for a day, so only a fifth revocation within that day could matter.
 
-**Test.** The expected failure `qr_order_drops_packets` in `tools/known-issues`.
+**Test.** `QrBundlesTest.splitBundle_revocationsAndRestore_*` failed without the fix. The reproduction passed in one run.
+
+**Cost.** After a restore or a second revocation, a code holds one packet instead of two.

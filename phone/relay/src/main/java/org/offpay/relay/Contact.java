@@ -16,6 +16,7 @@ import org.offpay.protocol.keys.BankKeys;
 import org.offpay.relay.link.Fragmenter;
 import org.offpay.relay.link.FrameEndpoint;
 import org.offpay.relay.link.Reassembler;
+import org.offpay.relay.routing.CoverageHistory;
 import org.offpay.relay.wire.ContactCodec;
 import org.offpay.relay.wire.ContactMessage;
 import org.offpay.relay.wire.ContactMessage.Certificate;
@@ -65,6 +66,7 @@ public final class Contact implements FrameEndpoint, AutoCloseable {
   private int receivedMessageCount;
   private int sentPacketCount;
   private int sentVerdictCount;
+  private int offeredPacketCount;
   private int receivedPacketCount;
   private int receivedVerdictCount;
 
@@ -116,9 +118,18 @@ public final class Contact implements FrameEndpoint, AutoCloseable {
         receivedPacketCount,
         receivedVerdictCount,
         inventory == null ? 0 : inventory.getWithheldPacketCount(),
-        inventory == null
-            ? 0
-            : Math.max(0, inventory.getMissingPacketCount() - acceptedPacketCount));
+        countRefusedPackets());
+  }
+
+  /** A peer that leaves capacity unused forwards nothing more, and a depot never forwards. */
+  private int countRefusedPackets() {
+    if (inventory == null
+        || peerHello == null
+        || offeredPacketCount < acceptedPacketCount
+        || (offeredPacketCount == 0 && peerHello.coverageScore() == CoverageHistory.ONLINE_SCORE)) {
+      return 0;
+    }
+    return Math.max(0, inventory.getMissingPacketCount() - acceptedPacketCount);
   }
 
   /** Returns the bytes that this side has sent, or begun to send, for the deny list. */
@@ -176,6 +187,7 @@ public final class Contact implements FrameEndpoint, AutoCloseable {
     } else if (message instanceof Ids ids) {
       requireNonNull(inventory).getReconciliation().acceptIds(ids);
     } else if (message instanceof PacketCopy copy) {
+      offeredPacketCount++;
       receivedPacketCount += state.addPeerPacket(copy.packet(), peerId, copy.copyBudget()) ? 1 : 0;
     } else if (message instanceof VerdictCopy copy) {
       long ageMillis = TimeUnit.MINUTES.toMillis(copy.ageMinutes());

@@ -49,6 +49,27 @@ class CapacityTest {
   }
 
   @Test
+  void getSummary_peerWithMorePacketsThanTheQuota_countsOnlyThoseThatItWouldForward()
+      throws IOException {
+    Relay depot =
+        new Relay(
+            RelayStore.VOLATILE, fixture.keys, fixture.createOptions(Routing.DEFAULT).asDepot());
+    Relay carrier = fixture.createRelay(fixture.createPackets(3_000));
+    RelayFixture.runContact(depot, carrier);
+
+    assertThat(countRefusedPackets(depot)).isZero();
+    assertThat(countRefusedPackets(carrier)).isEqualTo(2_000);
+  }
+
+  private int countRefusedPackets(Relay peer) throws IOException {
+    try (Contact contact = fixture.createRelay(Routing.EPIDEMIC).initiateContact("peer", 512);
+        Contact peerContact = peer.acceptContact("gate", 512)) {
+      RelayFixture.exchangeFrames(contact, peerContact, 512, Integer.MAX_VALUE);
+      return contact.getSummary().refusedPacketCount();
+    }
+  }
+
+  @Test
   void contact_mtuOfAndroid14_transfersPackets() throws IOException {
     Relay receiver = fixture.createRelay(Routing.EPIDEMIC);
 

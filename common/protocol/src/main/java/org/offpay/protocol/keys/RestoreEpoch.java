@@ -23,9 +23,13 @@ public record RestoreEpoch(int firstSigningKeyId, long restoredToMillis) {
   /** Returns the epochs in {@code keys}, in no particular order. */
   public static List<RestoreEpoch> listEpochs(BankKeys keys) {
     return keys.getCertificates().stream()
-        .filter(key -> key.purpose() == KeyPurpose.SIGNING && key.keyId() >= KEY_ID_OFFSET)
+        .filter(RestoreEpoch::isEpochStatement)
         .map(key -> new RestoreEpoch(key.keyId() - KEY_ID_OFFSET, key.notAfterMillis()))
         .collect(Collectors.toList());
+  }
+
+  public static boolean isEpochStatement(KeyCertificate key) {
+    return key.purpose() == KeyPurpose.SIGNING && key.keyId() >= KEY_ID_OFFSET;
   }
 
   /** Returns whether any restore in {@code keys} may have lost the decision in {@code verdict}. */

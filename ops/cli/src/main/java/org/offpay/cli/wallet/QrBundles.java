@@ -1,12 +1,15 @@
 package org.offpay.cli.wallet;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.keys.KeyCertificate;
 import org.offpay.protocol.keys.KeyPurpose;
 import org.offpay.protocol.keys.KeyRevocation;
+import org.offpay.protocol.keys.RestoreEpoch;
 import org.offpay.protocol.peer.RelayBundle;
 
 /** Divides a relay bundle into parts whose QR codes are no denser than that of a payment. */
@@ -14,7 +17,7 @@ final class QrBundles {
   /** The length of a payment reply. */
   static final int MAX_PART_BYTES = 764;
 
-  private static final int PACKETS_PER_PART = 2;
+  private static final int REVOCATIONS_PER_PACKET_PART = 4;
   private static final int VERDICTS_PER_PART = 3;
   private static final int KEY_STATEMENTS_PER_PART = 6;
 
@@ -29,9 +32,7 @@ final class QrBundles {
     for (List<KeyRevocation> chunk : splitList(bundle.revocations(), KEY_STATEMENTS_PER_PART)) {
       parts.add(new RelayBundle(List.of(), List.of(), List.of(), chunk));
     }
-    for (List<byte[]> chunk : splitList(bundle.packets(), PACKETS_PER_PART)) {
-      parts.add(new RelayBundle(chunk, List.of(), List.of(), List.of()));
-    }
+    parts.addAll(splitPackets(bundle));
     for (List<Verdict> chunk : splitList(bundle.verdicts(), VERDICTS_PER_PART)) {
       parts.add(new RelayBundle(List.of(), chunk, selectSigningKeys(bundle, chunk), List.of()));
     }
@@ -39,6 +40,30 @@ final class QrBundles {
       parts.add(new RelayBundle(List.of(), List.of(), chunk, List.of()));
     }
     return parts;
+  }
+
+  /**
+   * A carrier refuses a packet while it holds a verdict on it. So each part repeats the latest
+   * statements that void verdicts: the revocations of signing keys, and a restore's epoch.
+   */
+  private static List<RelayBundle> splitPackets(RelayBundle bundle) {
+    List<KeyCertificate> epochs =
+        bundle.certificates().stream()
+            .filter(RestoreEpoch::isEpochStatement)
+            .sorted(Comparator.comparingInt(KeyCertificate::keyId).reversed())
+            .limit(1)
+            .toList();
+    List<KeyRevocation> revocations =
+        bundle.revocations().stream()
+            .filter(revocation -> revocation.purpose() == KeyPurpose.SIGNING)
+            .sorted(Comparator.comparingInt(KeyRevocation::keyId).reversed())
+            .limit(REVOCATIONS_PER_PACKET_PART)
+            .toList();
+    int statementBytes = new RelayBundle(List.of(), List.of(), epochs, revocations).encode().length;
+    int packetsPerPart = (MAX_PART_BYTES - statementBytes) / PacketHeader.PACKET_LENGTH;
+    return splitList(bundle.packets(), packetsPerPart).stream()
+        .map(chunk -> new RelayBundle(chunk, List.of(), epochs, revocations))
+        .toList();
   }
 
   private static List<KeyCertificate> selectSigningKeys(

@@ -21,6 +21,8 @@ import org.offpay.protocol.crypto.Sha256;
 import org.offpay.protocol.crypto.SigningKey;
 import org.offpay.protocol.keys.KeyCertificate;
 import org.offpay.protocol.keys.KeyPurpose;
+import org.offpay.protocol.keys.KeyRevocation;
+import org.offpay.protocol.keys.RestoreEpoch;
 import org.offpay.protocol.keys.RootSigner;
 import org.offpay.protocol.peer.RelayBundle;
 
@@ -61,6 +63,29 @@ class QrBundlesTest {
             .contains(verdict.signingKeyId());
       }
     }
+  }
+
+  @Property(seed = "1", tries = 20)
+  void splitBundle_revocationsAndRestore_repeatsTheLatestWithEachPacket(
+      @ForAll @IntRange(min = 1, max = 9) int revocationCount, @ForAll boolean isRestored) {
+    List<KeyCertificate> epochs =
+        createList(isRestored ? 1 : 0, index -> new RestoreEpoch(101, 5).signStatement(ROOT));
+    List<KeyRevocation> revocations =
+        createList(revocationCount, index -> ROOT.revokeKey(KeyPurpose.SIGNING, 1 + index));
+    List<byte[]> packets = createList(3, index -> new byte[PacketHeader.PACKET_LENGTH]);
+
+    List<RelayBundle> parts =
+        QrBundles.splitBundle(new RelayBundle(packets, List.of(), epochs, revocations));
+
+    assertThat(parts).flatExtracting(RelayBundle::packets).isEqualTo(packets);
+    assertThat(parts)
+        .filteredOn(part -> !part.packets().isEmpty())
+        .allSatisfy(
+            part -> {
+              assertThat(part.revocations()).contains(revocations.get(revocationCount - 1));
+              assertThat(part.certificates()).isEqualTo(epochs);
+              assertThat(part.encode()).hasSizeLessThanOrEqualTo(QrBundles.MAX_PART_BYTES);
+            });
   }
 
   private static Verdict signVerdict(int index, int keyId) {
