@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -17,10 +19,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.apache.commons.io.file.PathUtils;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.offpay.admin.ClusterDirectory;
+import org.offpay.admin.ServerId;
+import org.offpay.admin.provision.ClusterLayout;
 import org.offpay.api.ApiException;
 import org.offpay.api.bank.AccountStatus;
 import org.offpay.api.bank.Registration;
@@ -37,6 +43,7 @@ import org.offpay.client.ApiCall;
 import org.offpay.client.BankCalls;
 import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.LocalClusterOptions;
+import org.offpay.localcluster.process.Distribution;
 import org.offpay.protocol.OpenWriteType;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Payment;
@@ -51,8 +58,9 @@ import org.offpay.wallet.PaymentRecord;
 
 /**
  * Runs random histories with real wallets, loses their ends, and lets the phones, the bank's
- * systems and the operator repeat in random order. The old cluster is the model: it ran the same
- * history without the loss. {@code -Doffpay.restoreSeeds=FIRST-LAST} runs other seeds.
+ * systems and the operator repeat in random order. The restore and one server are killed on the
+ * way. The old cluster is the model: it ran the same history without the loss. {@code
+ * -Doffpay.restoreSeeds=FIRST-LAST} runs other seeds.
  */
 class RestoreModelTest {
   private static final int HISTORY_COUNT = 8;
@@ -62,6 +70,7 @@ class RestoreModelTest {
   @TempDir private Path root;
   private final List<RandomHistory> histories = new ArrayList<>();
   private Random random;
+  private Random interruptions;
   private ModelBank bank;
   private int shardCount = 1;
 
@@ -75,6 +84,7 @@ class RestoreModelTest {
   void restore_randomHistoryRepeatedInRandomOrder_givesTheBalancesWithoutTheLoss(long seed)
       throws Exception {
     random = new Random(seed);
+    interruptions = new Random(~seed * 0x9e3779b97f4a7c15L);
     bank = new ModelBank(test.getCluster());
     Path backup = root.resolve("backup");
     Path offline = runHistories(backup, /* outdatesOffline= */ seed % 2 == 0);
@@ -84,10 +94,13 @@ class RestoreModelTest {
 
     try (LocalCluster restored =
         LocalCluster.start(
-            new LocalClusterOptions(1, 1), new Restores(backup, offline, List.of()))) {
+            new LocalClusterOptions(1, 1),
+            (directory, layout) ->
+                restoreWithInterruption(
+                    new Restores(backup, offline, List.of()), directory, layout))) {
 
       bank.connectTo(restored);
-      repeatEverythingOnce();
+      repeatEverythingOnce(restored);
 
       finishRecovery();
       assertTotalsDifferOnlyByListedItems(expected);
@@ -183,7 +196,7 @@ class RestoreModelTest {
   }
 
   /** The operator pays at any time, even at the bank's expense. */
-  private void repeatEverythingOnce() throws Exception {
+  private void repeatEverythingOnce(LocalCluster restored) throws Exception {
     List<Callable<?>> actions = new ArrayList<>();
     bank.listRepeatableCalls().forEach(call -> actions.add(() -> repeatCall(call)));
     histories.forEach(
@@ -199,9 +212,50 @@ class RestoreModelTest {
             this::cancelNewWrite)) {
       actions.add(random.nextInt(actions.size()), action);
     }
+    ServerId victim = interruptions.nextBoolean() ? ServerId.ofNode(0) : ServerId.ofGateway(0);
+    actions.add(interruptions.nextInt(actions.size()), () -> killDuringPayout(restored, victim));
     for (Callable<?> action : actions) {
       action.call();
     }
+  }
+
+  /** Kills a restore that has begun to write the servers' directories, and repeats it. */
+  private void restoreWithInterruption(
+      Restores restores, ClusterDirectory directory, ClusterLayout layout) throws IOException {
+    Process process =
+        Distribution.createProcessBuilder(restores.listArguments(directory.getPath(), layout))
+            .redirectErrorStream(true)
+            .redirectOutput(root.resolve("restore.log").toFile())
+            .start();
+    String fileName =
+        List.of("", "offline/key-ring.json", "node-0/data").get(interruptions.nextInt(3));
+    Path stagedFile = directory.getPath().resolve(".incomplete/cluster").resolve(fileName);
+    try {
+      Awaitility.await()
+          .atMost(TestCluster.TIMEOUT)
+          .pollInterval(Duration.ofMillis(1))
+          .until(() -> Files.exists(stagedFile) || !process.isAlive());
+    } finally {
+      process.destroyForcibly().onExit().join();
+    }
+    if (!Files.exists(directory.configFile())) {
+      restores.writeCluster(directory, layout);
+    }
+  }
+
+  private List<?> killDuringPayout(LocalCluster cluster, ServerId server) throws Exception {
+    long delayMillis = interruptions.nextInt(300);
+    return Threads.callConcurrently(
+        2,
+        index -> {
+          if (index == 0) {
+            return bank.runCommand("bank claims pay --all --cover-shortfall");
+          }
+          Thread.sleep(delayMillis);
+          cluster.killServer(server);
+          cluster.startServer(server);
+          return cluster.getAdmin().waitUntilHealthy(TestCluster.TIMEOUT);
+        });
   }
 
   /** A new request for an unregistered wallet is open too, and stays refused once cancelled. */

@@ -41,6 +41,10 @@ public record Restores(Path backup, Path offlineDirectory, List<String> options)
   }
 
   public CommandResult runRestore(Path directory, ClusterLayout layout) throws IOException {
+    return CommandResult.runOffpay(listArguments(directory, layout).toArray(String[]::new));
+  }
+
+  public List<String> listArguments(Path directory, ClusterLayout layout) {
     Stream<String> arguments =
         Stream.of(
             "backup",
@@ -50,8 +54,7 @@ public record Restores(Path backup, Path offlineDirectory, List<String> options)
             "--directory=" + directory,
             "--nodes=" + String.join(",", layout.nodeSpecs()),
             "--gateways=" + String.join(",", layout.gatewaySpecs()));
-    return CommandResult.runOffpay(
-        Stream.concat(arguments, options.stream()).toArray(String[]::new));
+    return Stream.concat(arguments, options.stream()).toList();
   }
 
   /** Opens the first key ring of a cluster, as its gateway 0 does. */

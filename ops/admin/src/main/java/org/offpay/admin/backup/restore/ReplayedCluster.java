@@ -2,7 +2,6 @@ package org.offpay.admin.backup.restore;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -10,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
-import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.IOUtils;
 import org.offpay.admin.backup.BackupDirectory;
 import org.offpay.admin.backup.BackupDirectory.Progress;
@@ -37,13 +35,13 @@ final class ReplayedCluster implements Closeable {
   private static final long TIME_TOLERANCE_MILLIS = 5_000;
 
   private final BaseBackup base;
-  private final Path workDirectory;
+  private final ReplayDirectory workDirectory;
   private final DatabaseEnvironment environment;
   private final List<ReplayedShard> shards = new ArrayList<>();
 
   ReplayedCluster(BaseBackup base, Path parentDirectory) throws IOException {
     this.base = base;
-    workDirectory = Files.createTempDirectory(parentDirectory, "offpay-replay-");
+    workDirectory = new ReplayDirectory(parentDirectory);
     environment = new DatabaseEnvironment();
   }
 
@@ -233,13 +231,13 @@ final class ReplayedCluster implements Closeable {
   }
 
   private Path getShardDirectory(int shard) {
-    return workDirectory.resolve("shard-" + shard);
+    return workDirectory.getShardDirectory(shard);
   }
 
   @Override
   public void close() throws IOException {
     IOUtils.close(shards.toArray(Closeable[]::new));
     environment.close();
-    FileUtils.deleteDirectory(workDirectory.toFile());
+    workDirectory.close();
   }
 }
