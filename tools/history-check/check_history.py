@@ -3,13 +3,13 @@
 
 import argparse
 import json
-import math
 import sys
 from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 
-from checks import find_violations
-from conditions import SECOND_US, Conditions, parse_conditions
+from checks import count_excused_cases, find_violations
+from conditions import SECOND_US, Conditions, Excuse, parse_conditions
 from history import History, parse_history
 
 MAX_PRINTED_VIOLATIONS = 10
@@ -18,7 +18,8 @@ MAX_PRINTED_VIOLATIONS = 10
 def print_coverage(history: History, conditions: Conditions) -> None:
     outcome_counts = Counter(upload.outcome or "unread" for upload in history.uploads)
     longest_us = max((upload.end_us - upload.start_us for upload in history.uploads), default=0)
-    outage_us = sum(end_us - start_us for start_us, end_us in conditions.outages)
+    outages = conditions.list_downtimes(conditions.find_shards(), "", False)
+    outage_us = sum(end_us - start_us for start_us, end_us in outages)
     print(
         f"{len(history.uploads)} uploads, {len(history.settlements)} settlements,"
         f" {len(history.reads)} reads, {len(history.snapshots)} snapshots"
@@ -26,9 +27,8 @@ def print_coverage(history: History, conditions: Conditions) -> None:
     print(", ".join(f"{count} {outcome}" for outcome, count in outcome_counts.most_common()))
     print(f"longest upload {longest_us / SECOND_US:.1f} s, outages {outage_us / SECOND_US:.1f} s")
     if history.pending_copies:
-        deadlines = map(conditions.compute_spool_deadline, history.pending_copies)
-        checked_count = sum(map(math.isfinite, deadlines))
-        print(f"{len(history.pending_copies)} pending copies, {checked_count} in intact spools")
+        copied_count = sum(copy.has_second_copy for copy in history.pending_copies)
+        print(f"{len(history.pending_copies)} spooled copies, {copied_count} also on a node")
     if history.syncs:
         transport_counts = Counter(sync.transport for sync in history.syncs)
         balance_count = sum(sync.balance is not None for sync in history.syncs)
@@ -52,6 +52,11 @@ def main() -> int:
     parser.add_argument(
         "--report", type=Path, help="the run's report; needed with faults or expiring allowances"
     )
+    parser.add_argument(
+        "--overload",
+        action="store_true",
+        help="the load exceeded the capacity: time only the decisions on accepted uploads",
+    )
     arguments = parser.parse_args()
     try:
         with arguments.history.open() as lines:
@@ -65,12 +70,19 @@ def main() -> int:
             conditions = parse_conditions(json.loads(arguments.report.read_text()), gateway_count)
     except (OSError, KeyError, TypeError, ValueError) as error:
         parser.error(f"cannot read report {arguments.report}: {error!r}")
+    if arguments.overload:
+        if all(upload.decided_us is None for upload in history.uploads):
+            parser.error(f"--overload needs decided_us, which {arguments.history} lacks")
+        conditions = replace(conditions, excuses=frozenset(Excuse))
     print_coverage(history, conditions)
     violations = find_violations(history, conditions)
     for check_name, messages in violations.items():
         print(f"{check_name}: {len(messages)} violations")
         for message in messages[:MAX_PRINTED_VIOLATIONS]:
             print(f"  {message}")
+    if "completeness" not in violations:
+        counts = count_excused_cases(history, conditions)
+        print("excused:", ", ".join(f"{excuse.value} {count}" for excuse, count in counts.items()))
     return 1 if any(violations.values()) else 0
 
 

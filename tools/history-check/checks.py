@@ -3,10 +3,11 @@
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from dataclasses import replace
 from functools import cache
 
-from conditions import Conditions
-from history import Decision, History
+from conditions import SETTLEMENT_TIMEOUT_US, Conditions, Custody, Excuse
+from history import Decision, History, Payment
 from ledger_model import Bounds, LedgerModel, Movement, group_by_wallet
 from sync_checks import check_bank_time, check_datagrams, check_statuses, check_sync_balances
 from write_checks import check_final_answers, check_write_decisions
@@ -57,43 +58,95 @@ def check_settlement_time(model: LedgerModel) -> Iterator[str]:
     for payment_id, copies in model.history.intact_copies.items():
         if not any(copy.outcome for copy in copies):
             yield f"no copy of payment {payment_id} got a verdict"
-    compute_deadline = cache(model.conditions.compute_settlement_deadline)
+    if Excuse.REFUSAL in model.conditions.excuses:
+        return
     for upload in model.history.uploads:
-        if upload.outcome and upload.end_us > compute_deadline(upload.start_us):
-            yield f"the verdict took {upload.end_us - upload.start_us} us: {upload}"
+        if upload.outcome and upload.end_us - upload.start_us > SETTLEMENT_TIMEOUT_US:
+            shards = model.find_shards(upload.payment_id if upload.intact else None)
+            if upload.end_us > model.conditions.compute_settlement_deadline(
+                upload.start_us, shards
+            ):
+                yield f"the verdict took {upload.end_us - upload.start_us} us: {upload}"
+
+
+def list_hangups(history: History, payment_id: str) -> list[Custody]:
+    copies = history.intact_copies[payment_id]
+    return [Custody(copy.gateway, copy.end_us) for copy in copies if copy.outcome is None]
+
+
+def list_spooled_copies(history: History, payment_id: str) -> list[Custody]:
+    return [
+        Custody(copy.gateway, copy.end_us, True, copy.has_second_copy)
+        for copy in history.spooled_copies.get(payment_id, [])
+    ]
+
+
+def list_accepted_copies(history: History, payment_id: str) -> list[Custody]:
+    return [
+        Custody(copy.accepting_gateway, copy.accepted_us)
+        for copy in history.intact_copies[payment_id]
+        if copy.accepting_gateway is not None and copy.accepted_us is not None
+    ]
 
 
 def check_hangups(model: LedgerModel) -> Iterator[str]:
-    """Reads reflect a payment 30 s after a hang-up delivered it, even with no receipt yet."""
-    conditions = model.conditions
-
-    def compute_latest_us(settlement: Decision) -> float:
-        deadlines = (
-            conditions.compute_settlement_deadline(copy.end_us)
-            for copy in model.history.intact_copies[settlement.payment.payment_id]
-            if copy.outcome is None and conditions.is_delivered(copy)
-        )
-        return min([settlement.first_verdict_us, *deadlines])
-
-    return find_late_settlements(model, compute_latest_us)
+    """A payment that a hang-up delivered settles with no further upload."""
+    return check_custody(model, list_hangups)
 
 
 def check_spools(model: LedgerModel) -> Iterator[str]:
-    """A pending payment settles with no further upload, and expiry waits for it."""
-    conditions, spooled_copies = model.conditions, model.history.spooled_copies
+    """A pending payment settles with no further upload."""
+    return check_custody(model, list_spooled_copies)
 
-    def compute_latest_us(settlement: Decision) -> float:
-        copies = spooled_copies.get(settlement.payment.payment_id, [])
-        return min([settlement.first_verdict_us, *map(conditions.compute_spool_deadline, copies)])
 
-    if spooled_copies:
-        yield from find_late_settlements(model, compute_latest_us)
-    for payment, outcome, *_ in model.history.decisions:
-        if outcome == "expired" and payment.kind == "valid":
-            expiry_us = conditions.compute_earliest_expiry(payment.allowance_id)
-            for copy in spooled_copies.get(payment.payment_id, []):
-                if copy.end_us < expiry_us and conditions.compute_spool_deadline(copy) < math.inf:
-                    yield f"{copy} expired, although it was spooled before {expiry_us}"
+def check_custody(
+    model: LedgerModel, list_copies: Callable[[History, str], list[Custody]]
+) -> Iterator[str]:
+    """Reads reflect a payment 30 s after a gateway took it, and expiry waits for it."""
+    deadlines_us = {}
+    for payment, outcome, first_sent_us, first_verdict_us in model.history.decisions:
+        copies = list_copies(model.history, payment.payment_id)
+        if outcome == "settled" and first_verdict_us - first_sent_us > SETTLEMENT_TIMEOUT_US:
+            deadline_us = model.compute_custody_deadline(payment.payment_id, copies)
+            if deadline_us < first_verdict_us:
+                deadlines_us[payment.payment_id] = deadline_us
+        elif outcome == "expired":
+            yield from check_expiry(model, payment, copies)
+    if deadlines_us:
+        yield from find_late_settlements(
+            model, lambda item: deadlines_us.get(item.payment.payment_id, item.first_verdict_us)
+        )
+
+
+def check_expiry(model: LedgerModel, payment: Payment, copies: list[Custody]) -> Iterator[str]:
+    expiry_us = model.conditions.compute_earliest_expiry(payment.allowance_id)
+    copies = [copy for copy in copies if copy.time_us < expiry_us and payment.kind == "valid"]
+    if model.compute_custody_deadline(payment.payment_id, copies) < math.inf:
+        yield f"{payment} expired, although it was delivered before {expiry_us}: {copies}"
+
+
+def check_decision_times(model: LedgerModel) -> Iterator[str]:
+    """The time in a receipt is within 30 s of each delivery, whatever became of the client."""
+    history = model.history
+    for payment, outcome, first_sent_us, _ in history.decisions:
+        payment_id = payment.payment_id
+        decided_us = max(copy.decided_us or 0 for copy in history.intact_copies[payment_id])
+        if outcome == "expired":
+            yield from check_expiry(model, payment, list_accepted_copies(history, payment_id))
+        elif decided_us - first_sent_us > SETTLEMENT_TIMEOUT_US:
+            copies = list_accepted_copies(history, payment_id)
+            copies += list_spooled_copies(history, payment_id)
+            if decided_us > model.compute_custody_deadline(payment_id, copies):
+                delay_us = decided_us - min(copy.time_us for copy in copies)
+                yield f"{payment} was decided {delay_us} us after its delivery: {copies}"
+
+
+def check_late_settlements(model: LedgerModel) -> Iterator[str]:
+    """A payment that was first sent after its upload deadline does not settle."""
+    for payment, _, first_sent_us, _ in model.history.settlements:
+        if first_sent_us > model.conditions.compute_latest_expiry(payment.allowance_id):
+            deadline_us = model.conditions.upload_deadlines_us[payment.allowance_id]
+            yield f"{payment} settled, first sent {first_sent_us - deadline_us} us too late"
 
 
 def find_late_settlements(
@@ -217,11 +270,16 @@ def check_damaged_packets(model: LedgerModel) -> Iterator[str]:
             yield f"expected {' or '.join(expected)} for {upload}"
 
 
-CHECKS: dict[str, Callable[[LedgerModel], Iterator[str]]] = {
-    "P1 identical receipts": check_identical_receipts,
+EXCUSABLE_CHECKS: dict[str, Callable[[LedgerModel], Iterator[str]]] = {
     "P2 settlement time": check_settlement_time,
     "P2 hang-ups": check_hangups,
     "P2 spools": check_spools,
+    "P2 decision times": check_decision_times,
+}
+CHECKS: dict[str, Callable[[LedgerModel], Iterator[str]]] = {
+    "P1 identical receipts": check_identical_receipts,
+    **EXCUSABLE_CHECKS,
+    "P3 late settlements": check_late_settlements,
     "P3 stable outcomes": check_stable_outcomes,
     "P3 allowance limits": check_allowance_limits,
     "P3 decisions": check_decisions,
@@ -244,3 +302,18 @@ def find_violations(history: History, conditions: Conditions) -> dict[str, list[
         return {"completeness": omissions}
     model = LedgerModel(history, conditions)
     return {name: list(check(model)) for name, check in CHECKS.items()}
+
+
+def count_excused_cases(history: History, conditions: Conditions) -> dict[Excuse, int]:
+    """Returns how many more uploads, payments and reads would be violations without each excuse."""
+
+    def count_violations(excuses: frozenset[Excuse]) -> int:
+        model = LedgerModel(history, replace(conditions, excuses=excuses))
+        return sum(1 for check in EXCUSABLE_CHECKS.values() for _ in check(model))
+
+    violation_count = count_violations(conditions.excuses)
+    return {
+        excuse: count_violations(conditions.excuses - {excuse}) - violation_count
+        for excuse in Excuse
+        if excuse in conditions.excuses
+    }

@@ -20,6 +20,7 @@ GATEWAYS = ("gateway-0", "gateway-1", "gateway-2")
 SERVERS = NODES + GATEWAYS
 FOLLOWER = "follower"
 JAVA_OPTIONS = "-Xms384m -Xmx768m -XX:ActiveProcessorCount=2 -Doffpay.warmUp.maxSeconds=0"
+BASE_PORT = int(os.environ.get("BASE_PORT", "7400"))
 COMMAND_TIMEOUT_S = 300
 FAKETIME_PATTERN = "*/faketime/libfaketimeMT.so.1"
 
@@ -34,7 +35,7 @@ def wait_until(predicate: Callable[[], object], description: str, timeout_s: flo
 
 def get_port(server: str) -> int:
     """Returns the first of the server's ports."""
-    return 7400 + 10 * (*SERVERS, FOLLOWER).index(server)
+    return BASE_PORT + 10 * (*SERVERS, FOLLOWER).index(server)
 
 
 def get_monitoring_port(server: str) -> int:

@@ -1,12 +1,12 @@
 """What a history does not record, taken from the report: faults and upload deadlines."""
 
 import math
-from dataclasses import dataclass, field, replace
-from functools import cached_property
+from collections.abc import Callable, Collection, Iterable
+from dataclasses import dataclass, field
+from enum import Enum
+from functools import cache, cached_property
 from itertools import pairwise
 from typing import Any, NamedTuple
-
-from history import Pending, Upload
 
 SECOND_US = 1_000_000
 SETTLEMENT_TIMEOUT_US = 30 * SECOND_US
@@ -15,85 +15,150 @@ SPOOL_DELAY_US = 3 * SECOND_US
 # Upload deadlines are set on the bank's clock, which the benchmark can only estimate.
 DEADLINE_TOLERANCE_US = 2 * SECOND_US
 
-SPOOL_LOSS_ACTIONS = ("wipe", "rollback", "spool-damage")
+DISK_LOSS_ACTIONS = ("wipe", "rollback")
+CRASH_ACTIONS = ("kill", "power_loss", *DISK_LOSS_ACTIONS)
 # A server that is only slow excuses no late payment.
 SLOWDOWN_ACTIONS = ("delay", "slow_disk", "stutter")
 
+Interval = tuple[float, float]
+
+
+class Excuse(Enum):
+    """The delays and losses that no design can avoid. journal/strict-checks.md shows why."""
+
+    OUTAGE = "outage"
+    GATEWAY_DOWN = "gateway_down"
+    GATEWAY_LOSS = "gateway_loss"
+    BOTH_COPIES = "both_copies"
+    REFUSAL = "refusal"
+
 
 class Fault(NamedTuple):
-    """One server's fault, from its injection until the server has caught up."""
+    """One server's fault. A crash lasts until the server, started at restart_us, is ready."""
 
     server: str
     action: str
     start_us: float
     end_us: float
+    restart_us: float = math.inf
+
+
+class Placement(NamedTuple):
+    """The nodes that held a shard's replicas."""
+
+    shard: int
+    nodes: list[str]
+    start_us: float = -math.inf
+    end_us: float = math.inf
+
+
+class Custody(NamedTuple):
+    """A gateway had a packet at time_us: in memory, in its spool, or also on a node."""
+
+    gateway: int
+    time_us: int
+    is_spooled: bool = False
+    has_second_copy: bool = False
 
 
 @dataclass(frozen=True)
 class Conditions:
-    """The defaults are the strictest: no fault excuses a delay, and no allowance expires."""
+    """By default, there is no fault or overload, and no allowance expires.
+
+    Without placements, node-0 to node-2 hold every shard.
+    """
 
     faults: tuple[Fault, ...] = ()
     upload_deadlines_us: dict[str, int] = field(default_factory=dict)
     gateway_count: int = 2
+    placements: tuple[Placement, ...] = ()
+    excuses: frozenset[Excuse] = frozenset(Excuse) - {Excuse.REFUSAL}
+
+    def find_shards(self, *wallets: str) -> frozenset[int]:
+        """Returns the shards of wallets, or all shards if there are no wallets."""
+        if not self.placements:
+            return frozenset([0])
+        shards = frozenset(int(wallet[:4], 16) for wallet in wallets)
+        return shards or frozenset(placement.shard for placement in self.placements)
 
     @cached_property
-    def outages(self) -> list[tuple[float, float]]:
-        """The intervals, in order, with no gateway or with no majority for some shard."""
-        times = sorted({time for fault in self.faults for time in (fault.start_us, fault.end_us)})
-        return [interval for interval in pairwise(times) if self._is_outage(interval[0])]
+    def list_downtimes(self) -> Callable[[frozenset[int], str, bool], list[Interval]]:
+        return cache(self._list_downtimes)
 
-    def _is_outage(self, time_us: float) -> bool:
-        servers = {
-            fault.server
-            for fault in self.faults
-            if fault.start_us <= time_us < fault.end_us and fault.action not in SLOWDOWN_ACTIONS
-        }
-        node_count = sum(server.startswith("node-") for server in servers)
-        # On up to 5 nodes, any two hold a majority of some shard's 3 replicas.
-        return node_count >= 2 or len(servers) - node_count >= self.gateway_count
+    def _list_downtimes(
+        self, shards: frozenset[int], gateway: str, has_second_copy: bool
+    ) -> list[Interval]:
+        """Returns, in order, the intervals that do not count for a packet on gateway, if any."""
+        placements = self.placements or (Placement(0, ["node-0", "node-1", "node-2"]),)
+        placements = tuple(item for item in placements if item.shard in shards)
+        faults = [fault for fault in self.faults if fault.action not in SLOWDOWN_ACTIONS]
+
+        def is_downtime(time_us: float) -> bool:
+            active = [fault for fault in faults if fault.start_us <= time_us < fault.end_us]
+            servers = {fault.server for fault in active}
+            gateway_count = sum(server.startswith("gateway-") for server in servers)
+            is_outage = gateway_count >= self.gateway_count or any(
+                item.start_us <= time_us < item.end_us and not has_majority(item.nodes, active)
+                for item in placements
+            )
+            if is_outage and Excuse.OUTAGE in self.excuses:
+                return True
+            if has_second_copy:
+                # A client cannot know which node has the copy.
+                is_node_down = len(servers) > gateway_count
+                return gateway in servers and is_node_down and Excuse.BOTH_COPIES in self.excuses
+            return gateway in servers and Excuse.GATEWAY_DOWN in self.excuses
+
+        times = {time for fault in faults for time in (fault.start_us, fault.end_us)}
+        times.update(time for item in placements for time in (item.start_us, item.end_us))
+        return [interval for interval in pairwise(sorted(times)) if is_downtime(interval[0])]
 
     def compute_earliest_expiry(self, allowance_id: str) -> float:
         return self.upload_deadlines_us.get(allowance_id, math.inf) - DEADLINE_TOLERANCE_US
 
-    def compute_settlement_deadline(self, sent_us: float) -> float:
-        """Returns when 30 s have passed since sent_us, not counting outages."""
-        deadline_us = sent_us + SETTLEMENT_TIMEOUT_US
-        for start_us, end_us in self.outages:
-            if start_us < deadline_us and end_us > sent_us:
-                deadline_us += end_us - max(start_us, sent_us)
-        return deadline_us
+    def compute_latest_expiry(self, allowance_id: str) -> float:
+        return self.upload_deadlines_us.get(allowance_id, math.inf) + DEADLINE_TOLERANCE_US
 
-    def compute_spool_deadline(self, copy: Pending) -> float:
-        """Returns when a spooled copy must be decided, or infinity if its spool may be lost."""
-        gateway = f"gateway-{copy.gateway}"
-        faults = tuple(
-            f for f in self.faults if f.server == gateway or f.server.startswith("node-")
-        )
-        # No other gateway holds the copy, so each fault of this one is an outage.
-        conditions = replace(self, faults=faults, gateway_count=1)
-        deadline_us = conditions.compute_settlement_deadline(copy.end_us)
-        is_exposed = any(
-            fault.server == gateway
-            and fault.action in SPOOL_LOSS_ACTIONS
-            and fault.start_us <= deadline_us
-            and fault.end_us >= copy.start_us
-            for fault in faults
-        )
-        return math.inf if is_exposed else deadline_us
+    def compute_settlement_deadline(self, sent_us: float, shards: frozenset[int]) -> float:
+        """Returns when a client that can turn to any gateway must have its verdict."""
+        return add_uptime(sent_us, SETTLEMENT_TIMEOUT_US, self.list_downtimes(shards, "", False))
 
-    def is_delivered(self, hangup: Upload) -> bool:
-        """Returns False if the gateway may have lost the packet of an upload that hung up."""
-        for fault in self.faults:
-            if fault.server == f"gateway-{hangup.gateway}" and fault.end_us >= hangup.start_us:
-                exposure_end_us = (
-                    self.compute_settlement_deadline(hangup.end_us)
-                    if fault.action in SPOOL_LOSS_ACTIONS
-                    else hangup.end_us + SPOOL_DELAY_US
-                )
-                if fault.start_us <= exposure_end_us:
-                    return False
-        return True
+    def compute_custody_deadline(self, custody: Custody, shards: frozenset[int]) -> float:
+        """Returns when the packet must be decided, or infinity if it may be lost."""
+        gateway = f"gateway-{custody.gateway}"
+        downtimes = self.list_downtimes(shards, gateway, custody.has_second_copy)
+        deadline_us = add_uptime(custody.time_us, SETTLEMENT_TIMEOUT_US, downtimes)
+        faults = [f for f in self.faults if min(f.end_us, f.restart_us) >= custody.time_us]
+        lost_disks = {
+            f.server for f in faults if f.action in DISK_LOSS_ACTIONS and f.start_us <= deadline_us
+        }
+        if custody.has_second_copy:
+            is_lost = gateway in lost_disks and any(s.startswith("node-") for s in lost_disks)
+            return math.inf if is_lost and Excuse.BOTH_COPIES in self.excuses else deadline_us
+        faults = [fault for fault in faults if fault.server == gateway]
+        pauses = sorted((f.start_us, f.end_us) for f in faults if f.action == "pause")
+        spooled_us = add_uptime(custody.time_us, SPOOL_DELAY_US, pauses)
+        is_lost = gateway in lost_disks or (
+            not custody.is_spooled
+            and any(f.action in CRASH_ACTIONS and f.start_us <= spooled_us for f in faults)
+        )
+        return math.inf if is_lost and Excuse.GATEWAY_LOSS in self.excuses else deadline_us
+
+
+def has_majority(nodes: Collection[str], faults: list[Fault]) -> bool:
+    """A node that only the gateways cannot reach counts while another relays for it."""
+    stopped_nodes = {fault.server for fault in faults if fault.action != "isolate"}
+    has_relay = not {fault.server for fault in faults}.issuperset(nodes)
+    return has_relay and len(set(nodes) - stopped_nodes) > len(nodes) / 2
+
+
+def add_uptime(start_us: float, uptime_us: int, downtimes: Iterable[Interval]) -> float:
+    """Returns when uptime_us have passed outside downtimes, which are ordered and disjoint."""
+    end_us = start_us + uptime_us
+    for downtime_start_us, downtime_end_us in downtimes:
+        if downtime_start_us < end_us and downtime_end_us > start_us:
+            end_us += downtime_end_us - max(downtime_start_us, start_us)
+    return end_us
 
 
 def parse_conditions(report: dict[str, Any], gateway_count: int) -> Conditions:
@@ -102,9 +167,15 @@ def parse_conditions(report: dict[str, Any], gateway_count: int) -> Conditions:
             server["server"],
             fault["action"],
             server["start_us"],
-            server["end_us"] + fault["recovered_after_s"] * SECOND_US,
+            server["end_us"]
+            + (fault["recovered_after_s"] * SECOND_US if fault["action"] in CRASH_ACTIONS else 0),
+            server["end_us"],
         )
         for fault in report["faults"]
         for server in fault["servers"]
     )
-    return Conditions(faults, report["upload_deadlines_us"], gateway_count)
+    placements = [Placement(*fields) for fields in report.get("placements", [])] + [
+        Placement(shard, [f"node-{node_id}" for node_id in node_ids])
+        for shard, node_ids in enumerate(report.get("shard_replicas", []))
+    ]
+    return Conditions(faults, report["upload_deadlines_us"], gateway_count, tuple(placements))

@@ -12,13 +12,13 @@ from functools import partial
 from pathlib import Path
 
 from cluster import FOLLOWER, GATEWAYS, NODES, SERVERS, Cluster, wait_until
-from conditions import SPOOL_LOSS_ACTIONS, Fault
+from conditions import CRASH_ACTIONS, DISK_LOSS_ACTIONS, Fault
 from proxies import Mode
 from recorder import Recorder, get_time_us, log_progress
 from tasks import Tasks
 from workloads import DURATION_S, FAULT_DURATIONS_S, STALL_ACTIONS, generate_faults
 
-# It never loses its spool, so that every `pending` from it is a promise that can be checked.
+# It never loses its spool, so that even a copy that it alone has spooled must settle.
 DURABLE_GATEWAY = GATEWAYS[-1]
 NETWORK_MODES = {
     "partition": Mode.STALL,
@@ -135,17 +135,19 @@ class FaultInjector:
 
     def _inject_fault(self, server: str, action: str, at_s: int, duration_s: int) -> None:
         time.sleep(at_s)
-        if server == DURABLE_GATEWAY and action in SPOOL_LOSS_ACTIONS:
+        if server == DURABLE_GATEWAY and action in DISK_LOSS_ACTIONS:
             action = "kill"
         with contextlib.ExitStack() as stack:
-            if server in NODES and action in ("wipe", "rollback"):
+            if server in NODES and action in DISK_LOSS_ACTIONS:
                 stack.enter_context(self._disk_lock)
             with self._server_locks[server]:
                 log_progress(f"{action} {server} for {duration_s} s")
                 start_us = get_time_us()
                 self._apply_action(server, action, duration_s)
+                undo_us = get_time_us()
             self._cluster.wait_until_ready(server)
-            self._recorder.faults.append(Fault(server, action, start_us, get_time_us()))
+            end_us = get_time_us() if action in CRASH_ACTIONS else undo_us
+            self._recorder.faults.append(Fault(server, action, start_us, end_us))
 
     def _apply_action(self, server: str, action: str, duration_s: int) -> None:
         if action == "pause":
@@ -191,10 +193,9 @@ class FaultInjector:
         self._damage_files(self._generator.choice(gateways), 1)
 
     def _damage_files(self, server: str, file_count: int) -> None:
-        """Waits for the repair. Only damage to a spool is recorded, since no other is an excuse."""
+        """Waits for the repair. The damage is not recorded, because it excuses nothing."""
         directory = self._get_data_directory(server)
         kinds = [files for item in STORED_FILE_PATTERNS if (files := list_files(directory, item))]
-        start_us = get_time_us()
         flipped_bits = []
         for files in self._generator.sample(kinds, min(file_count, len(kinds))):
             path = self._generator.choice(sorted(files.values()))
@@ -202,9 +203,6 @@ class FaultInjector:
             with contextlib.suppress(FileNotFoundError, EOFError):
                 flipped_bits.append(FlippedBit(path, self._generator))
                 log_progress(f"flipped {flipped_bits[-1]}")
-                if path.suffix == ".spool":
-                    fault = Fault(server, "spool-damage", start_us, get_time_us())
-                    self._recorder.faults.append(fault)
         for bit in flipped_bits:
             with contextlib.closing(bit):
                 wait_until(partial(bit.is_repaired, directory), f"the repair of {bit}")

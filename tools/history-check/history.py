@@ -41,6 +41,10 @@ class Upload(NamedTuple):
     end_us: int
     outcome: str | None
     verdict_sha256: str | None
+    # The first attempt that was sent whole and not refused, and the time in a receipt.
+    accepted_us: int | None = None
+    accepting_gateway: int | None = None
+    decided_us: int | None = None
 
 
 class Read(NamedTuple):
@@ -72,6 +76,7 @@ class Pending(NamedTuple):
     gateway: int
     start_us: int
     end_us: int
+    has_second_copy: bool = True
 
 
 class Write(NamedTuple):
@@ -153,6 +158,10 @@ class History:
     datagrams: list[Datagram]
 
     @cached_property
+    def payments_by_id(self) -> dict[str, Payment]:
+        return {payment.payment_id: payment for payment in self.payments}
+
+    @cached_property
     def write_repetitions(self) -> dict[str, list[Write]]:
         repetitions = defaultdict(list)
         for write in self.writes:
@@ -221,6 +230,7 @@ def parse_history(lines: Iterable[str]) -> History:
 
 def parse_record(fields: dict[str, Any]) -> Any:
     record_type = RECORD_TYPES[fields["type"]]
+    fields = record_type._field_defaults | fields
     for name, field_type in record_type.__annotations__.items():
         if not isinstance(fields[name], list if get_origin(field_type) is list else field_type):
             raise TypeError(f"{name} must be {field_type}, got {fields[name]!r}")

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable, Iterator
 from itertools import accumulate
 from typing import NamedTuple
 
-from conditions import Conditions
+from conditions import Conditions, Custody
 from history import Decision, History
 
 
@@ -68,6 +68,19 @@ class LedgerModel:
         self.unspent_amounts = dict(self.ceilings)
         for settlement in history.settlements:
             self.unspent_amounts[settlement.payment.allowance_id] -= settlement.payment.amount
+
+    def find_shards(self, payment_id: str | None) -> frozenset[int]:
+        """Returns the shards that a payment touches. A damaged packet, with None, may need any."""
+        if payment_id is None:
+            return self.conditions.find_shards()
+        payment = self.history.payments_by_id[payment_id]
+        return self.conditions.find_shards(payment.payer, payment.payee)
+
+    def compute_custody_deadline(self, payment_id: str, copies: list[Custody]) -> float:
+        """Returns infinity if all copies may be lost."""
+        shards = self.find_shards(payment_id)
+        deadlines = (self.conditions.compute_custody_deadline(copy, shards) for copy in copies)
+        return min(deadlines, default=math.inf)
 
     def generate_movements(
         self, get_latest_us: Callable[[Decision], float] = lambda item: item.first_verdict_us

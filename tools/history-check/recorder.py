@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from conditions import Fault
+from conditions import Fault, Placement
 from history import RECORD_TYPES
 
 TYPE_NAMES = {record_type: name for name, record_type in RECORD_TYPES.items()}
@@ -26,6 +26,7 @@ class Recorder:
         self.history_file = directory / "history.jsonl"
         self.report_file = directory / "report.json"
         self.faults: list[Fault] = []
+        self.placements: list[Placement] = []
         self.upload_deadlines_us: dict[str, int] = {}
         self._lock = threading.Lock()
         self._output = self.history_file.open("w")
@@ -42,4 +43,4 @@ class Recorder:
             for fault in self.faults
         ]
         report = {"faults": faults, "upload_deadlines_us": self.upload_deadlines_us}
-        self.report_file.write_text(json.dumps(report))
+        self.report_file.write_text(json.dumps({**report, "placements": self.placements}))

@@ -144,6 +144,7 @@ def run_upgrade(arguments: argparse.Namespace) -> bool:
         wallets.sell_offline()
         wallets.pass_packets_to_relay()
         operations = Operations(client, Recorder(directory))
+        operations.old_gateways.update(range(len(GATEWAYS)))
         traffic = Traffic(operations, arguments.payments_per_s, is_upgraded=True)
         traffic.start()
         log_progress("started the load on the old release")
@@ -155,8 +156,9 @@ def run_upgrade(arguments: argparse.Namespace) -> bool:
             start_follower(cluster)
         wait_for_follower(cluster)
         upgrade_nodes(cluster, traffic, old, new)
-        for gateway in GATEWAYS:
+        for index, gateway in enumerate(GATEWAYS):
             restart_server(cluster, traffic, gateway, new)
+            operations.old_gateways.remove(index)
         operations.uses_sync = True
         wait_until(lambda: count_accepted_datagrams(cluster), "a gateway accepts a datagram")
         cluster.distribution = new

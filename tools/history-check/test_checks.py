@@ -2,10 +2,11 @@
 
 import json
 import unittest
+from dataclasses import replace
 from typing import Any
 
-from checks import find_violations
-from conditions import SECOND_US, Conditions, Fault
+from checks import count_excused_cases, find_violations
+from conditions import SECOND_US, Conditions, Excuse, Fault, Placement
 from history import parse_history
 
 Record = dict[str, Any]
@@ -98,6 +99,11 @@ class ChecksTest(unittest.TestCase):
         failed_checks = [name for name, messages in violations.items() if messages]
         self.assertCountEqual(failed_checks, expected_checks, violations)
 
+    def assert_excused(self, *expected_excuses: Excuse) -> None:
+        self.assert_violations()
+        counts = count_excused_cases(parse_history(map(json.dumps, self.records)), self.conditions)
+        self.assertCountEqual(filter(counts.get, counts), expected_excuses)
+
     def test_correct_history_passes(self) -> None:
         self.add_upload("first", "settled", 50)
         self.add_payment("conflict", 0, 10, "serial_conflict", 5)
@@ -128,9 +134,51 @@ class ChecksTest(unittest.TestCase):
         self.upload["end_us"] = convert_to_us(35)
         first_fault = create_fault("node-0", "kill", 0, 60)
         self.conditions = Conditions((first_fault, create_fault("node-1", "pause", 10, 15)))
-        self.assert_violations()
+        self.assert_excused(Excuse.OUTAGE)
         self.conditions = Conditions((first_fault, create_fault("node-1", "pause", 10, 13)))
         self.assert_violations("P2 settlement time")
+
+    def test_p2_two_nodes_are_an_outage_only_for_their_common_shards(self) -> None:
+        self.upload["end_us"] = convert_to_us(35)
+        text = json.dumps(self.records).replace(': "payer"', ': "0000"')
+        self.records = json.loads(text.replace(': "payee"', ': "0001"'))
+        placements = tuple(
+            Placement(shard, [f"node-{node_id}" for node_id in node_ids])
+            for shard, node_ids in enumerate(["012", "234", "013"])
+        )
+        for node_ids, action, expected_checks in (
+            ("01", "kill", []),
+            ("34", "kill", []),
+            ("03", "kill", ["P2 settlement time"]),
+            ("01", "isolate", ["P2 settlement time"]),
+            ("012", "isolate", []),
+        ):
+            faults = tuple(create_fault(f"node-{node_id}", action, 0, 10) for node_id in node_ids)
+            self.conditions = Conditions(faults, placements=placements)
+            self.assert_violations(*expected_checks)
+
+    def test_p2_overload_excuses_a_late_verdict_but_no_late_decision(self) -> None:
+        self.upload.update(end_us=convert_to_us(90), accepting_gateway=0)
+        self.upload.update(accepted_us=convert_to_us(10), decided_us=convert_to_us(40))
+        self.conditions = Conditions(excuses=frozenset(Excuse))
+        self.assert_excused(Excuse.REFUSAL)
+        self.upload["decided_us"] += 1
+        self.assert_violations("P2 decision times")
+
+    def test_p2_expiry_of_accepted_copy_fails_unless_its_gateway_crashed(self) -> None:
+        self.release_escrow()
+        upload = self.add_payment("second", 1, 100, "expired", 20)
+        upload.update(accepted_us=convert_to_us(5), accepting_gateway=1)
+        self.assert_violations("P2 decision times")
+        faults = (create_fault("gateway-1", "kill", 6, 8),)
+        self.conditions = replace(self.conditions, faults=faults)
+        self.assert_excused(Excuse.GATEWAY_LOSS)
+
+    def test_p3_settlement_of_payment_first_sent_after_its_deadline_fails(self) -> None:
+        self.add_settlement("second", 1, 100, 13)
+        self.release_escrow()
+        self.payer["balance"] -= 100
+        self.assert_violations("P3 late settlements")
 
     def test_p2_gateway_faults_extend_the_deadline_only_if_none_is_left(self) -> None:
         self.upload["end_us"] = convert_to_us(35)
@@ -150,10 +198,13 @@ class ChecksTest(unittest.TestCase):
 
     def test_p2_hangup_may_be_lost_only_before_it_is_spooled(self) -> None:
         self.drop_hangup()
-        self.conditions = Conditions((create_fault("gateway-0", "kill", 7, 20),))
-        self.assert_violations()
+        self.conditions = Conditions((create_fault("gateway-0", "kill", 7, 8),))
+        self.assert_excused(Excuse.GATEWAY_LOSS)
         self.conditions = Conditions((create_fault("gateway-0", "kill", 10, 20),))
-        self.assert_violations("P2 hang-ups")
+        self.assert_excused(Excuse.GATEWAY_DOWN)
+        for action, start_s in ("kill", 10), ("pause", 6), ("partition", 6), ("slow_disk", 6):
+            self.conditions = Conditions((create_fault("gateway-0", action, start_s, start_s + 2),))
+            self.assert_violations("P2 hang-ups")
 
     def test_p3_receipt_and_rejection_fails(self) -> None:
         self.add_upload("first", "expired", 5)
@@ -191,7 +242,7 @@ class ChecksTest(unittest.TestCase):
         self.add_settlement("later", 2, 10, 30)
         self.release_escrow()
         self.payer["balance"] -= 10
-        self.assert_violations("P3 decisions")
+        self.assert_violations("P3 decisions", "P3 late settlements")
 
     def test_p3_escrow_released_twice_fails(self) -> None:
         self.release_escrow()
@@ -259,13 +310,26 @@ class ChecksTest(unittest.TestCase):
         with self.assertRaisesRegex(ValueError, "line 1: amount .* got '1000'"):
             self.assert_violations()
 
-    def add_pending(self, payment_id: str, at_s: int) -> None:
-        self.add_record("pending", at_s, at_s + 1, payment_id=payment_id, gateway=0)
+    def add_pending(self, payment_id: str, at_s: int) -> Record:
+        return self.add_record("pending", at_s, at_s + 1, payment_id=payment_id, gateway=0)
 
-    def test_p2_dropped_pending_copy_fails_unless_its_gateway_was_faulted(self) -> None:
-        self.add_pending("second", 5)
+    def drop_pending_copy(self) -> Record:
         self.add_read("payee", 40, 300)
         self.add_settlement("second", 1, 100, 50)
+        return self.add_pending("second", 5)
+
+    def test_p2_dropped_pending_copy_fails_unless_a_node_failed_with_its_gateway(self) -> None:
+        self.drop_pending_copy()
+        for action, end_s in ("kill", 30), ("wipe", 8):
+            faults = tuple(create_fault(name, action, 6, end_s) for name in ("gateway-0", "node-0"))
+            for fault in faults:
+                self.conditions = Conditions((fault,))
+                self.assert_violations("P2 spools")
+            self.conditions = Conditions(faults)
+            self.assert_excused(Excuse.BOTH_COPIES)
+
+    def test_p2_dropped_only_copy_fails_unless_its_gateway_was_down_or_wiped(self) -> None:
+        self.drop_pending_copy()["has_second_copy"] = False
         for fault, expected_checks in (
             (create_fault("gateway-0", "kill", 6, 8), ["P2 spools"]),
             (create_fault("gateway-1", "wipe", 6, 30), ["P2 spools"]),

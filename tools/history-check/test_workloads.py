@@ -30,5 +30,5 @@ class WorkloadsTest(unittest.TestCase):
             for server, at_us in [("node-0", 0), ("node-1", 5 * SECOND_US)]
         ]
         report = {"faults": faults, "upload_deadlines_us": {}}
-        outages = parse_conditions(report, gateway_count=2).outages
+        outages = parse_conditions(report, 2).list_downtimes(frozenset([0]), "", False)
         self.assertEqual(outages, [(5 * SECOND_US, 7 * SECOND_US)])

@@ -168,7 +168,8 @@ class Traffic:
                     content += path.read_bytes()
             for copy in copies:
                 if copy.intact and copy.packet in content:
-                    record = Pending(copy.payment.record.payment_id, index, start_us, get_time_us())
+                    fields = copy.payment.record.payment_id, index, start_us, get_time_us()
+                    record = Pending(*fields, has_second_copy=False)
                     self.operations.recorder.add_record(record)
             copies = [copy for copy in copies if copy.packet not in content]
             if not copies:

@@ -79,16 +79,30 @@ public class SimulatedRun {
     return this;
   }
 
-  public LedgerModel createModel(RunConditions.Outage... outages) {
-    return new LedgerModel(history, new RunConditions(0, END_MICROS, false, List.of(outages)));
+  public LedgerModel createModel(RunConditions.Downtime... downtimes) {
+    return new LedgerModel(
+        history, new RunConditions(0, END_MICROS, getReportIntervalMicros(), List.of(downtimes)));
   }
 
-  public List<String> findViolations(RunConditions.Outage... outages) {
+  public List<String> findViolations(RunConditions.Downtime... downtimes) {
+    return checkHistory(downtimes).listMessages();
+  }
+
+  public ViolationCollector checkHistory(RunConditions.Downtime... downtimes) {
     ViolationCollector violations = new ViolationCollector();
-    new HistoryChecker(simulate().createModel(outages), wallet -> true)
+    new HistoryChecker(simulate().createModel(downtimes), wallet -> true)
         .checkHistory(verdict -> verdict.signature().equals(VALID_SIGNATURE), violations);
     HistoryChecker.checkSnapshots(history.snapshots(), history.sumDeposits(), violations);
-    return violations.listMessages();
+    return violations;
+  }
+
+  protected long getReportIntervalMicros() {
+    return 1_000_000;
+  }
+
+  /** Returns how long after their upload deadline allowances still settle payments. */
+  protected long getExpiryDelayMicros() {
+    return 0;
   }
 
   protected Outcome decide(int payment) {
@@ -187,7 +201,7 @@ public class SimulatedRun {
           .timedReads()
           .recordRead(nextRead, readWallet(plan.readWallets()[nextRead], readMicros));
     }
-    if (!isExpired && micros > expiryMicros) {
+    if (!isExpired && micros > expiryMicros + getExpiryDelayMicros()) {
       isExpired = true;
       for (int allowance = 0; allowance < unspentAmounts.length; allowance++) {
         if (plan.allowances().isExpiring(allowance)) {
@@ -201,6 +215,7 @@ public class SimulatedRun {
     UploadSchedule schedule = log.getSchedule();
     log.recordStart(request, micros);
     log.recordDelivery(request, micros);
+    log.recordAcceptance(request, 0, micros);
     int endUpload = schedule.getEndUpload(request);
     for (int upload = schedule.getFirstUpload(request); upload < endUpload; upload++) {
       Verdict verdict = answerUpload(schedule.getPayment(upload), upload);

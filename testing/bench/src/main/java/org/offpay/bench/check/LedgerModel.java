@@ -24,7 +24,7 @@ public final class LedgerModel {
   public LedgerModel(History history, RunConditions conditions) {
     this.history = history;
     this.conditions = conditions;
-    results = new PaymentResults(history);
+    results = new PaymentResults(history, conditions);
     payments = history.plan().payments();
     allowances = history.plan().allowances();
     spentAmounts = new long[allowances.size()];
@@ -43,6 +43,10 @@ public final class LedgerModel {
 
   public PaymentResults getResults() {
     return results;
+  }
+
+  public long getBankClockOffsetMicros() {
+    return conditions.bankClockOffsetMicros();
   }
 
   /** Passes every movement of money that happened, or may have happened, to {@code consumer}. */
@@ -91,7 +95,9 @@ public final class LedgerModel {
   }
 
   boolean isDeliveredBeforeDeadline(int payment) {
-    return results.getFirstDeliveryMicros(payment)
+    return Math.min(
+            results.getFirstRetentionMicros(payment),
+            results.getFirstAwaitedDeliveryMicros(payment))
         < getUploadDeadlineMicros(payment) - DEADLINE_TOLERANCE_MICROS;
   }
 

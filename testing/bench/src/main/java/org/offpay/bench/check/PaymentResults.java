@@ -7,22 +7,31 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.bench.history.History;
 import org.offpay.bench.history.UploadLog;
+import org.offpay.bench.plan.Plan;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Verdict;
 
 /** The uploads of a history folded per payment. The time of an absent event is NEVER. */
 public final class PaymentResults {
+  private final History history;
+  private final RunConditions conditions;
   private final long[] firstSendMicros;
-  private final long[] firstDeliveryMicros;
+  private final long[] firstAcceptanceMicros;
+  private final long[] firstRetentionMicros;
+  private final long[] decisionDeadlineMicros;
   private final long[] firstAwaitedDeliveryMicros;
   private final long[] firstVerdictMicros;
   private final byte[] outcomeCodes;
 
-  public PaymentResults(History history) {
+  PaymentResults(History history, RunConditions conditions) {
+    this.history = history;
+    this.conditions = conditions;
     outcomeCodes = new byte[history.plan().payments().size()];
     firstSendMicros = new long[outcomeCodes.length];
     Arrays.fill(firstSendMicros, NEVER);
-    firstDeliveryMicros = firstSendMicros.clone();
+    firstAcceptanceMicros = firstSendMicros.clone();
+    firstRetentionMicros = firstSendMicros.clone();
+    decisionDeadlineMicros = firstSendMicros.clone();
     firstAwaitedDeliveryMicros = firstSendMicros.clone();
     firstVerdictMicros = firstSendMicros.clone();
     for (UploadLog log : history.uploadLogs()) {
@@ -57,8 +66,25 @@ public final class PaymentResults {
     return firstSendMicros[payment];
   }
 
-  long getFirstDeliveryMicros(int payment) {
-    return firstDeliveryMicros[payment];
+  long getFirstAcceptanceMicros(int payment) {
+    return firstAcceptanceMicros[payment];
+  }
+
+  /** Returns the first acceptance by a gateway that no fault may have made lose the packet. */
+  long getFirstRetentionMicros(int payment) {
+    return firstRetentionMicros[payment];
+  }
+
+  /** Returns when the gateways that accepted a payment must have had it decided. */
+  long getDecisionDeadlineMicros(int payment) {
+    return decisionDeadlineMicros[payment];
+  }
+
+  /** Returns whether {@code shard} holds the payer or the payee of an intact payment. */
+  boolean isShardInvolved(int payment, int shard) {
+    Plan plan = history.plan();
+    return history.getWalletId(plan.getPayer(payment)).shard() == shard
+        || history.getWalletId(plan.payments().getPayee(payment)).shard() == shard;
   }
 
   /** Returns the first delivery by a client that waited for the verdict. */
@@ -73,7 +99,18 @@ public final class PaymentResults {
   private void addUpload(UploadLog log, int request, int upload) {
     int payment = log.getSchedule().getPayment(upload);
     keepMinimum(firstSendMicros, payment, log.getStartMicros(request));
-    keepMinimum(firstDeliveryMicros, payment, log.getDeliveryMicros(request));
+    long acceptanceMicros = log.getAcceptanceMicros(request);
+    if (acceptanceMicros != NEVER && history.plan().payments().getKind(payment).isIntact()) {
+      long deadlineMicros =
+          conditions.computeGatewayDeadline(
+              acceptanceMicros,
+              log.getAcceptingGateway(request),
+              shard -> isShardInvolved(payment, shard));
+      keepMinimum(firstAcceptanceMicros, payment, acceptanceMicros);
+      keepMinimum(
+          firstRetentionMicros, payment, deadlineMicros == NEVER ? NEVER : acceptanceMicros);
+      keepMinimum(decisionDeadlineMicros, payment, deadlineMicros);
+    }
     if (log.isAnswered(upload)) {
       keepMinimum(firstAwaitedDeliveryMicros, payment, log.getDeliveryMicros(request));
       keepMinimum(firstVerdictMicros, payment, log.getEndMicros(upload));

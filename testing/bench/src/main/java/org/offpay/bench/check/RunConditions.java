@@ -2,23 +2,26 @@ package org.offpay.bench.check;
 
 import static org.offpay.bench.history.HistoryClock.MICROS_PER_MILLI;
 import static org.offpay.bench.history.HistoryClock.MICROS_PER_SECOND;
+import static org.offpay.bench.history.HistoryClock.NEVER;
 
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.offpay.bench.workload.Fault.Action;
 
 /**
  * The circumstances that decide which outcomes and delays the promises permit.
  *
  * @param bankClockOffsetMicros the shards' time minus the history's time
  * @param retentionMicros how long after an upload deadline the bank keeps decisions
- * @param isExpiryDelayPossible whether an election, spooled packets or infrequent reports may have
- *     held expiry back
- * @param outages periods, ordered by start, without a majority of some shard or without a gateway
+ * @param reportIntervalMicros how often an idle gateway reports to a shard
  */
 public record RunConditions(
     long bankClockOffsetMicros,
     long retentionMicros,
-    boolean isExpiryDelayPossible,
-    List<Outage> outages) {
+    long reportIntervalMicros,
+    List<Downtime> downtimes) {
 
   /** A delivered payment must settle within this time. */
   public static final long SETTLEMENT_TIMEOUT_MICROS = 30 * MICROS_PER_SECOND;
@@ -26,21 +29,85 @@ public record RunConditions(
   /** Within this time of an upload deadline, a payment may either settle or expire. */
   static final long DEADLINE_TOLERANCE_MICROS = 2 * MICROS_PER_SECOND;
 
-  /** A period during which settlement is not promised. */
-  public record Outage(long startMicros, long endMicros) {}
+  /** A gateway has decided or spooled a packet this long after reading it. */
+  private static final long SPOOL_DELAY_MICROS = 3 * MICROS_PER_SECOND;
+
+  /** A period that does not count toward the timeout of the payments that it affects. */
+  public sealed interface Downtime {
+    long startMicros();
+
+    long endMicros();
+  }
+
+  /** A period in which {@code shard} has no majority, or in which no gateway runs. */
+  public record Outage(int shard, long startMicros, long endMicros) implements Downtime {}
+
+  /** A fault that stops or cuts off a gateway, which is ready again at {@code endMicros}. */
+  public record GatewayFault(
+      int gateway, Action action, long startMicros, long undoMicros, long endMicros)
+      implements Downtime {}
+
+  public RunConditions {
+    downtimes = downtimes.stream().sorted(Comparator.comparingLong(Downtime::startMicros)).toList();
+  }
 
   long toHistoryMicros(long bankMillis) {
     return bankMillis * MICROS_PER_MILLI - bankClockOffsetMicros;
   }
 
-  /** Returns when a payment must have settled; the timeout restarts after each outage. */
-  long computeSettlementDeadline(long deliveryMicros) {
-    long deadlineMicros = deliveryMicros + SETTLEMENT_TIMEOUT_MICROS;
-    for (Outage outage : outages) {
-      if (outage.startMicros() <= deadlineMicros) {
-        deadlineMicros = Math.max(deadlineMicros, outage.endMicros() + SETTLEMENT_TIMEOUT_MICROS);
+  /** Returns when a payment must have settled, if its client can turn to any gateway. */
+  long computeSettlementDeadline(long deliveryMicros, IntPredicate isShardInvolved) {
+    return addUptime(
+        deliveryMicros, SETTLEMENT_TIMEOUT_MICROS, downtime -> isOutage(downtime, isShardInvolved));
+  }
+
+  /** Returns when {@code gateway} alone must have settled a payment, or NEVER if it may lose it. */
+  long computeGatewayDeadline(long acceptanceMicros, int gateway, IntPredicate isShardInvolved) {
+    Predicate<Downtime> isOwnFault =
+        downtime -> downtime instanceof GatewayFault fault && fault.gateway() == gateway;
+    long deadlineMicros =
+        addUptime(
+            acceptanceMicros,
+            SETTLEMENT_TIMEOUT_MICROS,
+            isOwnFault.or(downtime -> isOutage(downtime, isShardInvolved)));
+    long spooledMicros = acceptanceMicros + SPOOL_DELAY_MICROS;
+    for (Downtime downtime : downtimes) {
+      if (downtime instanceof GatewayFault fault
+          && fault.gateway() == gateway
+          && fault.undoMicros() >= acceptanceMicros) {
+        if (fault.action() == Action.PAUSE && fault.startMicros() <= spooledMicros) {
+          spooledMicros += fault.undoMicros() - Math.max(fault.startMicros(), acceptanceMicros);
+        }
+        boolean isLost =
+            switch (fault.action()) {
+              case KILL -> fault.startMicros() <= spooledMicros;
+              case WIPE, ROLLBACK -> fault.startMicros() <= deadlineMicros;
+              default -> false;
+            };
+        if (isLost) {
+          return NEVER;
+        }
       }
     }
     return deadlineMicros;
+  }
+
+  private static boolean isOutage(Downtime downtime, IntPredicate isShardInvolved) {
+    return downtime instanceof Outage outage && isShardInvolved.test(outage.shard());
+  }
+
+  /** Returns when {@code uptimeMicros} have passed outside the selected downtimes. */
+  private long addUptime(long startMicros, long uptimeMicros, Predicate<Downtime> isSelected) {
+    long endMicros = startMicros + uptimeMicros;
+    long countedUntilMicros = startMicros;
+    for (Downtime downtime : downtimes) {
+      if (downtime.startMicros() < endMicros
+          && downtime.endMicros() > countedUntilMicros
+          && isSelected.test(downtime)) {
+        endMicros += downtime.endMicros() - Math.max(downtime.startMicros(), countedUntilMicros);
+        countedUntilMicros = downtime.endMicros();
+      }
+    }
+    return endMicros;
   }
 }

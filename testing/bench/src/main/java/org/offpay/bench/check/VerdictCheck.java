@@ -1,7 +1,13 @@
 package org.offpay.bench.check;
 
+import static java.util.Objects.requireNonNull;
 import static org.offpay.bench.check.RunConditions.DEADLINE_TOLERANCE_MICROS;
+import static org.offpay.bench.check.RunConditions.SETTLEMENT_TIMEOUT_MICROS;
+import static org.offpay.bench.history.HistoryClock.MICROS_PER_SECOND;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.offpay.bench.history.HistoryClock;
@@ -18,6 +24,7 @@ final class VerdictCheck {
   private final PaymentTable payments;
   private final Predicate<Verdict> signatureVerifier;
   private final ViolationCollector violations;
+  private final Map<Long, Long> backlogEndMicrosByCutoffSecond = new ConcurrentHashMap<>();
 
   VerdictCheck(
       LedgerModel model, Predicate<Verdict> signatureVerifier, ViolationCollector violations) {
@@ -50,16 +57,50 @@ final class VerdictCheck {
     }
     Verdict verdict = Verdict.decode(encodedVerdict);
     checkAuthenticity(payment, verdict);
-    long deliveryMicros = results.getFirstAwaitedDeliveryMicros(payment);
-    long verdictMicros = results.getFirstVerdictMicros(payment);
     if (!isOutcomePermitted(payment, verdict.outcome())) {
       boolean isValid = payments.getKind(payment) == PaymentKind.VALID;
       report(isValid ? Check.SETTLEMENT : Check.REJECTION, payment, "got " + verdict.outcome());
-    } else if (verdict.isReceipt()
-        && verdictMicros > model.conditions.computeSettlementDeadline(deliveryMicros)) {
+    } else if (verdict.isReceipt()) {
+      checkSettlementTime(payment, model.conditions.toHistoryMicros(verdict.decidedAtMillis()));
+    }
+  }
+
+  /**
+   * A client that waits must get the receipt in time. The ledger must decide in time without it.
+   */
+  private void checkSettlementTime(int payment, long decisionMicros) {
+    long deliveryMicros = results.getFirstAwaitedDeliveryMicros(payment);
+    long verdictMicros = results.getFirstVerdictMicros(payment);
+    if (verdictMicros > computeSettlementDeadline(payment, deliveryMicros)) {
       double seconds = HistoryClock.toSeconds(verdictMicros - deliveryMicros);
       report(Check.SETTLEMENT, payment, "got its receipt " + seconds + " s after delivery");
+    } else if (decisionMicros > results.getDecisionDeadlineMicros(payment)) {
+      double seconds =
+          HistoryClock.toSeconds(decisionMicros - results.getFirstRetentionMicros(payment));
+      report(Check.SETTLEMENT, payment, "was decided " + seconds + " s after delivery");
+    } else if (verdictMicros - deliveryMicros > SETTLEMENT_TIMEOUT_MICROS) {
+      violations.countExcuse(Excuse.OUTAGE);
+    } else if (decisionMicros - results.getFirstSendMicros(payment) > SETTLEMENT_TIMEOUT_MICROS) {
+      violations.countExcuse(classifyDelay(payment, decisionMicros));
     }
+  }
+
+  private Excuse classifyDelay(int payment, long decisionMicros) {
+    long acceptanceMicros = results.getFirstAcceptanceMicros(payment);
+    if (decisionMicros - acceptanceMicros <= SETTLEMENT_TIMEOUT_MICROS) {
+      return Excuse.REFUSAL;
+    }
+    if (decisionMicros <= computeSettlementDeadline(payment, acceptanceMicros)) {
+      return Excuse.OUTAGE;
+    }
+    return results.getFirstRetentionMicros(payment) == acceptanceMicros
+        ? Excuse.GATEWAY_DOWN
+        : Excuse.GATEWAY_LOSS;
+  }
+
+  private long computeSettlementDeadline(int payment, long deliveryMicros) {
+    return model.conditions.computeSettlementDeadline(
+        deliveryMicros, shard -> results.isShardInvolved(payment, shard));
   }
 
   private void checkAuthenticity(int payment, Verdict verdict) {
@@ -102,10 +143,51 @@ final class VerdictCheck {
     };
   }
 
+  /** The tolerance includes a report interval of one second. */
   private boolean canSettle(int payment) {
-    return model.conditions.isExpiryDelayPossible()
-        || results.getFirstSendMicros(payment)
-            <= model.getUploadDeadlineMicros(payment) + DEADLINE_TOLERANCE_MICROS;
+    long sendMicros = results.getFirstSendMicros(payment);
+    long cutoffMicros = model.getUploadDeadlineMicros(payment) + DEADLINE_TOLERANCE_MICROS;
+    if (sendMicros <= cutoffMicros) {
+      return true;
+    }
+    long extraIntervalMicros = model.conditions.reportIntervalMicros() - MICROS_PER_SECOND;
+    if (sendMicros <= cutoffMicros + extraIntervalMicros) {
+      violations.countExcuse(Excuse.REPORT_INTERVAL);
+      return true;
+    }
+    long backlogEndMicros =
+        backlogEndMicrosByCutoffSecond.computeIfAbsent(
+            model.getUploadDeadlineMicros(payment) / MICROS_PER_SECOND + 1,
+            second -> findBacklogEnd(second * MICROS_PER_SECOND));
+    boolean isHeld =
+        sendMicros - DEADLINE_TOLERANCE_MICROS - extraIntervalMicros <= backlogEndMicros;
+    if (isHeld) {
+      violations.countExcuse(Excuse.BACKLOG);
+    }
+    return isHeld;
+  }
+
+  /** Returns when all that was sent by {@code cutoffMicros} was decided. Junk is not recorded. */
+  private long findBacklogEnd(long cutoffMicros) {
+    if (model.history.plan().workload().junkConnections() > 0) {
+      return HistoryClock.NEVER;
+    }
+    LongAccumulator endMicros = new LongAccumulator(Math::max, 0);
+    for (UploadLog log : model.history.uploadLogs()) {
+      log.forEachUpload(
+          (request, upload) -> {
+            if (log.getStartMicros(request) <= cutoffMicros) {
+              int payment = log.getSchedule().getPayment(upload);
+              endMicros.accumulate(log.getEndMicros(upload));
+              if (!log.isAnswered(upload) && results.isSettled(payment)) {
+                byte[] receipt = requireNonNull(model.history.verdicts().findFirstVerdict(payment));
+                endMicros.accumulate(
+                    model.conditions.toHistoryMicros(Verdict.decode(receipt).decidedAtMillis()));
+              }
+            }
+          });
+    }
+    return endMicros.get();
   }
 
   private boolean canExpire(int payment) {

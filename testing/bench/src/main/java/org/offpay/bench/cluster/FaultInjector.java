@@ -11,7 +11,8 @@ import java.util.stream.Stream;
 import org.offpay.admin.ServerId;
 import org.offpay.bench.BackgroundTasks;
 import org.offpay.bench.Progress;
-import org.offpay.bench.check.RunConditions.Outage;
+import org.offpay.bench.check.RunConditions.Downtime;
+import org.offpay.bench.check.RunConditions.GatewayFault;
 import org.offpay.bench.history.HistoryClock;
 import org.offpay.bench.history.HistoryWriter;
 import org.offpay.bench.http.GatewayActivity;
@@ -37,6 +38,7 @@ public final class FaultInjector {
   private final Topology topology;
   private final GatewayActivity activity;
   private final List<FaultFigures> finishedFaults = new CopyOnWriteArrayList<>();
+  private final List<GatewayFault> gatewayFaults = new CopyOnWriteArrayList<>();
   private final Progress progress;
   private final FaultedServers faulted;
 
@@ -106,6 +108,15 @@ public final class FaultInjector {
               periods.add(period);
               target.requireLocalCluster().waitUntilCaughtUp(server);
               faulted.markRecovered(server);
+              if (!server.isNode() && !fault.action().isSlowdown()) {
+                gatewayFaults.add(
+                    new GatewayFault(
+                        topology.gateways().indexOf(topology.getGateway(server.index())),
+                        fault.action(),
+                        period.startUs() - fileOffsetMicros,
+                        period.endUs() - fileOffsetMicros,
+                        HistoryClock.getMicros()));
+              }
               recoverySeconds.accumulate(
                   HistoryClock.toSeconds(
                       HistoryClock.getMicros() + fileOffsetMicros - period.endUs()));
@@ -125,8 +136,8 @@ public final class FaultInjector {
         .toList();
   }
 
-  public List<Outage> listOutages() {
-    return faulted.listOutages();
+  public List<Downtime> listDowntimes() {
+    return Stream.<Downtime>concat(faulted.listOutages().stream(), gatewayFaults.stream()).toList();
   }
 
   private FaultPeriod applyAndUndo(Fault fault, ServerId server, long fileOffsetMicros)
@@ -137,10 +148,6 @@ public final class FaultInjector {
     long undoMicros = HistoryClock.getMicros();
     undo.undoFault();
     faulted.markRecovering(server);
-    if (!server.isNode()) {
-      int gateway = topology.gateways().indexOf(topology.getGateway(server.index()));
-      activity.recordFailure(gateway, startMicros, undoMicros);
-    }
     return new FaultPeriod(
         server.toString(), startMicros + fileOffsetMicros, undoMicros + fileOffsetMicros);
   }

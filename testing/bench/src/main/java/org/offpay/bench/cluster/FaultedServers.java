@@ -1,10 +1,10 @@
 package org.offpay.bench.cluster;
 
-import static org.offpay.bench.history.HistoryClock.NEVER;
-
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.offpay.admin.ServerId;
 import org.offpay.bench.check.RunConditions.Outage;
@@ -22,7 +22,7 @@ final class FaultedServers {
   private final Set<ServerId> slowed = new HashSet<>();
 
   private final List<Outage> outages = new ArrayList<>();
-  private long outageStartMicros = NEVER;
+  private final Map<Integer, Long> outageStartMicrosByShard = new HashMap<>();
 
   FaultedServers(Topology topology) {
     this.topology = topology;
@@ -77,15 +77,19 @@ final class FaultedServers {
   }
 
   private void updateOutage() {
-    boolean isAvailable =
-        topology.shards().stream().allMatch(this::hasHealthyMajority)
-            && topology.gateways().stream()
-                .anyMatch(gateway -> isAvailable(ServerId.ofGateway(gateway.id())));
-    if (!isAvailable) {
-      outageStartMicros = Math.min(outageStartMicros, HistoryClock.getMicros());
-    } else if (outageStartMicros != NEVER) {
-      outages.add(new Outage(outageStartMicros, HistoryClock.getMicros()));
-      outageStartMicros = NEVER;
+    long nowMicros = HistoryClock.getMicros();
+    boolean hasGateway =
+        topology.gateways().stream()
+            .anyMatch(gateway -> isAvailable(ServerId.ofGateway(gateway.id())));
+    for (Topology.Shard shard : topology.shards()) {
+      if (hasGateway && hasHealthyMajority(shard)) {
+        Long startMicros = outageStartMicrosByShard.remove(shard.id());
+        if (startMicros != null) {
+          outages.add(new Outage(shard.id(), startMicros, nowMicros));
+        }
+      } else {
+        outageStartMicrosByShard.putIfAbsent(shard.id(), nowMicros);
+      }
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -63,10 +64,14 @@ public final class ResultMerger {
     Report report = first.report();
     TrafficStatistics statistics = new TrafficStatistics(report.workload().getDurationSeconds());
     List<String> violations = new ArrayList<>();
+    Map<String, Long> excusedCounts = new TreeMap<>();
     double generatorCpuSeconds = 0;
     for (PartialResult part : parts) {
       statistics.add(part.statistics());
       violations.addAll(part.report().violations());
+      part.report()
+          .listExcusedCounts()
+          .forEach((name, count) -> excusedCounts.merge(name, count, Long::sum));
       generatorCpuSeconds += part.report().resources().generatorCpuSeconds();
     }
     // A generator that failed may lack verdicts or final reads.
@@ -81,7 +86,13 @@ public final class ResultMerger {
         report.faults(),
         report.resources().withGeneratorCpuSeconds(generatorCpuSeconds),
         statistics.computeFigures(),
-        Map.of("generator_count", parts.size(), "clock_margin_us", clockMarginMicros));
+        Map.of(
+            "generator_count",
+            parts.size(),
+            "clock_margin_us",
+            clockMarginMicros,
+            Report.EXCUSED_COUNTS,
+            excusedCounts));
   }
 
   /** Concatenates the generators' history files, whose times already share one origin. */

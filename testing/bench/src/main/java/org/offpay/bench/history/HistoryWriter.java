@@ -61,7 +61,10 @@ public final class HistoryWriter {
       long startUs,
       long endUs,
       @Nullable Outcome outcome,
-      @Nullable String verdictSha256) {}
+      @Nullable String verdictSha256,
+      @Nullable Long acceptedUs,
+      @Nullable Integer acceptingGateway,
+      @Nullable Long decidedUs) {}
 
   record ReadLine(
       String type,
@@ -79,9 +82,12 @@ public final class HistoryWriter {
   private final History history;
   private final Plan plan;
   private final long originMicros;
+  private final long bankOriginMicros;
   private final OutputStream output;
 
-  private HistoryWriter(History history, long originMicros, OutputStream output) {
+  private HistoryWriter(
+      History history, long originMicros, long bankClockOffsetMicros, OutputStream output) {
+    bankOriginMicros = originMicros + bankClockOffsetMicros;
     this.history = history;
     this.plan = history.plan();
     this.originMicros = originMicros;
@@ -89,10 +95,12 @@ public final class HistoryWriter {
   }
 
   /** Writes {@code history} with its times shifted to {@link #LOAD_START_MICROS}. */
-  public static void writeFile(History history, long loadStartMicros, Path file)
+  public static void writeFile(
+      History history, long loadStartMicros, long bankClockOffsetMicros, Path file)
       throws IOException {
     try (OutputStream output = Files.newOutputStream(file)) {
-      new HistoryWriter(history, loadStartMicros - LOAD_START_MICROS, output).writeAllLines();
+      new HistoryWriter(history, loadStartMicros - LOAD_START_MICROS, bankClockOffsetMicros, output)
+          .writeAllLines();
     } catch (UncheckedIOException exception) {
       throw exception.getCause();
     }
@@ -181,10 +189,12 @@ public final class HistoryWriter {
   private void addUploads(List<Record> lines, UploadLog log, int request) {
     UploadSchedule schedule = log.getSchedule();
     int endUpload = schedule.getEndUpload(request);
+    boolean isAccepted = log.getAcceptanceMicros(request) != HistoryClock.NEVER;
     for (int upload = schedule.getFirstUpload(request); upload < endUpload; upload++) {
       int payment = schedule.getPayment(upload);
       int original = plan.payments().getOriginal(payment);
       byte[] verdict = log.findVerdict(upload);
+      Verdict decoded = verdict == null ? null : Verdict.decode(verdict);
       lines.add(
           new UploadLine(
               "upload",
@@ -193,8 +203,13 @@ public final class HistoryWriter {
               log.getGateway(upload),
               log.getStartMicros(request) - originMicros,
               log.getEndMicros(upload) - originMicros,
-              verdict == null ? null : Verdict.decode(verdict).outcome(),
-              verdict == null ? null : HexFormat.of().formatHex(Sha256.computeDigest(verdict))));
+              decoded == null ? null : decoded.outcome(),
+              verdict == null ? null : HexFormat.of().formatHex(Sha256.computeDigest(verdict)),
+              isAccepted ? log.getAcceptanceMicros(request) - originMicros : null,
+              isAccepted ? log.getAcceptingGateway(request) : null,
+              decoded == null || !decoded.isReceipt()
+                  ? null
+                  : decoded.decidedAtMillis() * HistoryClock.MICROS_PER_MILLI - bankOriginMicros));
     }
   }
 

@@ -23,6 +23,8 @@ public final class UploadLog {
   private final VerdictStore firstVerdicts;
   private final long[] startMicros;
   private final long[] deliveryMicros;
+  private final long[] acceptanceMicros;
+  private final short[] acceptingGateways;
   private final long[] endMicros;
   private final short[] gateways;
   private final boolean[] isAnswered;
@@ -34,6 +36,8 @@ public final class UploadLog {
     startMicros = new long[schedule.getRequestCount()];
     deliveryMicros = new long[schedule.getRequestCount()];
     Arrays.fill(deliveryMicros, NEVER);
+    acceptanceMicros = deliveryMicros.clone();
+    acceptingGateways = new short[schedule.getRequestCount()];
     endMicros = new long[schedule.getUploadCount()];
     gateways = new short[schedule.getUploadCount()];
     isAnswered = new boolean[schedule.getUploadCount()];
@@ -47,7 +51,15 @@ public final class UploadLog {
     startMicros[request] = micros;
   }
 
-  /** Records when a gateway took responsibility for all packets of a request, or NEVER. */
+  /** Records an attempt whose packets {@code gateway} must settle even if no client returns. */
+  public void recordAcceptance(int request, int gateway, long micros) {
+    if (micros < acceptanceMicros[request]) {
+      acceptanceMicros[request] = micros;
+      acceptingGateways[request] = (short) gateway;
+    }
+  }
+
+  /** Records the attempt from which a client that waits must get all verdicts in time. */
   public void recordDelivery(int request, long micros) {
     deliveryMicros[request] = micros;
   }
@@ -77,6 +89,14 @@ public final class UploadLog {
 
   public long getDeliveryMicros(int request) {
     return deliveryMicros[request];
+  }
+
+  public long getAcceptanceMicros(int request) {
+    return acceptanceMicros[request];
+  }
+
+  public int getAcceptingGateway(int request) {
+    return acceptingGateways[request];
   }
 
   public long getEndMicros(int upload) {

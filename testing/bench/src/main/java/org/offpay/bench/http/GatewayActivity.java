@@ -3,17 +3,13 @@ package org.offpay.bench.http;
 import static org.offpay.bench.history.HistoryClock.MICROS_PER_SECOND;
 
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.BitSet;
 import org.offpay.bench.history.HistoryClock;
 import org.offpay.bench.report.DatagramCounts;
 
-/** What one client has observed of each gateway: its traffic and its failures. Thread-safe. */
+/** What one client has observed of each gateway: its traffic and its retries. Thread-safe. */
 public final class GatewayActivity {
   private final long stallTimeoutMicros;
-  private final long originMicros = HistoryClock.getMicros();
   private final long[] completedCounts;
-  private final BitSet[] failedSeconds;
   private int inFlightCount;
   private long retryCount;
   private long forcedCloseCount;
@@ -28,8 +24,6 @@ public final class GatewayActivity {
   GatewayActivity(int gatewayCount, Duration stallTimeout) {
     stallTimeoutMicros = stallTimeout.toSeconds() * MICROS_PER_SECOND;
     completedCounts = new long[gatewayCount];
-    failedSeconds = new BitSet[gatewayCount];
-    Arrays.setAll(failedSeconds, gateway -> new BitSet());
   }
 
   synchronized void recordStart() {
@@ -45,7 +39,6 @@ public final class GatewayActivity {
       lastProgressMicros = Math.max(lastProgressMicros, attempt.endMicros());
     } else {
       retryCount++;
-      recordFailure(attempt.gateway(), attempt.startMicros(), attempt.endMicros());
     }
   }
 
@@ -103,24 +96,11 @@ public final class GatewayActivity {
     lastProgressMicros = Math.max(lastProgressMicros, endMicros);
   }
 
-  /** Records a period in which a gateway was down, refused work or could not finish it. */
-  public synchronized void recordFailure(int gateway, long startMicros, long endMicros) {
-    failedSeconds[gateway].set(toSecond(startMicros), toSecond(endMicros) + 1);
-  }
-
-  public synchronized boolean hasFailed(int gateway, long startMicros, long endMicros) {
-    return !failedSeconds[gateway].get(toSecond(startMicros), toSecond(endMicros) + 1).isEmpty();
-  }
-
   public synchronized long getCompletedCount(int gateway) {
     return completedCounts[gateway];
   }
 
   public synchronized long getRetryCount() {
     return retryCount;
-  }
-
-  private int toSecond(long micros) {
-    return (int) (Math.max(0, micros - originMicros) / MICROS_PER_SECOND);
   }
 }

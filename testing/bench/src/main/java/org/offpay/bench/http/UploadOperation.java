@@ -95,6 +95,9 @@ public final class UploadOperation implements SyncOperation {
             ? Collections.nCopies(unansweredUploads.size(), UploadResult.Undecided.RETRY)
             : response.results();
     recordResults(IntUnaryOperator.identity(), results, attempt);
+    if (response != null && response.retryAfterSeconds() == 0) {
+      log.recordAcceptance(request, attempt.gateway(), attempt.sentMicros());
+    }
     return finishAttempt(
         attempt, attempt.response() != null && results.contains(UploadResult.Undecided.RETRY));
   }
@@ -119,8 +122,11 @@ public final class UploadOperation implements SyncOperation {
 
   /** A request is delivered by the first attempt that was sent whole and not refused. */
   private boolean finishAttempt(Attempt attempt, boolean isRefused) {
-    if (attempt.isSent() && !isRefused && log.getDeliveryMicros(request) == NEVER) {
-      log.recordDelivery(request, attempt.sentMicros());
+    if (attempt.isSent() && !isRefused) {
+      log.recordAcceptance(request, attempt.gateway(), attempt.sentMicros());
+      if (log.getDeliveryMicros(request) == NEVER) {
+        log.recordDelivery(request, attempt.sentMicros());
+      }
     }
     unansweredUploads.removeIf(log::isAnswered);
     boolean isComplete = unansweredUploads.isEmpty() || (isHangup() && attempt.isSent());

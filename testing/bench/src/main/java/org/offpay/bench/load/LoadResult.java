@@ -2,7 +2,7 @@ package org.offpay.bench.load;
 
 import java.util.List;
 import java.util.Map;
-import org.offpay.bench.check.RunConditions.Outage;
+import org.offpay.bench.check.RunConditions.Downtime;
 import org.offpay.bench.report.Report.FaultFigures;
 import org.offpay.bench.report.TrafficStatistics;
 
@@ -10,5 +10,5 @@ import org.offpay.bench.report.TrafficStatistics;
 record LoadResult(
     TrafficStatistics statistics,
     List<FaultFigures> faults,
-    List<Outage> outages,
+    List<Downtime> downtimes,
     Map<String, Object> extraFigures) {}

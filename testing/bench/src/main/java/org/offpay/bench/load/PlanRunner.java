@@ -4,7 +4,6 @@ import static org.offpay.bench.history.HistoryClock.MICROS_PER_MILLI;
 import static org.offpay.bench.history.HistoryClock.MICROS_PER_SECOND;
 
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -33,8 +32,8 @@ import org.offpay.bench.setup.PolicyOverride;
 import org.offpay.bench.setup.RunPreparation;
 import org.offpay.bench.workload.Fault;
 import org.offpay.bench.workload.Workload;
+import org.offpay.cluster.config.Topology;
 import org.offpay.ledger.api.ReportBacklog;
-import org.offpay.ledgerclient.shard.ReplicaStatus;
 import org.offpay.protocol.PacketHeader;
 
 /** Runs one plan on funded wallets: preparation, the timed load, then the audit. */
@@ -63,7 +62,6 @@ public final class PlanRunner {
     Optional<SharedInstant> fixedStart = prepareLoad(preparation);
     connection.replacePublicClient();
     MeasurementWindow window = new MeasurementWindow(fixture.getMeter());
-    List<Long> initialTerms = readTerms();
     long retentionMillis = PolicyOverride.fetchPolicy(connection).policy().retentionMillis();
     SharedInstant start;
     LoadResult load;
@@ -75,12 +73,18 @@ public final class PlanRunner {
     }
     long endMicros = HistoryClock.getMicros();
     LedgerModel model =
-        new LedgerAudit(context, determineConditions(load, initialTerms, retentionMillis))
+        new LedgerAudit(context, determineConditions(load, retentionMillis))
             .auditLedger(computeExpiryMicros(start));
     load.statistics().countNewPayments(countNewPayments(model));
     countSeals(load.statistics());
     Map<String, Object> details = new TreeMap<>(preparation.getIssueFigures());
     details.putAll(load.extraFigures());
+    details.put(Report.EXCUSED_COUNTS, context.violations().listExcuseCounts());
+    if (!load.faults().isEmpty()) {
+      details.put(
+          "shard_replicas",
+          connection.getTopology().shards().stream().map(Topology.Shard::replicas).toList());
+    }
     Report report =
         new Report(
             workload,
@@ -133,29 +137,13 @@ public final class PlanRunner {
     return start.micros() + HistoryClock.toMicros(workload.expiringAllowances().atSeconds());
   }
 
-  private RunConditions determineConditions(
-      LoadResult load, List<Long> initialTerms, long retentionMillis) {
-    boolean isExpiryDelayPossible =
-        !load.faults().isEmpty()
-            || workload.junkConnections() > 0
-            || load.statistics().computeFigures().retryCount() > 0
-            || ReportBacklog.getIdleIntervalMillis(
-                    connection.getAdmin().getLedger().getTopology().gateways().size())
-                > 1_000
-            || !readTerms().equals(initialTerms);
+  private RunConditions determineConditions(LoadResult load, long retentionMillis) {
+    int gatewayCount = connection.getAdmin().getLedger().getTopology().gateways().size();
     return new RunConditions(
         context.wallets().getBankClockOffsetMicros(),
         retentionMillis * MICROS_PER_MILLI,
-        isExpiryDelayPossible,
-        load.outages());
-  }
-
-  /** Returns the Raft term of every reachable replica. */
-  private List<Long> readTerms() {
-    return connection.getAdmin().readNodeStatuses().stream()
-        .flatMap(node -> node.replicas().stream())
-        .map(ReplicaStatus::term)
-        .toList();
+        ReportBacklog.getIdleIntervalMillis(gatewayCount) * MICROS_PER_MILLI,
+        load.downtimes());
   }
 
   private long countNewPayments(LedgerModel model) {

@@ -26,7 +26,7 @@ public record RunResult(
     long loadEndMicros) {
 
   public void writeHistory(Path file) throws IOException {
-    HistoryWriter.writeFile(history, loadStart.micros(), file);
+    HistoryWriter.writeFile(history, loadStart.micros(), model.getBankClockOffsetMicros(), file);
   }
 
   /** Returns the upload deadline of each expiring allowance, on the history file's clock. */

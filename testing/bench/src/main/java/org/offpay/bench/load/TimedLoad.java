@@ -1,6 +1,5 @@
 package org.offpay.bench.load;
 
-import static org.offpay.bench.history.HistoryClock.MICROS_PER_SECOND;
 import static org.offpay.bench.history.HistoryClock.NEVER;
 
 import java.util.DoubleSummaryStatistics;
@@ -36,9 +35,6 @@ import org.offpay.protocol.keys.BankKeys;
 final class TimedLoad {
   private static final int SECONDS_PER_SNAPSHOT = 60;
   private static final int MIN_SNAPSHOT_COUNT = 2;
-
-  /** A gateway has decided or spooled a packet this long after reading it. */
-  private static final long DURABILITY_DELAY_MICROS = 3 * MICROS_PER_SECOND;
 
   private final RunContext context;
   private final ClusterFixture fixture;
@@ -105,7 +101,7 @@ final class TimedLoad {
     sleepUntilSecond(workload.getDurationSeconds());
     summarizeUploads();
     return new LoadResult(
-        statistics, injector.listFaults(), injector.listOutages(), listExtraFigures());
+        statistics, injector.listFaults(), injector.listDowntimes(), listExtraFigures());
   }
 
   private Map<String, Object> listExtraFigures() {
@@ -229,20 +225,9 @@ final class TimedLoad {
         (request, upload) -> {
           long sendMicros = schedule.getSendMicros(request);
           statistics.countUploads(sendMicros, 1);
-          if (schedule.isHangup(request)) {
-            revokeUnreliableDelivery(request, uploadLog.getGateway(upload));
-          } else if (schedule.isMeasured(request)) {
+          if (schedule.isMeasured(request)) {
             statistics.recordVerdicts(sendMicros, uploadLog.getEndMicros(upload) - startMicros, 1);
           }
         });
-  }
-
-  /** A client that hung up cannot know whether a failing or overloaded gateway took its packets. */
-  private void revokeUnreliableDelivery(int request, int gateway) {
-    long micros = uploadLog.getDeliveryMicros(request);
-    if (micros != NEVER
-        && client.getActivity().hasFailed(gateway, micros, micros + DURABILITY_DELAY_MICROS)) {
-      uploadLog.recordDelivery(request, NEVER);
-    }
   }
 }

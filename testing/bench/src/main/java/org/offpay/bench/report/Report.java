@@ -1,6 +1,7 @@
 package org.offpay.bench.report;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,6 +29,9 @@ public record Report(
     ResourceFigures resources,
     TrafficFigures traffic,
     Map<String, Object> details) {
+  /** The detail that counts, by excuse, the payments that passed only because of it. */
+  public static final String EXCUSED_COUNTS = "excused_counts";
+
   private static final int FORMAT_VERSION = 1;
 
   /** The payments that a shard settled and the credit rows that it applied in the timed run. */
@@ -104,6 +108,7 @@ public record Report(
           reads         %,d, %s
           allowances    %,d, %s
           CPU per new payment: gateways %.1f us, nodes %.1f us (crypto roofline %.1f us)
+          excused       %s
         """,
         workload.name(),
         traffic.uploadCount(),
@@ -123,7 +128,23 @@ public record Report(
         formatLatency(traffic.allowanceLatencyMs()),
         resources.gatewayCpuSeconds() * microsPerCpuSecond,
         resources.nodeCpuSeconds() * microsPerCpuSecond,
-        cryptoRooflineMicros);
+        cryptoRooflineMicros,
+        formatExcuses());
+  }
+
+  /** Returns the entries of {@link #EXCUSED_COUNTS}. */
+  public Map<String, Long> listExcusedCounts() {
+    return BenchmarkJson.MAPPER.convertValue(
+        details.getOrDefault(EXCUSED_COUNTS, Map.of()), new TypeReference<Map<String, Long>>() {});
+  }
+
+  private String formatExcuses() {
+    List<String> counts =
+        listExcusedCounts().entrySet().stream()
+            .filter(entry -> entry.getValue() > 0)
+            .map(entry -> entry.getKey() + " " + entry.getValue())
+            .toList();
+    return counts.isEmpty() ? "no payment" : String.join(", ", counts);
   }
 
   private static String formatLatency(Percentiles millis) {

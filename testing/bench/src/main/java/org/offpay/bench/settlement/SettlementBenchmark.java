@@ -182,7 +182,7 @@ public final class SettlementBenchmark {
     progress.reportStep("reading the final ledger: " + setupPlan.activeWalletCount());
     wallets.readAllBalances(history.finalReads());
     RunConditions conditions =
-        new RunConditions(wallets.getBankClockOffsetMicros(), 0, false, List.of());
+        new RunConditions(wallets.getBankClockOffsetMicros(), 0, 0, List.of());
     FinalLedgerCheck check =
         new HistoryChecker(new LedgerModel(history, conditions), wallet -> true)
             .compareFinalLedger();

@@ -1,19 +1,26 @@
 package org.offpay.bench.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import static org.offpay.bench.SimulatedRun.END_MICROS;
 import static org.offpay.bench.SimulatedRun.START_MICROS;
 import static org.offpay.bench.TestWorkloads.createWorkload;
 
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.bench.SimulatedRun;
+import org.offpay.bench.check.RunConditions.GatewayFault;
+import org.offpay.bench.check.RunConditions.Outage;
 import org.offpay.bench.history.BalanceRead;
 import org.offpay.bench.history.SnapshotRead;
+import org.offpay.bench.history.UploadLog;
+import org.offpay.bench.plan.UploadSchedule;
+import org.offpay.bench.workload.Fault.Action;
 import org.offpay.bench.workload.PaymentKind;
 import org.offpay.bench.workload.Workload;
 import org.offpay.protocol.Outcome;
@@ -34,7 +41,7 @@ class HistoryCheckerTest {
 
   @Test
   void checkHistory_correctBank_findsNothing() {
-    assertThat(new SimulatedRun(WORKLOAD).findViolations()).isEmpty();
+    assertExcused(new SimulatedRun(WORKLOAD).checkHistory(), "none");
   }
 
   @ParameterizedTest
@@ -79,8 +86,98 @@ class HistoryCheckerTest {
     }
 
     assertViolation(new SlowBank(), 1, "31.0 s after delivery");
-    assertThat(new SlowBank().findViolations(new RunConditions.Outage(START_MICROS, END_MICROS)))
-        .isEmpty();
+    assertExcused(new SlowBank().checkHistory(new Outage(0, START_MICROS, END_MICROS)), "outage");
+    assertThat(new SlowBank().findViolations(new Outage(1, START_MICROS, END_MICROS))).isNotEmpty();
+    assertThat(new SlowBank().findViolations(new Outage(0, START_MICROS, START_MICROS + 500_000)))
+        .isNotEmpty();
+  }
+
+  /** A hang-up reaches gateway 0 at second 0, and its payment is decided at second 50. */
+  @ParameterizedTest
+  @CsvSource({
+    "0, KILL, 2, 4, gateway_loss",
+    "0, KILL, 4, 6,",
+    "0, KILL, 4, 30, gateway_down",
+    "0, PAUSE, 1, 6,",
+    "0, PARTITION, 1, 6,",
+    "0, WIPE, 20, 22, gateway_loss",
+    "0, WIPE, 40, 42,",
+    "0, WIPE, -5, -1,",
+    "1, WIPE, 1, 40,",
+  })
+  void checkHistory_hangupDecidedLate_failsCheck1UnlessItsGatewayWasDownOrLostIt(
+      int gateway, Action action, long startSecond, long endSecond, @Nullable String excuse) {
+    long acceptanceMicros = START_MICROS - 50_000_000;
+    SimulatedRun run =
+        new SimulatedRun(createWorkload("'invalid_fractions': {}")) {
+          @Override
+          public SimulatedRun simulate() {
+            int payment = plan.timedUploads().getPayment(0);
+            UploadLog log = history.addUploadLog(UploadSchedule.createUntimed(new int[] {payment}));
+            log.recordStart(0, acceptanceMicros);
+            log.recordAcceptance(0, 0, acceptanceMicros);
+            super.simulate();
+            log.recordEnd(0, 0, END_MICROS, history.verdicts().findFirstVerdict(payment));
+            return this;
+          }
+
+          @Override
+          protected Verdict answerUpload(int payment, int upload) {
+            Verdict verdict = super.answerUpload(payment, upload);
+            return new Verdict(
+                verdict.subject(), verdict.outcome(), START_MICROS / 1000, 1, VALID_SIGNATURE);
+          }
+        };
+    long endMicros = acceptanceMicros + endSecond * 1_000_000;
+
+    ViolationCollector violations =
+        run.checkHistory(
+            new GatewayFault(
+                gateway, action, acceptanceMicros + startSecond * 1_000_000, endMicros, endMicros));
+
+    if (excuse == null) {
+      assertThat(violations.listMessages())
+          .singleElement(STRING)
+          .endsWith("was decided 50.0 s after delivery");
+    } else {
+      assertExcused(violations, excuse);
+    }
+  }
+
+  /** The upload deadline is at second 1, and the bank settles for {@code delaySeconds} longer. */
+  @ParameterizedTest
+  @CsvSource({
+    "3, 3, 0, report_interval",
+    "8, 3, 0,",
+    "5, 1, 0,",
+    "5, 1, 4, backlog",
+    "8, 1, 4,",
+  })
+  void checkHistory_lateSettlement_failsCheck1BeyondTheReportIntervalAndTheBacklog(
+      long delaySeconds, long intervalSeconds, long latencySeconds, @Nullable String excuse) {
+    SimulatedRun run =
+        new SimulatedRun(createWorkload("'expiring_allowances': {'fraction': 0.2, 'at_s': 0.9}")) {
+          @Override
+          protected long getExpiryDelayMicros() {
+            return delaySeconds * 1_000_000;
+          }
+
+          @Override
+          protected long getReportIntervalMicros() {
+            return intervalSeconds * 1_000_000;
+          }
+
+          @Override
+          protected long getLatencyMicros() {
+            return latencySeconds * 1_000_000 + super.getLatencyMicros();
+          }
+        };
+
+    if (excuse == null) {
+      assertViolation(run, 1, "got SETTLED");
+    } else {
+      assertExcused(run.checkHistory(), excuse);
+    }
   }
 
   @Test
@@ -220,6 +317,13 @@ class HistoryCheckerTest {
         return verdict.isReceipt() && upload % 2000 == 1999 ? change.apply(verdict) : verdict;
       }
     };
+  }
+
+  private static void assertExcused(ViolationCollector violations, String expectedExcuse) {
+    assertThat(violations.listMessages()).isEmpty();
+    assertThat(violations.listExcuseCounts())
+        .allSatisfy(
+            (name, count) -> assertThat(count > 0).as(name).isEqualTo(name.equals(expectedExcuse)));
   }
 
   private static void assertViolation(SimulatedRun run, int check, String expectedText) {

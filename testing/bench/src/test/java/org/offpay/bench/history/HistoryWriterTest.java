@@ -27,7 +27,7 @@ class HistoryWriterTest {
         new SimulatedRun(createWorkload("'uplink': {'hangup_fraction': 0.1}")).simulate().history;
     Path file = directory.resolve("history.jsonl");
 
-    HistoryWriter.writeFile(history, 0, file);
+    HistoryWriter.writeFile(history, 0, 0, file);
 
     List<JsonNode> lines = new ArrayList<>();
     for (String line : Files.readAllLines(file)) {
@@ -37,14 +37,21 @@ class HistoryWriterTest {
     assertThat(lines.stream().collect(groupingBy(HistoryWriterTest::listFields, counting())))
         .isEqualTo(
             Map.of(
-                "deposit: wallet amount", 1050L,
+                "deposit: wallet amount",
+                1050L,
                 "allowance: wallet allowance_id ceiling start_us end_us",
-                    (long) history.plan().allowances().size(),
-                "payment: payment_id payer allowance_id serial payee amount kind", intactCount,
-                "upload: payment_id intact gateway start_us end_us outcome verdict_sha256", 20_000L,
-                "read: wallet gateway start_us end_us balance escrow", 5000L,
-                "snapshot: start_us end_us balance_total escrow_total", 1L,
-                "final: wallet balance escrow", 1050L));
+                (long) history.plan().allowances().size(),
+                "payment: payment_id payer allowance_id serial payee amount kind",
+                intactCount,
+                "upload: payment_id intact gateway start_us end_us outcome verdict_sha256 accepted_us"
+                    + " accepting_gateway decided_us",
+                20_000L,
+                "read: wallet gateway start_us end_us balance escrow",
+                5000L,
+                "snapshot: start_us end_us balance_total escrow_total",
+                1L,
+                "final: wallet balance escrow",
+                1050L));
     assertThat(lines.stream().map(line -> line.path("outcome").asText()).distinct())
         .contains("settled", "forged", "tampered", "serial_conflict", "null");
   }
