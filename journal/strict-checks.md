@@ -1,0 +1,27 @@
+# The checks excused what they should have found
+
+Known bug 26. An independent model, reading the checkers, found that the benchmark and `tools/history-check` passed several of 0.6.0's bugs by construction.
+
+| Excuse of 0.6.0 | Now |
+|---|---|
+| A hang-up whose gateway refused or delayed anything within 3 s. Under overload that was nearly every one. | It must be decided within 30 s. So must an upload that was answered as in progress. |
+| A hang-up was timed only if no other copy was read, and only by reads after the load | The time in each receipt is compared with every accepted attempt |
+| Any late settlement after an election, a retry or a fault, or with over 12 gateways. The history check had no such rule at all. | The history check excuses none. The benchmark excuses the report interval, and the time until earlier uploads are decided. |
+| A `pending` packet's delay or loss with its gateway, or after one damaged bit of its spool | Only together with a node |
+| Any two faulted or catching-up nodes were an outage for all payments. In the benchmark each outage restarted the 30 s. | Only a majority of the payer's or payee's shard, and only for its length |
+
+## What has no fix
+
+- **`outage`** is P2's own condition.
+- **`gateway_loss`.** Between reading a packet and its first fsync, only memory has it. A gateway that reaches no node can store it nowhere but on its own disk.
+  The phone has no answer that lets it delete the packet.
+- **`gateway_down`.** A packet that is only on a stopped or cut-off gateway cannot reach its shard.
+- **`both_copies`.** `pending` is given while a shard has no majority, so it cannot wait for a majority of copies. A client cannot see which node has the copy, so any node counts.
+- **`refusal`.** No order of work settles more than 30 s of capacity within 30 s.
+
+The benchmark's **`report_interval`** and **`backlog`** are different: they are a documented limit of P3, which a time of arrival in each payment would end.
+They are bounded and counted, and the history check does not have them.
+
+## Tests
+
+`HistoryCheckerTest` and `test_checks.py` give each rule a history that just violates it, and each excuse one that only it covers.
