@@ -8,9 +8,10 @@ import os
 import random
 import re
 import shutil
+import signal
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 
 from proxies import Link, Mode, Proxies
@@ -35,7 +36,10 @@ def wait_until(predicate: Callable[[], object], description: str, timeout_s: flo
 
 def get_port(server: str) -> int:
     """Returns the first of the server's ports."""
-    return BASE_PORT + 10 * (*SERVERS, FOLLOWER).index(server)
+    names = (*SERVERS, FOLLOWER)
+    is_added_node = server not in names
+    index = len(names) + int(server.split("-")[1]) if is_added_node else names.index(server)
+    return BASE_PORT + 10 * index
 
 
 def get_monitoring_port(server: str) -> int:
@@ -75,13 +79,20 @@ class Cluster:
             "XDG_STATE_HOME": str(directory.parent / "state"),
         }
 
-    def create_servers(self, *command: object) -> str:
-        """Runs command, `init` or `backup restore`, starts the servers, and returns its output."""
-        nodes = ",".join(f"{self.host}:{get_port(node)}@zone-{node}" for node in NODES)
-        gateways = ",".join(f"{self.host}:{get_port(gateway)}" for gateway in GATEWAYS)
-        output = self.run_command(
-            *command, "--directory", self.directory, "--nodes", nodes, "--gateways", gateways
-        )
+    def create_servers(self, *command: object) -> None:
+        self.write_directories(*command)
+        self.start_servers()
+
+    def write_directories(self, *command: object, bank_gateways: Collection[str] = ()) -> str:
+        """Runs command, `init` or `backup restore`, and returns its output.
+
+        With bank_gateways, the other gateways serve only phones.
+        """
+        options = [f"--nodes={self.host}:{get_port(node)}@zone-{node}" for node in NODES] + [
+            f"--{'bank-' if name in bank_gateways else ''}gateways={self.host}:{get_port(name)}"
+            for name in GATEWAYS
+        ]
+        output = self.run_command(*command, "--directory", self.directory, *options)
         for index, server in enumerate(SERVERS):
             config_file = self.directory / server / f"{server.split('-')[0]}.json"
             config = json.loads(config_file.read_text())
@@ -91,14 +102,25 @@ class Cluster:
                 if link.client_index == index
             }
             config_file.write_text(json.dumps(config))
-            self.start_server(server)
-        self.wait_until_healthy()
         return output
 
-    def restore_backup(self, backup_directory: Path, source: "Cluster") -> str:
+    def start_servers(self) -> None:
+        for server in SERVERS:
+            self.start_server(server)
+        self.wait_until_healthy()
+
+    def restore_backup(
+        self, backup_directory: Path, source: "Cluster", bank_gateways: Collection[str] = ()
+    ) -> str:
         """Returns the feed cursor of the last event that the backup has."""
         keys_option = f"--offline-keys={source.directory / 'offline'}"
-        output = self.create_servers("backup", "restore", backup_directory, keys_option)
+        command = "backup", "restore", backup_directory, keys_option
+        output = self.write_directories(*command, bank_gateways=bank_gateways)
+        spool_directory = self.directory / GATEWAYS[0] / "data/spool"
+        spool_directory.mkdir(parents=True, exist_ok=True)
+        for spool_file in source.directory.glob("gateway-*/data/spool/*.spool"):
+            shutil.copy(spool_file, spool_directory)
+        self.start_servers()
         return str(re.findall(r"cursor ([\d-]+)", output)[0])
 
     def wait_until_healthy(self) -> None:
@@ -164,8 +186,15 @@ class Cluster:
             "NO_FAKE_STAT": "1",
         }
 
-    def start_process(self, name: str, *arguments: object, java_option: str = "") -> None:
+    def start_process(
+        self,
+        name: str,
+        *arguments: object,
+        java_option: str = "",
+        extra_environment: dict[str, str] | None = None,
+    ) -> None:
         environment = {**self._environment, "OFFPAY_JAVA_OPTS": f"{JAVA_OPTIONS} {java_option}"}
+        environment |= extra_environment or {}
         if self._has_fault_hooks:
             environment |= self._create_clock_environment(name)
         with (self.directory / f"{name}.log").open("a") as log:
@@ -178,11 +207,24 @@ class Cluster:
             )
 
     def stop_process(self, name: str, signal_number: int) -> None:
-        process = self.processes[name]
-        if process.poll() is not None:
-            raise RuntimeError(f"{name} had exited by itself with status {process.returncode}")
-        process.send_signal(signal_number)
-        wait_for_exit(process)
+        self.stop_processes([name], signal_number)
+
+    def stop_processes(self, names: list[str], signal_number: int) -> None:
+        for name in names:
+            process = self.processes[name]
+            if process.poll() is not None:
+                raise RuntimeError(f"{name} had exited by itself with status {process.returncode}")
+            process.send_signal(signal_number)
+        for name in names:
+            wait_for_exit(self.processes[name])
+
+    @contextlib.contextmanager
+    def pause_server(self, server: str) -> Iterator[None]:
+        process = self.processes[server]
+        process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+        yield
+        process.send_signal(signal.SIGCONT)
 
     def set_network_mode(self, server: str, mode: Mode) -> None:
         self._proxies.set_mode(SERVERS.index(server), mode)
@@ -213,10 +255,11 @@ class Cluster:
                 return response.read().decode()
         return None
 
+    def is_ready(self, server: str) -> bool:
+        return self.fetch_monitoring_page(server, "/ready") is not None
+
     def wait_until_ready(self, server: str) -> None:
-        wait_until(
-            lambda: self.fetch_monitoring_page(server, "/ready") is not None, f"{server} is ready"
-        )
+        wait_until(lambda: self.is_ready(server), f"{server} is ready")
 
     def close(self) -> None:
         for process in self.processes.values():

@@ -16,7 +16,7 @@ SPOOL_DELAY_US = 3 * SECOND_US
 DEADLINE_TOLERANCE_US = 2 * SECOND_US
 
 DISK_LOSS_ACTIONS = ("wipe", "rollback")
-CRASH_ACTIONS = ("kill", "power_loss", *DISK_LOSS_ACTIONS)
+CRASH_ACTIONS = ("kill", "reboot", "power_loss", *DISK_LOSS_ACTIONS)
 # A server that is only slow excuses no late payment.
 SLOWDOWN_ACTIONS = ("delay", "slow_disk", "stutter")
 
@@ -162,6 +162,7 @@ def add_uptime(start_us: float, uptime_us: int, downtimes: Iterable[Interval]) -
 
 
 def parse_conditions(report: dict[str, Any], gateway_count: int) -> Conditions:
+    """Reads the benchmark's faults and shard_replicas, or the Recorder's fields instead."""
     faults = tuple(
         Fault(
             server["server"],
@@ -171,9 +172,9 @@ def parse_conditions(report: dict[str, Any], gateway_count: int) -> Conditions:
             + (fault["recovered_after_s"] * SECOND_US if fault["action"] in CRASH_ACTIONS else 0),
             server["end_us"],
         )
-        for fault in report["faults"]
+        for fault in report.get("faults", [])
         for server in fault["servers"]
-    )
+    ) + tuple(Fault(**fields) for fields in report.get("server_faults", []))
     placements = [Placement(*fields) for fields in report.get("placements", [])] + [
         Placement(shard, [f"node-{node_id}" for node_id in node_ids])
         for shard, node_ids in enumerate(report.get("shard_replicas", []))

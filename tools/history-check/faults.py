@@ -54,7 +54,7 @@ class FaultInjector:
 
     def start(self, tasks: Tasks) -> None:
         for server in SERVERS:
-            with self._pause_server(server):
+            with self._cluster.pause_server(server):
                 directory = self._get_data_directory(server)
                 shutil.copytree(directory, directory.with_name("old-data"))
         for target, servers in (("node", NODES), ("gateway", GATEWAYS)):
@@ -125,14 +125,6 @@ class FaultInjector:
     def _get_data_directory(self, server: str) -> Path:
         return self._cluster.directory / server / "data"
 
-    @contextlib.contextmanager
-    def _pause_server(self, server: str) -> Iterator[None]:
-        process = self._cluster.processes[server]
-        process.send_signal(signal.SIGSTOP)
-        os.waitid(os.P_PID, process.pid, os.WSTOPPED)
-        yield
-        process.send_signal(signal.SIGCONT)
-
     def _inject_fault(self, server: str, action: str, at_s: int, duration_s: int) -> None:
         time.sleep(at_s)
         if server == DURABLE_GATEWAY and action in DISK_LOSS_ACTIONS:
@@ -151,11 +143,11 @@ class FaultInjector:
 
     def _apply_action(self, server: str, action: str, duration_s: int) -> None:
         if action == "pause":
-            with self._pause_server(server):
+            with self._cluster.pause_server(server):
                 time.sleep(duration_s)
         elif action == "stutter":
             for _ in range(round(duration_s / 0.4)):
-                with self._pause_server(server):
+                with self._cluster.pause_server(server):
                     time.sleep(0.3)
                 time.sleep(0.1)
         elif action == "slow_disk":

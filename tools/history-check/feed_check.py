@@ -1,4 +1,4 @@
-"""Compares the ledger feeds before and after a restore, by docs/integration/banking.md."""
+"""Compares ledger feeds before and after faults or a restore, by docs/integration/banking.md."""
 
 from itertools import pairwise
 from typing import Any, NamedTuple
@@ -28,6 +28,30 @@ def read_feed(client: Client, cursor: str = "0") -> Feed:
             events_by_shard.setdefault(event["shard"], []).append(event)
         cursor, has_more = page["next_cursor"], page["has_more"]
     return Feed(events_by_shard, cursor)
+
+
+class FeedConsumer:
+    """Follows the feed, whose events must never change."""
+
+    def __init__(self, client: Client) -> None:
+        self._client = client
+        self._feed = Feed({}, "0")
+
+    def read_new_events(self) -> None:
+        new_feed = read_feed(self._client, self._feed.end_cursor)
+        for shard, events in new_feed.events_by_shard.items():
+            self._feed.events_by_shard.setdefault(shard, []).extend(events)
+        self._feed = self._feed._replace(end_cursor=new_feed.end_cursor)
+
+    def verify_events(self) -> None:
+        """Needs an idle ledger."""
+        self.read_new_events()
+        whole_feed = read_feed(self._client)
+        require_equal("the cursor", whole_feed.end_cursor, self._feed.end_cursor)
+        for shard, events in whole_feed.events_by_shard.items():
+            for event, expected in zip(events, self._feed.events_by_shard[shard], strict=True):
+                require_equal(f"the next event of shard {shard}", event, expected)
+        log_progress(f"the feed up to {whole_feed.end_cursor} equals what its consumer had read")
 
 
 def verify_restored_feed(client: Client, former_feed: Feed, restore_cursor: str) -> None:

@@ -73,6 +73,8 @@ class Operations:
         self.repeatable_writes: list[AnsweredWrite] = []
         # Each wallet's changes in their order, in the form that repeats them after a restore.
         self.status_changes: dict[str, list[dict[str, Any]]] = {}
+        # By wallet id, the key of its registration and the request that replaced it.
+        self.key_replacements: dict[str, tuple[WalletKey, Request]] = {}
         self._initial_totals = client.execute_request(Request("POST", "/v1/bank/snapshots"))
 
     def create_wallet(self, opening_balance: int) -> Wallet:
@@ -86,10 +88,23 @@ class Operations:
         for _ in range(12):
             wallet_id = self.create_wallet(1).wallet_id
             for status in random.choices(["active", "blocked", "frozen"], k=5):
-                body = {"status": status, "external_reference": uuid.uuid4().hex}
-                answer = self.client.execute_request(create_status_request(wallet_id, body))
-                change = {**body, "applied_at_millis": answer["time_millis"]}
-                self.status_changes.setdefault(wallet_id, []).append(change)
+                self.change_status(wallet_id, status)
+
+    def change_status(self, wallet_id: str, status: str) -> None:
+        body = {"status": status, "external_reference": uuid.uuid4().hex}
+        answer = self.client.execute_request(create_status_request(wallet_id, body))
+        change = {**body, "applied_at_millis": answer["time_millis"]}
+        self.status_changes.setdefault(wallet_id, []).append(change)
+
+    def replace_key(self, wallet: Wallet) -> None:
+        """Supports one replacement for each wallet."""
+        target, key = f"/v1/bank/wallets/{wallet.wallet_id}", WalletKey()
+        key_version = self.client.execute_request(Request("GET", target))["key_version"]
+        body = {"expected_key_version": key_version, "public_key": key.public_key.hex()}
+        request = Request("POST", f"{target}/key-replacements", body)
+        self.client.execute_request(request)
+        self.key_replacements[wallet.wallet_id] = wallet.key, request
+        wallet.key = key
 
     def transfer_funds(self, kind: str, wallet: Wallet, amount: int) -> None:
         """kind is "deposit" or "withdrawal"."""

@@ -1,4 +1,4 @@
-"""Writes a history and a report in the formats of `offpay bench`."""
+"""Writes a history in the format of `offpay bench`, and a report of its conditions."""
 
 import json
 import threading
@@ -38,9 +38,6 @@ class Recorder:
 
     def close(self) -> None:
         self._output.close()
-        faults = [
-            {"action": fault.action, "servers": [fault._asdict()], "recovered_after_s": 0}
-            for fault in self.faults
-        ]
-        report = {"faults": faults, "upload_deadlines_us": self.upload_deadlines_us}
+        faults = [fault._asdict() for fault in self.faults]
+        report = {"server_faults": faults, "upload_deadlines_us": self.upload_deadlines_us}
         self.report_file.write_text(json.dumps({**report, "placements": self.placements}))

@@ -2,6 +2,7 @@
 
 import random
 from collections.abc import Callable, Iterable
+from dataclasses import replace
 
 from client import RETRYABLE_STATUSES, Client, Request, generate_attempts
 from cluster import Cluster
@@ -70,8 +71,11 @@ class RestoreCheck:
         random.shuffle(status_requests)
         self._send_writes(status_requests[::2])
         for wallet in operations.wallets:
-            wallet_id = self._client.register_wallet(wallet.reference, wallet.key).wallet_id
+            key, replacement = operations.key_replacements.get(wallet.wallet_id, (wallet.key, None))
+            wallet_id = self._client.register_wallet(wallet.reference, key).wallet_id
             require_equal(f"the id of wallet {wallet.reference}", wallet_id, wallet.wallet_id)
+            if replacement:
+                self._send_write(replacement, "write_open")
         self._send_writes(status_requests[1::2])
         self._repeat_writes("refund")
         self._repeat_writes("deposit")
@@ -86,12 +90,23 @@ class RestoreCheck:
         for wallet_id, changes in operations.status_changes.items():
             details = self._client.execute_request(Request("GET", f"/v1/bank/wallets/{wallet_id}"))
             require_equal(f"the status after {changes}", details["status"], changes[-1]["status"])
+        self._verify_replaced_keys()
         self._cluster.run_command("audit", "--full")
         log_progress(
             f"{len(later_copies)} later payments, {len(self._claimed_copies)} of them as claims,"
             f" restored the totals of all {len(expected_totals)} wallets"
-            f" and {len(operations.status_changes)} statuses"
+            f", {len(operations.status_changes)} statuses"
+            f" and {len(operations.key_replacements)} replaced keys"
         )
+
+    def _verify_replaced_keys(self) -> None:
+        for wallet in self._operations.wallets:
+            if replacement := self._operations.key_replacements.get(wallet.wallet_id):
+                target = f"/v1/wallets/{wallet.wallet_id}/balance"
+                for key, expected_status in (wallet.key, 200), (replacement[0], 401):
+                    request = Request("GET", target, signer=replace(wallet, key=key))
+                    status, _ = self._client.retry_request(request)
+                    require_equal(f"the status of {request}", status, expected_status)
 
     def _fetch_verdicts(self, copies: list[Copy]) -> list[bytes]:
         verdicts = self._sync_client.fetch_verdicts([copy.packet for copy in copies])

@@ -33,12 +33,14 @@ def record_history(scenario: Scenario, distribution: Path, directory: Path) -> i
         f"--nodes={scenario.node_count}",
         f"--gateways={scenario.gateway_count}",
     ]
-    environment = {
-        "OFFPAY_NODE_JAVA_OPTS": SERVER_JAVA_OPTIONS,
-        "OFFPAY_GATEWAY_JAVA_OPTS": SERVER_JAVA_OPTIONS,
-        **os.environ,
-        "OFFPAY_JAVA_OPTS": f"-Djava.io.tmpdir={directory.resolve()}",
-    }
+    environment = {**os.environ, "OFFPAY_JAVA_OPTS": f"-Djava.io.tmpdir={directory.resolve()}"}
+    if scenario.server_cpus:
+        server_cpus = set(map(int, scenario.server_cpus.split(",")))
+        generator_cpus = ",".join(map(str, os.sched_getaffinity(0) - server_cpus))
+        command = ["taskset", "-c", generator_cpus, *command, f"--cpus={scenario.server_cpus}"]
+    else:
+        for name in ("OFFPAY_NODE_JAVA_OPTS", "OFFPAY_GATEWAY_JAVA_OPTS"):
+            environment.setdefault(name, SERVER_JAVA_OPTIONS)
     with (
         (directory / "bench.log").open("w") as log,
         subprocess.Popen(command, cwd=directory, env=environment, stdout=log, stderr=log) as bench,
@@ -59,11 +61,18 @@ def link_server_logs(directory: Path) -> None:
 
 
 def run_scenario(distribution: Path, output_directory: Path, seed: int) -> bool:
-    """Returns whether the benchmark and the independent check both passed."""
     directory = output_directory / f"seed-{seed}"
+    return record_and_check(generate_scenario(seed), distribution, directory)
+
+
+def record_and_check(
+    scenario: Scenario, distribution: Path, directory: Path, *check_options: str
+) -> bool:
+    """Returns whether the benchmark and the independent check both passed."""
     directory.mkdir()
-    bench_status = record_history(generate_scenario(seed), distribution, directory)
-    command = [str(TOOL_DIRECTORY / "check_history.py"), "history.jsonl", "--report=report.json"]
+    bench_status = record_history(scenario, distribution, directory)
+    checker = str(TOOL_DIRECTORY / "check_history.py")
+    command = [checker, "history.jsonl", "--report=report.json", *check_options]
     with (directory / "check.log").open("w") as log:
         check_status = subprocess.call(command, cwd=directory, stdout=log, stderr=log)
     print(f"{directory}: exit status {bench_status} (bench), {check_status} (check)", flush=True)

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
 
-from client import Client, Request
+from client import Client
 from cluster import FOLLOWER, GATEWAYS, NODES, Cluster, wait_until
 from conditions import Fault
 from feed_check import read_feed, verify_restored_feed
@@ -56,19 +56,14 @@ def restart_server(
 
 
 def change_accounts(traffic: Traffic) -> None:
-    """Freezes wallets that have allowances and replaces their keys, for the replica comparison."""
+    """Freezes wallets that have allowances and replaces their keys."""
     operations = traffic.operations
     for _ in range(6):
         wallet = operations.client.register_wallet(f"frozen-{get_time_us()}", WalletKey())
         operations.transfer_funds("deposit", wallet, OPENING_BALANCE)
         operations.upload_copies(operations.create_payments(wallet, traffic.payees))
-        wallet.key = WalletKey()
-        client, target = operations.client, f"/v1/bank/wallets/{wallet.wallet_id}"
-        key_version = client.execute_request(Request("GET", target))["key_version"]
-        body = {"expected_key_version": key_version, "public_key": wallet.key.public_key.hex()}
-        client.execute_request(Request("POST", f"{target}/key-replacements", body))
-        body = {"status": "frozen", "external_reference": "freeze"}
-        client.execute_request(Request("POST", f"{target}/status-changes", body))
+        operations.replace_key(wallet)
+        operations.change_status(wallet.wallet_id, "frozen")
         operations.wallets.append(wallet)
 
 
@@ -150,6 +145,9 @@ def run_upgrade(arguments: argparse.Namespace) -> bool:
         log_progress("started the load on the old release")
         wait_for_follower(cluster)
         cluster.run_command("keys", "rotate", "signing", "sealing")
+        compare_replicas(cluster, traffic)
+        with traffic.snapshot_lock:
+            cluster.run_command("backup", "create", directory / "old-backup")
 
         cluster.stop_process(FOLLOWER, signal.SIGTERM)
         with use_distribution(cluster, new):
@@ -163,27 +161,24 @@ def run_upgrade(arguments: argparse.Namespace) -> bool:
         wait_until(lambda: count_accepted_datagrams(cluster), "a gateway accepts a datagram")
         cluster.distribution = new
         change_gateway_roles(cluster, traffic, bank=[GATEWAYS[-1]], public=list(GATEWAYS[:-1]))
-        change_gateway_roles(cluster, traffic, both=list(GATEWAYS))
         cluster.run_command("keys", "rotate", "signing", "sealing")
         wait_for_follower(cluster)
         saved_until_us = read_saved_time(cluster)
         cluster.stop_process(FOLLOWER, signal.SIGTERM)
         time.sleep(DOWNTIME_S)
         operations.change_statuses()
+        change_accounts(traffic)
         traffic.finish()
         is_valid = check_history(operations.recorder)
         # The history does not record these wallets, so they move no money while it is recorded.
         verify_wallets(cluster, wallets, old)
         cluster.run_command("audit", "--full")
-        cluster.run_command("backup", "verify", directory / "backup")
-        # A recovery repeats each registration with the wallet's key, which these have replaced.
-        operations.wallets = [
-            wallet for wallet in operations.wallets if not wallet.reference.startswith("frozen-")
-        ]
+        for name in ("old-backup", "backup"):
+            cluster.run_command("backup", "verify", directory / name)
         totals = read_totals(client, operations)
         feed = read_feed(client)
     with closing(Cluster(new, directory / "restored")) as restored:
-        restore_cursor = restored.restore_backup(directory / "backup", cluster)
+        restore_cursor = restored.restore_backup(directory / "backup", cluster, GATEWAYS[-1:])
         restore_check = RestoreCheck(restored, operations, saved_until_us)
         restore_check.verify_saved_answers()
         restore_check.verify_recovery(totals)

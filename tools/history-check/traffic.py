@@ -35,7 +35,14 @@ def split_batches(copies: list[Copy]) -> list[list[Copy]]:
 class Traffic:
     """While is_upgraded is false, this relies on no promise that release 0.4.0 lacks."""
 
-    def __init__(self, operations: Operations, payments_per_s: int, is_upgraded: bool) -> None:
+    def __init__(
+        self,
+        operations: Operations,
+        payments_per_s: int,
+        is_upgraded: bool,
+        expiring_fraction: float = 0.3,
+    ) -> None:
+        self._expiring_fraction = expiring_fraction
         self.operations = operations
         self.is_upgraded = is_upgraded
         # Nodes keep only four snapshots, so an audit holds this lock to keep its own.
@@ -85,7 +92,7 @@ class Traffic:
         # A backlog of 8 s keeps uploads going while no allowance can be issued.
         if self._backlog.qsize() < 8 * self._batches_per_s:
             kind = random.choices(["valid", "overspend", "serial_conflict"], [18, 1, 1])[0]
-            is_expiring = kind == "valid" and random.random() < 0.3
+            is_expiring = kind == "valid" and random.random() < self._expiring_fraction
             lifetime_s = random.randint(5, MAX_LIFETIME_S) if is_expiring else 0
             payer = random.choice(self.payers)
             if kind != "valid":

@@ -16,11 +16,12 @@ FAULT_COUNTS = {"node": 17, "gateway": 11}
 
 @dataclass(frozen=True)
 class Scenario:
-    """A workload and the size of the cluster that runs it."""
+    """A workload and its cluster. Servers on server_cpus have the shipped JVM options."""
 
     node_count: int
     gateway_count: int
     workload: dict[str, Any]
+    server_cpus: str = ""
 
 
 def generate_scenario(seed: int) -> Scenario:
