@@ -139,6 +139,32 @@ class PersistenceTest {
   }
 
   @Test
+  void open_anyHeaderBitFlipped_keepsThePacketsAndRepairsTheFile() throws IOException {
+    useRelay(relay -> relay.addOwnPacket(fixture.createPacket()));
+    byte[] intact = Files.readAllBytes(file);
+
+    for (int bit = 0; bit < Long.SIZE; bit++) {
+      byte[] damaged = intact.clone();
+      damaged[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+      Files.write(file, damaged);
+      useRelay(relay -> assertThat(relay.getPacketCount()).isOne());
+      assertThat(file).hasBinaryContent(intact);
+    }
+  }
+
+  @Test
+  void open_truncatedZeroedOrForeignFile_refusesOnlyTheForeignOne() throws IOException {
+    for (byte[] content : List.of(new byte[0], new byte[] {'O', 'P'}, new byte[4_096])) {
+      Files.write(file, content);
+      useRelay(relay -> assertThat(relay.getPacketCount()).isZero());
+    }
+    Files.writeString(file, "SQLite format 3");
+
+    assertThatThrownBy(() -> useRelay(relay -> {})).hasMessageContaining("not a relay store");
+    assertThat(file).hasContent("SQLite format 3");
+  }
+
+  @Test
   void open_storeOfAnotherBank_namesBothBanks() throws IOException {
     useRelay(relay -> relay.addOwnPacket(fixture.createPacket()));
     BankKeys otherKeys = new RelayFixture(2).keys;

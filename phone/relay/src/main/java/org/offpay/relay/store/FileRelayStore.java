@@ -50,7 +50,12 @@ public final class FileRelayStore implements RelayStore, Closeable {
       replaceRecords(List.of());
     }
     ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
+    boolean isRepaired = hasDamagedHeader(content.duplicate());
     List<RelayRecord> records = parseRecords(file, content);
+    if (isRepaired) {
+      replaceRecords(records);
+      return records;
+    }
     try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
       channel.truncate(content.position());
     }
@@ -85,7 +90,11 @@ public final class FileRelayStore implements RelayStore, Closeable {
 
   /** Leaves {@code content} at the end of the last valid record. */
   private static List<RelayRecord> parseRecords(Path file, ByteBuffer content) throws IOException {
-    requireFileHeader(file, content);
+    if (hasDamagedHeader(content.duplicate())) {
+      ((Buffer) content).position(Math.min(FILE_HEADER_LENGTH, content.limit()));
+    } else {
+      requireFileHeader(file, content);
+    }
     List<RelayRecord> records = new ArrayList<>();
     int validLength = content.position();
     for (byte[] body = readBody(content); body != null; body = readBody(content)) {
@@ -97,9 +106,22 @@ public final class FileRelayStore implements RelayStore, Closeable {
     return records;
   }
 
+  /** Tells damage from another kind of file, and from a later version, whose number is even. */
+  private static boolean hasDamagedHeader(ByteBuffer content) {
+    if (content.remaining() < FILE_HEADER_LENGTH) {
+      return true;
+    }
+    int magic = content.getInt();
+    int version = content.getInt();
+    return magic == MAGIC
+        ? version != VERSION && (version == 0 || version % 2 != 0)
+        : (magic == 0 && version == 0) || readBody(content) != null;
+  }
+
   private static void requireFileHeader(Path file, ByteBuffer content) throws IOException {
-    if (content.remaining() < FILE_HEADER_LENGTH || content.getInt() != MAGIC) {
-      throw new IOException(file + " is not a relay store");
+    if (content.getInt() != MAGIC) {
+      throw new IOException(
+          file + " is not a relay store; if it is a damaged one, deleting it loses no own payment");
     }
     int version = content.getInt();
     if (version != VERSION) {
