@@ -8,4 +8,6 @@
 
 **Test.** `ByteBudgetTest.tryReserve_otherRequestHasWaitedUnread_evictsItIfItsClientSentLittle`. The script failed before. The six now settle after 0.9 to 9.3 s.
 
-**What remains.** Release 0.6.0 answered within 0.2 s. By the code, uploads that stall after well over 48 KiB still hold their length for 5 s each, so thousands of them delay other large uploads. Small ones are not affected.
+**Second fix.** Release 0.6.0 answered within 0.2 s, and no eviction rule can match that: a stalled client looks like a slow one for 5 s. But its reservation is unused memory. An upload without room for its whole length is now read on and charged for what has arrived, up to a quarter of the share for all such parts. Without that cap, parts could fill the share and none would complete. The six settle after 0.1 to 0.2 s. The test is `UploadHandlerTest.post_stalledUploadsHaveReservedAllRoom_passesThemBeforeTheyAreLate`.
+
+**What remains.** By the code, uploads that stall at once with more than that quarter (24 MiB for each GiB of heap) beyond their first 16 KiB still delay other large uploads until they are evicted. Small ones are not affected.

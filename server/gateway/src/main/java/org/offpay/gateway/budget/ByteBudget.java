@@ -12,6 +12,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -123,6 +124,9 @@ public final class ByteBudget {
     long nextSequence;
     long usedBytes;
 
+    /** The part of {@code usedBytes} that {@link Lease#tryResizePartial} has charged. */
+    long partialBytes;
+
     Share(long capacityBytes) {
       this.capacityBytes = capacityBytes;
     }
@@ -136,6 +140,7 @@ public final class ByteBudget {
   public final class Lease {
     private final Share share;
     private long chargedBytes;
+    private long partialBytes;
     private @Nullable Runnable evictor;
     private long evictableSinceNanos;
     private long deadlineNanos;
@@ -148,11 +153,49 @@ public final class ByteBudget {
 
     /** Returns false, and changes nothing, if evicting stalled clients does not make room. */
     public boolean tryResize(long byteCount) {
+      return tryResizeIf(
+          byteCount,
+          byteCount <= MAX_SMALL_REQUEST_BYTES,
+          requiredBytes ->
+              hasRoom(requiredBytes, share.usedBytes - chargedBytes, share.capacityBytes));
+    }
+
+    /**
+     * Charges the part of a body that has arrived, when there is no room for all of it. Such parts
+     * take at most a quarter of the share, so some whole bodies always fit, and they leave another
+     * quarter to small requests.
+     */
+    public boolean tryResizePartial(long byteCount) {
+      synchronized (share) {
+        long quarterBytes = share.capacityBytes / 4;
+        boolean isCharged =
+            tryResizeIf(
+                byteCount,
+                /* isSmallRequest= */ false,
+                requiredBytes ->
+                    share.partialBytes - partialBytes + requiredBytes <= quarterBytes
+                        && share.usedBytes - chargedBytes + requiredBytes <= 3 * quarterBytes);
+        if (isCharged) {
+          setPartialBytes(chargedBytes);
+        }
+        return isCharged;
+      }
+    }
+
+    /** For a stopping gateway, whose other shares are idle: admits up to 1.5 times the share. */
+    public boolean tryResizeAtStop(long byteCount) {
+      return tryResizeIf(
+          byteCount,
+          /* isSmallRequest= */ false,
+          requiredBytes ->
+              share.usedBytes - chargedBytes + requiredBytes <= 3 * share.capacityBytes / 2);
+    }
+
+    private boolean tryResizeIf(long byteCount, boolean isSmallRequest, LongPredicate hasRoom) {
       long requiredBytes = byteCount + REQUEST_OVERHEAD_BYTES;
       synchronized (share) {
-        while (requiredBytes > chargedBytes
-            && !hasRoom(requiredBytes, share.usedBytes - chargedBytes, share.capacityBytes)) {
-          if (!evictLease(byteCount <= MAX_SMALL_REQUEST_BYTES)) {
+        while (requiredBytes > chargedBytes && !hasRoom.test(requiredBytes)) {
+          if (!evictLease(isSmallRequest)) {
             return false;
           }
         }
@@ -161,11 +204,17 @@ public final class ByteBudget {
       }
     }
 
+    private void setPartialBytes(long byteCount) {
+      share.partialBytes += byteCount - partialBytes;
+      partialBytes = byteCount;
+    }
+
     /** Charges {@code byteCount} even beyond the share, which then admits nothing else. */
     public void forceResize(long byteCount) {
       synchronized (share) {
         share.usedBytes += byteCount + REQUEST_OVERHEAD_BYTES - chargedBytes;
         chargedBytes = byteCount + REQUEST_OVERHEAD_BYTES;
+        setPartialBytes(0);
       }
     }
 
@@ -229,6 +278,7 @@ public final class ByteBudget {
         preventEviction();
         share.usedBytes -= chargedBytes;
         chargedBytes = 0;
+        setPartialBytes(0);
       }
     }
 

@@ -29,6 +29,7 @@ import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
@@ -60,6 +61,9 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   /** After these, an upload that has arrived whole is refused if its client is still connected. */
   private static final int MAX_ADMISSION_RETRIES = 3;
 
+  /** At a stop, an upload that had waited is closed after this time without input. */
+  private static final long STOP_STALL_MILLIS = 1_000;
+
   private static final int RESPONSE_SLICE_BYTES = 16 << 10;
 
   /** A read with a longer response gets 429 if the budget has no room for that. */
@@ -88,6 +92,12 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   private @Nullable ByteBuf unadmittedPrefix;
 
   private int admissionRetryCount;
+  private boolean isAwaitingAdmission;
+
+  /**
+   * From the upload's first wait for admission until its handler has run, or its body is discarded.
+   */
+  private boolean isUploadDelayed;
 
   /** The length of the upload whose handler runs, until its client's disconnect is recorded. */
   private int runningUploadBytes;
@@ -156,6 +166,7 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
     if (!isResponding) {
       channel.close();
     }
+    closeIfStalled(-1);
     return channel.closeFuture();
   }
 
@@ -203,11 +214,16 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Phones lose their connections all the time. */
+  /**
+   * Phones lose their connections all the time. A waiting upload may have arrived whole before a
+   * reset, so that only ends its input: the channel reports the end after any failed read.
+   */
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
     logger.debug("A connection failed", error);
-    closeSocket();
+    if (!(error instanceof IOException && body != null && decoder.isPaused())) {
+      closeSocket();
+    }
   }
 
   private void readMessage(HttpObject message) {
@@ -248,35 +264,87 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
 
   /**
    * Reserves the whole body, or returns false after adding {@code chunk} to {@code prefix}. Without
-   * room the rest stays in the socket, because its client may have left and would miss a refusal.
+   * room even for that, the rest stays in the socket, because its client may have left and would
+   * miss a refusal.
    */
   private boolean admitUpload(BodyBuffer buffer, ByteBuf prefix, ByteBuf chunk, boolean isLast) {
     int arrivedBytes = prefix.readableBytes() + chunk.readableBytes();
     boolean isDue = isLast || arrivedBytes >= ADMISSION_PREFIX_BYTES;
-    if (isLast && isStopping) {
-      lease.forceResize(arrivedBytes);
-    }
-    if (isDue && lease.tryResize(isLast ? arrivedBytes : buffer.getMaxLength())) {
-      lease.recordWait(
-          TimeUnit.MILLISECONDS.toNanos(admissionRetryCount * ADMISSION_INTERVAL_MILLIS));
+    lease.recordWait(
+        TimeUnit.MILLISECONDS.toNanos(admissionRetryCount * ADMISSION_INTERVAL_MILLIS));
+    if (isDue && reserveUpload(isLast ? arrivedBytes : buffer.getMaxLength(), isLast)) {
       buffer.appendChunk(prefix);
       prefix.release();
       unadmittedPrefix = null;
       return true;
     }
-    if (isLast && admissionRetryCount >= MAX_ADMISSION_RETRIES && isInputOpen()) {
+    if (isLast
+        && arrivedBytes <= MAX_SMALL_BODY_BYTES
+        && admissionRetryCount >= MAX_ADMISSION_RETRIES
+        && isInputOpen()) {
       throw createOverloadError();
     }
     // A copy, because a short chunk can be a slice of a large buffer.
     unadmittedPrefix =
         (prefix.capacity() == 0 ? channel.alloc().directBuffer() : prefix).writeBytes(chunk);
-    if (isDue) {
-      decoder.pauseDecoding();
-      getEventLoop()
-          .schedule(() -> retryAdmission(isLast), ADMISSION_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-      isHandlerRunning = isLast;
+    if (!isDue) {
+      return false;
+    }
+    // Reading on shows which clients have stalled, and lets a fast one pass them.
+    if (!isLast && !isStopping && lease.tryResizePartial(arrivedBytes - ADMISSION_PREFIX_BYTES)) {
+      lease.allowEviction(this::evictConnection, arrivedBytes, buffer.getMaxLength());
+    } else {
+      delayUpload(isLast);
     }
     return false;
+  }
+
+  private boolean reserveUpload(int byteCount, boolean isComplete) {
+    if (lease.tryResize(byteCount)) {
+      return true;
+    }
+    if (isStopping) {
+      requireNonNull(request).getRoute().handler().prepareStop();
+    }
+    // A complete body is in memory anyway.
+    if (isComplete && (isStopping || lease.tryResizePartial(byteCount))) {
+      lease.forceResize(byteCount);
+      return true;
+    }
+    return isStopping && lease.tryResizeAtStop(byteCount);
+  }
+
+  private void delayUpload(boolean isLast) {
+    setUploadDelayed(true);
+    isAwaitingAdmission = true;
+    lease.preventEviction();
+    decoder.pauseDecoding();
+    getEventLoop()
+        .schedule(() -> retryAdmission(isLast), ADMISSION_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    isHandlerRunning = isLast;
+  }
+
+  private void setUploadDelayed(boolean isDelayed) {
+    if (isUploadDelayed != isDelayed) {
+      isUploadDelayed = isDelayed;
+      table.getMetrics().delayedUploadCount.addAndGet(isDelayed ? 1 : -1);
+    }
+  }
+
+  /** Keeps an upload that will not complete from delaying a stop. */
+  private void closeIfStalled(int previousLength) {
+    if (body == null) {
+      return;
+    }
+    int length =
+        body.getLength() + (unadmittedPrefix == null ? 0 : unadmittedPrefix.readableBytes());
+    if (isUploadDelayed && length == previousLength && !decoder.isPaused()) {
+      closeSocket();
+      return;
+    }
+    int nextLength = decoder.isPaused() ? -1 : length;
+    getEventLoop()
+        .schedule(() -> closeIfStalled(nextLength), STOP_STALL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   private void retryAdmission(boolean isLast) {
@@ -284,12 +352,13 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     admissionRetryCount++;
+    isAwaitingAdmission = false;
     try {
       readChunk(Unpooled.EMPTY_BUFFER, isLast);
     } catch (RuntimeException e) {
       handleFailure(e);
     }
-    if (unadmittedPrefix == null && !isLast) {
+    if (!isAwaitingAdmission && !isLast) {
       decoder.resumeDecoding(channel);
     }
   }
@@ -298,6 +367,7 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
     ReferenceCountUtil.release(unadmittedPrefix);
     unadmittedPrefix = null;
     body = null;
+    setUploadDelayed(false);
     lease.release();
   }
 
@@ -348,6 +418,7 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
     } catch (RuntimeException e) {
       handleFailure(e);
     }
+    setUploadDelayed(false);
   }
 
   private void handleFailure(RuntimeException error) {

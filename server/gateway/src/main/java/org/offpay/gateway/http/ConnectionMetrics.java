@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.Tags;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
@@ -26,6 +27,9 @@ final class ConnectionMetrics {
   private static final String PREFIX = "offpay.gateway.";
 
   final DisconnectSources disconnectSources = new DisconnectSources(System::nanoTime);
+
+  /** The uploads that have waited for the byte budget, and that no handler has got yet. */
+  final AtomicInteger delayedUploadCount = new AtomicInteger();
 
   private final MeterRegistry registry;
   private final Tags tags;

@@ -15,17 +15,24 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.DoublePredicate;
 import org.offpay.cluster.config.Address;
 import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.http.ConnectionMetrics.DropReason;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** An HTTP/1.1 server on one address. */
 public final class HttpListener implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(HttpListener.class);
+
   /** The acceptor limits the waiting time. An overflow would cost the client a SYN timeout. */
   private static final int BACKLOG_LENGTH = 16_384;
 
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(50);
   private static final int MAX_PLAIN_CONNECTION_COUNT = 256;
   private static final long PLAIN_BUDGET_BYTES = 128 << 20;
   private static final int SLOW_START_CONNECTION_COUNT = 8;
@@ -123,6 +130,19 @@ public final class HttpListener implements AutoCloseable {
     long deadlineNanos = System.nanoTime() + SHUTDOWN_TIMEOUT.toNanos();
     for (Future<?> closure : workers.stream().map(ConnectionWorker::closeConnections).toList()) {
       closure.awaitUninterruptibly(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    }
+    drainDelayedUploads();
+  }
+
+  /** The clients of uploads that wait for the byte budget may have left. */
+  private void drainDelayedUploads() {
+    long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+    for (int count; (count = metrics.delayedUploadCount.get()) > 0; ) {
+      if (System.nanoTime() - deadlineNanos >= 0) {
+        logger.error("Stopping discards {} uploads that were not read in time", count);
+        return;
+      }
+      LockSupport.parkNanos(DRAIN_POLL_INTERVAL.toNanos());
     }
   }
 

@@ -20,6 +20,12 @@ public interface RequestHandler {
   /** Runs once the body is complete, and must lead to one response. */
   void handleRequest(ServerRequest request);
 
+  /**
+   * Runs when a stopping listener has no room for an upload. From then on, the handler should
+   * release the memory of its requests as soon as it can.
+   */
+  default void prepareStop() {}
+
   /** Answers each thrown refusal, including the listener's own, such as a body over the limit. */
   default ServerResponse createRefusal(Problem problem) {
     return ServerResponse.ofProblem(problem);

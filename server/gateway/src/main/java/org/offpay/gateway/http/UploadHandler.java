@@ -90,6 +90,11 @@ public final class UploadHandler implements RequestHandler {
   }
 
   @Override
+  public void prepareStop() {
+    pipeline.prepareStop();
+  }
+
+  @Override
   public ServerResponse createRefusal(Problem problem) {
     countRefusal(problem);
     return problem.hasCode(ErrorCode.OVERLOADED)

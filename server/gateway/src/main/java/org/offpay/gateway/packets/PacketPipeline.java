@@ -94,9 +94,10 @@ public final class PacketPipeline implements AutoCloseable {
   private volatile double backlogRatio;
   private volatile boolean isBudgetFull;
   private volatile boolean isStopping;
+  private volatile boolean isClosing;
   private volatile boolean isClosed;
 
-  /** The packets that exist only in memory, or -1 before the first count while stopping. */
+  /** The packets that exist only in memory, or -1 before the first count while closing. */
   private volatile long volatilePacketCount = -1;
 
   /** Creates the pipeline and starts to replay {@code spool} through it. */
@@ -155,7 +156,13 @@ public final class PacketPipeline implements AutoCloseable {
       upload = new Upload(this, uploadedPackets, sender, scheduler.getNowNanos());
       uploads.add(upload);
     }
-    packets.submitPackets(upload.submission);
+    if (isStopping) {
+      for (int index = 0; index < uploadedPackets.size(); index++) {
+        upload.submission.recordResult(index, null, Partition.UNOPENED, scheduler.getNowNanos());
+      }
+    } else {
+      packets.submitPackets(upload.submission);
+    }
   }
 
   /**
@@ -248,12 +255,12 @@ public final class PacketPipeline implements AutoCloseable {
 
   private void checkTimeouts() {
     packets.refuseOverdueTasks();
-    boolean wasStopping = isStopping;
+    boolean wasClosing = isClosing;
     // A failover soon gives its shard's packets a verdict or pending, which is worth the wait.
     boolean skipsStragglers = !client.isFailingOver();
     List<Upload> current = copyUploads();
     current.forEach(upload -> upload.updateState(skipsStragglers));
-    if (wasStopping) {
+    if (wasClosing) {
       volatilePacketCount = current.stream().mapToLong(Upload::countVolatilePackets).sum();
     }
     long backlogCount = spool.getBacklogBytes(Partition.UNOPENED) / PacketHeader.PACKET_LENGTH;
@@ -336,11 +343,17 @@ public final class PacketPipeline implements AutoCloseable {
     return List.copyOf(uploads);
   }
 
+  /** From now on, every undecided packet is spooled at once, and new uploads only spooled. */
+  public void prepareStop() {
+    isStopping = true;
+  }
+
   /** Spools the packets in progress. Close the listeners first. */
   @Override
   public void close() {
     reporter.stop();
-    isStopping = true;
+    prepareStop();
+    isClosing = true;
     long deadlineMillis = scheduler.getNowMillis() + 2 * DEFAULT_TIMEOUT_MILLIS;
     try {
       while (!copyUploads().isEmpty() && volatilePacketCount != 0) {

@@ -56,6 +56,11 @@ final class SyncRequestHandler implements RequestHandler {
   }
 
   @Override
+  public void prepareStop() {
+    service.prepareStop();
+  }
+
+  @Override
   public ServerResponse createRefusal(Problem problem) {
     return problem.hasCode(ErrorCode.OVERLOADED)
         ? createError(problem, service.scheduleRetry(UploadCodec.MAX_PACKET_COUNT))

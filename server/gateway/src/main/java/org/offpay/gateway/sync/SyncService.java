@@ -81,6 +81,11 @@ public final class SyncService {
     return bank.context().getKeys();
   }
 
+  /** See {@link PacketPipeline#prepareStop}. */
+  void prepareStop() {
+    pipeline.prepareStop();
+  }
+
   /** See {@link PacketPipeline#getBatchDelayNanos}. */
   long getBatchDelayNanos(long leadNanos) {
     return pipeline.getBatchDelayNanos(leadNanos);

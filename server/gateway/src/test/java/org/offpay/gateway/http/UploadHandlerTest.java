@@ -43,6 +43,7 @@ import org.offpay.protocol.upload.UploadResult;
 @Timeout(120)
 class UploadHandlerTest {
   private static final String HOST = "127.0.0.1";
+  private static final long UPLOAD_SHARE_BYTES = 24 << 20;
 
   private final EventLoops eventLoops = new EventLoops("test", 1);
   private final HttpClient client =
@@ -52,6 +53,7 @@ class UploadHandlerTest {
   private final ByteBudget budget = new ByteBudget(64 << 20, clockNanos::get);
   private FakeCluster cluster;
   private PipelineFixture gateway;
+  private HttpListener listener;
   private int port;
 
   @BeforeEach
@@ -61,7 +63,7 @@ class UploadHandlerTest {
     Route route = UploadHandler.createRoute(gateway.pipeline, gateway.registry);
     ListenerOptions options =
         new ListenerOptions("test", new Address(HOST, 0), Optional.empty(), 100, budget);
-    HttpListener listener = new HttpListener(options, List.of(route), eventLoops, gateway.registry);
+    listener = new HttpListener(options, List.of(route), eventLoops, gateway.registry);
     listener.refuseConnectionsWhile(gateway.pipeline::isBacklogFull);
     port = listener.getPort();
   }
@@ -170,6 +172,45 @@ class UploadHandlerTest {
   }
 
   @Test
+  void close_uploadWaitsForFullShare_isSpooled() throws Exception {
+    budget.createLease(WorkClass.UPLOAD).forceResize(UPLOAD_SHARE_BYTES);
+    sendAndHangUp(cluster.createPackets(0, 150));
+    assertSmallUploadIsRefused();
+
+    listener.close();
+
+    waitUntil(() -> cluster.decisions.size() == 150);
+  }
+
+  @Test
+  void post_clientResetsWhileUploadShareIsFull_settlesOnceThereIsRoom() throws Exception {
+    ByteBudget.Lease wholeShare = budget.createLease(WorkClass.UPLOAD);
+    wholeShare.forceResize(UPLOAD_SHARE_BYTES);
+    byte[] body = UploadCodec.encodeRequest(cluster.createPackets(0, 150));
+    Socket socket = sendRequest(body.length, body);
+    assertSmallUploadIsRefused();
+    socket.setSoLinger(true, 0);
+    socket.close();
+    assertSmallUploadIsRefused();
+
+    wholeShare.release();
+
+    waitUntil(() -> cluster.decisions.size() == 150);
+  }
+
+  @Test
+  void post_stalledUploadsHaveReservedAllRoom_passesThemBeforeTheyAreLate() throws Exception {
+    for (int count = 0; count < 64; count++) {
+      sendRequest(UploadCodec.MAX_REQUEST_LENGTH, new byte[20_000]);
+    }
+    assertThat(postChunked(UploadCodec.encodeRequest(List.of())).statusCode()).isEqualTo(200);
+
+    // The budget's clock stands still, so no client is ever late.
+    assertThat(postChunked(UploadCodec.encodeRequest(cluster.createPackets(0, 300))).statusCode())
+        .isEqualTo(200);
+  }
+
+  @Test
   void post_headsWithoutBodies_reserveNothing() throws Exception {
     for (int count = 0; count < 64; count++) {
       sendRequest(UploadCodec.MAX_REQUEST_LENGTH, new byte[1]);
@@ -220,6 +261,11 @@ class UploadHandlerTest {
     waitUntil(() -> cluster.decisions.size() == 2 * UploadCodec.MAX_PACKET_COUNT);
     waitUntil(() -> !gateway.pipeline.isBacklogFull());
     assertThat(postChunked(UploadCodec.encodeRequest(List.of())).statusCode()).isEqualTo(200);
+  }
+
+  /** This takes 0.3 s, in which the same event loop reads what earlier clients have sent. */
+  private void assertSmallUploadIsRefused() throws Exception {
+    assertThat(postChunked(UploadCodec.encodeRequest(List.of())).statusCode()).isEqualTo(429);
   }
 
   private HttpResponse<byte[]> postChunked(byte[] body) throws Exception {
