@@ -14,6 +14,10 @@ public record RestorePoint(long serialFloor, long graceEndMillis) {
   /** No wallet obtains serials at this rate, and the floor stays below 2^53 until the year 2255. */
   private static final long MAX_SERIALS_PER_MILLISECOND = 1_000;
 
+  /** Exceeds the serials that a wallet obtains before real time overtakes a wrong clock. */
+  private static final long MIN_FLOOR_STEP =
+      Duration.ofHours(1).toMillis() * MAX_SERIALS_PER_MILLISECOND;
+
   /** A short grace period must not hurry the bank's systems. */
   private static final Duration MIN_RECOVERY_PERIOD = Duration.ofDays(7);
 
@@ -26,6 +30,11 @@ public record RestorePoint(long serialFloor, long graceEndMillis) {
 
   long getRestoredAtMillis() {
     return serialFloor / MAX_SERIALS_PER_MILLISECOND;
+  }
+
+  /** Allows for an earlier restore with {@code previousFloor}, whose clock may have been ahead. */
+  public RestorePoint raiseAbove(long previousFloor) {
+    return new RestorePoint(Math.max(serialFloor, previousFloor + MIN_FLOOR_STEP), graceEndMillis);
   }
 
   /** The floor follows from the time, because a counter would be restored along with the ledger. */

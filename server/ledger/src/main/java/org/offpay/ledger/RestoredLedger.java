@@ -86,6 +86,11 @@ public record RestoredLedger(Ledger ledger) {
     }
   }
 
+  /** Returns the serial floor of the latest restore before the backup, or 0. */
+  public long getSerialFloor() {
+    return getShard().restore.getPoint().serialFloor();
+  }
+
   public List<String> listFeedConsumers() {
     return getShard().feed.getState().cursors().stream().map(FeedCursor::consumer).toList();
   }

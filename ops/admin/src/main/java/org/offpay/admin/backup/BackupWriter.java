@@ -107,15 +107,18 @@ public final class BackupWriter {
   private BackupManifest downloadCluster(boolean hasLog) throws IOException {
 
     Topology topology = admin.fetchTopology();
-    for (Topology.Shard shard : topology.shards()) {
-      sources.add(new NodeAdminClient(ledger.getShardClient(), selectSource(shard)));
-    }
+    addSources(topology, topology.getActiveShardCount());
+    // A joining shard is empty until the others have learned of it, and may never have started.
+    addSources(
+        topology,
+        callAllShards(shardId -> ledger.callShard(shardId, new ReadShard())).stream()
+            .mapToInt(ShardState::shardCount)
+            .max()
+            .orElseThrow());
     long startedAtMillis = admin.readTimeMillis();
     LedgerSnapshot snapshot = cutWithRetries();
-    if (snapshot.shards().size() != sources.size()
-        || topology.getActiveShardCount() != sources.size()) {
-      throw new IllegalStateException(
-          "shards are being added: finish 'offpay topology add-shards' first");
+    if (snapshot.shards().size() != sources.size()) {
+      throw new IllegalStateException("shards were added during the backup: repeat it");
     }
     requireFreeSpace(snapshot.epoch());
     if (hasLog) {
@@ -142,6 +145,13 @@ public final class BackupWriter {
             shards);
     manifest.writeTo(outputDirectory);
     return manifest;
+  }
+
+  private void addSources(Topology topology, int shardCount) throws IOException {
+    while (sources.size() < Math.min(shardCount, topology.shards().size())) {
+      int nodeId = selectSource(topology.getShard(sources.size()));
+      sources.add(new NodeAdminClient(ledger.getShardClient(), nodeId));
+    }
   }
 
   /** Returns the leader, or a replica that has caught up if the leader's files are damaged. */

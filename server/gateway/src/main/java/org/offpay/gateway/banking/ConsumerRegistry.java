@@ -130,7 +130,12 @@ public final class ConsumerRegistry {
         // A client that knows only this field must not read on as if nothing was lost.
         List<Long> refused = new ArrayList<>(stored.positions());
         refused.set(0, lostFrom.get(0) + 1);
-        return new FeedConsumer(name, new Cursor(refused), lag, new Cursor(lostFrom), stored);
+        // The events after the stored cursor are delivered again, so they are discarded too.
+        List<Long> discardFrom =
+            IntStream.range(0, lostFrom.size())
+                .mapToObj(shard -> Math.min(lostFrom.get(shard), stored.getPosition(shard)))
+                .toList();
+        return new FeedConsumer(name, new Cursor(refused), lag, new Cursor(discardFrom), stored);
       }
     }
     return new FeedConsumer(name, stored, lag);

@@ -140,6 +140,12 @@ class RestoredBankTest {
     cluster.callBank(BankCalls.commitCursor("core", suspended.resumeCursor()));
     assertThat(cluster.callBank(BankCalls.listConsumers()).consumers())
         .containsExactly(new FeedConsumer("core", savedFeed.nextCursor(), events.size()));
+    // It reads the saved events again, so it must not keep them.
+    FeedConsumer lagging =
+        cluster.callBank(BankCalls.commitCursor("lagging", null)).consumers().get(1);
+    assertThat(lagging.lostFrom())
+        .isEqualTo(lagging.resumeCursor())
+        .isNotEqualTo(savedFeed.nextCursor());
     cluster.runOffpay("audit --full").requireSuccess();
   }
 

@@ -176,6 +176,24 @@ class BackupFaultTest {
     Topology topology = test.getCluster().getAdmin().fetchTopology();
     assertThat(topology.shards()).hasSize(3);
     assertThat(topology.getActiveShardCount()).isEqualTo(SHARD_COUNT);
+    // An export-only cluster can never finish the addition.
+    BackupWriter.writeBackup(test.getCluster().getAdmin(), getBackup().path());
+    assertThat(verifyBackup().shardCount()).isEqualTo(3);
+  }
+
+  @Test
+  void restore_earlierRestoreHadAClockAhead_startsAboveItsSerials() throws IOException {
+    BackupWriter.writeBackup(test.getCluster().getAdmin(), getBackup().path());
+    long earlierFloor = (System.currentTimeMillis() + Duration.ofDays(1).toMillis()) * 1_000;
+    Files.writeString(
+        test.getCluster().getDirectory().getOfflineDirectory().resolve("restore.json"),
+        "{\"format_version\": 1, \"serial_floor\": " + earlierFloor + "}");
+
+    test.restoreCluster(getBackup().path());
+
+    assertThat(test.createPayer(0).createPayment(0, test.createWallet(0), 1).body().serial())
+        .isGreaterThan(earlierFloor + 1_000_000);
+    test.assertLedgerConsistent();
   }
 
   @Test

@@ -89,7 +89,12 @@ public record BackupRestorer(
       // The serial floor must not fall back with a slow local clock.
       long nowMillis = Math.max(System.currentTimeMillis(), content.restoredToMillis());
       List<KeyRing> rings = cluster.decodeRings(backup);
-      int shardCount = prepareShards(cluster, content, nowMillis);
+      RestoreHistory restores = new RestoreHistory(offlineDirectory);
+      RestorePoint point =
+          RestorePoint.create(nowMillis, options.gracePeriod())
+              .raiseAbove(
+                  Math.max(restores.readSerialFloor(), cluster.getLedger(0).getSerialFloor()));
+      int shardCount = prepareShards(cluster, content, point);
       try (StagedCluster staged = new StagedCluster(directory.getPath())) {
         ClusterProvisioner.createCluster(
             staged.getDirectory(),
@@ -99,6 +104,11 @@ public record BackupRestorer(
                     rings, content.restoredToMillis(), nowMillis, newOfflineDirectory, gateways),
             base.manifest().foundingShardCount());
         new ShardHistory(offlineDirectory).copyTo(staged.getDirectory().getOfflineDirectory());
+        new RestoreHistory(staged.getDirectory().getOfflineDirectory())
+            .writeSerialFloor(point.serialFloor());
+        if (!options.isRehearsal()) {
+          restores.writeSerialFloor(point.serialFloor());
+        }
         installReplicas(cluster, staged.getDirectory());
         installPacketCopies(staged.getDirectory());
         new PendingFoundings(staged.getDirectory()).addRestoredShards();
@@ -132,7 +142,7 @@ public record BackupRestorer(
   }
 
   /** Allows for everything that the old cluster did later, and returns the shard count. */
-  private int prepareShards(ReplayedCluster cluster, BackupContent content, long nowMillis)
+  private int prepareShards(ReplayedCluster cluster, BackupContent content, RestorePoint point)
       throws IOException {
     ShardHistory history = new ShardHistory(offlineDirectory);
     int activeCount =
@@ -148,7 +158,6 @@ public record BackupRestorer(
     history.forEachWalletId(
         wallet ->
             cluster.getLedger(RestoredLedger.getDirectoryShard(wallet)).reserveWalletId(wallet));
-    RestorePoint point = RestorePoint.create(nowMillis, options.gracePeriod());
     int homeShardCount =
         Math.max(cluster.getLedger(0).getHomeShardCount(activeCount), options.minShardCount());
     List<String> consumers = cluster.getLedger(0).listFeedConsumers();

@@ -53,7 +53,7 @@ public record FeedPositions(List<Gap> gaps) {
       } else if (position > lostPosition) {
         throw new RefusalException(
             RefusalCode.CURSOR_LOST,
-            "cursor position %d is from before a restore, which lost that shard's events from position %d on; discard them and continue there, or at a registered consumer's resume_cursor"
+            "cursor position %d is from before a restore, which lost that shard's events from position %d on; discard them and continue there, unless the consumer is registered: then follow its lost_from and resume_cursor"
                 .formatted(position, lostPosition));
       }
     }
