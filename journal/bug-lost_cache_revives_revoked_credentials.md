@@ -16,5 +16,4 @@ processes: it failed on 0.6.0 and passes now.
 
 **Cost and limits.** An upload just after a start can be `pending`.
 
-If the only nodes that answer have lost their caches too, and cannot reach shard 0, they confirm the initial keys and topology. Refusing that
-would stop all receipts after a restart without shard 0 in a bank that has never changed either.
+Nodes that had lost their caches too still confirmed the initial keys and topology, until [a later fix](bug-revocation_misses_cut_off_nodes.md).

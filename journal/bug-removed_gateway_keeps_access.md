@@ -10,7 +10,7 @@
 too. Every command that issues a certificate says that `offline/` has changed.
 
 **Other options and wrong guesses.** A new topology field would be unreadable for 0.6.0. Failing if the index lacks the server would miss a lost
-renewal. A server that is still a member is revoked by serial number only, since its readmission could need that very node.
+renewal. A server that is still a member is [revoked by generation](bug-revoked_gateway_keeps_renewed_certificate.md), since its readmission could need that very node.
 
 **Test.** `TransportTest.revokeHolder_*` and `OutdatedOperatorFilesTest.revocations_*` failed with the fix disabled. The reproduction was reported to
 fail on 0.6.0, and passed in one run with the fix.

@@ -13,6 +13,6 @@
 **Test.** `DocumentWatcherTest.findConfirmed_*`. Reproduction with real processes: it failed on 0.6.0 and passes now.
 
 **Cost and limits.** A gateway whose reachable nodes are all cut off from shard 0 still misses the revocation. It cannot tell that from an
-outage of shard 0, during which the bank must be able to freeze wallets.
+outage of shard 0, during which the bank must be able to freeze wallets. [The command now fails in that case](bug-revocation_misses_cut_off_nodes.md).
 
 An independent model then saw that this check ignored revocations by name. It now shares their definition with the TLS check (`RevocationGuardTest`).

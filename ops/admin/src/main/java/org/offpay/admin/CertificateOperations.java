@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
 public final class CertificateOperations {
   private static final Pattern CLIENT_NAME =
       Pattern.compile("(?!node-|gateway-)\\p{Alnum}[\\w.@-]{0,63}");
-  private static final Pattern SERIAL_NUMBER = Pattern.compile("[0-9a-f]{32}");
+  private static final Pattern SERIAL_NUMBER = Pattern.compile("[0-9a-f]{32,40}");
   private static final Logger LOGGER = LoggerFactory.getLogger(CertificateOperations.class);
   private static final Duration RELOAD_TIMEOUT = Duration.ofSeconds(10);
   private static final int HANDSHAKE_TIMEOUT_MILLIS = 5_000;
@@ -77,7 +77,7 @@ public final class CertificateOperations {
 
   /** Returns every issued certificate, oldest first. */
   public List<CertificateStatus> listCertificates() {
-    return listCertificates(tryFetchTopology().orElseGet(directory::readTopology));
+    return listCertificates(readLatestTopology());
   }
 
   private List<CertificateStatus> listCertificates(Topology topology) {
@@ -91,8 +91,7 @@ public final class CertificateOperations {
               State state =
                   newestByHolder.containsValue(certificate) ? State.CURRENT : State.SUPERSEDED;
               boolean isRevoked =
-                  topology.revokedCertificates().contains(certificate.serialNumber())
-                      || topology.isHolderRevoked(certificate.identity().name());
+                  topology.isCertificateRevoked(certificate.serialNumber(), certificate.identity());
               return new CertificateStatus(certificate, isRevoked ? State.REVOKED : state);
             })
         .toList();
@@ -111,7 +110,7 @@ public final class CertificateOperations {
     Path clientDirectory = directory.getPath().resolve(name);
     ClusterProvisioner.requireEmpty(clientDirectory);
     if (!authority.listSerialNumbers(name).isEmpty()) {
-      requireNotRevoked(List.of(name));
+      requireNotRevoked(readLatestTopology(), List.of(name));
     }
     authority.issueCertificate(new Identity(role, name), List.of());
     if (role == Role.OPERATOR) {
@@ -127,24 +126,29 @@ public final class CertificateOperations {
    */
   public List<String> renewCertificates(List<String> names) throws IOException {
     List<IssuedCertificate> certificates;
+    Topology topology;
     if (names.isEmpty()) {
-      Topology topology = tryFetchTopology().orElseThrow(this::createUnknownRevocationsError);
+      topology = tryFetchTopology().orElseThrow(this::createUnknownRevocationsError);
       certificates = selectCertificates(topology, State.CURRENT);
     } else {
       certificates = names.stream().map(this::getNewestCertificate).toList();
-      requireNotRevoked(names);
+      topology = readLatestTopology();
+      requireNotRevoked(topology, names);
     }
     for (IssuedCertificate certificate : certificates) {
-      authority.issueCertificate(certificate.identity(), certificate.hostNames());
+      Identity identity = certificate.identity();
+      authority.issueCertificate(
+          identity, topology.getGeneration(identity.name()), certificate.hostNames());
     }
     return certificates.stream().map(certificate -> certificate.identity().name()).toList();
   }
 
   /** Issues a certificate with the role of {@code identity}, unless the holder's newest has it. */
-  void changeRole(Identity identity) throws IOException {
+  void changeRole(Identity identity, Topology topology) throws IOException {
     IssuedCertificate newest = getNewestCertificate(identity.name());
     if (!newest.identity().equals(identity)) {
-      authority.issueCertificate(identity, newest.hostNames());
+      authority.issueCertificate(
+          identity, topology.getGeneration(identity.name()), newest.hostNames());
     }
   }
 
@@ -169,7 +173,7 @@ public final class CertificateOperations {
     boolean isFormerServer =
         isServer
             && !ServerId.listServers(fetchTopology()).contains(ServerId.parse(nameOrSerialNumber));
-    if (selected.isEmpty() && !isFormerServer) {
+    if (selected.isEmpty() && !isServer) {
       throw new IllegalArgumentException(
           "no certificate has the name or serial number " + nameOrSerialNumber);
     }
@@ -177,14 +181,17 @@ public final class CertificateOperations {
       throw new IllegalArgumentException(
           "offpay itself uses this certificate: run 'offpay tls renew operator', then revoke the old serial number");
     }
-    // A member is not revoked by name, because it must remain renewable.
-    boolean coversHolder =
-        isServer ? isFormerServer : selected.get(0).identity().name().equals(nameOrSerialNumber);
+    boolean coversHolder = isServer || selected.get(0).identity().name().equals(nameOrSerialNumber);
     List<String> serialNumbers = listSerialNumbers(selected);
     updateTopology(
-        topology ->
-            (coversHolder ? topology.revokeHolder(nameOrSerialNumber) : topology)
-                .revokeCertificates(serialNumbers));
+        topology -> {
+          Topology revoked = topology.revokeCertificates(serialNumbers);
+          if (isServer && !isFormerServer) {
+            // A member must remain renewable.
+            return revoked.revokeGeneration(nameOrSerialNumber);
+          }
+          return coversHolder ? revoked.revokeHolder(nameOrSerialNumber) : revoked;
+        });
     return new Revocation(serialNumbers, coversHolder);
   }
 
@@ -209,8 +216,7 @@ public final class CertificateOperations {
   }
 
   /** Readmitting a name would also readmit its certificates that the index lacks. */
-  private void requireNotRevoked(List<String> names) {
-    Topology current = tryFetchTopology().orElseGet(directory::readTopology);
+  private void requireNotRevoked(Topology current, List<String> names) {
     for (String name : names) {
       if (current.isHolderRevoked(name)) {
         throw new IllegalArgumentException(
@@ -227,6 +233,7 @@ public final class CertificateOperations {
   private void updateTopology(UnaryOperator<Topology> change) throws IOException {
     try (ClusterAdmin admin = ClusterAdmin.connect(directory)) {
       admin.updateTopology(change);
+      RevocationPropagation.waitForNodes(admin.getLedger(), admin.getLedger().getTopologyWatcher());
     }
   }
 
@@ -235,6 +242,10 @@ public final class CertificateOperations {
     try (ClusterAdmin admin = ClusterAdmin.connect(directory)) {
       return admin.fetchTopology();
     }
+  }
+
+  private Topology readLatestTopology() {
+    return tryFetchTopology().orElseGet(directory::readTopology);
   }
 
   /** Expired certificates must be renewable, although they make the cluster unreachable. */

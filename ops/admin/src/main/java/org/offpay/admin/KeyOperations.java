@@ -85,7 +85,9 @@ public final class KeyOperations {
 
   /** Revokes a key that is not active, and waits until every running gateway knows. */
   public KeyRing revokeKey(KeyKind kind, int id) {
-    return distributeChange(editor -> editor.revokeKey(kind, id));
+    KeyRing ring = distributeChange(editor -> editor.revokeKey(kind, id));
+    RevocationPropagation.waitForNodes(admin.getLedger(), watcher);
+    return ring;
   }
 
   /** Commits an idempotent change. */

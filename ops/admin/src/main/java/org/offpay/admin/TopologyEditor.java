@@ -115,7 +115,7 @@ public final class TopologyEditor {
     }
 
     for (ServerId server : servers) {
-      new CertificateOperations(directory).changeRole(server.toIdentity(changed));
+      new CertificateOperations(directory).changeRole(server.toIdentity(changed), changed);
     }
     admin.updateTopology(change);
   }
@@ -133,6 +133,7 @@ public final class TopologyEditor {
     if (!ServerId.listServers(current).contains(server)
         && current.isHolderRevoked(server.toString())) {
       directory.writeTopology(current);
+      RevocationPropagation.waitForNodes(admin.getLedger(), admin.getLedger().getTopologyWatcher());
       return;
     }
     UnaryOperator<Topology> change;
@@ -158,6 +159,7 @@ public final class TopologyEditor {
                 .apply(topology)
                 .revokeCertificates(serialNumbers)
                 .revokeHolder(server.toString()));
+    RevocationPropagation.waitForNodes(admin.getLedger(), admin.getLedger().getTopologyWatcher());
   }
 
   /** Finishes an addition that was committed after its command had timed out. */

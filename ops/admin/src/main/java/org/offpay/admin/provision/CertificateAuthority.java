@@ -62,15 +62,22 @@ public final class CertificateAuthority {
         .toList();
   }
 
-  /** Writes a new key, its certificate and the trusted authorities to the holder's directory. */
+  /** Issues a certificate of generation 0. */
   public IssuedCertificate issueCertificate(Identity identity, List<String> hostNames)
       throws IOException {
+    return issueCertificate(identity, 0, hostNames);
+  }
+
+  /** Writes a new key, its certificate and the trusted authorities to the holder's directory. */
+  public IssuedCertificate issueCertificate(
+      Identity identity, int generation, List<String> hostNames) throws IOException {
     requireOwnCluster();
     Path directory = clusterDirectory.resolve(identity.name());
     // The certificate gets its file name only once it is recorded, and so can be revoked.
     Path temporaryFile = directory.resolve("." + UUID.randomUUID() + ".tmp");
     X509CertificateHolder certificate =
-        new CertificateSigner(keyFile).writeIdentity(identity, hostNames, temporaryFile);
+        new CertificateSigner(keyFile)
+            .writeIdentity(identity, generation, hostNames, temporaryFile);
     IssuedCertificate issued =
         new IssuedCertificate(
             certificate.getSerialNumber().toString(16),

@@ -32,6 +32,7 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 import org.offpay.cluster.tls.Identity;
+import org.offpay.cluster.tls.TlsCredentials;
 
 /** One authority key: generates P-256 keys and signs their X.509 certificates. */
 final class CertificateSigner {
@@ -57,15 +58,16 @@ final class CertificateSigner {
     KeyPair keyPair = generateKeyPair();
     X500Name name = new X500Name("CN=offpay CA " + UUID.randomUUID());
     X509v3CertificateBuilder builder =
-        createBuilder(name, name, keyPair, Instant.now().plus(AUTHORITY_LIFETIME))
+        createBuilder(
+                name, name, /* generation= */ 0, keyPair, Instant.now().plus(AUTHORITY_LIFETIME))
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
     return signAndWrite(builder, keyPair.getPrivate(), keyPair, file);
   }
 
   /** Writes a new key and its certificate for {@code identity} to {@code file}. */
-  X509CertificateHolder writeIdentity(Identity identity, List<String> hostNames, Path file)
-      throws IOException {
+  X509CertificateHolder writeIdentity(
+      Identity identity, int generation, List<String> hostNames, Path file) throws IOException {
     KeyPair keyPair = generateKeyPair();
     X500Name subject = X500Name.getInstance(identity.toSubject().getEncoded());
     KeyPurposeId[] purposes =
@@ -73,7 +75,7 @@ final class CertificateSigner {
             ? new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth}
             : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth};
     X509v3CertificateBuilder builder =
-        createBuilder(authority.getSubject(), subject, keyPair, computeExpiry())
+        createBuilder(authority.getSubject(), subject, generation, keyPair, computeExpiry())
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -101,12 +103,15 @@ final class CertificateSigner {
   }
 
   private static X509v3CertificateBuilder createBuilder(
-      X500Name issuer, X500Name subject, KeyPair keyPair, Instant expiry) throws IOException {
+      X500Name issuer, X500Name subject, int generation, KeyPair keyPair, Instant expiry)
+      throws IOException {
     SubjectPublicKeyInfo publicKey =
         SubjectPublicKeyInfo.getInstance(keyPair.getPublic().getEncoded());
     return new X509v3CertificateBuilder(
             issuer,
-            new BigInteger(SERIAL_NUMBER_BITS, RANDOM).setBit(SERIAL_NUMBER_BITS - 1),
+            new BigInteger(SERIAL_NUMBER_BITS, RANDOM)
+                .setBit(SERIAL_NUMBER_BITS - 1)
+                .or(BigInteger.valueOf(generation).shiftLeft(TlsCredentials.GENERATION_SHIFT)),
             Date.from(NOT_BEFORE),
             Date.from(expiry),
             subject,

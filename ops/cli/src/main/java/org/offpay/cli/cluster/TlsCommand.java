@@ -83,7 +83,7 @@ public final class TlsCommand {
     Revocation revocation = openOperations(cluster).revokeCertificates(selector);
     printRevocation(revocation.serialNumbers());
     if (revocation.coversHolder()) {
-      printLine("Every other certificate with the name " + selector + " is refused too.");
+      printLine("Every other certificate that was issued to " + selector + " is refused too.");
     }
   }
 

@@ -1,6 +1,7 @@
 package org.offpay.cluster.config;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -8,6 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.cluster.tls.Identity;
 import org.offpay.cluster.tls.Role;
+import org.offpay.cluster.tls.TlsCredentials;
 
 /**
  * The members of a cluster and the placement of its shards.
@@ -16,7 +18,8 @@ import org.offpay.cluster.tls.Role;
  *     directory shard and never changes
  * @param shards ordered by id, which starts at 0; active shards precede joining shards
  * @param revokedCertificates hexadecimal serial numbers of TLS certificates that are refused, and
- *     the results of {@link Identity#encodeHolderRevocation}
+ *     the results of {@link Identity#encodeHolderRevocation} and {@link
+ *     Identity#encodeGenerationRevocation}
  */
 public record Topology(
     int foundingShardCount,
@@ -186,6 +189,31 @@ public record Topology(
 
   public boolean isHolderRevoked(String holderName) {
     return revokedCertificates.contains(Identity.encodeHolderRevocation(holderName));
+  }
+
+  /** Returns a copy that refuses every certificate issued to {@code holderName} until now. */
+  public Topology revokeGeneration(String holderName) {
+    return revokeCertificates(
+        List.of(Identity.encodeGenerationRevocation(holderName, getGeneration(holderName))));
+  }
+
+  /**
+   * Returns the generation of a new certificate for {@code holderName}: the first unrevoked one.
+   */
+  public int getGeneration(String holderName) {
+    int generation = 0;
+    while (revokedCertificates.contains(
+        Identity.encodeGenerationRevocation(holderName, generation))) {
+      generation++;
+    }
+    return generation;
+  }
+
+  public boolean isCertificateRevoked(String serialNumber, Identity holder) {
+    Set<BigInteger> numbers =
+        TlsCredentials.getRevocationNumbers(new BigInteger(serialNumber, 16), holder);
+    return revokedCertificates.stream()
+        .anyMatch(entry -> numbers.contains(new BigInteger(entry, 16)));
   }
 
   private static int countActive(List<Shard> shards) {

@@ -41,6 +41,11 @@ public record Identity(Role role, String name) {
     return HexFormat.of().formatHex(("holder:" + holderName).getBytes(UTF_8));
   }
 
+  /** Returns the entry that revokes the certificates of {@code holderName} in one generation. */
+  public static String encodeGenerationRevocation(String holderName, int generation) {
+    return encodeHolderRevocation(holderName + "#" + generation);
+  }
+
   /** Returns the subject for a certificate of this identity. */
   public X500Principal toSubject() {
     return new X500Principal("CN=" + Rdn.escapeValue(name) + ",OU=" + role);

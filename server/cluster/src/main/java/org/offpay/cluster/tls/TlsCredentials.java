@@ -36,6 +36,12 @@ import org.slf4j.LoggerFactory;
  * of them can change while the process runs. Thread-safe.
  */
 public final class TlsCredentials {
+  /**
+   * A serial number holds its certificate's generation from this bit on. Revoking a generation
+   * covers certificates whose serial numbers are unknown, and leaves the name renewable.
+   */
+  public static final int GENERATION_SHIFT = 128;
+
   private static final Logger logger = LoggerFactory.getLogger(TlsCredentials.class);
   private static final String PROTOCOL = "TLSv1.3";
 
@@ -157,10 +163,15 @@ public final class TlsCredentials {
   }
 
   /**
-   * Returns the entries of a revocation list that refuse a certificate: its own and its holder's.
+   * Returns the entries of a revocation list that refuse a certificate: its own, its holder's and
+   * its generation's.
    */
   public static Set<BigInteger> getRevocationNumbers(BigInteger serialNumber, Identity holder) {
-    return Set.of(serialNumber, new BigInteger(Identity.encodeHolderRevocation(holder.name()), 16));
+    int generation = serialNumber.shiftRight(GENERATION_SHIFT).intValue();
+    return Set.of(
+        serialNumber,
+        new BigInteger(Identity.encodeHolderRevocation(holder.name()), 16),
+        new BigInteger(Identity.encodeGenerationRevocation(holder.name(), generation), 16));
   }
 
   private Contexts createContexts() {

@@ -170,7 +170,10 @@ public final class Policies {
             refusal ->
                 bank.ledger().callShard(SHARD, new PutDocumentOnce(requestDigest, put, refusal)))
         .thenCompose(done -> document.refresh())
-        .thenApply(latest -> updated);
+        // A gateway that starts without shard 0 takes the policy from the other nodes.
+        .thenCompose(
+            latest -> bank.ledger().getDocuments().announceVersion(document, latest.version()))
+        .thenApply(adoptions -> updated);
   }
 
   /** A {@link RefusalException} from here becomes the final answer to {@code update}. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -83,37 +84,68 @@ public final class ClusterDocuments implements AutoCloseable {
   /**
    * Returns the handler of {@link Service#TOPOLOGY}, which serves the watched documents. {@code
    * replicaReader} reads this node's replica of shard 0, if it has one: the shard may have stopped
-   * before any process polled its last update.
+   * before any process polled its last update. A node without a cache refuses until it is
+   * confirmed.
    */
   public ServiceHandler createService(
       Function<GetDocument, Optional<CompletableFuture<Document>>> replicaReader) {
+    watchers.forEach(DocumentWatcher::persistConfirmation);
     return (caller, payload) -> {
       DocumentDiscovery.Request request =
           Cbor.decode(ByteBufUtil.getBytes(payload), DocumentDiscovery.Request.class);
       DocumentWatcher<?> watcher = getWatcher(request.getName());
-      Document polled = watcher.exportDocument(request.knownVersion());
-      Optional<CompletableFuture<Document>> replicaRead =
-          replicaReader.apply(new GetDocument(request.getName(), request.knownVersion()));
-      return replicaRead
-          .orElseGet(() -> CompletableFuture.completedFuture(polled))
-          .orTimeout(POLL_INTERVAL_MILLIS / 2, TimeUnit.MILLISECONDS)
-          .handle(
-              (applied, error) -> {
-                Document newest =
-                    error == null && applied.version() > polled.version() ? applied : polled;
-                boolean isAuthoritative =
-                    replicaRead.isPresent() && error == null && watcher.findConfirmed().isPresent();
-                // Unlike the other initial documents, the default policy may never have been the
-                // bank's.
-                if (newest.version() == 0
-                    && !isAuthoritative
-                    && watcher.getName().equals(DocumentType.OPAQUE_POLICY.name())) {
-                  throw new IllegalArgumentException(
-                      "this node cannot tell whether a policy was set");
-                }
-                return Cbor.encode(newest);
-              });
+      Document absent = new Document(0, null);
+      CompletableFuture<Document> replicaRead =
+          replicaReader
+              .apply(new GetDocument(request.getName(), request.knownVersion()))
+              .orElseGet(() -> CompletableFuture.completedFuture(absent))
+              .orTimeout(POLL_INTERVAL_MILLIS / 2, TimeUnit.MILLISECONDS)
+              .exceptionally(error -> absent);
+      CompletableFuture<?> poll =
+          request.knownVersion() > watcher.getCurrent().version()
+              ? watcher
+                  .refresh()
+                  .orTimeout(POLL_INTERVAL_MILLIS / 2, TimeUnit.MILLISECONDS)
+                  .handle((latest, error) -> null)
+              : CompletableFuture.completedFuture(null);
+      return replicaRead.thenCombine(
+          poll,
+          (applied, unused) -> {
+            Document polled = watcher.exportDocument(request.knownVersion());
+            if (applied.version() > polled.version()) {
+              return Cbor.encode(applied);
+            }
+            if (!watcher.wasEverConfirmed()) {
+              throw new IllegalArgumentException(
+                  "this node cannot tell the version of document " + watcher.getName());
+            }
+            return Cbor.encode(polled);
+          });
     };
+  }
+
+  /**
+   * Makes each node that lacks {@code version} of a document poll shard 0 now. Returns, for each
+   * node that answers, whether it has that version. It does not fail.
+   */
+  public CompletableFuture<Map<Integer, Boolean>> announceVersion(
+      DocumentWatcher<?> watcher, long version) {
+    byte[] request = Cbor.encode(new DocumentDiscovery.Request(version, watcher.getName()));
+    Map<Integer, Boolean> adoptions = new ConcurrentHashMap<>();
+    return Futures.collectResults(
+            client.getTopology().nodes().stream()
+                .map(
+                    node ->
+                        client
+                            .callNode(node.id(), Service.TOPOLOGY, request, POLL_INTERVAL_MILLIS)
+                            .thenAccept(
+                                copy ->
+                                    adoptions.put(
+                                        node.id(),
+                                        Cbor.decode(copy, Document.class).version() >= version))
+                            .handle((unused, error) -> error == null))
+                .toList())
+        .thenApply(unused -> adoptions);
   }
 
   /** Returns the watcher of the document {@code name}. */

@@ -32,6 +32,11 @@ final class DocumentCache {
     static CachedDocument create(long version, byte[] content) {
       return new CachedDocument(version, content, computeChecksum(version, content));
     }
+
+    /** Returns whether it only records that the cluster had version 0. */
+    boolean isInitialMarker() {
+      return version == 0 && content.length == 0;
+    }
   }
 
   private final Path file;
@@ -82,6 +87,13 @@ final class DocumentCache {
     expectedBytes = ConfigCodec.encode(CachedDocument.create(version, content));
     expectedVersion = version;
     restoreExpectedBytes();
+  }
+
+  /** Does nothing if a version is cached. */
+  synchronized void writeInitialMarker() {
+    if (expectedBytes == null && !Files.exists(file)) {
+      writeDocument(0, new byte[0]);
+    }
   }
 
   /** Rewrites the file from memory if it is damaged. */

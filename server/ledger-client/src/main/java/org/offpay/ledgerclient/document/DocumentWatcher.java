@@ -48,6 +48,7 @@ public final class DocumentWatcher<T> {
   private final List<Consumer<T>> listeners = new CopyOnWriteArrayList<>();
   private final AtomicLong completedReadCount = new AtomicLong();
   private final CompletableFuture<Boolean> firstConfirmation = new CompletableFuture<>();
+  private final boolean hasInitialMarker;
   private volatile Versioned<T> current;
 
   /** The newest copy that nodes have supplied since shard 0 last answered. It is never cached. */
@@ -77,7 +78,8 @@ public final class DocumentWatcher<T> {
     cache = new DocumentCache(FileNames.getDocumentCacheFile(cacheDirectory, type.name()));
     current = new Versioned<>(0, initialValue);
     CachedDocument cached = cache.readDocument(type).orElse(null);
-    if (cached != null) {
+    hasInitialMarker = cached != null && cached.isInitialMarker();
+    if (cached != null && !hasInitialMarker) {
       current =
           new Versioned<>(
               cached.version(), type.decodeFileContent(cache.getFile(), cached.content()));
@@ -109,6 +111,17 @@ public final class DocumentWatcher<T> {
 
   CompletableFuture<Boolean> getFirstConfirmation() {
     return firstConfirmation;
+  }
+
+  /** Returns whether the current version was the cluster's at some time, rather than a default. */
+  boolean wasEverConfirmed() {
+    return unverifiedCache == null
+        && (current.version() > 0 || hasInitialMarker || firstConfirmation.isDone());
+  }
+
+  /** Records a confirmation of version 0 too, so that a missing cache always means a lost one. */
+  void persistConfirmation() {
+    firstConfirmation.thenRunAsync(cache::writeInitialMarker, cacheExecutor);
   }
 
   /** Confirms the document once the copies that were offered before this call are adopted. */

@@ -9,7 +9,6 @@ import static org.offpay.transport.TestNetwork.waitUntil;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -221,7 +220,7 @@ class DocumentWatcherTest {
   void createService_requestOfRelease050_answersForTheTopology() {
     record OldRequest(long knownVersion) {}
     ClusterDocuments documents = network.closeAfterTest(new ClusterDocuments(client, directory));
-    documents.watchDocument(DocumentType.TOPOLOGY, client.getTopology());
+    awaitResult(documents.watchDocument(DocumentType.TOPOLOGY, client.getTopology()).refresh());
     cluster
         .nodes
         .get(0)
@@ -276,9 +275,9 @@ class DocumentWatcherTest {
   }
 
   @Test
-  void createService_policyChangedAfterTheLastPoll_answersOnlyFromAReplica() {
+  void createService_replicaAheadOfTheLastPoll_answersFromTheReplica() {
     ClusterDocuments documents = network.closeAfterTest(new ClusterDocuments(client, directory));
-    awaitResult(documents.watchDocument(DocumentType.OPAQUE_POLICY, new byte[0]).refresh());
+    awaitResult(documents.watchDocument(TYPE, "initial").refresh());
     Document applied = new Document(1, new byte[] {7});
     cluster
         .nodes
@@ -288,21 +287,55 @@ class DocumentWatcherTest {
             Service.TOPOLOGY,
             documents.createService(
                 query -> Optional.of(CompletableFuture.completedFuture(applied))));
+
+    assertThat(awaitResult(requestCopy(0))).isEqualTo(Cbor.encode(applied));
+  }
+
+  @Test
+  void createService_restartWhileShardIsDown_confirmsVersion0OnlyWithItsCache() throws IOException {
+    startDocumentService(0);
+    waitUntil(() -> Files.exists(getCacheFile()));
+    cluster.leaders.set(0, -1);
+
+    assertThat(startDocumentService(1).getValue()).isEqualTo("initial");
+    assertThat(awaitResult(requestCopy(1))).isEqualTo(Cbor.encode(new Document(0, null)));
+
+    Files.delete(getCacheFile());
+    startDocumentService(2);
+    assertThat(awaitFailure(requestCopy(2), RuntimeException.class))
+        .hasMessageContaining("cannot tell");
+  }
+
+  @Test
+  void announceVersion_nodeHasNotPolledIt_reportsTheAdoption() {
+    DocumentWatcher<String> nodeWatcher = startDocumentService(0);
+    awaitResult(nodeWatcher.refresh());
+    ClusterDocuments documents = network.closeAfterTest(new ClusterDocuments(client, directory));
+    assertThat(awaitResult(documents.announceVersion(nodeWatcher, 1))).isEqualTo(Map.of(0, false));
+
+    storeDocument(1, "first");
+    waitUntil(() -> awaitResult(documents.announceVersion(nodeWatcher, 1)).equals(Map.of(0, true)));
+
+    assertThat(nodeWatcher.getValue()).isEqualTo("first");
+  }
+
+  private DocumentWatcher<String> startDocumentService(int nodeId) {
+    ClusterDocuments documents = network.closeAfterTest(new ClusterDocuments(client, directory));
+    DocumentWatcher<String> watcher = documents.watchDocument(TYPE, "initial");
     cluster
         .nodes
-        .get(1)
+        .get(nodeId)
         .server
         .register(Service.TOPOLOGY, documents.createService(query -> Optional.empty()));
-    byte[] request =
-        Cbor.encode(new DocumentDiscovery.Request(0, DocumentType.OPAQUE_POLICY.name()));
+    return watcher;
+  }
 
-    assertThat(
-            awaitResult(client.callNode(0, Service.TOPOLOGY, request, TestNetwork.TIMEOUT_MILLIS)))
-        .isEqualTo(Cbor.encode(applied));
-    assertThat(client.callNode(1, Service.TOPOLOGY, request, TestNetwork.TIMEOUT_MILLIS))
-        .failsWithin(Duration.ofMinutes(1))
-        .withThrowableThat()
-        .withMessageContaining("cannot tell");
+  private CompletableFuture<byte[]> requestCopy(int nodeId) {
+    return client.callNode(
+        nodeId,
+        Service.TOPOLOGY,
+        Cbor.encode(new DocumentDiscovery.Request(0, TYPE.name())),
+        TestNetwork.TIMEOUT_MILLIS);
   }
 
   private Path getCacheFile() {

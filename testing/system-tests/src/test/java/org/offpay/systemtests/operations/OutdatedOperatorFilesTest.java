@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -12,10 +14,13 @@ import org.offpay.admin.ClusterDirectory;
 import org.offpay.admin.ServerId;
 import org.offpay.admin.provision.ClusterLayout;
 import org.offpay.cluster.monitoring.MonitoringAccess;
+import org.offpay.cluster.tls.TlsCredentials;
+import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.localcluster.network.PortAllocator;
 import org.offpay.systemtests.support.CommandResult;
 import org.offpay.systemtests.support.TestCluster;
+import org.offpay.transport.Transport;
 
 class OutdatedOperatorFilesTest {
   @RegisterExtension final TestCluster test = new TestCluster(new LocalClusterOptions(1, 1));
@@ -50,6 +55,36 @@ class OutdatedOperatorFilesTest {
     assertThat(runCommand("tls list").requireSuccess())
         .containsPattern("mallory .* revoked")
         .doesNotContainPattern("mallory .* current");
+  }
+
+  @Test
+  void revoke_memberWithACertificateThatTheIndexLacks_refusesItUntilARenewal() throws IOException {
+    Path indexFile =
+        test.getCluster().getDirectory().getOfflineDirectory().resolve("tls-certificates.json");
+    byte[] outdatedIndex = Files.readAllBytes(indexFile);
+    for (int generation = 0; generation < 2; generation++) {
+      runCommand("tls renew gateway-0").requireSuccess();
+      assertThat(callNodeAsGateway()).succeedsWithin(TestCluster.TIMEOUT);
+      Files.write(indexFile, outdatedIndex);
+
+      runCommand("tls revoke gateway-0").requireSuccess();
+
+      TestCluster.waitUntilAsserted(
+          () -> assertThat(callNodeAsGateway()).isCompletedExceptionally());
+    }
+  }
+
+  /** Returns the completed result of a call with the credentials in gateway 0's directory. */
+  private CompletableFuture<?> callNodeAsGateway() {
+    ClusterDirectory directory = test.getCluster().getDirectory();
+    try (Transport transport =
+            new Transport(
+                TlsCredentials.load(directory.getServerDirectory(ServerId.ofGateway(0))), 1);
+        ShardClient client = new ShardClient(transport, directory.readTopology(), Map.of())) {
+      CompletableFuture<?> call = client.getNodeStatus(0);
+      call.handle((status, error) -> status).join();
+      return call;
+    }
   }
 
   @Test
