@@ -11,8 +11,8 @@ transaction that 0.6.0 both refused and applied is reported as applied.
 
 **Attempts and alternatives.** Copying refusals at the registration is impossible, because they are stored by digest.
 
-**Test.** `WalletCommandsTest.withdraw_referenceRefusedBefore*`; no test covers the path through another shard. Reproduction with real
+**Test.** `WalletCommandsTest.withdraw_referenceRefusedBefore*` and, through another shard, `FinalAnswersTest.deposit_refusedByReference*`. Reproduction with real
 processes: it failed on 0.6.0 and passes now.
 
 **Cost and limits.** More row reads for each deposit and withdrawal. For wallets registered after `add-shards`, two more calls and a
-dependence on the directory shard. Not measured.
+[dependence on the directory shard](bug-deposit_by_id_needs_directory_shard.md). Not measured.

@@ -18,8 +18,10 @@ import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.ShardRequest;
+import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.CreateWallet;
 import org.offpay.ledger.api.command.Debit;
+import org.offpay.ledger.api.command.ExcludeWalletId;
 import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.query.FindRegistration;
 import org.offpay.ledger.api.query.ReadShard;
@@ -124,6 +126,25 @@ public final class LedgerClient implements AutoCloseable {
   public <R> CompletableFuture<R> callHomeShard(WalletId wallet, ShardRequest<R> request) {
     return requireHomeShard(wallet)
         .thenCompose(unused -> shardClient.call(wallet.shard(), request));
+  }
+
+  /**
+   * As {@link #callHomeShard}, for a bank's write. If there is no such shard, the refusal is final:
+   * the id will never be assigned.
+   */
+  public <R> CompletableFuture<R> writeToHomeShard(WalletId wallet, Command<R> command) {
+    int directoryShard = RegisterWallet.getDirectoryShard(wallet);
+    boolean isAssignable =
+        wallet.shard() < Limits.MAX_SHARD_COUNT
+            && directoryShard < getTopology().foundingShardCount();
+    return checkShardExists(wallet.shard())
+        .thenCompose(
+            exists ->
+                exists || !isAssignable
+                    ? CompletableFuture.completedFuture(new Done())
+                    : shardClient.call(directoryShard, new ExcludeWalletId(wallet)))
+        // The shard may have been added, and the id assigned, before the exclusion.
+        .thenCompose(done -> callHomeShard(wallet, command));
   }
 
   /** Reads a balance that reflects every receipt issued before this call, and nothing unsettled. */

@@ -4,8 +4,11 @@ import static org.offpay.ledger.api.command.RegisterWallet.HASH_BITS;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.Stream;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Done;
+import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.ExternalTransaction;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.OpenWrite;
@@ -15,9 +18,13 @@ import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.WalletStatus;
 import org.offpay.ledger.api.command.CreateWallet;
+import org.offpay.ledger.api.command.ExcludeWalletId;
+import org.offpay.ledger.api.command.MarkNoEarlyWrites;
 import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.command.ResolveWalletReference;
+import org.offpay.ledger.api.query.CheckNoEarlyWrites;
 import org.offpay.ledger.api.query.FindRegistration;
+import org.offpay.ledger.api.query.ReadNoEarlyWritesMark;
 import org.offpay.ledger.store.RowStore;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.crypto.Sha256;
@@ -27,11 +34,19 @@ final class Registrations {
 
   private final int shard;
   private final RowStore rows;
+  private final ShardFormat format;
   private final Wallets wallets;
   private final RestoreState restore;
   private long walletCount;
 
-  Registrations(int shard, RowStore rows, Wallets wallets, RestoreState restore, long walletCount) {
+  Registrations(
+      int shard,
+      RowStore rows,
+      ShardFormat format,
+      Wallets wallets,
+      RestoreState restore,
+      long walletCount) {
+    this.format = format;
     this.restore = restore;
     this.walletCount = walletCount;
     this.shard = shard;
@@ -95,6 +110,19 @@ final class Registrations {
   WalletId resolve(ResolveWalletReference command, OpenWrites openWrites) {
     AnswerRow answer = AnswerRow.ofDigest(rows, Table.REFUSED_RESOLUTION, command);
     answer.replayAnswer(command);
+    if (format.isAtLeast(EntryFormat.V5)) {
+      answer =
+          new AnswerRow(
+              rows,
+              createEarlyWriteKey(command.walletReference(), command.transactionReference()),
+              Table.NO_VALUE);
+      answer.replayAnswer(command);
+    }
+    return resolveUnanswered(command, answer, openWrites);
+  }
+
+  private WalletId resolveUnanswered(
+      ResolveWalletReference command, AnswerRow answer, OpenWrites openWrites) {
     // It has the id of the write, whose kind and amount the gateway adds.
     OpenWrite write =
         OpenWrite.ofTransaction(
@@ -108,6 +136,9 @@ final class Registrations {
         () -> {
           if (rows.get(Table.REGISTRATION.createKey(command.walletReference())) != null) {
             return find(new FindRegistration(command.walletReference()));
+          }
+          if (format.isAtLeast(EntryFormat.V5)) {
+            rows.put(createEarlyWriteKey(command.walletReference(), ""), Table.NO_VALUE);
           }
           Reply.Refusal refusal =
               new Reply.Refusal(
@@ -137,6 +168,44 @@ final class Registrations {
     }
   }
 
+  void addHandlers(RequestHandlers handlers) {
+    handlers.add(CheckNoEarlyWrites.class, query -> hasNoEarlyWrites(query.walletReference()));
+    handlers.add(
+        MarkNoEarlyWrites.class,
+        command -> {
+          wallets.getProfile(command.wallet());
+          return putMark(Table.NO_EARLY_WRITES, command.wallet());
+        });
+    handlers.add(
+        ReadNoEarlyWritesMark.class, query -> hasMark(Table.NO_EARLY_WRITES, query.wallet()));
+    handlers.add(ExcludeWalletId.class, command -> putMark(Table.EXCLUDED_ID, command.wallet()));
+  }
+
+  /** The keys of the three tables are digests, so any of their rows may concern the wallet. */
+  private boolean hasNoEarlyWrites(String walletReference) {
+    return rows.get(Table.REGISTRATION.createKey(walletReference)) != null
+        && rows.get(createEarlyWriteKey(walletReference, "")) == null
+        && Stream.of(Table.REFUSED_RESOLUTION, Table.OPEN_WRITE, Table.CANCELLED_WRITE)
+            .allMatch(
+                table ->
+                    Rows.list(rows, table.createKey(), table.createEndKey(), 1, (key, value) -> key)
+                        .isEmpty());
+  }
+
+  private static byte[] createEarlyWriteKey(String walletReference, String transactionReference) {
+    return Table.EARLY_WRITE.createKey(
+        Sha256.computeDigest(Cbor.encode(List.of(walletReference, transactionReference))));
+  }
+
+  private Done putMark(Table table, WalletId wallet) {
+    rows.put(table.createKey(wallet.value()), Table.NO_VALUE);
+    return new Done();
+  }
+
+  private boolean hasMark(Table table, WalletId wallet) {
+    return rows.get(table.createKey(wallet.value())) != null;
+  }
+
   WalletId find(FindRegistration query) {
     Registration registration =
         Rows.read(
@@ -158,7 +227,7 @@ final class Registrations {
     while (true) {
       long number = ((long) shard << HASH_BITS) | (candidate++ & ((1L << HASH_BITS) - 1));
       WalletId wallet = WalletId.of(restore.selectHomeShard(number, command.homeShard()), number);
-      if (!isAssigned(wallet)) {
+      if (!isAssigned(wallet) && !hasMark(Table.EXCLUDED_ID, wallet)) {
         return wallet;
       }
     }

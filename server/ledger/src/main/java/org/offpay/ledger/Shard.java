@@ -32,6 +32,7 @@ import org.offpay.ledger.api.command.Refund;
 import org.offpay.ledger.api.command.RefundById;
 import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.command.ReplaceKey;
+import org.offpay.ledger.api.command.ReplaceKeyByReference;
 import org.offpay.ledger.api.command.ResolveWalletReference;
 import org.offpay.ledger.api.command.ResumeFeedConsumer;
 import org.offpay.ledger.api.command.RevokeDevice;
@@ -105,7 +106,7 @@ final class Shard {
     clock.holdExpiryUntil(restore.getPoint().graceEndMillis());
     openWrites = new OpenWrites(rows, format, clock, restore);
     requests = new WalletRequests(rows, clock, wallets);
-    registrations = new Registrations(number, rows, wallets, restore, stored.walletCount());
+    registrations = new Registrations(number, rows, format, wallets, restore, stored.walletCount());
     keys = new WalletKeys(rows, format, clock, wallets, requests, devices, openWrites);
     feed = new Feed(rows, format, archive, stored.feed());
     transfers = new Transfers(number, format, clock, wallets, stored.transfers());
@@ -280,7 +281,10 @@ final class Shard {
   }
 
   private void addKeyHandlers() {
-    handlers.add(ReplaceKey.class, keys::decideReplacement);
+    handlers.add(ReplaceKey.class, command -> keys.decideReplacement(command, command));
+    handlers.add(
+        ReplaceKeyByReference.class,
+        command -> keys.decideReplacement(command.replacement(), command));
     handlers.add(ReadFormerKey.class, keys::readFormerKey);
     handlers.add(
         CheckRevokedKey.class, query -> keys.hasLostRefundRight(query.wallet(), query.publicKey()));
@@ -324,6 +328,7 @@ final class Shard {
         RegisterWallet.class,
         command -> registrations.register(selectHomeShard(command), transfers.getShardCount()));
     handlers.add(CreateWallet.class, registrations::create);
+    registrations.addHandlers(handlers);
     handlers.add(FindRegistration.class, registrations::find);
     handlers.add(
         ResolveWalletReference.class, command -> registrations.resolve(command, openWrites));

@@ -57,8 +57,17 @@ enum Table {
   DENIAL_BACKFILL(28),
   /** Wallet, external reference: the answer to a refused transaction. */
   REFUSED_TRANSACTION(30),
-  /** Digest of a {@code ResolveWalletReference}: its refusal. */
+  /** Digest of a {@code ResolveWalletReference}: its refusal, before entry format 5. */
   REFUSED_RESOLUTION(31),
+  /**
+   * Digest of a wallet's reference and a transaction's: the refusal before the registration. With
+   * an empty transaction reference: marks a wallet reference that any transaction named that early.
+   */
+  EARLY_WRITE(73),
+  /** Wallet: marks one that has no {@link #EARLY_WRITE} on its directory shard. */
+  NO_EARLY_WRITES(74),
+  /** Wallet: marks an id that this directory shard never assigns. */
+  EXCLUDED_ID(75),
   /** Digest of a payment id and a claim's reference: the claim's refusal. */
   REFUSED_CLAIM(32),
   /** Digest of a request: the answer to its {@code PutDocumentOnce}. */

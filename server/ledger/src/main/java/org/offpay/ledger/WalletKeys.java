@@ -59,27 +59,28 @@ final class WalletKeys {
   }
 
   /**
-   * Stores the refusal of a key for a future version, which a delayed attempt would otherwise set.
-   * That of a removal is not stored: the same request must be able to lock out a stolen phone
-   * later.
+   * Stores the refusal of a change for a future version under {@code request}, whose delayed
+   * attempt would otherwise be applied.
    */
-  WalletProfile decideReplacement(ReplaceKey command) {
+  WalletProfile decideReplacement(ReplaceKey command, Command<WalletProfile> request) {
     return runOnceRegistered(
         OpenWriteType.KEY_REPLACEMENT,
         command.wallet(),
         "version " + command.expectedKeyVersion(),
         command,
-        () -> decideRegisteredReplacement(command));
+        () -> decideRegisteredReplacement(command, request));
   }
 
-  private WalletProfile decideRegisteredReplacement(ReplaceKey command) {
-    if (command.publicKey() == null || !format.isAtLeast(EntryFormat.V3)) {
+  private WalletProfile decideRegisteredReplacement(
+      ReplaceKey command, Command<WalletProfile> request) {
+    boolean isRemoval = command.publicKey() == null;
+    if (!format.isAtLeast(isRemoval ? EntryFormat.V5 : EntryFormat.V3)) {
       return replaceKey(command);
     }
     requireFinally(
-        command,
-        command,
-        "use a new key",
+        request,
+        request,
+        isRemoval ? "send a new external_reference" : "use a new key",
         () -> {
           WalletProfile profile = wallets.getProfile(command.wallet());
           if (profile.keyVersion() < command.expectedKeyVersion() && !openWrites.isRecovering()) {
@@ -268,7 +269,7 @@ final class WalletKeys {
     } catch (RefusalException e) {
       answer.storeAnswer(
           request,
-          new Reply.Refusal(e.getCode(), e.getMessage() + "; this refusal is final, so " + remedy));
+          new Reply.Refusal(e.getCode(), e.getMessage() + ReplaceKey.FINAL_REFUSAL_INFIX + remedy));
     }
   }
 

@@ -3,9 +3,11 @@ package org.offpay.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.Document;
+import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.Reply;
@@ -22,6 +24,7 @@ import org.offpay.ledger.api.command.ReplaceKey;
 import org.offpay.ledger.api.command.ResolveWalletReference;
 import org.offpay.ledger.api.command.SetWalletStatus;
 import org.offpay.ledger.api.command.Withdraw;
+import org.offpay.ledger.api.query.CheckNoEarlyWrites;
 import org.offpay.ledger.api.query.FindExternalTransaction;
 import org.offpay.ledger.api.query.FindRegistration;
 import org.offpay.ledger.api.query.GetDocument;
@@ -215,5 +218,24 @@ class WalletCommandsTest {
     shard.assertRefused(new Withdraw(wallet, 20, "payout-1"), RefusalCode.NOT_FOUND);
     shard.assertRefused(new Deposit(wallet, 20, "payout-1"), RefusalCode.NOT_FOUND);
     assertThat(shard.readWallet(wallet).homeBalance()).isEqualTo(100);
+  }
+
+  @Test
+  void checkNoEarlyWrites_refusalOfThisWalletOrOfAnEarlierFormat_isFalse() {
+    TestShard upgraded = new TestShard(0, 1);
+    upgraded.entryFormat = EntryFormat.V4;
+    for (TestShard directory : List.of(shard, upgraded)) {
+      ResolveWalletReference early = new ResolveWalletReference("early", "payout-1");
+      directory.assertRefused(early, RefusalCode.NOT_FOUND);
+      directory.entryFormat = EntryFormat.V5;
+      assertThat(directory.call(new CheckNoEarlyWrites("other"))).isFalse();
+      directory.call(new RegisterWallet("early", 0, "", null));
+      directory.call(new RegisterWallet("other", 0, "", null));
+
+      directory.assertRefused(early, RefusalCode.NOT_FOUND);
+      assertThat(directory.call(new CheckNoEarlyWrites("early"))).isFalse();
+    }
+    assertThat(shard.call(new CheckNoEarlyWrites("other"))).isTrue();
+    assertThat(upgraded.call(new CheckNoEarlyWrites("other"))).isFalse();
   }
 }

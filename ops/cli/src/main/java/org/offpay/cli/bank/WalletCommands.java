@@ -5,9 +5,12 @@ import java.net.URI;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.offpay.admin.bank.BankSession;
+import org.offpay.api.ApiException;
 import org.offpay.api.ApiJson;
+import org.offpay.api.ErrorCode;
 import org.offpay.api.bank.EnrolmentCode;
 import org.offpay.api.bank.KeyReplacement;
 import org.offpay.api.bank.Registration;
@@ -86,8 +89,17 @@ final class WalletCommands {
     @Override
     protected void runCommand(BankSession bank) throws IOException {
       WalletDetails details = bank.resolveWallet(wallet);
-      bank.execute(
-          BankCalls.replaceKey(details.wallet(), new KeyReplacement(details.keyVersion(), null)));
+      int version = details.keyVersion();
+      try {
+        bank.execute(BankCalls.replaceKey(details.wallet(), new KeyReplacement(version, null)));
+      } catch (ApiException e) {
+        if (!e.hasCode(ErrorCode.STALE_KEY_VERSION) && !e.hasCode(ErrorCode.UNKNOWN_WALLET)) {
+          throw e;
+        }
+        // The refusal may be that of an equal request before the wallet had this version.
+        KeyReplacement distinct = new KeyReplacement(version, null, UUID.randomUUID().toString());
+        bank.execute(BankCalls.replaceKey(details.wallet(), distinct));
+      }
       printCode(bank, details.wallet(), null, output);
     }
   }

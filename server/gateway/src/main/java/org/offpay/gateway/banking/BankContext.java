@@ -14,7 +14,11 @@ import org.offpay.api.wallet.Consistency;
 import org.offpay.cluster.config.DocumentType;
 import org.offpay.cluster.config.Topology;
 import org.offpay.crypto.keyring.OnlineKeys;
+import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.ShardRequest;
+import org.offpay.ledger.api.command.MarkNoEarlyWrites;
+import org.offpay.ledger.api.command.RegisterWallet;
+import org.offpay.ledger.api.query.CheckNoEarlyWrites;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ShardState;
 import org.offpay.ledgerclient.LedgerClient;
@@ -59,6 +63,27 @@ public record BankContext(
 
   boolean isRestored() {
     return !RestoreEpoch.listEpochs(getKeys().getPublicKeys()).isEmpty();
+  }
+
+  /**
+   * Lets transactions that name {@code wallet} by id bypass its directory shard, if that shard has
+   * no answer to any of them. It does not fail: a later transaction repeats it.
+   */
+  CompletableFuture<Done> markNoEarlyWrites(WalletId wallet, String walletReference) {
+    int directoryShard = RegisterWallet.getDirectoryShard(wallet);
+    CompletableFuture<Done> done = CompletableFuture.completedFuture(new Done());
+    return directoryShard == wallet.shard()
+        ? done
+        : ledger
+            .callShard(
+                directoryShard, new CheckNoEarlyWrites(walletReference), AVAILABLE_TIMEOUT_MILLIS)
+            .thenCompose(
+                hasNone ->
+                    hasNone
+                        ? ledger.callShard(
+                            wallet.shard(), new MarkNoEarlyWrites(wallet), AVAILABLE_TIMEOUT_MILLIS)
+                        : done)
+            .exceptionally(error -> new Done());
   }
 
   /** Returns the key that signs a record that a shard stored under {@code keyId}. */

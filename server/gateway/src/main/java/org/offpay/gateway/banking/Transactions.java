@@ -29,6 +29,7 @@ import org.offpay.ledger.api.command.SetOrderedStatus;
 import org.offpay.ledger.api.command.SetWalletStatus;
 import org.offpay.ledger.api.command.Withdraw;
 import org.offpay.ledger.api.query.FindExternalTransaction;
+import org.offpay.ledger.api.query.ReadNoEarlyWritesMark;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.protocol.DisplayNames;
@@ -134,12 +135,12 @@ public final class Transactions {
     if (RegisterWallet.getDirectoryShard(wallet) == wallet.shard()) {
       return completedFuture(wallet);
     }
-    // Only the directory shard knows whether the transaction was refused before the registration.
     CompletableFuture<WalletId> resolution =
         ledger
-            .callHomeShard(wallet, new ReadWallet(wallet))
+            .callHomeShard(wallet, new ReadNoEarlyWritesMark(wallet))
             .thenCompose(
-                state -> resolveReference(state.profile().externalReference(), request, kind));
+                isMarked ->
+                    isMarked ? completedFuture(wallet) : resolveOnDirectory(wallet, request, kind));
     return Futures.recoverRefusal(
         resolution,
         RefusalCode.UNKNOWN_WALLET,
@@ -155,6 +156,20 @@ public final class Transactions {
                                 RefusalCode.UNKNOWN_WALLET,
                                 "wallet " + wallet + " is not registered")))
                 .thenApply(Transaction::wallet));
+  }
+
+  /** Only the directory shard knows whether the transaction was refused before the registration. */
+  private CompletableFuture<WalletId> resolveOnDirectory(
+      WalletId wallet, TransactionRequest request, Kind kind) {
+    return ledger
+        .callHomeShard(wallet, new ReadWallet(wallet))
+        .thenApply(state -> state.profile().externalReference())
+        .thenCompose(
+            walletReference ->
+                resolveReference(walletReference, request, kind)
+                    .thenCombine(
+                        bank.markNoEarlyWrites(wallet, walletReference),
+                        (resolved, done) -> resolved));
   }
 
   private CompletableFuture<WalletId> resolveReference(
@@ -190,7 +205,7 @@ public final class Transactions {
     return FinalRefusals.decideWrite(
             attempt,
             refusal ->
-                ledger.callHomeShard(
+                ledger.writeToHomeShard(
                     wallet,
                     new RecordRefusal.OfTransaction(wallet, reference, kind, amount, refusal)))
         .thenApply(applied -> describeTransaction(wallet, reference, applied));

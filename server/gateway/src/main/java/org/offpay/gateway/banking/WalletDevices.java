@@ -31,12 +31,12 @@ public final class WalletDevices {
     AddDevice command =
         new AddDevice(
             wallet, device.name(), device.mayRefund(), WalletService.encodeKey(device.publicKey()));
-    return ledger.callHomeShard(wallet, command).thenApply(WalletDevices::describeDevice);
+    return ledger.writeToHomeShard(wallet, command).thenApply(WalletDevices::describeDevice);
   }
 
   public CompletableFuture<WalletDevice> revokeDevice(WalletId wallet, String name) {
     return ledger
-        .callHomeShard(wallet, new RevokeDevice(wallet, name))
+        .writeToHomeShard(wallet, new RevokeDevice(wallet, name))
         .thenApply(WalletDevices::describeDevice);
   }
 

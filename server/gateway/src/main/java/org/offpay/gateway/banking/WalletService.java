@@ -22,10 +22,12 @@ import org.offpay.api.wallet.Consistency;
 import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.StatusCause;
 import org.offpay.ledger.api.WalletProfile;
 import org.offpay.ledger.api.WalletStatus;
 import org.offpay.ledger.api.command.ReplaceKey;
+import org.offpay.ledger.api.command.ReplaceKeyByReference;
 import org.offpay.ledger.api.query.FindDevice;
 import org.offpay.ledger.api.query.ReadEntryFormat;
 import org.offpay.ledger.api.query.ReadFormerKey;
@@ -55,6 +57,10 @@ public final class WalletService {
             registration.externalReference(),
             requireNonNullElse(registration.displayName(), ""),
             encodeKey(registration.publicKey()))
+        .thenCompose(
+            result ->
+                bank.markNoEarlyWrites(result.wallet(), registration.externalReference())
+                    .thenApply(done -> result))
         .thenApply(
             result ->
                 new RegisteredWallet(
@@ -83,16 +89,24 @@ public final class WalletService {
     ReplaceKey command =
         new ReplaceKey(
             wallet, replacement.expectedKeyVersion(), encodeKey(replacement.publicKey()));
+    String reference = replacement.externalReference();
     CompletableFuture<Done> attempt =
-        bank.ledger().callHomeShard(wallet, command).thenApply(profile -> new Done());
-    return Futures.recoverRefusal(
-            attempt,
-            RefusalCode.STALE_KEY_VERSION,
-            () ->
-                checkWasApplied(command)
-                    .thenCompose(
-                        wasApplied ->
-                            wasApplied ? CompletableFuture.completedFuture(new Done()) : attempt))
+        bank.ledger()
+            .writeToHomeShard(
+                wallet, reference == null ? command : new ReplaceKeyByReference(command, reference))
+            .thenApply(profile -> new Done());
+    return attempt
+        .exceptionallyCompose(
+            error -> {
+              Reply.Refusal refusal = FinalRefusals.requireRefusal(error);
+              return refusal.code() != RefusalCode.STALE_KEY_VERSION
+                      || refusal.message().contains(ReplaceKey.FINAL_REFUSAL_INFIX)
+                  ? attempt
+                  : checkWasApplied(command)
+                      .thenCompose(
+                          wasApplied ->
+                              wasApplied ? CompletableFuture.completedFuture(new Done()) : attempt);
+            })
         .thenCompose(done -> readWallet(wallet, Consistency.AVAILABLE));
   }
 

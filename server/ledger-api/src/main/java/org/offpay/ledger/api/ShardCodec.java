@@ -18,11 +18,13 @@ import org.offpay.ledger.api.command.CutSnapshot;
 import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.EnrolKey;
 import org.offpay.ledger.api.command.ExcludePayment;
+import org.offpay.ledger.api.command.ExcludeWalletId;
 import org.offpay.ledger.api.command.FileClaim;
 import org.offpay.ledger.api.command.FileRestoreClaim;
 import org.offpay.ledger.api.command.HoldRefund;
 import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.command.IssueCappedAllowance;
+import org.offpay.ledger.api.command.MarkNoEarlyWrites;
 import org.offpay.ledger.api.command.PayClaim;
 import org.offpay.ledger.api.command.PayCompensatedClaim;
 import org.offpay.ledger.api.command.PayRestoreClaim;
@@ -34,6 +36,7 @@ import org.offpay.ledger.api.command.RefundById;
 import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.command.RemoveFeedConsumer;
 import org.offpay.ledger.api.command.ReplaceKey;
+import org.offpay.ledger.api.command.ReplaceKeyByReference;
 import org.offpay.ledger.api.command.ResolveWalletReference;
 import org.offpay.ledger.api.command.ResumeFeedConsumer;
 import org.offpay.ledger.api.command.RevokeDevice;
@@ -46,6 +49,7 @@ import org.offpay.ledger.api.command.SetSilentGateways;
 import org.offpay.ledger.api.command.SetWalletStatus;
 import org.offpay.ledger.api.command.Withdraw;
 import org.offpay.ledger.api.query.CheckClaim;
+import org.offpay.ledger.api.query.CheckNoEarlyWrites;
 import org.offpay.ledger.api.query.CheckRevokedKey;
 import org.offpay.ledger.api.query.FindDevice;
 import org.offpay.ledger.api.query.FindExternalTransaction;
@@ -66,6 +70,7 @@ import org.offpay.ledger.api.query.ReadFeed;
 import org.offpay.ledger.api.query.ReadFeedExtent;
 import org.offpay.ledger.api.query.ReadFormerKey;
 import org.offpay.ledger.api.query.ReadNames;
+import org.offpay.ledger.api.query.ReadNoEarlyWritesMark;
 import org.offpay.ledger.api.query.ReadPendingCredits;
 import org.offpay.ledger.api.query.ReadRestoreStatus;
 import org.offpay.ledger.api.query.ReadShard;
@@ -169,7 +174,12 @@ public final class ShardCodec {
           ResumeFeedConsumer.class,
           SetFeedStart.class,
           CloseCompensation.class,
-          PayCompensatedClaim.class);
+          PayCompensatedClaim.class,
+          ExcludeWalletId.class,
+          MarkNoEarlyWrites.class,
+          ReplaceKeyByReference.class,
+          CheckNoEarlyWrites.class,
+          ReadNoEarlyWritesMark.class);
 
   private static final ClassValue<Class<?>> RESULT_TYPES =
       new ClassValue<>() {

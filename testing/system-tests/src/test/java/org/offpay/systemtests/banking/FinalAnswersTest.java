@@ -192,7 +192,7 @@ class FinalAnswersTest {
   }
 
   @Test
-  void replaceKey_futureVersionReachedLater_setsNoKeyButCanLockOut() throws IOException {
+  void replaceKey_futureVersionReachedLater_appliesNoCopyButCanLockOut() throws IOException {
     SampleWallet second = withNewKey(cluster.test.createWallet(2));
     SampleWallet refused = withNewKey(second);
     ApiCall<WalletDetails> lockout = BankCalls.replaceKey(second.id(), new KeyReplacement(1, null));
@@ -201,7 +201,44 @@ class FinalAnswersTest {
     replaceKey(second, 0);
 
     assertRefused(ErrorCode.STALE_KEY_VERSION, () -> replaceKey(refused, 1));
-    assertThat(cluster.callBank(lockout).publicKey()).isNull();
+    assertRefused(ErrorCode.STALE_KEY_VERSION, () -> cluster.callBank(lockout));
+    assertThat(cluster.runOffpay("bank replace-key", second.id()).requireSuccess())
+        .contains("Enrolment code");
+    assertThat(
+            cluster.callBank(BankCalls.getWallet(second.id(), Consistency.AVAILABLE)).publicKey())
+        .isNull();
+
+    replaceKey(withNewKey(second), 2);
+    assertRefused(ErrorCode.STALE_KEY_VERSION, () -> cluster.callBank(lockout));
+  }
+
+  @Test
+  void deposit_refusedByReferenceOnAnotherShard_staysRefusedById() throws IOException {
+    assertRefused(
+        ErrorCode.NOT_FOUND,
+        () ->
+            cluster.callBank(
+                BankCalls.depositFunds(new TransactionRequest(null, "remote", 20, "early"))));
+    LedgerClient ledger = cluster.test.getCluster().getAdmin().getLedger();
+    int directoryShard = ledger.getDirectoryShard("remote");
+    ledger
+        .callShard(
+            directoryShard, new RegisterWallet("remote", directoryShard == 1 ? 2 : 1, "", null))
+        .join();
+    WalletId wallet =
+        cluster.callBank(BankCalls.registerWallet(new Registration("remote", null, null))).wallet();
+    cluster.callBank(BankCalls.depositFunds(new TransactionRequest(wallet, null, 100, "opening")));
+
+    assertRefused(
+        ErrorCode.NOT_FOUND,
+        () ->
+            cluster.callBank(
+                BankCalls.depositFunds(new TransactionRequest(wallet, null, 20, "early"))));
+    assertRefused(
+        ErrorCode.NOT_FOUND,
+        () ->
+            cluster.callBank(
+                BankCalls.withdrawFunds(new TransactionRequest(wallet, null, 20, "early"))));
   }
 
   @Test

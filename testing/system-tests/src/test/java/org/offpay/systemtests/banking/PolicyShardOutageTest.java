@@ -16,14 +16,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.offpay.admin.ServerId;
 import org.offpay.api.ErrorCode;
+import org.offpay.api.bank.Registration;
+import org.offpay.api.bank.TransactionRequest;
 import org.offpay.client.ApiClient;
+import org.offpay.client.BankCalls;
 import org.offpay.client.PublicCalls;
 import org.offpay.cluster.config.Topology;
+import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.localcluster.sample.SampleWallet;
 import org.offpay.protocol.Payment;
+import org.offpay.protocol.WalletId;
 import org.offpay.protocol.WalletKey;
 import org.offpay.systemtests.support.ConsolePage;
 import org.offpay.systemtests.support.TestBrowser;
@@ -39,6 +44,7 @@ class PolicyShardOutageTest {
   private static SampleWallet customer;
   private static SampleWallet payee;
   private static SampleWallet cardHolder;
+  private static WalletId remoteWallet;
   private static Payment readablePayment;
   private static Payment paymentOnShard0;
 
@@ -59,6 +65,7 @@ class PolicyShardOutageTest {
     do {
       cardHolder = test.getBank().createWallet(Long.toString(cardNumber++));
     } while (cardHolder.id().shard() != healthyShard);
+    remoteWallet = registerThroughShard0(healthyShard);
     readablePayment = cluster.settlePayment(test.createPayer(healthyShard), 0, payee, 30);
     paymentOnShard0 = cluster.settlePayment(test.createPayer(0), 0, payee, 40);
     cluster.waitForPolicy();
@@ -100,6 +107,13 @@ class PolicyShardOutageTest {
             .withRetryTimeout(TestCluster.TIMEOUT)) {
       assertThat(client.execute(PublicCalls.getKeys()).currency().code()).isEqualTo("JPY");
     }
+  }
+
+  @Test
+  void deposit_byIdWhileTheDirectoryShardIsDown_isApplied() throws IOException {
+    TransactionRequest deposit = new TransactionRequest(remoteWallet, null, 70, "cash");
+
+    assertThat(cluster.callBank(BankCalls.depositFunds(deposit)).amount()).isEqualTo(70);
   }
 
   @Test
@@ -150,6 +164,21 @@ class PolicyShardOutageTest {
         servers.resumeServer(ServerId.ofGateway(0));
       }
     }
+  }
+
+  /** Returns a wallet whose home is not its directory shard, as after {@code add-shards}. */
+  private static WalletId registerThroughShard0(int homeShard) throws IOException {
+    LedgerClient ledger = cluster.test.getCluster().getAdmin().getLedger();
+    String reference =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> "remote-" + index)
+            .filter(text -> ledger.getDirectoryShard(text) == 0)
+            .findFirst()
+            .orElseThrow();
+    ledger.callShard(0, new RegisterWallet(reference, homeShard, "", null)).join();
+    return cluster
+        .callBank(BankCalls.registerWallet(new Registration(reference, null, null)))
+        .wallet();
   }
 
   /** An id is also looked up as a reference, so this selects one whose text hashes to shard 0. */

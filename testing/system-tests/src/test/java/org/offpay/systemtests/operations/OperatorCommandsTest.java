@@ -1,18 +1,27 @@
 package org.offpay.systemtests.operations;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.offpay.systemtests.support.TestCluster.waitUntilAsserted;
 
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.offpay.admin.ServerId;
 import org.offpay.admin.provision.ClusterLayout;
+import org.offpay.api.bank.TransactionRequest;
+import org.offpay.client.ApiCall;
+import org.offpay.client.ApiClient;
+import org.offpay.client.BankCalls;
+import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.feed.FeedCursor;
 import org.offpay.ledger.api.query.ListFeedConsumers;
 import org.offpay.ledgerclient.LedgerClient;
@@ -23,6 +32,8 @@ import org.offpay.localcluster.sample.SamplePayer;
 import org.offpay.localcluster.sample.SamplePayment;
 import org.offpay.localcluster.sample.SampleWallet;
 import org.offpay.protocol.Verdict;
+import org.offpay.protocol.WalletId;
+import org.offpay.protocol.crypto.Sha256;
 import org.offpay.systemtests.support.CommandResult;
 import org.offpay.systemtests.support.TestCluster;
 
@@ -123,6 +134,34 @@ class OperatorCommandsTest {
                 .join()
                 .cursors())
         .containsExactly(new FeedCursor("core", 0));
+  }
+
+  @Test
+  void addShards_depositWasRefusedForAFutureId_neverAssignsThatId() throws IOException {
+    LedgerClient ledger = test.getCluster().getAdmin().getLedger();
+    String reference =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> "late-" + index)
+            .filter(text -> RegisterWallet.selectShard(text, 4) == 3)
+            .findFirst()
+            .orElseThrow();
+    long hash =
+        ByteBuffer.wrap(Sha256.computeDigest(reference.getBytes(UTF_8))).getLong(Long.BYTES);
+    WalletId refusedId =
+        WalletId.of(
+            3,
+            (long) ledger.getDirectoryShard(reference) << RegisterWallet.HASH_BITS
+                | (hash & ((1L << RegisterWallet.HASH_BITS) - 1)));
+    ApiCall<?> deposit = BankCalls.depositFunds(TransactionRequest.of(refusedId, 5, "early"));
+    ApiClient bankApi = test.getBank().getBankApi();
+    assertThatThrownBy(() -> bankApi.execute(deposit)).hasMessageContaining(refusedId.toString());
+
+    test.runCommand("topology", "add-shards", "--total=4");
+    ledger.getTopologyWatcher().refresh().join();
+
+    assertThat(ledger.registerWallet(reference, "", null).join().wallet().value())
+        .isEqualTo(refusedId.value() + 1);
+    assertThatThrownBy(() -> bankApi.execute(deposit)).hasMessageContaining(refusedId.toString());
   }
 
   @Test

@@ -12,6 +12,9 @@ import org.offpay.protocol.WalletId;
  */
 public record ReplaceKey(WalletId wallet, int expectedKeyVersion, byte @Nullable [] publicKey)
     implements Command<WalletProfile> {
+  /** Precedes the remedy in the message of a stored refusal. */
+  public static final String FINAL_REFUSAL_INFIX = "; this refusal is final, so ";
+
   public ReplaceKey {
     Limits.requirePresent("wallet", wallet);
     if (publicKey != null) {

@@ -21,6 +21,8 @@ public sealed interface Query<R> extends ShardRequest<R>
         ReadPendingCredits,
         ListAllowances,
         FindRegistration,
+        CheckNoEarlyWrites,
+        ReadNoEarlyWritesMark,
         FindExternalTransaction,
         GetDocument,
         ReadShard,
