@@ -91,6 +91,9 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   /** Null unless {@code request} is an upload that the byte budget has yet to admit. */
   private @Nullable ByteBuf unadmittedPrefix;
 
+  /** The charge of the current upload if its body is shorter. */
+  private int minUploadBytes;
+
   private int admissionRetryCount;
   private boolean isAwaitingAdmission;
 
@@ -272,13 +275,19 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
     boolean isDue = isLast || arrivedBytes >= ADMISSION_PREFIX_BYTES;
     lease.recordWait(
         TimeUnit.MILLISECONDS.toNanos(admissionRetryCount * ADMISSION_INTERVAL_MILLIS));
-    if (isDue && reserveUpload(isLast ? arrivedBytes : buffer.getMaxLength(), isLast)) {
+    if (isDue) {
+      ByteBuf start = Unpooled.wrappedBuffer(prefix.nioBuffer(), chunk.nioBuffer());
+      minUploadBytes = requireNonNull(request).getRoute().handler().estimateMinBytes(start);
+    }
+    int byteCount = Math.max(minUploadBytes, isLast ? arrivedBytes : buffer.getMaxLength());
+    if (isDue && reserveUpload(byteCount, isLast)) {
       buffer.appendChunk(prefix);
       prefix.release();
       unadmittedPrefix = null;
       return true;
     }
     if (isLast
+        && !isStopping
         && arrivedBytes <= MAX_SMALL_BODY_BYTES
         && admissionRetryCount >= MAX_ADMISSION_RETRIES
         && isInputOpen()) {
@@ -305,13 +314,9 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
     }
     if (isStopping) {
       requireNonNull(request).getRoute().handler().prepareStop();
+      return lease.tryResizeAtStop(byteCount);
     }
-    // A complete body is in memory anyway.
-    if (isComplete && (isStopping || lease.tryResizePartial(byteCount))) {
-      lease.forceResize(byteCount);
-      return true;
-    }
-    return isStopping && lease.tryResizeAtStop(byteCount);
+    return isComplete && lease.tryResizePartial(byteCount);
   }
 
   private void delayUpload(boolean isLast) {
@@ -394,10 +399,11 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
     lease.preventEviction();
     // An eviction may have released the lease just now, but a complete body is never discarded.
     if (isUpload(completeRequest.getRoute())) {
-      lease.forceResize(bytes.length);
-      runningUploadBytes = bytes.length;
+      runningUploadBytes = Math.max(minUploadBytes, bytes.length);
+      lease.forceResize(runningUploadBytes);
+    } else {
+      reserveBytes(bytes.length);
     }
-    reserveBytes(bytes.length);
     isHandlerRunning = true;
     if (!isInputOpen()) {
       recordDisconnect();

@@ -1,5 +1,6 @@
 package org.offpay.gateway.http;
 
+import io.netty.buffer.ByteBuf;
 import org.offpay.api.ApiException;
 import org.offpay.api.Problem;
 import org.offpay.gateway.budget.WorkClass;
@@ -16,6 +17,11 @@ public interface RequestHandler {
 
   /** Runs before the body is read, so that a refused caller occupies no buffer. */
   default void checkAccess(ServerRequest request) {}
+
+  /** Returns the least charge of an upload whose body begins with {@code start}. */
+  default int estimateMinBytes(ByteBuf start) {
+    return 0;
+  }
 
   /** Runs once the body is complete, and must lead to one response. */
   void handleRequest(ServerRequest request);

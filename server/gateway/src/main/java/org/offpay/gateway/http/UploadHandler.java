@@ -2,6 +2,7 @@ package org.offpay.gateway.http;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import io.netty.buffer.ByteBuf;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.offpay.api.Problem;
 import org.offpay.api.PublicEndpoints;
 import org.offpay.gateway.budget.WorkClass;
 import org.offpay.gateway.packets.PacketPipeline;
+import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.encoding.MalformedMessageException;
 import org.offpay.protocol.upload.UploadCodec;
 import org.offpay.protocol.upload.UploadResult;
@@ -21,6 +23,7 @@ import org.offpay.protocol.upload.UploadResult.Undecided;
 
 /** Serves {@code POST /v1/packets}. */
 public final class UploadHandler implements RequestHandler {
+  private static final int PACKET_COUNT_OFFSET = 1;
 
   private static final Map<String, String> RESULT_HEADERS =
       Map.of(ServerResponse.CONTENT_TYPE, UploadCodec.CONTENT_TYPE);
@@ -61,6 +64,23 @@ public final class UploadHandler implements RequestHandler {
   @Override
   public WorkClass getWorkClass() {
     return WorkClass.UPLOAD;
+  }
+
+  /**
+   * Returns the length of as many whole packets as an upload or sync request announces, because the
+   * objects of a packet take that memory however short it is.
+   */
+  public static int estimatePacketBytes(ByteBuf start) {
+    int packetCount =
+        start.readableBytes() < PACKET_COUNT_OFFSET + Short.BYTES
+            ? 0
+            : start.getUnsignedShort(start.readerIndex() + PACKET_COUNT_OFFSET);
+    return Math.min(packetCount, UploadCodec.MAX_PACKET_COUNT) * PacketHeader.PACKET_LENGTH;
+  }
+
+  @Override
+  public int estimateMinBytes(ByteBuf start) {
+    return estimatePacketBytes(start);
   }
 
   /** From here on the packets are delivered, whatever happens to the connection. */

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -15,6 +17,8 @@ import org.offpay.gateway.budget.WorkClass;
 import org.offpay.gateway.packets.PacketPipeline.Sender;
 import org.offpay.gateway.spool.Partition;
 import org.offpay.gateway.spool.Spool;
+import org.offpay.protocol.PacketHeader;
+import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.upload.UploadResult;
 import org.offpay.protocol.upload.UploadResult.Decided;
 import org.offpay.protocol.upload.UploadResult.Undecided;
@@ -47,9 +51,12 @@ final class Upload {
     /** Durable, but without the guarantees of {@code pending}. */
     DURABLE,
     PENDING,
-    /** Refused, and the spool could not take it. */
+    /** Refused, and the spool could not take it; or too short to hold a payment. */
     DISCARDED
   }
+
+  private static final Set<Storage> UNSPOOLED =
+      EnumSet.of(Storage.MEMORY, Storage.WRITE_FAILED, Storage.DISCARDED);
 
   final Submission submission;
 
@@ -70,7 +77,13 @@ final class Upload {
     this.pipeline = pipeline;
     this.sender = sender;
     storages = new Storage[packets.size()];
-    Arrays.fill(storages, Storage.MEMORY);
+    // The spool's limits count bytes, so they would not bound the work of short packets.
+    Arrays.setAll(
+        storages,
+        index ->
+            packets.get(index).length < PaymentLayout.SIGNED_LENGTH
+                ? Storage.DISCARDED
+                : Storage.MEMORY);
     lease = pipeline.getBudget().createLease(WorkClass.UPLOAD);
     nextRetryNanos = receivedAtNanos + RETRY_INTERVAL_NANOS;
     submission =
@@ -102,7 +115,10 @@ final class Upload {
     spoolPackets();
     if (((isAnswerReady && runningAppendCount == 0) || submission.isTimedOut(nowNanos))
         && !isAnswered.getAndSet(true)) {
-      lease.forceResize(submission.packets.stream().mapToLong(packet -> packet.length).sum());
+      lease.forceResize(
+          submission.packets.stream()
+              .mapToLong(packet -> Math.max(packet.length, PacketHeader.PACKET_LENGTH))
+              .sum());
       sendResults();
       resetFailedWrites();
       spoolPackets();
@@ -156,11 +172,7 @@ final class Upload {
     int deferredCount = 0;
     for (int index = 0; index < storages.length; index++) {
       boolean isDeferred = submission.getAwaitedPartition(index) != null;
-      deferredCount +=
-          isDeferred
-                  && (storages[index] == Storage.MEMORY || storages[index] == Storage.WRITE_FAILED)
-              ? 1
-              : 0;
+      deferredCount += isDeferred && UNSPOOLED.contains(storages[index]) ? 1 : 0;
     }
     long retryAfterSeconds = 0;
     if (deferredCount > 0) {

@@ -1,5 +1,6 @@
 package org.offpay.gateway.sync;
 
+import io.netty.buffer.ByteBuf;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.Problem;
@@ -10,6 +11,7 @@ import org.offpay.gateway.http.RequestHandler;
 import org.offpay.gateway.http.Route;
 import org.offpay.gateway.http.ServerRequest;
 import org.offpay.gateway.http.ServerResponse;
+import org.offpay.gateway.http.UploadHandler;
 import org.offpay.protocol.encoding.MalformedMessageException;
 import org.offpay.protocol.sync.SyncRequest;
 import org.offpay.protocol.sync.SyncResponse;
@@ -38,6 +40,11 @@ final class SyncRequestHandler implements RequestHandler {
   @Override
   public WorkClass getWorkClass() {
     return WorkClass.UPLOAD;
+  }
+
+  @Override
+  public int estimateMinBytes(ByteBuf start) {
+    return UploadHandler.estimatePacketBytes(start);
   }
 
   /** From here on the packets are delivered, whatever happens to the connection. */

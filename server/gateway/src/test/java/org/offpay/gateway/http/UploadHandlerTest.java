@@ -15,6 +15,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -208,6 +209,17 @@ class UploadHandlerTest {
     // The budget's clock stands still, so no client is ever late.
     assertThat(postChunked(UploadCodec.encodeRequest(cluster.createPackets(0, 300))).statusCode())
         .isEqualTo(200);
+  }
+
+  @Test
+  void post_manyShortPackets_needRoomForAsManyWholeOnes() throws Exception {
+    budget.createLease(WorkClass.UPLOAD).forceResize(UPLOAD_SHARE_BYTES * 4 / 5);
+    byte[] shortPackets = UploadCodec.encodeRequest(Collections.nCopies(1_024, new byte[4]));
+    byte[] wholePackets = UploadCodec.encodeRequest(cluster.createPackets(0, 20));
+
+    assertThat(postChunked(shortPackets).statusCode()).isEqualTo(429);
+    assertThat(wholePackets.length).isGreaterThan(shortPackets.length);
+    assertThat(postChunked(wholePackets).statusCode()).isEqualTo(200);
   }
 
   @Test

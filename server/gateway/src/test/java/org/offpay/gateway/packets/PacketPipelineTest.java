@@ -556,6 +556,18 @@ class PacketPipelineTest {
   }
 
   @Test
+  void submitUpload_senderOfShortPacketHasDisconnected_spoolsOnlyWholePackets() {
+    CompletableFuture<Void> overload = gateway.overloadWorkers();
+    byte[] packet = cluster.createPackets(0, 1).get(0);
+
+    gateway.startUpload(List.of(new byte[4], packet), false, 60_000).join();
+
+    double spooledBytes = gateway.getSpoolBytes("unopened");
+    overload.complete(null);
+    assertThat(spooledBytes).isEqualTo(Integer.BYTES + Short.BYTES + packet.length);
+  }
+
+  @Test
   void replay_newKeyArrivesWhileShard0StaysDown_settles() {
     cluster.rotateKey(KeyKind.SEALING);
     cluster.downShards.add(0);
