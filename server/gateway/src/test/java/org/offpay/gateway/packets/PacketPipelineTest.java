@@ -158,7 +158,9 @@ class PacketPipelineTest {
   void uploadPackets_unknownKeyWhileShard0IsDown_isPendingThenSettles() {
     cluster.rotateKey(KeyKind.SEALING);
     cluster.downShards.add(0);
-    assertThat(gateway.uploadPackets(List.of(cluster.createPackets(1, 1).get(0), new byte[] {99})))
+    byte[] laterVersion = new byte[PacketHeader.PACKET_LENGTH];
+    laterVersion[0] = 99;
+    assertThat(gateway.uploadPackets(List.of(cluster.createPackets(1, 1).get(0), laterVersion)))
         .containsOnly(PENDING);
     cluster.downShards.clear();
     waitUntil(gateway.spool::isEmpty);
