@@ -136,6 +136,13 @@ final class Feed {
     cursors.putIfAbsent(name, new FeedCursor(name, startPosition));
   }
 
+  /** See {@link RestoredLedger#rewindFeedConsumers}. */
+  long rewindConsumers(long maxIndex) {
+    long limit = Math.max(startPosition, maxIndex);
+    cursors.replaceAll((name, cursor) -> new FeedCursor(name, Math.min(cursor.position(), limit)));
+    return cursors.values().stream().mapToLong(FeedCursor::position).min().orElse(endPosition);
+  }
+
   /** {@code registrationListener} gets the name of each new consumer. */
   void addHandlers(RequestHandlers handlers, Consumer<String> registrationListener) {
     handlers.add(SetFeedCursor.class, command -> setCursor(command, registrationListener));

@@ -95,6 +95,16 @@ public record RestoredLedger(Ledger ledger) {
     return getShard().feed.getState().cursors().stream().map(FeedCursor::consumer).toList();
   }
 
+  /**
+   * Moves consumers back to the archive index {@code maxIndex}, because an earlier restore that
+   * kept less has made them discard the later events.
+   *
+   * @return the index of the first event that some consumer has yet to read
+   */
+  public long rewindFeedConsumers(long maxIndex) {
+    return getShard().feed.rewindConsumers(maxIndex);
+  }
+
   /** Makes the shard retain its feed for each of {@code names} that it does not know yet. */
   public void addFeedConsumers(List<String> names) {
     names.forEach(getShard().feed::addConsumer);

@@ -67,7 +67,7 @@ final class BackupRestoreCommand implements Callable<Integer> {
       paramLabel = "OFFLINE",
       required = true,
       description =
-          "The latest 'offline' directory of the old cluster. Its root key is copied to DIR/offline, and the new keys are recorded in it.")
+          "The latest 'offline' directory of the old cluster. Its root key is copied to DIR/offline, and it records the restore, except a rehearsal.")
   private Path offlineDirectory;
 
   @Option(

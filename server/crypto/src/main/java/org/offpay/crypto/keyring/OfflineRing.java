@@ -42,18 +42,22 @@ public final class OfflineRing {
    *
    * @param savedRings the rings in the backup
    * @param gatewayDirectories by gateway id
+   * @param isRehearsal leaves this directory unchanged, since the old cluster goes on rotating keys
    */
   public KeyRing restoreBank(
       List<KeyRing> savedRings,
       long restoredToMillis,
       long nowMillis,
       Path newOfflineDirectory,
-      Map<Integer, Path> gatewayDirectories)
+      Map<Integer, Path> gatewayDirectories,
+      boolean isRehearsal)
       throws IOException {
     KeyRingEditor editor = mergeRings(savedRings);
     editor.rotateAfterRestore(nowMillis);
     // Another restore with this directory must not reuse the ids. It needs only its own epoch.
-    saveRing(offlineDirectory, new KeyRingDocument(editor.signRing()));
+    if (!isRehearsal) {
+      saveRing(offlineDirectory, new KeyRingDocument(editor.signRing()));
+    }
     editor.addRestoreEpoch(restoredToMillis);
     KeyFiles.copyOfflineKeys(offlineDirectory, newOfflineDirectory);
     return KeyFiles.distributeRing(editor, newOfflineDirectory, gatewayDirectories);
@@ -78,7 +82,8 @@ public final class OfflineRing {
             "the key rings in the backup and in "
                 + offlineDirectory
                 + " each have keys that the other lacks: pass the offline directory that the"
-                + " last 'offpay keys' command used");
+                + " last 'offpay keys' command used. If that is lost and the backup is newer, remove"
+                + " key-ring.json from this one");
       }
     }
     return editor;

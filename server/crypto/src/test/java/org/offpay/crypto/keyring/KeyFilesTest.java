@@ -32,7 +32,12 @@ class KeyFilesTest {
     KeyRing restored =
         new OfflineRing(offline, ring.getBankId())
             .restoreBank(
-                List.of(ring), 0, 0, directory.resolve("new-offline"), Map.of(0, gateways.get(2)));
+                List.of(ring),
+                0,
+                0,
+                directory.resolve("new-offline"),
+                Map.of(0, gateways.get(2)),
+                false);
 
     assertThat(restored.version()).isZero();
     assertThat(restored.recipients())

@@ -94,6 +94,16 @@ class OfflineRingTest {
     assertThat(restored.getActiveKey(KeyKind.SIGNING).id()).isEqualTo(201);
   }
 
+  @Test
+  void restoreBank_rehearsalAndThenALostRotation_usesTheBackupsRing() throws IOException {
+    new OfflineRing(offline, backedUp.getBankId())
+        .restoreBank(List.of(backedUp), 5, 10, directory.resolve("rehearsal"), Map.of(), true);
+
+    KeyRing restored = restoreBank(rotateSigningKey().decodeRing());
+
+    assertThat(restored.getActiveKey(KeyKind.SIGNING).id()).isEqualTo(102);
+  }
+
   private KeyRingEditor editRing() {
     return KeyRingEditor.editRing(KeyFiles.readOfflineKeys(offline), backedUp);
   }
@@ -110,6 +120,6 @@ class OfflineRingTest {
   private KeyRing restoreBank(KeyRing saved) throws IOException {
     return new OfflineRing(offline, saved.getBankId())
         .restoreBank(
-            List.of(saved), 5, 10, directory.resolve("offline-" + restoreCount++), Map.of());
+            List.of(saved), 5, 10, directory.resolve("offline-" + restoreCount++), Map.of(), false);
   }
 }

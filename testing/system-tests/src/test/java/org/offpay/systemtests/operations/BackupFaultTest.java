@@ -182,15 +182,23 @@ class BackupFaultTest {
   }
 
   @Test
-  void restore_earlierRestoreHadAClockAhead_startsAboveItsSerials() throws IOException {
+  void restore_earlierRestoreWasAheadAndKeptLess_raisesSerialsAndRewindsTheConsumer()
+      throws IOException {
+    test.createPayer(0);
+    assertThat(test.runCommand("bank", "feed", "read", "--consumer=core")).contains("deposit");
     BackupWriter.writeBackup(test.getCluster().getAdmin(), getBackup().path());
     long earlierFloor = (System.currentTimeMillis() + Duration.ofDays(1).toMillis()) * 1_000;
     Files.writeString(
-        test.getCluster().getDirectory().getOfflineDirectory().resolve("restore.json"),
-        "{\"format_version\": 1, \"serial_floor\": " + earlierFloor + "}");
+        test.getCluster().getDirectory().getOfflineDirectory().resolve("restores.json"),
+        """
+        {"format_version": 1, "restores": [{"serial_floor": %d, "feed_indexes": [1, 0]}]}
+        """
+            .formatted(earlierFloor));
 
     test.restoreCluster(getBackup().path());
 
+    assertThat(test.tryCommand("bank", "feed", "read", "--consumer=core").requireFailure())
+        .contains("from cursor 1-0 on", "feed commit core 1-0");
     assertThat(test.createPayer(0).createPayment(0, test.createWallet(0), 1).body().serial())
         .isGreaterThan(earlierFloor + 1_000_000);
     test.assertLedgerConsistent();

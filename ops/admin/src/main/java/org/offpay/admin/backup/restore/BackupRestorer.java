@@ -8,6 +8,7 @@ import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.offpay.admin.ClusterDirectory;
@@ -74,7 +75,7 @@ public record BackupRestorer(
       throws IOException {
     BaseBackup base = BackupVerifier.selectBase(backup, options.untilMillis());
     OfflineRing offlineRing = new OfflineRing(offlineDirectory, base.decodeRing().getBankId());
-    if (!Files.isWritable(offlineDirectory)) {
+    if (!options.isRehearsal() && !Files.isWritable(offlineDirectory)) {
       throw new IOException(
           offlineDirectory + " must be writable: a restore records its new keys there");
     }
@@ -89,25 +90,38 @@ public record BackupRestorer(
       // The serial floor must not fall back with a slow local clock.
       long nowMillis = Math.max(System.currentTimeMillis(), content.restoredToMillis());
       List<KeyRing> rings = cluster.decodeRings(backup);
-      RestoreHistory restores = new RestoreHistory(offlineDirectory);
+      RestoreHistory earlier = RestoreHistory.readFrom(offlineDirectory);
+      long savedFloor = cluster.getLedger(0).getSerialFloor();
       RestorePoint point =
           RestorePoint.create(nowMillis, options.gracePeriod())
-              .raiseAbove(
-                  Math.max(restores.readSerialFloor(), cluster.getLedger(0).getSerialFloor()));
+              .raiseAbove(Math.max(earlier.findMaxSerialFloor(), savedFloor));
       int shardCount = prepareShards(cluster, content, point);
+      List<Long> feedIndexes = new ArrayList<>();
+      for (int shard = 0; shard < shardCount; shard++) {
+        feedIndexes.add(
+            cluster
+                .getLedger(shard)
+                .rewindFeedConsumers(earlier.findMinFeedIndex(shard, savedFloor)));
+      }
+      RestoreHistory restores =
+          earlier.addRestore(new RestoreHistory.Restore(point.serialFloor(), feedIndexes));
       try (StagedCluster staged = new StagedCluster(directory.getPath())) {
         ClusterProvisioner.createCluster(
             staged.getDirectory(),
             layout.withShardCount(shardCount),
             (newOfflineDirectory, gateways) ->
                 offlineRing.restoreBank(
-                    rings, content.restoredToMillis(), nowMillis, newOfflineDirectory, gateways),
+                    rings,
+                    content.restoredToMillis(),
+                    nowMillis,
+                    newOfflineDirectory,
+                    gateways,
+                    options.isRehearsal()),
             base.manifest().foundingShardCount());
         new ShardHistory(offlineDirectory).copyTo(staged.getDirectory().getOfflineDirectory());
-        new RestoreHistory(staged.getDirectory().getOfflineDirectory())
-            .writeSerialFloor(point.serialFloor());
+        restores.writeTo(staged.getDirectory().getOfflineDirectory());
         if (!options.isRehearsal()) {
-          restores.writeSerialFloor(point.serialFloor());
+          restores.writeTo(offlineDirectory);
         }
         installReplicas(cluster, staged.getDirectory());
         installPacketCopies(staged.getDirectory());

@@ -3,21 +3,48 @@ package org.offpay.admin.backup.restore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.offpay.cluster.config.ConfigCodec;
 
-/** The offline directory's record of the latest restore, which an older backup does not have. */
-record RestoreHistory(Path offlineDirectory) {
-  private static final String FILE_NAME = "restore.json";
+/** The offline directory's list of restores, which a backup from before them does not have. */
+record RestoreHistory(List<Restore> restores) {
+  private static final String FILE_NAME = "restores.json";
 
-  private record LatestRestore(long serialFloor) {}
+  /**
+   * One restore.
+   *
+   * @param feedIndexes by shard, the first archive index that a feed consumer may have discarded
+   */
+  record Restore(long serialFloor, List<Long> feedIndexes) {}
 
-  /** Returns 0 if none is recorded. */
-  long readSerialFloor() {
+  static RestoreHistory readFrom(Path offlineDirectory) {
     Path file = offlineDirectory.resolve(FILE_NAME);
-    return Files.exists(file) ? ConfigCodec.read(file, LatestRestore.class).serialFloor() : 0;
+    return Files.exists(file)
+        ? ConfigCodec.read(file, RestoreHistory.class)
+        : new RestoreHistory(List.of());
   }
 
-  void writeSerialFloor(long serialFloor) throws IOException {
-    ConfigCodec.write(offlineDirectory.resolve(FILE_NAME), new LatestRestore(serialFloor));
+  void writeTo(Path offlineDirectory) throws IOException {
+    ConfigCodec.write(offlineDirectory.resolve(FILE_NAME), this);
+  }
+
+  RestoreHistory addRestore(Restore restore) {
+    return new RestoreHistory(Stream.concat(restores.stream(), Stream.of(restore)).toList());
+  }
+
+  /** Returns 0 without a restore. */
+  long findMaxSerialFloor() {
+    return restores.stream().mapToLong(Restore::serialFloor).max().orElse(0);
+  }
+
+  /** Returns the lowest feed index of the restores after the one with {@code serialFloor}. */
+  long findMinFeedIndex(int shard, long serialFloor) {
+    return restores.stream()
+        .filter(restore -> restore.serialFloor() > serialFloor)
+        .map(Restore::feedIndexes)
+        .mapToLong(indexes -> shard < indexes.size() ? indexes.get(shard) : 0)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 }
