@@ -143,9 +143,15 @@ def check_decision_times(model: LedgerModel) -> Iterator[str]:
 
 def check_late_settlements(model: LedgerModel) -> Iterator[str]:
     """A payment that was first sent after its upload deadline does not settle."""
+    conditions = model.conditions
     for payment, _, first_sent_us, _ in model.history.settlements:
-        if first_sent_us > model.conditions.compute_latest_expiry(payment.allowance_id):
-            deadline_us = model.conditions.upload_deadlines_us[payment.allowance_id]
+        if (
+            first_sent_us < conditions.old_release_end_us
+            and Excuse.OLD_RELEASE in conditions.excuses
+        ):
+            continue
+        if first_sent_us > conditions.compute_latest_expiry(payment.allowance_id):
+            deadline_us = conditions.upload_deadlines_us[payment.allowance_id]
             yield f"{payment} settled, first sent {first_sent_us - deadline_us} us too late"
 
 
@@ -275,11 +281,11 @@ EXCUSABLE_CHECKS: dict[str, Callable[[LedgerModel], Iterator[str]]] = {
     "P2 hang-ups": check_hangups,
     "P2 spools": check_spools,
     "P2 decision times": check_decision_times,
+    "P3 late settlements": check_late_settlements,
 }
 CHECKS: dict[str, Callable[[LedgerModel], Iterator[str]]] = {
     "P1 identical receipts": check_identical_receipts,
     **EXCUSABLE_CHECKS,
-    "P3 late settlements": check_late_settlements,
     "P3 stable outcomes": check_stable_outcomes,
     "P3 allowance limits": check_allowance_limits,
     "P3 decisions": check_decisions,

@@ -20,7 +20,11 @@ NODES = ("node-0", "node-1", "node-2")
 GATEWAYS = ("gateway-0", "gateway-1", "gateway-2")
 SERVERS = NODES + GATEWAYS
 FOLLOWER = "follower"
-JAVA_OPTIONS = "-Xms384m -Xmx768m -XX:ActiveProcessorCount=2 -Doffpay.warmUp.maxSeconds=0"
+# At this load, the optimizing compiler would only delay each restart.
+JAVA_OPTIONS = (
+    "-Xms384m -Xmx768m -XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1"
+    " -Doffpay.warmUp.maxSeconds=0"
+)
 BASE_PORT = int(os.environ.get("BASE_PORT", "7400"))
 COMMAND_TIMEOUT_S = 300
 FAKETIME_PATTERN = "*/faketime/libfaketimeMT.so.1"

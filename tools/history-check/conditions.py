@@ -31,6 +31,7 @@ class Excuse(Enum):
     GATEWAY_LOSS = "gateway_loss"
     BOTH_COPIES = "both_copies"
     REFUSAL = "refusal"
+    OLD_RELEASE = "old_release"
 
 
 class Fault(NamedTuple):
@@ -72,6 +73,8 @@ class Conditions:
     upload_deadlines_us: dict[str, int] = field(default_factory=dict)
     gateway_count: int = 2
     placements: tuple[Placement, ...] = ()
+    # Until then, a gateway ran a release before 0.7.0, which settles late payments during a hold.
+    old_release_end_us: float = -math.inf
     excuses: frozenset[Excuse] = frozenset(Excuse) - {Excuse.REFUSAL}
 
     def find_shards(self, *wallets: str) -> frozenset[int]:
@@ -179,4 +182,10 @@ def parse_conditions(report: dict[str, Any], gateway_count: int) -> Conditions:
         Placement(shard, [f"node-{node_id}" for node_id in node_ids])
         for shard, node_ids in enumerate(report.get("shard_replicas", []))
     ]
-    return Conditions(faults, report["upload_deadlines_us"], gateway_count, tuple(placements))
+    return Conditions(
+        faults,
+        report["upload_deadlines_us"],
+        gateway_count,
+        tuple(placements),
+        report.get("old_release_end_us", -math.inf),
+    )

@@ -26,6 +26,7 @@ class Recorder:
         self.history_file = directory / "history.jsonl"
         self.report_file = directory / "report.json"
         self.faults: list[Fault] = []
+        self.old_release_end_us = 0
         self.placements: list[Placement] = []
         self.upload_deadlines_us: dict[str, int] = {}
         self._lock = threading.Lock()
@@ -39,5 +40,10 @@ class Recorder:
     def close(self) -> None:
         self._output.close()
         faults = [fault._asdict() for fault in self.faults]
-        report = {"server_faults": faults, "upload_deadlines_us": self.upload_deadlines_us}
-        self.report_file.write_text(json.dumps({**report, "placements": self.placements}))
+        report = {
+            "server_faults": faults,
+            "upload_deadlines_us": self.upload_deadlines_us,
+            "placements": self.placements,
+            "old_release_end_us": self.old_release_end_us,
+        }
+        self.report_file.write_text(json.dumps(report))

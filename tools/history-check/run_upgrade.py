@@ -157,6 +157,7 @@ def run_upgrade(arguments: argparse.Namespace) -> bool:
         for index, gateway in enumerate(GATEWAYS):
             restart_server(cluster, traffic, gateway, new)
             operations.old_gateways.remove(index)
+        operations.recorder.old_release_end_us = get_time_us()
         operations.uses_sync = True
         wait_until(lambda: count_accepted_datagrams(cluster), "a gateway accepts a datagram")
         cluster.distribution = new

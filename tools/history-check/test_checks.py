@@ -178,7 +178,10 @@ class ChecksTest(unittest.TestCase):
         self.add_settlement("second", 1, 100, 13)
         self.release_escrow()
         self.payer["balance"] -= 100
+        self.conditions = replace(self.conditions, old_release_end_us=convert_to_us(13))
         self.assert_violations("P3 late settlements")
+        self.conditions = replace(self.conditions, old_release_end_us=convert_to_us(14))
+        self.assert_excused(Excuse.OLD_RELEASE)
 
     def test_p2_gateway_faults_extend_the_deadline_only_if_none_is_left(self) -> None:
         self.upload["end_us"] = convert_to_us(35)
