@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
@@ -47,7 +48,8 @@ public final class RaftHost implements AutoCloseable {
             new MemberClocks(options.nodeId(), options.clock()),
             Disk.SYSTEM,
             () -> RecoveryRecords.createClusterDirectory(options.clusterId()),
-            server::getRelayedGatewayShare));
+            server::getRelayedGatewayShare,
+            server::findGatewayRoundTripMillis));
     registerServices(server);
   }
 
@@ -78,7 +80,8 @@ public final class RaftHost implements AutoCloseable {
                 new MemberClocks(memberId, InstantSource.system()),
                 Disk.VOLATILE,
                 () -> null,
-                () -> 0),
+                () -> 0,
+                OptionalLong::empty),
             senderId -> self,
             options ->
                 new GroupOptions(

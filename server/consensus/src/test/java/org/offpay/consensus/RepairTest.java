@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,6 +95,7 @@ class RepairTest extends ClusterTestBase {
   @Test
   void scrub_noIntactMemberIsReachable_keepsServingAndRepairsLater() throws IOException {
     node3.kill();
+    disableParity();
     damageLinkedFile(node1);
     damageLinkedFile(node2);
 
@@ -113,6 +115,7 @@ class RepairTest extends ClusterTestBase {
 
   @Test
   void start_everyMemberHasDamageThatReadsDetect_servesTheRest() throws IOException {
+    disableParity();
     for (TestNode node : cluster.listStartedNodes()) {
       node.process.stateMachine().savesUnreadFile = true;
       node.getGroup().takeSnapshot().join();
@@ -126,6 +129,7 @@ class RepairTest extends ClusterTestBase {
 
   @Test
   void start_noMemberCanLoadItsSnapshot_keepsAllFilesUntilOneIsIntact() throws IOException {
+    disableParity();
     restartAllWithDamagedSnapshots();
     cluster.waitUntil(
         () ->
@@ -141,6 +145,7 @@ class RepairTest extends ClusterTestBase {
 
   @Test
   void start_fileIsMissingAndNoMemberSuppliesIt_waitsForTheFile() throws IOException {
+    disableParity();
     for (TestNode node : cluster.listStartedNodes()) {
       node.process.stateMachine().savesUnreadFile = true;
       node.getGroup().takeSnapshot().join();
@@ -182,6 +187,45 @@ class RepairTest extends ClusterTestBase {
 
     cluster.waitUntilConverged();
     assertThat(node3.getStatus().snapshotIndex()).isGreaterThan(node2.getStatus().snapshotIndex());
+  }
+
+  @Test
+  void start_everyMemberIsDamaged_repairsFromParity() throws IOException {
+    restartAllWithDamagedSnapshots();
+
+    cluster.waitUntilConverged();
+  }
+
+  /** As for a file that was downloaded, or saved by release 0.6.0. */
+  @Test
+  void scrub_parityIsMissing_savesItAndRepairsWithoutAnotherMember() throws IOException {
+    node1.kill();
+    node3.kill();
+    node2.kill();
+    FileUtils.deleteDirectory(getParityDirectory(node2).toFile());
+    node2.start();
+    node3.start();
+    cluster.waitUntil(() -> node2.getRepairCounters().getPassCount() >= 1);
+    node3.kill();
+    Path file = node2.listFiles("snapshots").get(0);
+    byte[] original = Files.readAllBytes(file);
+
+    damageLinkedFile(node2);
+
+    cluster.waitUntil(() -> node2.getRepairCounters().getRepairCount() >= 1);
+    assertThat(node2.listFiles("snapshots").get(0)).hasBinaryContent(original);
+  }
+
+  /** Has the effect of damage that exceeds the parity. A file blocks the directory's creation. */
+  private void disableParity() throws IOException {
+    for (TestNode node : cluster.listStartedNodes()) {
+      FileUtils.deleteDirectory(getParityDirectory(node).toFile());
+      Files.createFile(getParityDirectory(node));
+    }
+  }
+
+  private static Path getParityDirectory(TestNode node) {
+    return node.directory.resolve("current/snapshots-parity");
   }
 
   private void restartAllWithDamagedSnapshots() throws IOException {

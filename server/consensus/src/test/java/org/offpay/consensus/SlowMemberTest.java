@@ -85,6 +85,16 @@ class SlowMemberTest extends ClusterTestBase {
   }
 
   @Test
+  void leader_slowOnlyTowardTheGateways_handsOver() {
+    node1.gatewayRoundTripMillis = 240;
+
+    commitValuesUntil(
+        () ->
+            node1.getStatus().slowness().equals(Optional.of(Slowness.NETWORK))
+                && cluster.findLeader().filter(leader -> leader != node1).isPresent());
+  }
+
+  @Test
   void group_allLinksSlow_replacesACrashedLeader() {
     List.of(1, 2, 3).forEach(id -> cluster.network.setSendDelay(id, 400));
     cluster.commitValues(1);

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -28,6 +29,7 @@ final class TestNode {
   volatile boolean isDiskFull;
   volatile long syncDelayMillis;
   volatile double relayedGatewayShare;
+  volatile long gatewayRoundTripMillis;
   volatile Duration clockOffset = Duration.ZERO;
   volatile NodeProcess process;
 
@@ -61,7 +63,8 @@ final class TestNode {
                 new MemberClocks(id, () -> Instant.now().plus(clockOffset)),
                 this::syncData,
                 () -> recordDirectory,
-                () -> relayedGatewayShare));
+                () -> relayedGatewayShare,
+                () -> OptionalLong.of(gatewayRoundTripMillis)));
     cluster.network.attachHost(id, host);
     ValueListStateMachine stateMachine = new ValueListStateMachine(latestEntryFormat);
     GroupOptions options =

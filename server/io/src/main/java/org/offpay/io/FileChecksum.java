@@ -19,11 +19,17 @@ public final class FileChecksum {
 
   /** Reads the whole file and returns its checksum. */
   public static long computeValue(Path file) throws IOException {
+    return computeValue(file, chunk -> {});
+  }
+
+  /** Also passes the file's bytes to {@code visitor}. */
+  public static long computeValue(Path file, FileScanner.ChunkVisitor visitor) throws IOException {
     FileChecksum checksum = new FileChecksum();
     ByteBuffer buffer = ByteBuffer.allocate(READ_BUFFER_BYTES);
     try (FileChannel channel = FileChannel.open(file)) {
       while (channel.read(buffer.clear()) >= 0) {
         checksum.addBytes(buffer.flip());
+        visitor.visitChunk(buffer);
       }
     }
     return checksum.getValue();

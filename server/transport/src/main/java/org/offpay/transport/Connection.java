@@ -39,6 +39,12 @@ abstract class Connection extends ByteToMessageDecoder {
   /** The {@code service} of a ping on a connection through a relay. */
   static final int RELAYED_PING = 1;
 
+  /**
+   * The {@code service} of a gateway's ping whose pong repeats its {@code call_id}. Its payload, if
+   * any, is the previous round trip in milliseconds. Release 0.6.0 ignores both.
+   */
+  static final int TIMED_PING = 2;
+
   private static final int VERSION = 1;
   private static final int HEADER_BYTES = 15;
 

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -74,6 +75,7 @@ public final class NodeLink implements AutoCloseable {
   private long lastFailureNanos;
   private long nextCallId;
   private int unansweredTickCount;
+  private OptionalLong unreportedRoundTripMillis = OptionalLong.empty();
   private volatile boolean isConnected;
   private volatile boolean isUnresponsive;
   private boolean isTickScheduled;
@@ -121,6 +123,28 @@ public final class NodeLink implements AutoCloseable {
       unansweredTickCount = Math.max(1, unansweredTickCount);
       scheduleTick();
     }
+  }
+
+  /** Times a round trip and reports the previous one to the node, each second until the close. */
+  void startMeasuringRoundTrips() {
+    Scheduler.of(eventLoop).scheduleTask(this::measureRoundTrip, RoundTripWindow.INTERVAL_NANOS);
+  }
+
+  private void measureRoundTrip() {
+    if (isClosed) {
+      return;
+    }
+    startMeasuringRoundTrips();
+    if (isConnected) {
+      requireNonNull(connection)
+          .writeFrame(
+              Connection.PING,
+              Connection.TIMED_PING,
+              System.nanoTime(),
+              Unpooled.copyLong(unreportedRoundTripMillis.stream().toArray()));
+      unreportedRoundTripMillis = OptionalLong.empty();
+    }
+    probeNode();
   }
 
   /**
@@ -330,7 +354,12 @@ public final class NodeLink implements AutoCloseable {
           RpcException error = RpcException.decode(payload);
           removeCall(callId).ifPresent(response -> response.completeExceptionally(error));
         }
-        case PONG -> {}
+        case PONG -> {
+          if (callId != 0) {
+            unreportedRoundTripMillis =
+                OptionalLong.of(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - callId));
+          }
+        }
         default -> refuse("unexpected frame type " + type);
       }
     }

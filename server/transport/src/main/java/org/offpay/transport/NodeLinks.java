@@ -17,7 +17,10 @@ import org.offpay.transport.RpcException.Reason;
 
 /** The links to each node of a changing topology. Thread-safe. */
 public final class NodeLinks implements NodeCaller {
-  /** {@code bypass} has no connection until an unordered call finds a backlog on the other link. */
+  /**
+   * A gateway times its round trips on {@code bypass}, where no request delays them. Otherwise that
+   * link has no connection until an unordered call finds a backlog on the other one.
+   */
   private record LinkPair(NodeLink ordered, NodeLink bypass, NodeRoute route) {
     NodeLink selectUnorderedLink() {
       return ordered.hasBacklog() ? bypass : ordered;
@@ -75,9 +78,13 @@ public final class NodeLinks implements NodeCaller {
   private LinkPair createLinks(int nodeId, Address address) {
     EventLoop eventLoop = eventLoops.get();
     NodeLink ordered = transport.createLink(nodeId, address, eventLoop);
+    NodeLink bypass = transport.createLink(nodeId, address, eventLoop);
+    if (transport.getCredentials().getIdentity().role().isGateway()) {
+      bypass.startMeasuringRoundTrips();
+    }
     return new LinkPair(
         ordered,
-        transport.createLink(nodeId, address, eventLoop),
+        bypass,
         new NodeRoute(
             nodeId, ordered, Scheduler.of(eventLoop), () -> createRelayedLinks(nodeId, eventLoop)));
   }

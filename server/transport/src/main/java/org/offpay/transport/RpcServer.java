@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -89,6 +90,24 @@ public final class RpcServer implements AutoCloseable {
         });
     return (double) Collections.frequency(isRelayedByGateway.values(), true)
         / Math.max(1, isRelayedByGateway.size());
+  }
+
+  /** Returns a round trip that most reporting gateways reach or exceed, if any reports one. */
+  public OptionalLong findGatewayRoundTripMillis() {
+    Map<Identity, Long> millisByGateway = new HashMap<>();
+    callers.forEach(
+        (connection, caller) -> {
+          if (caller.role().isGateway()) {
+            connection
+                .findRoundTripMillis()
+                .ifPresent(millis -> millisByGateway.merge(caller, millis, Math::min));
+          }
+        });
+    return millisByGateway.values().stream()
+        .mapToLong(Long::longValue)
+        .sorted()
+        .skip(Math.max(0, millisByGateway.size() - 1) / 2)
+        .findFirst();
   }
 
   @Nullable Registration findRegistration(int serviceNumber) {

@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ final class ServerConnection extends Connection {
 
   private final RpcServer server;
   private final EventLoop nodeEventLoop;
+  private final RoundTripWindow roundTrips = new RoundTripWindow();
   private @Nullable Channel channel;
   private @Nullable Identity caller;
   private int runningCallCount;
@@ -50,6 +52,11 @@ final class ServerConnection extends Connection {
   /** Returns whether the peer reports that it has no direct connection. Thread-safe. */
   boolean isRelayed() {
     return System.nanoTime() - relayedUntilNanos < 0;
+  }
+
+  /** Returns the round trip that the peer has reported throughout the last seconds. Thread-safe. */
+  OptionalLong findRoundTripMillis() {
+    return roundTrips.findMinimumMillis(System.nanoTime());
   }
 
   @Override
@@ -71,7 +78,7 @@ final class ServerConnection extends Connection {
   void onFrame(int type, int serviceNumber, long callId, ByteBuf payload) {
     switch (type) {
       case REQUEST -> runCall(serviceNumber, callId, payload);
-      case PING -> answerPing(serviceNumber);
+      case PING -> answerPing(serviceNumber, callId, payload);
       case RELAY -> startRelay(callId);
       default -> refuse("unexpected frame type " + type);
     }
@@ -95,11 +102,14 @@ final class ServerConnection extends Connection {
     }
   }
 
-  private void answerPing(int flag) {
+  private void answerPing(int flag, long callId, ByteBuf payload) {
+    if (flag == TIMED_PING && payload.isReadable(Long.BYTES)) {
+      roundTrips.addSample(payload.readLong(), System.nanoTime());
+    }
     if (flag == RELAYED_PING && ++relayedPingCount >= MIN_RELAYED_PING_COUNT) {
       relayedUntilNanos = System.nanoTime() + RELAYED_PING_LIFETIME_NANOS;
     }
-    writeReply(PONG, 0, Unpooled.EMPTY_BUFFER);
+    writeReply(PONG, callId, Unpooled.EMPTY_BUFFER);
   }
 
   private void startRelay(long nodeId) {

@@ -129,6 +129,15 @@ class RelayTest {
     waitUntil(() -> servers.get(0).getRelayedGatewayShare() == 0);
   }
 
+  @Test
+  void findGatewayRoundTripMillis_gatewayMakesNoCall_isKnownWhereItConnects() {
+    waitUntil(() -> servers.get(1).findGatewayRoundTripMillis().isPresent());
+
+    assertThat(servers.get(1).findGatewayRoundTripMillis().orElseThrow())
+        .isBetween(0L, TIMEOUT_MILLIS);
+    assertThat(servers.get(0).findGatewayRoundTripMillis()).isEmpty();
+  }
+
   private RpcServer listen(int nodeId, Address address) throws IOException {
     RpcServer server = transports.get(nodeId).listen(address);
     server.register(

@@ -2,6 +2,7 @@ package org.offpay.consensus.health;
 
 import java.io.DataInput;
 import java.io.DataOutput;
+import java.io.EOFException;
 import java.io.IOException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +29,22 @@ final class MemberProbe {
    */
   record Report(Delays delays, boolean reachesRequester) {
     static Report readFrom(DataInput input) throws IOException {
-      return new Report(Delays.readFrom(input), input.readBoolean());
+      Delays delays = Delays.readFrom(input);
+      boolean reachesRequester = input.readBoolean();
+      try {
+        return new Report(delays.withGatewayMillis(input.readLong()), reachesRequester);
+      } catch (EOFException e) {
+        // The member does not know the gateways' round trip, or runs release 0.6.0.
+        return new Report(delays, reachesRequester);
+      }
     }
 
     void writeTo(DataOutput output) throws IOException {
       delays.writeTo(output);
       output.writeBoolean(reachesRequester);
+      if (delays.gatewayMillis().isPresent()) {
+        output.writeLong(delays.gatewayMillis().getAsLong());
+      }
     }
   }
 

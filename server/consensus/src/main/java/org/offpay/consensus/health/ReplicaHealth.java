@@ -11,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.offpay.consensus.format.Encoding;
 import org.offpay.consensus.format.Members;
@@ -32,6 +33,7 @@ public final class ReplicaHealth implements MeasuredDelays {
   private final GroupChannel channel;
   private final SyncTimer syncs;
   private final DoubleSupplier relayedGatewayShare;
+  private final Supplier<OptionalLong> gatewayRoundTripMillis;
   private final AvoidancePolicy policy = new AvoidancePolicy();
   private final Map<Integer, MemberProbe> probes = new ConcurrentHashMap<>();
   private final long startMillis = PauseDetector.getMonotonicMillis();
@@ -42,10 +44,15 @@ public final class ReplicaHealth implements MeasuredDelays {
   private volatile long replicationMillis;
   private volatile boolean hasConnectedQuorum;
 
-  public ReplicaHealth(GroupChannel channel, SyncTimer syncs, DoubleSupplier relayedGatewayShare) {
+  public ReplicaHealth(
+      GroupChannel channel,
+      SyncTimer syncs,
+      DoubleSupplier relayedGatewayShare,
+      Supplier<OptionalLong> gatewayRoundTripMillis) {
     this.channel = channel;
     this.syncs = syncs;
     this.relayedGatewayShare = relayedGatewayShare;
+    this.gatewayRoundTripMillis = gatewayRoundTripMillis;
   }
 
   /**
@@ -148,7 +155,8 @@ public final class ReplicaHealth implements MeasuredDelays {
         syncMillis,
         PauseDetector.PROCESS.getDelayMillis(PauseDetector.getMonotonicMillis()),
         replicationMillis,
-        relayedGatewayShare.getAsDouble() > 0.5 ? RELAY_PENALTY_MILLIS : 0);
+        relayedGatewayShare.getAsDouble() > 0.5 ? RELAY_PENALTY_MILLIS : 0,
+        gatewayRoundTripMillis.get());
   }
 
   /** Returns the lowest value that enough members stay within to form a majority with this one. */

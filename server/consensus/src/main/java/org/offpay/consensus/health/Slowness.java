@@ -4,7 +4,7 @@ package org.offpay.consensus.health;
 public enum Slowness {
   DISK("its fsyncs are slow"),
   PAUSES("its process pauses or lacks CPU"),
-  NETWORK("its links to the other replicas are slow or cut"),
+  NETWORK("its links to the other replicas or to the gateways are slow or cut"),
   GATEWAYS("most gateways reach it only through another node, or not at all"),
   STATE_MACHINE("its ledger has stalled"),
   NO_PROGRESS("it could not commit entries");

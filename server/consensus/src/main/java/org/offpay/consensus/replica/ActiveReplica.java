@@ -77,7 +77,11 @@ final class ActiveReplica<P extends Proposal> {
     reads = new ReadIndexBatcher(node);
     driver = new StateMachineDriver<>(context, stateMachine, proposals);
     health =
-        new ReplicaHealth(context.channel(), context.disk(), context.host().relayedGatewayShare());
+        new ReplicaHealth(
+            context.channel(),
+            context.disk(),
+            context.host().relayedGatewayShare(),
+            context.host().gatewayRoundTripMillis());
     electionFilter = new ElectionFilter(context.host().nodeId(), node, storage.getVotes(), health);
     crashDetector = new LeaderCrashDetector(context, node, this::getMembers);
 

@@ -1,6 +1,7 @@
 package org.offpay.consensus.replica;
 
 import java.nio.file.Path;
+import java.util.OptionalLong;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.offpay.consensus.recovery.RecoveryRecords;
  * @param recordDirectory creates the directory of the recovery records; it gives null on a machine
  *     without tmpfs
  * @param relayedGatewayShare the share of the gateways that reach this node only through a relay
+ * @param gatewayRoundTripMillis that of most gateways to this node, if they report one
  */
 public record HostEnvironment(
     int nodeId,
@@ -22,7 +24,8 @@ public record HostEnvironment(
     MemberClocks clocks,
     Disk disk,
     Supplier<@Nullable Path> recordDirectory,
-    DoubleSupplier relayedGatewayShare) {
+    DoubleSupplier relayedGatewayShare,
+    Supplier<OptionalLong> gatewayRoundTripMillis) {
   @Nullable Path getRecordFile(int groupId) {
     Path directory = recordDirectory.get();
     return directory == null ? null : RecoveryRecords.getRecordFile(directory, nodeId, groupId);

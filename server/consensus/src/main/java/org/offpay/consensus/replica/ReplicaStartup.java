@@ -143,12 +143,24 @@ final class ReplicaStartup implements Closeable {
     getStorage().setFailureMarker(integrity.hasDamage());
     while (integrity.hasDamage() && !stopRequest.isDone()) {
       progress = createProgress(integrity.describeDamage());
-      // If every member is damaged, they still serve what is intact, and the scrubber retries.
-      if (replaceSnapshot(members) || integrity.isLoadable()) {
+      // If neither repair works, the replica still serves what is intact, and the scrubber retries.
+      if (replaceSnapshot(members) || repairFromParity() || integrity.isLoadable()) {
         return;
       }
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(REPAIR_RETRY_DELAY_MILLIS));
     }
+  }
+
+  private boolean repairFromParity() throws IOException {
+    if (stopRequest.isDone() || !getStorage().getIntegrity().repairFromParity()) {
+      return false;
+    }
+    getStorage().setFailureMarker(false);
+    context.repairCounters().recordRepair();
+    logger.info(
+        "The replica of group {} has repaired its snapshot from parity",
+        context.options().groupId());
+    return true;
   }
 
   private boolean replaceSnapshot(Members members) throws IOException {

@@ -14,7 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads a running replica's files again and again on its own thread, and repairs them: the vote and
- * the manifest from memory, the log by compacting it, and the snapshot from another member.
+ * the manifest from memory, the log by compacting it, and the snapshot from another member or,
+ * failing that, from parity.
  */
 final class Scrubber {
   private static final Logger logger = LoggerFactory.getLogger(Scrubber.class);
@@ -120,6 +121,8 @@ final class Scrubber {
           .failureHandler()
           .failReplica(new IOException("the replica must restart to replace its damaged snapshot"));
       throw new CancellationException();
+    } else if (integrity.repairFromParity()) {
+      recordRepair("repaired its damaged snapshot from parity");
     }
     nextRepairNanos = computePauseEnd(startNanos);
   }

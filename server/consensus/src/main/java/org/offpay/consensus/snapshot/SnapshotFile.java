@@ -3,10 +3,10 @@ package org.offpay.consensus.snapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.function.LongConsumer;
 import org.offpay.io.CorruptStorageException;
 import org.offpay.io.FileChecksum;
 import org.offpay.io.FileScanner;
+import org.offpay.io.FileScanner.ChunkVisitor;
 
 /**
  * One file of a snapshot.
@@ -23,14 +23,15 @@ public record SnapshotFile(String name, long sizeBytes, long checksum) {
     }
   }
 
-  /** Reads the whole file. */
-  static SnapshotFile describeFile(Path filesDirectory, String name) throws IOException {
+  /** Reads the whole file, and passes its bytes to {@code visitor}. */
+  static SnapshotFile describeFile(Path filesDirectory, String name, ChunkVisitor visitor)
+      throws IOException {
     Path file = filesDirectory.resolve(name);
-    return new SnapshotFile(name, Files.size(file), FileChecksum.computeValue(file));
+    return new SnapshotFile(name, Files.size(file), FileChecksum.computeValue(file, visitor));
   }
 
-  /** Throws unless the disk holds this file. {@code rateLimiter} gets the size of each read. */
-  void verifyIn(Path filesDirectory, LongConsumer rateLimiter) throws IOException {
+  /** Throws unless the disk holds this file. {@code visitor} gets the bytes of each read. */
+  void verifyIn(Path filesDirectory, ChunkVisitor visitor) throws IOException {
     Path file = filesDirectory.resolve(name);
     FileChecksum actual = new FileChecksum();
     if (!Files.isRegularFile(file) || Files.size(file) != sizeBytes) {
@@ -40,7 +41,7 @@ public record SnapshotFile(String name, long sizeBytes, long checksum) {
         file,
         chunk -> {
           actual.addBytes(chunk);
-          rateLimiter.accept(chunk.remaining());
+          visitor.visitChunk(chunk);
         });
     if (actual.getValue() != checksum) {
       throw new CorruptStorageException(file, "checksum mismatch");
@@ -48,7 +49,7 @@ public record SnapshotFile(String name, long sizeBytes, long checksum) {
   }
 
   void verifyIn(Path filesDirectory) throws IOException {
-    verifyIn(filesDirectory, byteCount -> {});
+    verifyIn(filesDirectory, chunk -> {});
   }
 
   boolean isIntactIn(Path filesDirectory) {

@@ -104,6 +104,33 @@ public final class SnapshotIntegrity {
     }
   }
 
+  /** Repairs what the parity files can, and returns whether no known damage remains. */
+  public boolean repairFromParity() {
+    StoredSnapshot snapshot = store.retainLatest();
+    if (snapshot == null) {
+      return true;
+    }
+    try {
+      for (SnapshotFile file : snapshot.manifest().files().values()) {
+        if (isDamaged(file)) {
+          repairFile(snapshot, file);
+        }
+      }
+    } finally {
+      store.releaseSnapshot(snapshot);
+    }
+    return !hasDamage();
+  }
+
+  private void repairFile(StoredSnapshot snapshot, SnapshotFile file) {
+    try {
+      store.getParities().repairFile(snapshot, file);
+      verifyFile(snapshot, file.name());
+    } catch (IOException e) {
+      logger.info("Cannot repair snapshot file {} locally: {}", file.name(), e.toString());
+    }
+  }
+
   boolean isDamaged(SnapshotFile file) {
     return damagedFiles.contains(file);
   }
@@ -112,17 +139,32 @@ public final class SnapshotIntegrity {
     verifyFile(snapshot, name, byteCount -> {}, Long.MAX_VALUE);
   }
 
-  /** Any read error counts as damage: a repair is harmless if the error was transient. */
+  /**
+   * Also saves a missing parity, as of a downloaded file. Any read error counts as damage: a repair
+   * is harmless if the error was transient.
+   */
   private void verifyFile(
       StoredSnapshot snapshot, String name, LongConsumer rateLimiter, long maxContentBytes) {
     SnapshotFile file = snapshot.getFile(name);
+    boolean hasParity = store.getParities().findParity(file).isPresent();
+    FileParity.Builder parity = new FileParity.Builder();
     try {
-      file.verifyIn(snapshot.getFilesDirectory(), rateLimiter);
+      file.verifyIn(
+          snapshot.getFilesDirectory(),
+          chunk -> {
+            if (!hasParity) {
+              parity.addBytes(chunk);
+            }
+            rateLimiter.accept(chunk.remaining());
+          });
       if (file.sizeBytes() < maxContentBytes) {
         rateLimiter.accept(file.sizeBytes());
         store.getFormat().verifySnapshotFile(snapshot.getFilesDirectory(), name);
       }
       damagedFiles.remove(file);
+      if (!hasParity) {
+        store.getParities().saveParity(file, parity.build());
+      }
     } catch (IOException e) {
       if (damagedFiles.add(file)) {
         logger.error("Snapshot file {} is damaged: {}", name, e.toString());

@@ -26,6 +26,7 @@ import org.offpay.consensus.format.Members;
 import org.offpay.io.DurableFiles;
 import org.offpay.io.FileChecksum;
 import org.offpay.io.FileIo;
+import org.offpay.io.FileScanner.ChunkVisitor;
 
 /**
  * The snapshots of one replica, each in a directory named after its last index. A snapshot is
@@ -43,6 +44,7 @@ public final class SnapshotStore {
 
   private final Path directory;
   private final SnapshotFormat format;
+  private final ParityStore parities;
   private final Executor workers;
   private final FailureHandler failureHandler;
 
@@ -52,10 +54,12 @@ public final class SnapshotStore {
   private volatile @Nullable StoredSnapshot latest;
   private volatile String downloadProblem = "";
 
+  /** The parity files are in a sibling of {@code directory}. */
   public SnapshotStore(
       Path directory, SnapshotFormat format, Executor workers, FailureHandler failureHandler) {
     this.format = format;
     this.directory = directory;
+    this.parities = new ParityStore(directory.resolveSibling(directory.getFileName() + "-parity"));
     this.workers = workers;
     this.failureHandler = failureHandler;
   }
@@ -104,6 +108,10 @@ public final class SnapshotStore {
 
   void setDownloadProblem(String problem) {
     downloadProblem = problem;
+  }
+
+  ParityStore getParities() {
+    return parities;
   }
 
   SnapshotFormat getFormat() {
@@ -213,25 +221,30 @@ public final class SnapshotStore {
       String name = filesDirectory.relativize(path).toString();
       SnapshotFile file = previous == null ? null : previous.findLinkedFile(name, path);
       if (file == null) {
-        file = verifyNewFile(filesDirectory, name, knownChecksums.get(path));
+        FileParity.Builder parity = new FileParity.Builder();
+        file = verifyNewFile(filesDirectory, name, knownChecksums.get(path), parity::addBytes);
         DurableFiles.sync(path);
+        parities.saveParity(file, parity.build());
       }
       files.put(name, file);
     }
-    publishSnapshot(filesDirectory, new Manifest(lastEntryId, members, files));
+    Manifest manifest = new Manifest(lastEntryId, members, files);
+    publishSnapshot(filesDirectory, manifest);
+    parities.deleteObsoleteFiles(manifest);
     downloadProblem = "";
   }
 
-  private SnapshotFile verifyNewFile(Path filesDirectory, String name, @Nullable Long knownChecksum)
+  private SnapshotFile verifyNewFile(
+      Path filesDirectory, String name, @Nullable Long knownChecksum, ChunkVisitor visitor)
       throws IOException {
     if (knownChecksum != null) {
       SnapshotFile file =
           new SnapshotFile(name, Files.size(filesDirectory.resolve(name)), knownChecksum);
-      file.verifyIn(filesDirectory);
+      file.verifyIn(filesDirectory, visitor);
       return file;
     }
     // In this order, so that damage between the two reads cannot get a valid checksum.
-    SnapshotFile file = SnapshotFile.describeFile(filesDirectory, name);
+    SnapshotFile file = SnapshotFile.describeFile(filesDirectory, name, visitor);
     format.verifySnapshotFile(filesDirectory, name);
     return file;
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -11,8 +12,8 @@ import org.junit.jupiter.params.aggregator.ArgumentsAccessor;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class AvoidancePolicyTest {
-  private static final Delays HEALTHY = new Delays(3, 0, 4, 0);
-  private static final Delays SLOW_DISK = new Delays(600, 0, 4, 0);
+  private static final Delays HEALTHY = new Delays(3, 0, 4, 0, OptionalLong.empty());
+  private static final Delays SLOW_DISK = new Delays(600, 0, 4, 0, OptionalLong.empty());
 
   private final AvoidancePolicy policy = new AvoidancePolicy();
   private long nowMillis;
@@ -37,6 +38,16 @@ class AvoidancePolicyTest {
     Optional<Slowness> expected = Optional.ofNullable(row.get(9, Slowness.class));
     assertThat(policy.findSlowness(nowMillis)).isEqualTo(expected);
     assertThat(fasterIds).hasSize(expected.isPresent() ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"240, 1, true", "240, 200, false", "240, , false", "90, 1, false"})
+  void compareDelays_gatewayRoundTrips_countOnlyIfBothAreKnown(
+      long ownMillis, Long otherMillis, boolean isAvoided) {
+    Delays other = otherMillis == null ? HEALTHY : HEALTHY.withGatewayMillis(otherMillis);
+
+    assertThat(compareFor(2_000, HEALTHY.withGatewayMillis(ownMillis), other))
+        .hasSize(isAvoided ? 1 : 0);
   }
 
   @Test
@@ -80,7 +91,9 @@ class AvoidancePolicyTest {
       nowMillis += PauseDetector.TICK_MILLIS;
       nowMillis += Math.max(0, pauseMillis - nowMillis % periodMillis);
       policy.compareDelays(
-          new Delays(3, detector.getDelayMillis(nowMillis), 4, 0), Map.of(2, HEALTHY), nowMillis);
+          new Delays(3, detector.getDelayMillis(nowMillis), 4, 0, OptionalLong.empty()),
+          Map.of(2, HEALTHY),
+          nowMillis);
     }
 
     assertThat(policy.findSlowness(nowMillis).isPresent()).as(situation).isEqualTo(isAvoided);
@@ -97,6 +110,10 @@ class AvoidancePolicyTest {
 
   private static Delays readDelays(ArgumentsAccessor row, int index) {
     return new Delays(
-        row.getLong(index), row.getLong(index + 1), row.getLong(index + 2), row.getLong(index + 3));
+        row.getLong(index),
+        row.getLong(index + 1),
+        row.getLong(index + 2),
+        row.getLong(index + 3),
+        OptionalLong.empty());
   }
 }
