@@ -76,6 +76,14 @@ public interface ReplicatedStateMachine<P extends Proposal> extends SnapshotForm
    */
   default void scrubFiles(LongConsumer rateLimiter) {}
 
+  /**
+   * Returns whether a read for a client is overdue, so that another member should lead. Called on
+   * another thread, which it must not block.
+   */
+  default boolean hasStalledRead() {
+    return false;
+  }
+
   /** The replica has stopped after a disk or state machine error. Called once, on any thread. */
   default void onFailure(Throwable cause) {}
 }

@@ -82,6 +82,21 @@ class RestartTest extends ClusterTestBase {
   }
 
   @Test
+  void start_cleanRebootWhileAMembersDiskHangs_resumes() throws IOException {
+    cluster.startNodes(3);
+    cluster.commitValues(1);
+    node3.diskGate.close();
+    cluster.commitValues(1);
+    cluster.waitUntil(() -> node3.getStatus().lastLogIndex() == node1.getStatus().lastLogIndex());
+
+    node2.shutDown();
+    node2.deleteRecoveryRecord();
+    node2.start();
+
+    cluster.commitValues(1);
+  }
+
+  @Test
   void start_copyOfACleanlyStoppedDiskThatHasResumed_waitsAndLosesNothing() throws IOException {
     cluster.startNodes(3);
     node3.kill();

@@ -95,6 +95,16 @@ class SlowMemberTest extends ClusterTestBase {
   }
 
   @Test
+  void leader_commitsButItsReadsStall_handsOverToAMemberWhoseReadsWork() {
+    node2.process.stateMachine().hasStalledRead = true;
+    node1.process.stateMachine().hasStalledRead = true;
+
+    commitValuesUntil(() -> node3.getGroup().isLeader());
+
+    assertThat(node1.getStatus().slowness()).contains(Slowness.READS);
+  }
+
+  @Test
   void group_allLinksSlow_replacesACrashedLeader() {
     List.of(1, 2, 3).forEach(id -> cluster.network.setSendDelay(id, 400));
     cluster.commitValues(1);

@@ -30,6 +30,7 @@ final class ValueListStateMachine implements ReplicatedStateMachine<ValueListSta
   volatile Path linkedFile;
 
   volatile boolean savesUnreadFile;
+  volatile boolean hasStalledRead;
 
   private final List<Long> values = new ArrayList<>();
   private final int latestEntryFormat;
@@ -96,6 +97,11 @@ final class ValueListStateMachine implements ReplicatedStateMachine<ValueListSta
   @Override
   public boolean isVerifiedOnRead(String name) {
     return name.equals(UNREAD_FILE);
+  }
+
+  @Override
+  public boolean hasStalledRead() {
+    return hasStalledRead;
   }
 
   @Override

@@ -34,6 +34,9 @@ class ClockSimulationTest {
   private ClockState state = new ClockState(0, 0, 0, 0);
   private int leaderIndex;
 
+  /** Whether an idle gateway, which has known the true time, keeps running and reports. */
+  private boolean hasRunningGateway;
+
   @BeforeEach
   void startCluster() {
     rebootMachines(0);
@@ -136,6 +139,7 @@ class ClockSimulationTest {
   @ParameterizedTest
   @ValueSource(ints = {15, -15})
   void time_machinesBootWithWrongClocksThatReturn_recoversWithoutOperator(int offsetDays) {
+    hasRunningGateway = true;
     Arrays.fill(offsetsMillis, offsetDays * DAY_MILLIS);
     rebootMachines(5_000);
     runSeconds(30);
@@ -143,13 +147,26 @@ class ClockSimulationTest {
 
     Arrays.fill(offsetsMillis, 0);
     runSeconds(200);
-    // No monotonic clock has measured the outage, or the second before the first entry after it.
-    assertThat(state.timeMillis()).isEqualTo(trueMillis);
-    assertThat(state.confirmedMillis()).isBetween(trueMillis - 7_000, trueMillis);
+    assertTimesAreTrue();
+
     Arrays.fill(offsetsMillis, DAY_MILLIS);
     runSeconds(10);
+    assertTimesAreTrue();
+  }
+
+  /** No monotonic clock measures the outage, or the second before the first entry after it. */
+  @Test
+  void confirmedTime_gatewaysRebootToo_cannotTellTheOutageFromClocksAhead() {
+    long outageStartMillis = trueMillis;
+    rebootMachines(5_000);
+    runSeconds(1);
+    assertThat(state.confirmedMillis()).isEqualTo(outageStartMillis);
+
+    runSeconds(200);
     assertThat(state.timeMillis()).isEqualTo(trueMillis);
-    assertThat(state.confirmedMillis()).isBetween(trueMillis - 7_000, trueMillis);
+    assertThat(trueMillis - state.confirmedMillis()).isEqualTo(6_000 - 20);
+    runSeconds(60_000);
+    assertTimesAreTrue();
   }
 
   @Test
@@ -237,6 +254,11 @@ class ClockSimulationTest {
       Arrays.stream(clocks).forEach(clock -> clock.updateCap(state.timeMillis()));
       long majorityMillis =
           Arrays.stream(clocks).mapToLong(NodeClock::millis).sorted().toArray()[1];
+      if (hasRunningGateway) {
+        clocks[leaderIndex]
+            .getLowerBound()
+            .recordGatewayTime(trueMillis, state, createReading(majorityMillis, false));
+      }
       ClockState next = state;
       for (AdvanceClock reading :
           clocks[leaderIndex]

@@ -45,6 +45,7 @@ final class ActiveReplica<P extends Proposal> {
 
   private final ReplicaContext context;
   private final ReplicaStorage storage;
+  private final ReplicatedStateMachine<P> stateMachine;
   private final JraftNode node;
   private final Followers followers = new Followers();
   private final CatchUpTracker catchUp = new CatchUpTracker();
@@ -70,6 +71,7 @@ final class ActiveReplica<P extends Proposal> {
       ReplicaContext context, ReplicaStorage storage, ReplicatedStateMachine<P> stateMachine) {
     this.context = context;
     this.storage = storage;
+    this.stateMachine = stateMachine;
     latestEntryFormat = stateMachine.getLatestEntryFormat();
     int groupId = context.options().groupId();
     node = new JraftNode(groupId, context.host().nodeId());
@@ -120,6 +122,10 @@ final class ActiveReplica<P extends Proposal> {
     members = Members.from(node.getLatestConfiguration());
     isPreferredLeader = desired.getPreferredLeaderId() == context.host().nodeId();
     Set<Integer> fasterMemberIds = health.checkMembers(members);
+    if (stateMachine.hasStalledRead()) {
+      health.recordSlowness(Slowness.READS);
+      fasterMemberIds = Set.copyOf(members.getAllIds());
+    }
     if (!holdsLeadership()) {
       failRequests(PendingProposals.createNotLeaderError("the replica lost its leadership"));
     }

@@ -152,16 +152,20 @@ final class RestartProtocol {
   }
 
   /**
-   * Finds a witness for the stopped replica if a member is down, since a recovery would wait for
-   * that member. There is only one: with two, the same disk could resume once with each.
+   * Finds a witness for the stopped replica if a member is down or cannot flush its log, since a
+   * recovery would wait for that member. There is only one: with two, the same disk could resume
+   * once with each.
    */
   void recordShutdown(Members members, VoterState state) throws IOException {
-    Set<Integer> responsiveIds =
-        createQuery(Purpose.RESUME, 0)
-            .collectResponses(context.channel(), members.getAllIds(), SHUTDOWN_TIMEOUT_MILLIS)
-            .join()
-            .keySet();
-    if (responsiveIds.isEmpty() || responsiveIds.size() >= members.getAllIds().size() - 1) {
+    Set<Integer> responsiveIds = findResponsiveIds(members, Purpose.REPORT);
+    if (responsiveIds.size() >= members.getAllIds().size() - 1) {
+      return;
+    }
+    if (responsiveIds.isEmpty()) {
+      // A witness needs no disk, so a member with a slow one is better than none.
+      responsiveIds = findResponsiveIds(members, Purpose.RESUME);
+    }
+    if (responsiveIds.isEmpty()) {
       return;
     }
     int witnessId = Collections.min(responsiveIds);
@@ -180,6 +184,13 @@ final class RestartProtocol {
           witnessId,
           context.options().groupId());
     }
+  }
+
+  private Set<Integer> findResponsiveIds(Members members, Purpose purpose) {
+    return createQuery(purpose, 0)
+        .collectResponses(context.channel(), members.getAllIds(), SHUTDOWN_TIMEOUT_MILLIS)
+        .join()
+        .keySet();
   }
 
   /** Call it before the replica takes part in Raft. */

@@ -47,11 +47,7 @@ public final class Proposer implements AutoCloseable {
 
   /** {@code readExecutor} runs the reads that the apply thread does not. */
   public Proposer(Executor readExecutor, StageTimers stageTimers) {
-    this(readExecutor, stageTimers, MAX_ENTRY_INTERVAL);
-  }
-
-  Proposer(Executor readExecutor, StageTimers stageTimers, Duration maxEntryInterval) {
-    queue = new SubmissionQueue(maxEntryInterval);
+    queue = new SubmissionQueue(MAX_ENTRY_INTERVAL);
     this.stageTimers = stageTimers;
     this.readExecutor = readExecutor;
   }

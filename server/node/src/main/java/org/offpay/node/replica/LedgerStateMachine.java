@@ -41,6 +41,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
   private final Path storeDirectory;
   private final StoreLimits storeLimits;
   private final Proposer proposer;
+  private final ReadWatchdog readWatchdog;
   private final TimeLowerBound timeLowerBound;
   private volatile ShardStore store;
   private volatile Ledger ledger;
@@ -55,6 +56,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
       DatabaseEnvironment environment,
       Path storeDirectory,
       Proposer proposer,
+      ReadWatchdog readWatchdog,
       TimeLowerBound timeLowerBound,
       StoreLimits storeLimits)
       throws IOException {
@@ -65,6 +67,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
     this.environment = environment;
     this.storeDirectory = storeDirectory;
     this.proposer = proposer;
+    this.readWatchdog = readWatchdog;
     openLedger(ShardStore.createEmpty(environment, storeLimits, storeDirectory));
   }
 
@@ -174,6 +177,11 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
     isLeader = true;
     store.setArchiveCached(true);
     proposer.requestTick();
+  }
+
+  @Override
+  public boolean hasStalledRead() {
+    return readWatchdog.hasStalledRead();
   }
 
   @Override

@@ -80,6 +80,7 @@ public final class ShardReplica implements AutoCloseable {
 
   private final int shard;
   private final ReplicaResources resources;
+  private final Executor copyExecutor;
   private final ShardClient shardClient;
   private final AdmissionLimit paymentLimit;
   private final AdmissionLimit commandLimit;
@@ -114,7 +115,11 @@ public final class ShardReplica implements AutoCloseable {
     queryLimit = new AdmissionLimit("the unanswered queries of shard " + shard, 16 << 20);
     scanLimit = new AdmissionLimit("the unanswered scans of shard " + shard, 256 << 10);
     FileUtils.deleteDirectory(directory.getBackupDirectory().toFile());
-    proposer = new Proposer(resources.queryExecutor, shardClient.getStageTimers());
+    ReadWatchdog readWatchdog = new ReadWatchdog(System::nanoTime);
+    copyExecutor = readWatchdog.watchExecutor(resources.copyExecutor);
+    proposer =
+        new Proposer(
+            readWatchdog.watchExecutor(resources.queryExecutor), shardClient.getStageTimers());
     stateMachine =
         new LedgerStateMachine(
             shard,
@@ -122,6 +127,7 @@ public final class ShardReplica implements AutoCloseable {
             resources.databaseEnvironment,
             directory.getStoreDirectory(),
             proposer,
+            readWatchdog,
             timeLowerBound,
             storeLimits);
     try {
@@ -311,7 +317,7 @@ public final class ShardReplica implements AutoCloseable {
         isSmall ? stateMachine.getLedger().tryScreenPayments(payments, nowMillis) : null;
     return screening != null
         ? CompletableFuture.completedFuture(screening)
-        : readLedger(ledger -> ledger.screenPayments(payments, nowMillis), resources.copyExecutor);
+        : readLedger(ledger -> ledger.screenPayments(payments, nowMillis), copyExecutor);
   }
 
   private CompletableFuture<long[]> decideScreenedPayments(
@@ -319,8 +325,7 @@ public final class ShardReplica implements AutoCloseable {
     CompletableFuture<long[]> storedDecisions =
         screening.possibleCopyIndexes().isEmpty()
             ? CompletableFuture.completedFuture(screening.decisions())
-            : readLedger(
-                ledger -> ledger.findStoredDecisions(payments, screening), resources.copyExecutor);
+            : readLedger(ledger -> ledger.findStoredDecisions(payments, screening), copyExecutor);
     return storedDecisions.thenCompose(
         decisions -> {
           shardClient.getStageTimers().recordStage(Stage.LOOKUP, System.nanoTime() - startNanos);

@@ -90,14 +90,7 @@ final class Timekeeper {
     ClockState applied = ledger.getClockState();
     int format = ledger.getAppliedFormatVersion();
     AdvanceClock reading = createReading(group.getMajorityTimeMillis(), false);
-    // A report is a confirmed time plus the gateway's uptime since, so it spans the nodes' reboots.
-    // The bound on the gap excludes a time that release 0.6.0 derived from clocks that are ahead.
-    if (report.oldestReceivedAtMillis()
-        <= applied.confirmedMillis() + ClockState.MAX_GRADUAL_GAP_MILLIS) {
-      lowerBound.recordTime(
-          Math.max(0, Math.min(report.oldestReceivedAtMillis(), reading.wallMillis())),
-          reading.uptimeMillis());
-    }
+    lowerBound.recordGatewayTime(report.oldestReceivedAtMillis(), applied, reading);
     long confirmedMillis =
         applied.confirmedMillis() == 0
             ? applied.timeMillis()

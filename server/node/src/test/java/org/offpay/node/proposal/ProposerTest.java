@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -30,8 +29,8 @@ import org.offpay.protocol.WalletId;
 class ProposerTest {
   private final BlockingQueue<ProposedEntry> proposed = new LinkedBlockingQueue<>();
   private Executor readExecutor = Runnable::run;
-  private Proposer proposer =
-      new Proposer(task -> readExecutor.execute(task), new StageTimers(), Duration.ofHours(1));
+  private final Proposer proposer =
+      new Proposer(task -> readExecutor.execute(task), new StageTimers());
   private final BlockingQueue<CompletableFuture<Long>> readIndexes = new LinkedBlockingQueue<>();
 
   @AfterEach
@@ -101,19 +100,25 @@ class ProposerTest {
     startProposer();
     submitPayments(1, 0);
     ProposedEntry first = proposed.take();
+    long startNanos = System.nanoTime();
     submitPayments(1, 1);
     proposed.take();
-    LongStream.range(2, 100).forEach(serial -> submitPayments(1, serial));
 
+    LongStream.range(2, 100).forEach(serial -> submitPayments(1, serial));
+    // Only a pause of this thread lets the interval of 200 ms release a part of them.
+    long maxEntryCount = 1 + (System.nanoTime() - startNanos) / MILLISECONDS.toNanos(200);
     completeEntry(first, 10);
 
-    assertThat(proposed.take().getPaymentCount()).isEqualTo(98);
+    int paymentCount = 0;
+    for (int entryCount = 0; entryCount < maxEntryCount && paymentCount < 98; entryCount++) {
+      paymentCount += proposed.take().getPaymentCount();
+    }
+    assertThat(paymentCount).isEqualTo(98);
   }
 
   @Test
   void submitPayments_earlierEntriesStayInFlight_proposesAndReadsWithoutThem()
       throws InterruptedException {
-    proposer = new Proposer(Runnable::run, new StageTimers());
     startProposer();
     for (int serial = 0; serial < 2; serial++) {
       submitPayments(1, serial);

@@ -95,6 +95,10 @@ class ClockStepTest {
     clocks.stepClocks(servers, Duration.ZERO);
     assertTimeIsTrue();
     assertThat(test.sumMetric(nodes.get(0), GAP_METRIC)).isBetween(-600.0, 600.0);
+
+    clocks.restartServers(List.of(nodes.get(0), GATEWAY), STEP.negated());
+    test.waitForReplicas(SHARD);
+    assertTimeIsTrue();
     test.assertTransferred(payer, payee, paymentCount);
     test.assertLedgerConsistent();
 

@@ -21,7 +21,13 @@ public record ServerClocks(LocalCluster cluster) {
   /** Restarts every server with the agent. */
   public void restartServers(Duration offset) throws IOException {
     cluster.getServers().stopAll();
-    for (ServerId server : cluster.getServers().listServers()) {
+    restartServers(cluster.getServers().listServers(), offset);
+  }
+
+  /** Kills those of {@code servers} that are running, and starts all of them with the agent. */
+  public void restartServers(List<ServerId> servers, Duration offset) throws IOException {
+    for (ServerId server : servers) {
+      cluster.killServer(server);
       Path serverDirectory = cluster.getDirectory().getServerDirectory(server);
       cluster
           .getServers()
