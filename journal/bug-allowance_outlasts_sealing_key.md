@@ -8,6 +8,6 @@
 
 **Fix.** Both keys are checked, and the refusal names the one that expires.
 
-**Test.** None in CI: it needs a bank whose keys are two years old. Reproduction with real processes: it failed on 0.6.0 and passes now.
+**Test.** `AllowanceServiceTest`. Reproduction with real processes: it failed on 0.6.0 and passes now.
 
 **Cost and limits.** None.

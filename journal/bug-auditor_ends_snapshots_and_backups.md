@@ -15,4 +15,7 @@ beyond the reach of the others.
 **Test.** `ShardFormatTest.apply_format5AfterAnOverflowingEpoch_*` and the fuzz test. Reproduction with real processes: it failed on 0.6.0
 and passes now.
 
+A node whose clock was ahead still accepted an epoch that the others refused to exceed until that time. The shard now also ignores a cut above the limit
+at its own time, which follows the majority of the clocks (`ShardFormatTest.apply_cutAtTheLimit*`).
+
 **Cost and limits.** Until it is revoked, an auditor can still evict snapshots by taking more.

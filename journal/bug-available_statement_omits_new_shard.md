@@ -8,6 +8,6 @@
 
 **Fix.** Statements and `rejected-payments` take it from the wallet's shard.
 
-**Test.** None in CI, since the window is one poll. Reproduction with real processes: it failed on 0.6.0 and passes now.
+**Test.** `FinalAnswersTest.readStatement_gatewayBelieves*`. Reproduction with real processes: it failed on 0.6.0 and passes now.
 
 **Cost and limits.** `rejected-payments` makes one more call, and a strong statement one less.

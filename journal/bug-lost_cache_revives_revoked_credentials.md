@@ -11,7 +11,7 @@ signed. The scrubber also replaces an older cache after a failed write.
 
 **Attempts and alternatives.** The first version guarded the APIs and left the receipts.
 
-**Test.** `DocumentWatcherTest.findConfirmed_*` covers the confirmation, but no CI test covers the receipts. Reproduction with real
+**Test.** `DocumentWatcherTest.findConfirmed_*` covers the confirmation, and `PacketPipelineTest.uploadPackets_keysNotConfirmed*` the receipts. Reproduction with real
 processes: it failed on 0.6.0 and passes now.
 
 **Cost and limits.** An upload just after a start can be `pending`.

@@ -24,6 +24,7 @@ import org.offpay.ledger.api.query.ReadFeedExtent;
 import org.offpay.ledger.store.Archive;
 import org.offpay.ledger.store.RowReader;
 import org.offpay.ledger.store.RowStore;
+import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.WalletId;
 
 /**
@@ -178,6 +179,13 @@ final class Feed {
     if (isPosted(payment.getSerial()) && !(isSettled && payment.getPayee() == payment.getPayer())) {
       archive.indexWallet(payment.getPayer(), position);
     }
+    if ((isSettled || payment.getPayee() == payment.getPayer())
+        && format.isAtLeast(EntryFormat.V5)) {
+      archive.indexWallet(
+          DevicePostings.computeKey(
+              payment.getPayee(), payment.getLong(PaymentLayout.REQUEST_ID_OFFSET)),
+          position);
+    }
   }
 
   long append(FeedEvent event) {
@@ -189,6 +197,11 @@ final class Feed {
     long position = appendRecord(record, sender);
     if (!recipient.equals(sender)) {
       archive.indexWallet(recipient.value(), position);
+    }
+    if (format.isAtLeast(EntryFormat.V5)) {
+      for (long key : DevicePostings.listTransferKeys(record)) {
+        archive.indexWallet(key, position);
+      }
     }
   }
 

@@ -234,7 +234,14 @@ final class Shard {
     }
     long previousEpoch = snapshotEpoch;
     for (Command<?> command : entry.commands()) {
-      if (command instanceof EpochCommand<?> marked && marked.epoch() <= maxEpoch) {
+      // The proposing node checks the limit too, but by its own clock, which may be far ahead.
+      boolean exceedsLimit =
+          maxEpoch == CutSnapshot.MAX_EPOCH
+              && command instanceof CutSnapshot cut
+              && !cut.isWithinLimit(clock.getTimeMillis());
+      if (command instanceof EpochCommand<?> marked
+          && marked.epoch() <= maxEpoch
+          && !exceedsLimit) {
         snapshotEpoch = Math.max(snapshotEpoch, marked.epoch());
       }
     }

@@ -34,6 +34,9 @@ final class StatementScan {
   private final boolean filtersTime;
   private final long firstPostedSerial;
 
+  /** From this index on, a device's own posting list replaces the wallet's. */
+  private final long deviceFromIndex;
+
   StatementScan(ArchiveQueries retained, ScanStatement query, long firstPostedSerial) {
     this.firstPostedSerial = firstPostedSerial;
     this.retained = retained;
@@ -49,11 +52,17 @@ final class StatementScan {
     fromIndex = range.fromIndex();
     toIndex = range.toIndex();
     filtersTime = !range.isExact();
+    deviceFromIndex =
+        query.deviceId() == null
+            ? toIndex
+            : Math.max(fromIndex, Math.min(retained.timeRuns().getFirstIndex(), toIndex));
   }
 
   ScanStatement.Result readPage() {
     int maxCount =
-        query.deviceId() == null && query.paymentIdPrefix() == null && !filtersTime
+        (query.deviceId() == null || deviceFromIndex == fromIndex)
+                && query.paymentIdPrefix() == null
+                && !filtersTime
             ? query.limit()
             : MAX_FILTERED_COUNT;
     long[] indexes = listIndexes(maxCount + 1);
@@ -86,10 +95,6 @@ final class StatementScan {
 
   /** Returns the wallet's first {@code count} indexes in the query's direction. */
   private long[] listIndexes(int count) {
-    LongStream postings =
-        query.newestFirst()
-            ? listLastPostings(count)
-            : Arrays.stream(archive.listPostings(wallet, fromIndex, count));
     LongSortedSet first =
         query.newestFirst()
             ? new LongRBTreeSet(LongComparators.OPPOSITE_COMPARATOR)
@@ -100,9 +105,31 @@ final class StatementScan {
             first.remove(first.lastLong());
           }
         };
-    postings.forEach(collector);
-    archive.visitSerials(wallet, 0, firstPostedSerial, (serial, index) -> collector.accept(index));
+    byte[] deviceId = query.deviceId();
+    if (deviceId != null) {
+      listPostings(DevicePostings.computeKey(wallet, deviceId), deviceFromIndex, toIndex, count)
+          .forEach(collector);
+    }
+    if (fromIndex < deviceFromIndex) {
+      listPostings(wallet, fromIndex, deviceFromIndex, count).forEach(collector);
+      archive.visitSerials(
+          wallet,
+          0,
+          firstPostedSerial,
+          (serial, index) -> {
+            if (index < deviceFromIndex) {
+              collector.accept(index);
+            }
+          });
+    }
     return first.toLongArray();
+  }
+
+  private LongStream listPostings(long key, long startIndex, long endIndex, int count) {
+    return query.newestFirst()
+        ? listLastPostings(key, startIndex, endIndex, count)
+        : Arrays.stream(archive.listPostings(key, startIndex, count))
+            .filter(index -> index < endIndex);
   }
 
   /**
@@ -110,15 +137,15 @@ final class StatementScan {
    * forwards, so this moves a window backwards, doubling it after a complete read and halving it
    * after an overflow.
    */
-  private LongStream listLastPostings(int count) {
+  private LongStream listLastPostings(long key, long startIndex, long endIndex, int count) {
     LongArrayList found = new LongArrayList();
-    long end = toIndex;
+    long end = endIndex;
     long width = count;
-    while (end > fromIndex && found.size() < count) {
-      width = Math.min(width, end - fromIndex);
+    while (end > startIndex && found.size() < count) {
+      width = Math.min(width, end - startIndex);
       long windowEnd = end;
       long[] window =
-          Arrays.stream(archive.listPostings(wallet, end - width, count + 1))
+          Arrays.stream(archive.listPostings(key, end - width, count + 1))
               .filter(index -> index < windowEnd)
               .toArray();
       if (window.length > count) {

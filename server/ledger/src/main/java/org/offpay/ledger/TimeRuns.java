@@ -39,6 +39,11 @@ record TimeRuns(List<Start> starts) {
             (key, value) -> new Start(Table.getField(key, 0), Cbor.decode(value, Long.class))));
   }
 
+  /** Returns the index of the first record of entry format 5. */
+  long getFirstIndex() {
+    return starts.isEmpty() ? Long.MAX_VALUE : starts.get(0).index();
+  }
+
   /** Returns the part of the given indexes that holds the records of the query's period. */
   IndexRange findRange(Archive archive, ScanStatement query, long fromIndex, long toIndex) {
     if (query.fromMillis() == 0 && query.toMillis() == Long.MAX_VALUE) {

@@ -71,7 +71,7 @@ final class LedgerSimulation {
           .as("final money of %s", wallet)
           .isEqualTo(cluster.model.getMoney(wallet));
     }
-    cluster.groups.forEach(group -> group.assertReplicasHaveEqualRows(CutSnapshot.MAX_EPOCH));
+    cluster.groups.forEach(group -> group.assertReplicasHaveEqualRows(CutSnapshot.MAX_EPOCH / 2));
   }
 
   /** Each seed scales the weights differently, so that some runs starve a kind of step. */

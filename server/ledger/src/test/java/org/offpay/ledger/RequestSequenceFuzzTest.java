@@ -78,9 +78,6 @@ class RequestSequenceFuzzTest {
   }
 
   private static void requireAnswer(TestShard shard, ShardRequest<?> request) {
-    if (request instanceof CutSnapshot cut && !cut.isWithinLimit(shard.timeMillis)) {
-      return;
-    }
     Throwable error = catchThrowable(() -> shard.call(request));
     if (error != null) {
       assertThat(error).as("%s", request).isInstanceOf(RefusalException.class);

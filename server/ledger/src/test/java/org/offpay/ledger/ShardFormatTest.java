@@ -88,4 +88,19 @@ class ShardFormatTest {
 
     assertThat(upgraded.call(new ReadSnapshotSummary(epoch)).shard()).isZero();
   }
+
+  @Test
+  void apply_cutAtTheLimitOfAClockThatIsAhead_leavesTheNextEpochWithinTheLimit() {
+    TestShard shard = new TestShard(0, 1);
+    shard.advanceTo(TestShard.START_MILLIS);
+    long epochLimitAtTime0 = CutSnapshot.MAX_EPOCH - (1L << 43);
+    long nodeTimeMillis = TestShard.START_MILLIS + 86_400_000;
+    CutSnapshot cut = new CutSnapshot(epochLimitAtTime0 + nodeTimeMillis);
+    assertThat(cut.isWithinLimit(nodeTimeMillis)).isTrue();
+
+    shard.call(cut);
+
+    CutSnapshot next = new CutSnapshot(shard.ledger.getState().snapshotEpoch() + 1);
+    assertThat(next.isWithinLimit(TestShard.START_MILLIS)).isTrue();
+  }
 }

@@ -28,6 +28,7 @@ class StatementScanTest {
       @ForAll long seed, @ForAll boolean isNewestFirst, @ForAll boolean filtersDevice) {
     Random random = new Random(seed);
     TestShard shard = new TestShard(0, 1);
+    shard.entryFormat = random.nextBoolean() ? EntryFormat.V4 : EntryFormat.V5;
     WalletId wallet = shard.createWallet(0);
     List<Entry> entries = generateHistory(shard, wallet, random);
     long fromMillis = random.nextBoolean() ? 0 : TestShard.START_MILLIS + random.nextInt(100);
@@ -65,6 +66,7 @@ class StatementScanTest {
   void readPage_moreOtherSalesThanOnePageExamines_continuesAfterEmptyPages(
       @ForAll boolean isNewestFirst) {
     TestShard shard = new TestShard(0, 1);
+    shard.entryFormat = EntryFormat.V4;
     WalletId wallet = shard.createWallet(0);
     AllowanceTerms terms = shard.issueAllowance(shard.createWallet(10), 10);
     shard.settle(createSale(terms, 0, wallet, true));
@@ -87,6 +89,28 @@ class StatementScanTest {
                     isNewestFirst,
                     10)))
         .hasSize(2);
+  }
+
+  @Property(seed = "1")
+  void readPage_deviceOfABusyWallet_needsOnePage(@ForAll boolean isNewestFirst) {
+    TestShard shard = new TestShard(0, 1);
+    WalletId wallet = shard.createWallet(0);
+    AllowanceTerms terms = shard.issueAllowance(shard.createWallet(10), 10);
+    shard.settle(createSale(terms, 0, wallet, true));
+    for (int index = 0; index < StatementScan.MAX_FILTERED_COUNT; index++) {
+      shard.call(new Deposit(wallet, 1, "deposit-" + index));
+    }
+    shard.settle(createSale(terms, 1, wallet, false));
+    shard.settle(createSale(terms, 2, wallet, true));
+
+    ScanStatement.Result result =
+        shard.call(
+            new ScanStatement(
+                wallet, 0, Long.MAX_VALUE, 0, Long.MAX_VALUE, DEVICE_ID, null, isNewestFirst, 2));
+
+    assertThat(result.page().records()).hasSize(2);
+    assertThat(result.page().nextPosition())
+        .isEqualTo(isNewestFirst ? result.fromPosition() : result.toPosition());
   }
 
   @Property(seed = "1")
@@ -165,7 +189,11 @@ class StatementScanTest {
     AllowanceTerms terms = shard.call(shard.createIssue(payer, 1_000, 1, 300, 0));
     List<Entry> entries = new ArrayList<>();
     boolean isBurst = false;
+    int upgradeIndex = random.nextInt(terms.serialCount() + 50);
     for (int index = 0; index < terms.serialCount(); index++) {
+      if (index == upgradeIndex) {
+        shard.entryFormat = EntryFormat.V5;
+      }
       isBurst ^= random.nextInt(20) == 0;
       shard.timeMillis += random.nextInt(2);
       Entry entry =

@@ -66,6 +66,11 @@ final class EnrolmentCodesCommand extends BankApiCommand {
     }
 
     @Override
+    public Column getReferenceColumn() {
+      return getColumns().get(0);
+    }
+
+    @Override
     public @Nullable Column getAmountColumn() {
       return null;
     }

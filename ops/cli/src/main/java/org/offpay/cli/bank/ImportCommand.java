@@ -96,8 +96,13 @@ abstract class ImportCommand<T> extends BankApiCommand {
     output.printResult(summary, summary.formatTable(currency, format.isDebit()));
     if (summary.openRowCount() > 0) {
       throw new IllegalStateException(
-          "%d of the rows are open after a restore and may still be applied, so keep their references and run the import again later; %d are refused; the others are imported"
-              .formatted(summary.openRowCount(), summary.refusedRowCount()));
+          "%d of the rows are open after a restore and may still be applied, so keep their references and run the import again later; %d are refused; %s"
+              .formatted(
+                  summary.openRowCount(),
+                  summary.refusedRowCount(),
+                  isDryRun
+                      ? "this is a prediction, and nothing was imported"
+                      : "the others are imported"));
     }
     if (summary.refusedRowCount() > 0) {
       String message =

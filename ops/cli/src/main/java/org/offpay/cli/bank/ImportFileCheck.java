@@ -39,7 +39,8 @@ final class ImportFileCheck<T> {
   private long errorCount;
 
   /** 64 bits of a digest stand for the key, so millions of rows take little memory. */
-  private record KeyedRow<T>(ImportFile.ParsedRow<T> row, long keyDigest, boolean hasTotalLabel) {}
+  private record KeyedRow<T>(
+      ImportFile.ParsedRow<T> row, long keyDigest, String reference, boolean hasTotalLabel) {}
 
   private record KeyedBatch<T>(List<KeyedRow<T>> rows, List<String> unknownColumns) {}
 
@@ -134,19 +135,21 @@ final class ImportFileCheck<T> {
 
   private KeyedRow<T> parseRow(CsvRow cells) {
     boolean hasTotalLabel = cells.cells().stream().anyMatch(RowAmounts::isTotalLabel);
+    String reference = cells.getCell(file.getFormat().getReferenceColumn());
     ImportFile.ParsedRow<T> row = file.parseRow(cells);
     T value = row.value();
     if (value == null) {
-      return new KeyedRow<>(row, 0, hasTotalLabel);
+      return new KeyedRow<>(row, 0, reference, hasTotalLabel);
     }
     byte[] key = file.getFormat().describeKey(value).getBytes(UTF_8);
-    return new KeyedRow<>(row, ByteBuffer.wrap(Sha256.computeDigest(key)).getLong(), hasTotalLabel);
+    return new KeyedRow<>(
+        row, ByteBuffer.wrap(Sha256.computeDigest(key)).getLong(), reference, hasTotalLabel);
   }
 
   private void recordRow(KeyedRow<T> keyed) {
     ImportFile.ParsedRow<T> row = keyed.row();
     rowCount++;
-    amounts.addRow(row.lineNumber(), row.amount(), keyed.hasTotalLabel());
+    amounts.addRow(row.lineNumber(), row.amount(), keyed.reference(), keyed.hasTotalLabel());
     T value = row.value();
     if (value == null) {
       reportError(row.lineNumber(), requireNonNull(row.error()));

@@ -1,13 +1,16 @@
 package org.offpay.cli.bank;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.offpay.admin.bank.BankSession;
 import org.offpay.admin.csv.Column;
 import org.offpay.api.ErrorCode;
+import org.offpay.api.Problem;
 import org.offpay.api.bank.AccountStatus;
 import org.offpay.api.bank.BatchItem;
 import org.offpay.api.bank.LookupResult;
@@ -24,6 +27,7 @@ final class PayoutImportFormat implements TransactionImportFormat {
 
   private final BankSession bank;
   private final Map<WalletId, Long> predictedTotals = new HashMap<>();
+  private @Nullable OpenPayouts openPayouts;
 
   PayoutImportFormat(BankSession bank) {
     this.bank = bank;
@@ -69,9 +73,26 @@ final class PayoutImportFormat implements TransactionImportFormat {
   @Override
   public List<RowOutcome> predictOutcomes(List<TransactionRequest> rows) throws IOException {
     List<Match> matches = TransactionImportFormat.lookUpRows(bank, rows);
-    return IntStream.range(0, rows.size())
-        .mapToObj(index -> predictPayout(matches.get(index).found(), rows.get(index).amount()))
-        .toList();
+    List<RowOutcome> outcomes = new ArrayList<>();
+    for (int index = 0; index < rows.size(); index++) {
+      Match match = matches.get(index);
+      outcomes.add(deferRefusal(predictPayout(match.found(), rows.get(index).amount()), match));
+    }
+    return outcomes;
+  }
+
+  private synchronized RowOutcome deferRefusal(RowOutcome outcome, Match row) throws IOException {
+    Problem refusal = outcome.refusal();
+    if (refusal == null || refusal.hasCode(ErrorCode.REFERENCE_CONFLICT)) {
+      return outcome;
+    }
+    if (openPayouts == null) {
+      openPayouts = OpenPayouts.readPayouts(bank);
+    }
+    return openPayouts.staysOpen(row)
+        ? RowOutcome.ofRefusal(
+            ErrorCode.WRITE_OPEN, "the row would stay open after the restore: " + refusal.detail())
+        : outcome;
   }
 
   private synchronized RowOutcome predictPayout(BatchItem<LookupResult> lookup, long amount) {

@@ -36,14 +36,20 @@ record RecoveryItems(List<Claim> claims, List<OpenWriteDetails> writes) {
   }
 
   static List<OpenWriteDetails> readWrites(BankSession bank) throws IOException {
-    List<OpenWriteDetails> writes = new ArrayList<>();
-    OpenWritePage page = new OpenWritePage(List.of(), null);
+    return readWritePages(bank).stream()
+        .flatMap(page -> page.writes().stream())
+        .sorted(Comparator.comparingLong(OpenWriteDetails::openedAtMillis))
+        .toList();
+  }
+
+  static List<OpenWritePage> readWritePages(BankSession bank) throws IOException {
+    List<OpenWritePage> pages = new ArrayList<>();
+    OpenWritePage page = new OpenWritePage(List.of(), null, null);
     do {
       page = bank.execute(BankCalls.listOpenWrites(page.nextId()));
-      writes.addAll(page.writes());
+      pages.add(page);
     } while (page.nextId() != null);
-    writes.sort(Comparator.comparingLong(OpenWriteDetails::openedAtMillis));
-    return writes;
+    return pages;
   }
 
   static boolean isOpen(Claim claim) {

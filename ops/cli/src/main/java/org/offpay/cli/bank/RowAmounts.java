@@ -28,16 +28,18 @@ final class RowAmounts {
   private final BitSet labelledIndexes = new BitSet();
   private final LongList lineNumbers = new LongArrayList();
   private final LongList amounts = new LongArrayList();
+  private final UnlabelledSubtotals unlabelledSubtotals = new UnlabelledSubtotals();
   private long total;
 
   static boolean isTotalLabel(String cell) {
     return TOTAL_LABEL.matcher(cell.replace('_', ' ')).find();
   }
 
-  void addRow(long lineNumber, long amount, boolean hasTotalLabel) {
+  void addRow(long lineNumber, long amount, String reference, boolean hasTotalLabel) {
     if (amount > 0) {
       labelledIndexes.set(amounts.size(), hasTotalLabel);
       lineNumbers.add(lineNumber);
+      unlabelledSubtotals.addReference(reference);
       amounts.add(amount);
       total += amount;
       Protocol.requireRange(
@@ -64,6 +66,7 @@ final class RowAmounts {
     }
     indexes.addAll(findLabelledSums());
     indexes.addAll(findRunningTotals());
+    unlabelledSubtotals.findIndexes(amounts).stream().forEach(indexes::add);
     return indexes.stream().map(lineNumbers::getLong).toList();
   }
 

@@ -16,6 +16,9 @@ interface RowFormat<T> {
   /** Returns the one of {@link #getColumns} that holds a row's amount, if the file moves money. */
   @Nullable Column getAmountColumn();
 
+  /** Returns the one of {@link #getColumns} that holds the reference of the row itself. */
+  Column getReferenceColumn();
+
   T parseRow(CsvRow row, long amount);
 
   /** Describes what the bank identifies the row by. Two rows of a file must not share it. */

@@ -16,8 +16,6 @@ interface TransactionImportFormat extends ImportFormat<TransactionRequest> {
   Column WALLET_REFERENCE = Column.required("wallet_reference");
   Column AMOUNT = Column.required("amount");
 
-  Column getReferenceColumn();
-
   @Override
   default List<Column> getColumns() {
     return List.of(WALLET_REFERENCE, AMOUNT, getReferenceColumn());

@@ -33,6 +33,11 @@ record WalletImportFormat(BankSession bank) implements ImportFormat<WalletImport
   }
 
   @Override
+  public Column getReferenceColumn() {
+    return REFERENCE;
+  }
+
+  @Override
   public Column getAmountColumn() {
     return OPENING_BALANCE;
   }

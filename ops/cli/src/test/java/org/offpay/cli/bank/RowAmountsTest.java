@@ -69,18 +69,41 @@ class RowAmountsTest {
   void findLinesWithTotals_labelledRow_needsLabelAndSum(
       String label, long amount, String expectedLines) {
     RowAmounts rows = new RowAmounts();
-    rows.addRow(1, 7, false);
-    rows.addRow(2, 10, false);
-    rows.addRow(3, 20, false);
-    rows.addRow(4, amount, RowAmounts.isTotalLabel(label));
-    rows.addRow(5, 9, false);
+    rows.addRow(1, 7, "d-1", false);
+    rows.addRow(2, 10, "d-1", false);
+    rows.addRow(3, 20, "d-1", false);
+    rows.addRow(4, amount, "d-1", RowAmounts.isTotalLabel(label));
+    rows.addRow(5, 9, "d-1", false);
+    assertThat(rows.findLinesWithTotals()).isEqualTo(parseNumbers(expectedLines));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "70 10 20 30 90, d-1 d-2 d-3 Celkem d-4, 4",
+    "70 30 10 20 90, d-1 Razem-2 d-3 d-4 d-5, 2",
+    "70 10 20 30 90, 1a 2bc e3 Yhteensä f4, 4",
+    "70 10 20 30 5 6 11 90, d-1 d-2 d-3 Toplam-A d-4 d-5 Toplam-B d-6, 4 7",
+    "7011 1037 2099 3136 9003, ann ben cid Celkem dan, 4",
+    "70 10 20 30 90, d-1 d-2 d-3 d-4 d-5, ''",
+    "70 10 20 30 90, ann ben cid dan eve, ''",
+    "70 10 20 30 90, atm-1 atm-2 atm-3 cash-1 cash-2, ''",
+    "7011 999 999 1998 9003, d-1 d-2 d-3 d-4 d-5, ''"
+  })
+  void findLinesWithTotals_sumAmongOtherRows_needsADistinctReferenceOrVariedAmounts(
+      String amounts, String references, String expectedLines) {
+    RowAmounts rows = new RowAmounts();
+    List<Long> values = parseNumbers(amounts);
+    for (int index = 0; index < values.size(); index++) {
+      rows.addRow(index + 1, values.get(index), references.split(" ", -1)[index], false);
+    }
+
     assertThat(rows.findLinesWithTotals()).isEqualTo(parseNumbers(expectedLines));
   }
 
   private static List<Long> findLines(List<Long> amounts) {
     RowAmounts rows = new RowAmounts();
     for (int index = 0; index < amounts.size(); index++) {
-      rows.addRow(index + 1, amounts.get(index), false);
+      rows.addRow(index + 1, amounts.get(index), "d-1", false);
     }
     return rows.findLinesWithTotals();
   }

@@ -157,25 +157,26 @@ public final class AllowanceService {
         .or(
             () ->
                 checkKeyValidity(
+                    bank.getKeys(),
                     caller.state().timeMillis() + terms.lifetimeMillis() + terms.graceMillis()));
   }
 
   /** Phones cannot spend an allowance that outlives the signing key or the sealing key. */
-  private Optional<String> checkKeyValidity(long uploadDeadlineMillis) {
-    OnlineKeys keys = bank.getKeys();
-    return checkKeyValidity(KeyPurpose.SIGNING, keys.getSigner().keyId(), uploadDeadlineMillis)
+  static Optional<String> checkKeyValidity(OnlineKeys keys, long uploadDeadlineMillis) {
+    return checkKeyValidity(
+            keys, KeyPurpose.SIGNING, keys.getSigner().keyId(), uploadDeadlineMillis)
         .or(
             () ->
                 checkKeyValidity(
+                    keys,
                     KeyPurpose.SEALING,
                     keys.getTicketKeys().getSealingKeyId(),
                     uploadDeadlineMillis));
   }
 
-  private Optional<String> checkKeyValidity(
-      KeyPurpose purpose, int keyId, long uploadDeadlineMillis) {
-    return bank.getKeys()
-        .getPublicKeys()
+  private static Optional<String> checkKeyValidity(
+      OnlineKeys keys, KeyPurpose purpose, int keyId, long uploadDeadlineMillis) {
+    return keys.getPublicKeys()
         .findKey(purpose, keyId)
         .filter(key -> key.notAfterMillis() < uploadDeadlineMillis)
         .map(

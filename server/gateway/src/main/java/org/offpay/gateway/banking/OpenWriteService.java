@@ -29,6 +29,7 @@ import org.offpay.ledger.api.command.CloseOpenWrite;
 import org.offpay.ledger.api.command.FileClaim;
 import org.offpay.ledger.api.command.RefundInstruction;
 import org.offpay.ledger.api.query.ListOpenWrites;
+import org.offpay.ledger.api.query.ReadRestoreStatus;
 import org.offpay.protocol.OpenWriteType;
 import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.WalletId;
@@ -68,22 +69,27 @@ public record OpenWriteService(
         .thenCompose(
             shardCount ->
                 readEntries(from, PAGE_SIZE + 1)
-                    .thenApply(
-                        entries -> {
+                    .thenCombine(
+                        bank.ledger().callShard(from.shard(), new ReadRestoreStatus()),
+                        (entries, restore) -> {
+                          Boolean isRecovering = restore.isRecovering() ? true : null;
                           List<OpenWriteDetails> writes =
                               entries.stream()
                                   .map(entry -> describeListedWrite(from.shard(), entry))
                                   .toList();
                           if (writes.size() > PAGE_SIZE) {
                             return new OpenWritePage(
-                                writes.subList(0, PAGE_SIZE), writes.get(PAGE_SIZE).id());
+                                writes.subList(0, PAGE_SIZE),
+                                writes.get(PAGE_SIZE).id(),
+                                isRecovering);
                           }
                           int nextShard = from.shard() + 1;
                           return new OpenWritePage(
                               writes,
                               nextShard < shardCount
                                   ? new Id(nextShard, new byte[OpenWrite.ID_LENGTH]).toString()
-                                  : null);
+                                  : null,
+                              isRecovering);
                         }));
   }
 

@@ -57,6 +57,7 @@ public final class FakeCluster implements Cluster, NodeCaller {
   /** Decisions are returned only once this has completed. */
   public volatile CompletableFuture<Void> commitGate = CompletableFuture.completedFuture(null);
 
+  volatile boolean hasConfirmedKeys = true;
   volatile long clockOffsetMillis;
   volatile int shardCount = 2;
 
@@ -83,7 +84,7 @@ public final class FakeCluster implements Cluster, NodeCaller {
   }
 
   /** Changes the ring. The gateway learns of it in {@link #confirmDocuments}. */
-  void editRing(UnaryOperator<KeyRingEditor> change) {
+  public void editRing(UnaryOperator<KeyRingEditor> change) {
     currentKeys =
         openRing(
             new KeyRingDocument(
@@ -100,7 +101,7 @@ public final class FakeCluster implements Cluster, NodeCaller {
   }
 
   /** Gives the gateway the current ring, as any node can. */
-  void deliverKeys() {
+  public void deliverKeys() {
     knownKeys = currentKeys;
   }
 
@@ -111,6 +112,11 @@ public final class FakeCluster implements Cluster, NodeCaller {
   @Override
   public OnlineKeys getKeys() {
     return knownKeys;
+  }
+
+  @Override
+  public boolean hasConfirmedKeys() {
+    return hasConfirmedKeys;
   }
 
   @Override

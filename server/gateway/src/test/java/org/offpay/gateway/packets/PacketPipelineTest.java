@@ -168,6 +168,17 @@ class PacketPipelineTest {
   }
 
   @Test
+  void uploadPackets_keysNotConfirmedSinceTheStart_signsNoReceiptUntilTheyAre() {
+    cluster.hasConfirmedKeys = false;
+    List<byte[]> packets = cluster.createPackets(1, 1);
+    assertThat(gateway.uploadPackets(packets)).containsOnly(PENDING);
+
+    cluster.hasConfirmedKeys = true;
+    waitUntil(gateway.spool::isEmpty);
+    assertThat(getVerdicts(packets)).map(Verdict::outcome).containsExactly(Outcome.SETTLED);
+  }
+
+  @Test
   void uploadPackets_shardMissingFromKnownTopology_isForgedOnlyIfItDoesNotExist() {
     cluster.shardCount = 3;
     assertThat(getVerdicts(cluster.createPackets(2, 1)))

@@ -39,7 +39,10 @@ public interface Archive {
   /** Indexes the decision for a serial. Called at most once for each pair of payer and serial. */
   void indexSerial(long payer, long serial, long position);
 
-  /** Adds a position to the posting list of {@code wallet}, which may belong to any shard. */
+  /**
+   * Adds a position to the posting list of {@code wallet}, which may belong to any shard, or of a
+   * device if it is negative.
+   */
   void indexWallet(long wallet, long position);
 
   /** Allows the store to delete the records before {@code position} and their index entries. */

@@ -7,6 +7,7 @@ import static org.offpay.systemtests.banking.SharedCluster.createRefund;
 import static org.offpay.systemtests.banking.SharedCluster.withNewKey;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.function.Function;
@@ -23,6 +24,8 @@ import org.offpay.api.bank.Transaction;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.api.bank.WalletDetails;
 import org.offpay.api.history.FeedConsumers;
+import org.offpay.api.history.StatementOrder;
+import org.offpay.api.history.StatementQuery;
 import org.offpay.api.policy.AllowanceLimits;
 import org.offpay.api.policy.Guarantee;
 import org.offpay.api.policy.VersionedPolicy;
@@ -35,6 +38,10 @@ import org.offpay.client.ApiCall;
 import org.offpay.client.ApiClient;
 import org.offpay.client.BankCalls;
 import org.offpay.client.WalletCalls;
+import org.offpay.cluster.config.Topology;
+import org.offpay.crypto.keyring.OnlineKeys;
+import org.offpay.gateway.banking.BankContext;
+import org.offpay.gateway.banking.BankOperations;
 import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.localcluster.LocalCluster;
@@ -46,6 +53,7 @@ import org.offpay.protocol.Payment;
 import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.WalletKey;
+import org.offpay.protocol.crypto.PortableCryptoProvider;
 import org.offpay.systemtests.support.TestCluster;
 import org.offpay.systemtests.support.Threads;
 
@@ -210,6 +218,48 @@ class FinalAnswersTest {
 
     replaceKey(withNewKey(second), 2);
     assertRefused(ErrorCode.STALE_KEY_VERSION, () -> cluster.callBank(lockout));
+  }
+
+  @Test
+  void readStatement_gatewayBelievesAShardIsStillJoining_includesItsPayments() throws IOException {
+    SampleWallet payee = cluster.test.createWallet(0);
+    cluster.settlePayment(cluster.test.createPayer(2), 0, payee, 30);
+    OnlineKeys keys = OnlineKeys.generateThrowaway(PortableCryptoProvider.INSTANCE);
+    try (LedgerClient ledger =
+        LedgerClient.connectAsOperator(cluster.test.getCluster().getDirectory().configFile())) {
+      Topology current = ledger.getTopologyWatcher().refresh().join().value();
+      List<Topology.Shard> shards = new ArrayList<>(current.shards());
+      Topology.Shard last = shards.get(2);
+      shards.set(
+          2,
+          new Topology.Shard(
+              2, last.replicas(), last.preferredLeader(), Topology.ShardState.JOINING));
+      ledger
+          .getShardClient()
+          .updateTopology(new Topology(2, current.nodes(), current.gateways(), shards, List.of()));
+      StatementQuery query =
+          new StatementQuery(
+              null,
+              null,
+              10,
+              null,
+              null,
+              StatementOrder.OLDEST_FIRST,
+              null,
+              false,
+              null,
+              Consistency.AVAILABLE);
+
+      BankOperations bank =
+          BankOperations.create(
+              new BankContext(ledger, () -> keys, PortableCryptoProvider.INSTANCE, Runnable::run));
+
+      // On a busy machine, an available read may time out and name the shard instead.
+      TestCluster.waitUntilAsserted(
+          () ->
+              assertThat(bank.statements().readStatement(payee.id(), query).join().entries())
+                  .hasSize(1));
+    }
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.offpay.systemtests.banking.SharedCluster.assertRefused;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -213,6 +214,19 @@ class RestoredBankTest {
     cluster.callBank(freeze);
     assertThat(readStatus(wallet)).isEqualTo(AccountStatus.ACTIVE);
     assertThat(listHeldWrites(wallet)).isEmpty();
+  }
+
+  @Test
+  void importPayouts_dryRunOfRowsThatWouldStayOpen_countsNoneAsRefused(@TempDir Path directory)
+      throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("payouts.csv"),
+            "wallet_reference,amount,payout_reference\n%s,50,p-1\nunregistered,20,p-2"
+                .formatted(cluster.test.createWallet(0).name()));
+
+    assertThat(cluster.runOffpay("bank import-payouts --dry-run --json", file).output())
+        .contains("\"refused_row_count\" : 0", "\"open_row_count\" : 2");
   }
 
   @Test
