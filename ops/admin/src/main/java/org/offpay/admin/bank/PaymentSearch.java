@@ -74,22 +74,11 @@ public final class PaymentSearch {
    */
   public Match findPayment(WalletId wallet, String text) throws IOException {
     Matcher id = ID_PREFIX.matcher(text);
-    boolean isSerial = SERIAL.matcher(text).matches();
-    PaymentDetails bySerial = isSerial ? findBySerial(wallet, Long.parseLong(text)) : null;
-    if (bySerial != null) {
-      return new Match(bySerial.paymentId().toString(), bySerial);
+    if (SERIAL.matcher(text).matches()) {
+      return findByDigits(wallet, text, id.matches());
     }
     if (id.matches()) {
       return findById(wallet, id.group(1).toLowerCase(Locale.ROOT));
-    }
-    if (isSerial) {
-      throw new ApiException(
-          ErrorCode.NOT_FOUND,
-          "wallet "
-              + wallet
-              + " made no recorded payment with serial "
-              + text
-              + ": it is not uploaded yet, expired or past retention. If this wallet is the payee, enter the payment id instead");
     }
     throw new IllegalArgumentException(
         "'"
@@ -252,6 +241,33 @@ public final class PaymentSearch {
       }
       throw e;
     }
+  }
+
+  private Match findByDigits(WalletId wallet, String digits, boolean mayBeId) throws IOException {
+    String serialDetail;
+    try {
+      PaymentDetails payment = bank.execute(BankCalls.getPayment(wallet, Long.parseLong(digits)));
+      return new Match(payment.paymentId().toString(), payment);
+    } catch (ApiException e) {
+      serialDetail = requireNotFound(e);
+    }
+    String idDetail = "If this wallet is the payee, enter the payment id instead";
+    if (mayBeId) {
+      try {
+        return findById(wallet, digits);
+      } catch (ApiException e) {
+        idDetail = "As an id: " + requireNotFound(e);
+      }
+    }
+    throw new ApiException(ErrorCode.NOT_FOUND, serialDetail + ". " + idDetail);
+  }
+
+  /** Returns the detail of {@code error}, or throws it if it has another code. */
+  private static String requireNotFound(ApiException error) {
+    if (!error.hasCode(ErrorCode.NOT_FOUND)) {
+      throw error;
+    }
+    return error.getProblem().detail();
   }
 
   private void addUnavailableShard(int shard) {

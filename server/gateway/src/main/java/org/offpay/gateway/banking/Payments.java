@@ -16,6 +16,7 @@ import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.feed.FeedEvent.PaymentDecided;
 import org.offpay.ledger.api.query.ListEvidence;
 import org.offpay.ledger.api.query.ListPayments;
+import org.offpay.ledger.api.query.ListRestoreClaims;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Payment;
 import org.offpay.protocol.SignedPayment;
@@ -58,17 +59,40 @@ public final class Payments {
   public CompletableFuture<PaymentDetails> readPayment(WalletId payer, long serial) {
     return bank.ledger()
         .callHomeShard(payer, new ListPayments(payer, serial, 1))
-        .thenApplyAsync(
-            result -> {
-              if (result.records().isEmpty()) {
-                throw new RefusalException(
-                    RefusalCode.NOT_FOUND,
-                    "serial %d of wallet %s has no recorded payment: it is not uploaded yet, expired or past retention"
-                        .formatted(serial, payer));
-              }
-              return describePayment((PaymentDecided) result.records().get(0).decode());
-            },
+        .thenComposeAsync(
+            result ->
+                result.records().isEmpty()
+                    ? explainMissingPayment(payer, serial)
+                        .thenApply(
+                            reason -> {
+                              throw new RefusalException(
+                                  RefusalCode.NOT_FOUND,
+                                  "serial %d of wallet %s has no recorded payment: %s"
+                                      .formatted(serial, payer, reason));
+                            })
+                    : CompletableFuture.completedFuture(
+                        describePayment((PaymentDecided) result.records().get(0).decode())),
             bank.workers());
+  }
+
+  private CompletableFuture<String> explainMissingPayment(WalletId payer, long serial) {
+    String unknownReason = "it is not uploaded yet, expired or past retention";
+    if (!bank.isRestored()) {
+      return CompletableFuture.completedFuture(unknownReason);
+    }
+    return bank.ledger()
+        .callHomeShard(payer, new ListRestoreClaims(payer, serial, 1))
+        .thenApply(
+            page ->
+                page.claims().stream()
+                    .map(claim -> SignedPayment.decode(claim.signedPayment()).payment())
+                    .filter(payment -> payment.payer().equals(payer) && payment.serial() == serial)
+                    .map(
+                        payment ->
+                            "a restore lost it, and 'offpay bank claims list' shows whether its claim %s is paid"
+                                .formatted(payment.computeId()))
+                    .findFirst()
+                    .orElse(unknownReason));
   }
 
   /** Filters one page of one shard's evidence, which has no index by payee. */

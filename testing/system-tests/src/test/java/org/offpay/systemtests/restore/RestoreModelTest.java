@@ -41,6 +41,7 @@ import org.offpay.api.policy.VersionedPolicy;
 import org.offpay.api.wallet.AllowancePage.AllowanceUsage;
 import org.offpay.client.ApiCall;
 import org.offpay.client.BankCalls;
+import org.offpay.io.FileIo;
 import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.localcluster.process.Distribution;
@@ -120,6 +121,7 @@ class RestoreModelTest {
       assertThat(listOpenWrites()).allSatisfy(this::assertIsRefundAfterRetirement);
 
       assertUnloadsAreRepeated();
+      assertClaimsAreFoundBySerial();
       assertFraudIsProven(expected);
       bank.runCommand("audit --full").requireSuccess();
     }
@@ -239,6 +241,12 @@ class RestoreModelTest {
       process.destroyForcibly().onExit().join();
     }
     if (!Files.exists(directory.configFile())) {
+      // The signal may have come between the final renames.
+      if (FileIo.listDirectory(directory.getPath()).size() > 1) {
+        assertThat(restores.runRestore(directory.getPath(), layout).requireFailure())
+            .contains("interrupted restore");
+        PathUtils.cleanDirectory(directory.getPath());
+      }
       restores.writeCluster(directory, layout);
     }
   }
@@ -358,6 +366,17 @@ class RestoreModelTest {
         }
       }
     }
+  }
+
+  private void assertClaimsAreFoundBySerial() throws IOException {
+    assertThat(bank.readList("bank claims list", Claim[].class))
+        .isNotEmpty()
+        .allSatisfy(
+            claim ->
+                assertThat(
+                        bank.runCommand("bank payment " + claim.payer() + " " + claim.serial())
+                            .errors())
+                    .doesNotContain("not uploaded yet"));
   }
 
   private void assertFraudIsProven(List<WalletDetails> expected) {

@@ -39,8 +39,12 @@ final class StagedCluster implements Closeable {
   static void requireUnused(Path targetDirectory) throws IOException {
     Path stagingDirectory = targetDirectory.resolve(STAGING_NAME);
     if (!Files.exists(stagingDirectory)
-        || !FileIo.listDirectory(targetDirectory).equals(List.of(stagingDirectory))) {
+        || Files.exists(ClusterDirectory.of(targetDirectory).configFile())) {
       ClusterProvisioner.requireEmpty(targetDirectory);
+    } else if (!FileIo.listDirectory(targetDirectory).equals(List.of(stagingDirectory))) {
+      throw new IOException(
+          targetDirectory
+              + " is not empty, and holds a part of an interrupted restore: start none of its servers, and use an empty directory");
     }
   }
 
