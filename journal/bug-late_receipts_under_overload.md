@@ -1,4 +1,4 @@
-# Payments settle after more than 30 s under overload (open)
+# Payments settled after more than 30 s under overload (receipts still can)
 
 Known bugs 1 and 8. Runs of release 0.6.0 and earlier failed the benchmark's 30 s check far above capacity, or with capped disks. Nobody had read the decision times.
 
@@ -19,8 +19,21 @@ The failing workload:
 
 So the check does not merely time slow answers. 640,000 payments arrived in 8 s, and the cluster needed over 40 s for them.
 
-**Likely cause, not confirmed.** The benchmark counts a refused datagram or an unanswered attempt as delivered, and a refused packet waits for spare capacity or for its phone.
-The late payments were not traced to their attempts.
+**Trace.** A build of the generator that logged every attempt ran 110,000 uploads/s for 9 s, with slow disks for 23 s. 73 requests got their receipts over 30 s after delivery:
 
-**Attempt.** [Keeping refused packets](bug-overload_drops_delivered_packets.md) ends their loss, but not their delay. No order of work settles more than 30 s of capacity within 30 s,
-so if every packet that reaches a gateway counts as delivered, only more capacity helps. Disks with capped throughput were not run.
+| First attempt that was sent whole and not refused | Also decided late | Decided in time |
+|---|---|---|
+| HTTPS, cancelled by the client when another attempt was answered | 35 | 30 |
+| A datagram that was answered as in progress | 0 | 8 |
+
+That run also failed check 7: payments of hang-ups were missing from the ledger 30 s after their upload. So the earlier guess, refused datagrams, was wrong.
+
+**Cause of the late decisions.** A refusal and a disconnect cross. The gateway refused a client that it still saw as connected, and put the packets into `refused`, which waits for the end of the overload. The client closed without reading that answer.
+
+**Fix.** A connection remembers its refusal for 5 s. If it ends before another request, the packets go to `unopened` as a hang-up's do, and count toward closing new connections. A client that reads its refusal and then closes gets that priority too. Telling the two apart by a reset was rejected on paper, because a TLS close arrives before the reset, and some clients drain their socket first.
+
+**Result.** The same run then had no late decision and passed check 7, and 32 requests got a late receipt. Tests: `UploadHandlerTest.post_clientLeavesAfterRefusal_hasPriorityOfHangUpUnlessItSentAnotherRequest`, `UnconfirmedRefusalsTest`.
+
+**What remains.** A phone whose payment has settled can be refused when it returns for the receipt, with a `Retry-After` of up to 25 s. Unless it has the verdict cached, a gateway must open the packet and ask its shard to tell it from a new one, and those are the resources that it lacks. A refusal that is lost in a datagram, or on a link that dies silently, also still leaves its packets in `refused`.
+
+**Cost.** Up to 16 MiB of heap for each event loop, at most 1/64 of the heap. Disks with capped throughput were not run.

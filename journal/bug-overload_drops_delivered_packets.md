@@ -6,6 +6,8 @@
 
 **Fix.** An upload without room waits unread in its socket. Netty reads a whole socket on `EPOLLRDHUP`, even a paused one, so that event is masked. Shed packets go to a new partition, `refused`, which is replayed only with spare capacity. With two of its files in replay, the simulation's p99 after an overload was 297 ms against a limit of 250; one file passes.
 
+At first `refused` was not replayed while any shard was down, which a model found by reading the code. Now its packets for a shard that is down move to that shard's partition, and the others settle (`PacketPipelineTest.replay_refusedPacketWhileAnotherShardIsDown_settles`).
+
 **What remains.** Finite storage cannot keep unbounded arrivals. A packet is still refused and not kept if `refused` is full or its disk fails, or if a full budget meets a datagram or a short upload whose sender is connected. Each case is counted, and the sender is told. Refused packets have no bound of 30 s. Reading nothing more in those cases was rejected on paper: the kernel would drop the same datagrams without an answer, and half of the capacity would go to packets whose phones have moved on.
 
 **Tests.** `UploadHandlerTest.post_clientHangsUpWhileUploadShareIsFull_settlesOnceThereIsRoom`, `PacketPipelineTest.uploadPackets_shardSaturated_refusesButSettlesWithSpareCapacity`. The script failed before. Now all 300 payments settle, none after 30 s.

@@ -1,5 +1,5 @@
-"""At several times a cluster's capacity, with slow disks, some payments settle over 30
-s after their delivery.
+"""At several times a cluster's capacity, with slow disks, some phones get a receipt over 30
+s after the delivery. The payment has settled in time, but the phone's return is refused.
 
 It depends on the machine's speed, needs 4 cores and takes about 3 minutes. CONTROL=1 sends
 2,000 uploads a second.
@@ -23,10 +23,10 @@ workload = {
     "allowance_issues_per_s": 2,
     "uplink": {"hangup_fraction": 0.1},
     "phases": [
-        {"duration_s": 8, "uploads_per_s": 80000},
+        {"duration_s": 9, "uploads_per_s": 110000},
         {"duration_s": 15, "uploads_per_s": 1000},
     ],
-    "faults": [{"at_s": 1, "action": "slow_disk", "target": "node", "count": 3, "duration_s": 20}],
+    "faults": [{"at_s": 1, "action": "slow_disk", "target": "node", "count": 3, "duration_s": 23}],
 }
 if os.environ.get("CONTROL") == "1":
     workload["phases"][0]["uploads_per_s"] = 2000

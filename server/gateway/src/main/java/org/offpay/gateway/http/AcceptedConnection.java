@@ -148,9 +148,16 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   }
 
   void sendResponse(ServerRequest answeredRequest, ServerResponse response) {
-    if (answeredRequest.equals(request)) {
-      writeResponse(response);
+    if (!answeredRequest.equals(request)) {
+      return;
     }
+    UnconfirmedRefusals.Refusal refusal = answeredRequest.getRefusal();
+    if (refusal != null && !isInputOpen()) {
+      refusal.unreadHandler().run();
+    } else if (refusal != null && isKeepAlive) {
+      table.refusals.addRefusal(this, refusal);
+    }
+    writeResponse(response);
   }
 
   /**
@@ -166,6 +173,7 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   ChannelFuture closeGracefully() {
     isStopping = true;
     isKeepAlive = false;
+    table.refusals.removeRefusal(this);
     if (!isResponding) {
       channel.close();
     }
@@ -175,6 +183,7 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
 
   void drop(DropReason reason) {
     table.getMetrics().countDrop(reason);
+    table.refusals.removeRefusal(this);
     closeSocket();
   }
 
@@ -211,6 +220,11 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     table.removeConnection(this);
+    UnconfirmedRefusals.Refusal refusal = table.refusals.removeRefusal(this);
+    if (refusal != null) {
+      runningUploadBytes = refusal.byteCount();
+      refusal.unreadHandler().run();
+    }
     recordDisconnect();
     if (!isHandlerRunning) {
       discardBody();
@@ -443,6 +457,7 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
 
   private void startExchange(HttpRequest head) {
     table.getMetrics().countRequest();
+    table.refusals.removeRefusal(this);
     isReading = true;
     isResponding = true;
     hasResponse = false;

@@ -102,6 +102,11 @@ public final class UploadHandler implements RequestHandler {
           }
 
           @Override
+          public void watchRefusal(int byteCount, Runnable unreadHandler) {
+            request.watchRefusal(byteCount, unreadHandler);
+          }
+
+          @Override
           public void handleResults(List<UploadResult> results, long retryAfterSeconds) {
             latency.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
             request.sendResponse(createResponse(results, retryAfterSeconds));

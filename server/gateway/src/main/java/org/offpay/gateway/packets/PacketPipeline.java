@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.budget.WorkClass;
 import org.offpay.gateway.spool.CopiedPacket;
@@ -67,6 +66,12 @@ public final class PacketPipeline implements AutoCloseable {
     default boolean isConnected() {
       return true;
     }
+
+    /**
+     * Precedes the results of a refused upload. The sender runs {@code unreadHandler}, which keeps
+     * {@code byteCount} bytes, if its client turns out to have left without reading them.
+     */
+    default void watchRefusal(int byteCount, Runnable unreadHandler) {}
 
     /** Returns the time after which the client gets the results that are ready, within 0.1 s. */
     default long getTimeoutMillis() {
@@ -226,14 +231,25 @@ public final class PacketPipeline implements AutoCloseable {
   boolean isAvailable(Partition partition) {
     if (partition.equals(Partition.REFUSED)) {
       return scheduler.getNowNanos() - lastOverloadNanos >= OVERLOAD_RECOVERY_NANOS
-          && packets.getBacklogSeconds() < MAX_IDLE_BACKLOG_SECONDS
-          && confirmer.isAvailable()
-          && IntStream.range(0, client.getTopology().shards().size())
-              .allMatch(client::isShardAvailable);
+          && packets.getBacklogSeconds() < MAX_IDLE_BACKLOG_SECONDS;
     }
     return partition.equals(Partition.UNCONFIRMED)
         ? confirmer.isAvailable()
         : partition.equals(Partition.UNOPENED) || client.isShardAvailable(partition.id());
+  }
+
+  /** Gives refused packets, whose sender has missed the refusal, the priority of a hang-up. */
+  void spoolUnreadRefusal(List<byte[]> refusedPackets, long receivedAtNanos) {
+    ByteBudget.Lease lease = budget.createLease(WorkClass.UPLOAD);
+    lease.forceResize((long) refusedPackets.size() * PacketHeader.PACKET_LENGTH);
+    spool
+        .appendPackets(Partition.UNOPENED, refusedPackets, receivedAtNanos, Spool.Limit.DISK)
+        .thenRun(lease::release);
+  }
+
+  /** Returns the partition of a packet in progress: its shard's, once it has been verified. */
+  Partition findPartition(byte[] packet) {
+    return packets.findPartition(packet);
   }
 
   void recordVerdicts(int verdictCount) {

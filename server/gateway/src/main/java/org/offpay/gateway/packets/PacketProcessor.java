@@ -111,6 +111,7 @@ record PacketProcessor(
         checks[index] = new Rejected(payment.paymentId(), Outcome.FORGED, /* provisional= */ true);
         continue;
       }
+      tasks.get(index).shard = shard;
       PaymentSource source =
           tasks.get(index).submission.hasSender() ? PaymentSource.UPLOAD : PaymentSource.REPLAY;
       int slot = source == PaymentSource.UPLOAD ? shard : shardCount + shard;

@@ -109,6 +109,15 @@ final class PacketScheduler {
     }
   }
 
+  /** See {@link PacketPipeline#findPartition}. */
+  Partition findPartition(byte[] packet) {
+    PacketKey key = PacketKey.compute(packet);
+    synchronized (this) {
+      PacketTask task = startedTasks.get(key);
+      return task == null || task.shard < 0 ? Partition.UNOPENED : new Partition(task.shard);
+    }
+  }
+
   synchronized int getActiveCount() {
     return startedTasks.size();
   }

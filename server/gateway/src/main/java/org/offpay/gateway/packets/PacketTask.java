@@ -25,6 +25,9 @@ final class PacketTask {
 
   Partition awaitedPartition = Partition.UNOPENED;
 
+  /** The payer's shard once the packet is verified, or -1. */
+  volatile int shard = -1;
+
   /** Known only with the verdict {@link #WITHHELD}. */
   long uploadDeadlineMillis;
 

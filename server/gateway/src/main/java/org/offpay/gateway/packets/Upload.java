@@ -184,7 +184,29 @@ final class Upload {
     if (senderState == SenderState.WAITING) {
       senderState = retryAfterSeconds == 0 ? SenderState.ACCEPTED : SenderState.REFUSED;
     }
+    if (senderState == SenderState.REFUSED) {
+      watchRefusal();
+    }
     sender.handleResults(results, retryAfterSeconds);
+  }
+
+  private void watchRefusal() {
+    List<byte[]> refused =
+        IntStream.range(0, storages.length)
+            .filter(index -> submission.getVerdict(index) == null)
+            .filter(
+                index ->
+                    storages[index] == Storage.MEMORY || storages[index] == Storage.WRITE_FAILED)
+            .mapToObj(submission.packets::get)
+            .toList();
+    // Copied, so that the handler keeps neither this upload nor its decided packets.
+    PacketPipeline owner = pipeline;
+    long receivedAtNanos = submission.receivedAtNanos;
+    if (!refused.isEmpty()) {
+      sender.watchRefusal(
+          refused.stream().mapToInt(packet -> packet.length).sum(),
+          () -> owner.spoolUnreadRefusal(refused, receivedAtNanos));
+    }
   }
 
   /** A withheld packet does not count: a refusal would stop all of its sender's other requests. */
@@ -203,7 +225,10 @@ final class Upload {
   /** Returns where an undecided packet must be written now, or null. */
   private @Nullable Partition selectPartition(int index) {
     Partition awaited = submission.getAwaitedPartition(index);
-    boolean isUrgent = senderState == SenderState.DISCONNECTED || pipeline.isStopping();
+    boolean isUrgent =
+        senderState == SenderState.ACCEPTED
+            || senderState == SenderState.DISCONNECTED
+            || pipeline.isStopping();
     if (storages[index] != Storage.MEMORY || (awaited == null && !isUrgent)) {
       return null;
     }
@@ -212,7 +237,10 @@ final class Upload {
       case WAITING ->
           pipeline.isOverloaded() || Partition.UNOPENED.equals(awaited) ? null : awaited;
       case REFUSED -> Partition.REFUSED;
-      case ACCEPTED, DISCONNECTED -> requireNonNullElse(awaited, Partition.UNOPENED);
+      // The size of UNOPENED closes connections, which a short election must not do.
+      case ACCEPTED ->
+          awaited != null ? awaited : pipeline.findPartition(submission.packets.get(index));
+      case DISCONNECTED -> requireNonNullElse(awaited, Partition.UNOPENED);
     };
   }
 
@@ -242,7 +270,7 @@ final class Upload {
     }
     Storage failure = isRefused ? Storage.DISCARDED : Storage.WRITE_FAILED;
     CompletableFuture<Storage> success =
-        isTimely
+        isTimely && senderState != SenderState.ACCEPTED
             ? pipeline
                 .copies
                 .storePackets(

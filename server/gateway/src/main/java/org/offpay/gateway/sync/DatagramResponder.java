@@ -101,7 +101,7 @@ final class DatagramResponder {
       return Handling.REFUSED;
     }
     service
-        .answerRequest(request, token, () -> true, thread)
+        .answerRequest(request, token, null, thread)
         .thenAcceptAsync(
             answer -> {
               answer.reads().thenRun(lease::release);

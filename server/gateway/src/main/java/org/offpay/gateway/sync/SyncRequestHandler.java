@@ -57,7 +57,7 @@ final class SyncRequestHandler implements RequestHandler {
       throw new ApiException(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()));
     }
     service
-        .answerRequest(request, null, http::isConnected, http.getEventLoop())
+        .answerRequest(request, null, http, http.getEventLoop())
         .thenAcceptAsync(
             answer -> http.sendResponse(createResponse(request, answer)), http.getEventLoop());
   }

@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.Problem;
@@ -24,6 +23,7 @@ import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.gateway.banking.BankContext;
 import org.offpay.gateway.banking.BankOperations;
 import org.offpay.gateway.banking.SectionReader;
+import org.offpay.gateway.http.ServerRequest;
 import org.offpay.gateway.http.UploadHandler;
 import org.offpay.gateway.packets.PacketPipeline;
 import org.offpay.gateway.packets.RequestVerifier;
@@ -95,14 +95,15 @@ public final class SyncService {
    * Starts the work, which nothing cancels. The result never fails.
    *
    * @param token that of the request's datagram, or null over HTTPS
+   * @param http null for a datagram
    * @param loop the request's event loop, which runs its timer
    */
   CompletableFuture<Answer> answerRequest(
       SyncRequest request,
       @Nullable DatagramToken token,
-      BooleanSupplier isConnected,
+      @Nullable ServerRequest http,
       ScheduledExecutorService loop) {
-    CompletableFuture<Upload> upload = submitPackets(request.packets(), token != null, isConnected);
+    CompletableFuture<Upload> upload = submitPackets(request.packets(), http);
     SyncSection section = request.section();
     if (section == null) {
       return upload.thenApply(done -> createAnswer(done, SectionAnswer.NONE, upload));
@@ -203,7 +204,7 @@ public final class SyncService {
   }
 
   private CompletableFuture<Upload> submitPackets(
-      List<byte[]> packets, boolean isDatagram, BooleanSupplier isConnected) {
+      List<byte[]> packets, @Nullable ServerRequest http) {
     if (packets.isEmpty()) {
       return completedFuture(Upload.EMPTY);
     }
@@ -220,12 +221,19 @@ public final class SyncService {
 
           @Override
           public boolean isConnected() {
-            return isConnected.getAsBoolean();
+            return http == null || http.isConnected();
+          }
+
+          @Override
+          public void watchRefusal(int byteCount, Runnable unreadHandler) {
+            if (http != null) {
+              http.watchRefusal(byteCount, unreadHandler);
+            }
           }
 
           @Override
           public long getTimeoutMillis() {
-            return isDatagram
+            return http == null
                 ? DATAGRAM_TIMEOUT_MILLIS
                 : PacketPipeline.Sender.super.getTimeoutMillis();
           }

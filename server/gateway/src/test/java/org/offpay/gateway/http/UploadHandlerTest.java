@@ -38,6 +38,8 @@ import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.budget.WorkClass;
 import org.offpay.gateway.packets.FakeCluster;
 import org.offpay.gateway.packets.PipelineFixture;
+import org.offpay.gateway.spool.Partition;
+import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.upload.UploadCodec;
 import org.offpay.protocol.upload.UploadResult;
 
@@ -124,6 +126,29 @@ class UploadHandlerTest {
     waitUntil(() -> gateway.getUploadCount("refused") == 10);
     overload.complete(null);
     waitUntil(() -> cluster.decisions.size() == 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void post_clientLeavesAfterRefusal_hasPriorityOfHangUpUnlessItSentAnotherRequest(
+      boolean sendsAnotherRequest) throws Exception {
+    CompletableFuture<Void> overload = gateway.overloadWorkers();
+    byte[] body = UploadCodec.encodeRequest(cluster.createPackets(0, 3));
+    try (RawClient phone = new RawClient(openSocket())) {
+      assertThat(phone.writePost("/v1/packets", body.length, body).readResponse().status())
+          .isEqualTo(429);
+      if (sendsAnotherRequest) {
+        phone.writeGet("/absent").readResponse();
+      }
+      phone.closeOutput();
+      assertThat(phone.isClosedByServer()).isTrue();
+    }
+    // The event loop answers this only after it has handled the close.
+    postChunked(UploadCodec.encodeRequest(List.of()));
+
+    long backlogBytes = gateway.spool.getBacklogBytes(Partition.UNOPENED);
+    overload.complete(null);
+    assertThat(backlogBytes / PacketHeader.PACKET_LENGTH).isEqualTo(sendsAnotherRequest ? 0 : 3);
   }
 
   @Test

@@ -373,6 +373,36 @@ class PacketPipelineTest {
   }
 
   @Test
+  void submitUpload_answeredInProgress_isSpooledForItsShardBeforeTheCallEnds() {
+    cluster.commitGate = new CompletableFuture<>();
+    List<byte[]> packets = cluster.createPackets(1, 1);
+    gateway.startUpload(packets);
+    waitUntil(() -> cluster.submittedPaymentCount.get() == 1);
+
+    Answer answer = gateway.startUpload(packets, true, 1).join();
+    double spooledBytes =
+        CompletableFuture.supplyAsync(
+                () -> gateway.getSpoolBytes("shard-1"), gateway.pipeline.scheduler)
+            .join();
+
+    cluster.commitGate.complete(null);
+    assertThat(answer).isEqualTo(new Answer(List.of(RETRY), 0));
+    assertThat(spooledBytes).isPositive();
+  }
+
+  @Test
+  void replay_refusedPacketWhileAnotherShardIsDown_settles() {
+    cluster.downShards.add(0);
+    assertThat(gateway.uploadPackets(cluster.createPackets(0, 1))).containsOnly(PENDING);
+    cluster.saturatedShards.add(1);
+    assertThat(gateway.uploadPackets(cluster.createPackets(1, 5))).containsOnly(RETRY);
+
+    cluster.saturatedShards.clear();
+
+    waitUntil(() -> cluster.decisions.size() == 5);
+  }
+
+  @Test
   void uploadPackets_shardDownAndNoSecondCopy_answersRetryButSettles() {
     gateway.canStoreCopies = false;
     cluster.downShards.add(1);
