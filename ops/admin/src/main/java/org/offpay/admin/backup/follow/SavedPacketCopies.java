@@ -66,7 +66,7 @@ final class SavedPacketCopies {
     if (nowNanos - completeSinceNanos < RETENTION_NANOS) {
       return;
     }
-    for (Map.Entry<String, Long> entry : listedAtNanosByName.entrySet()) {
+    for (Map.Entry<String, Long> entry : Map.copyOf(listedAtNanosByName).entrySet()) {
       if (nowNanos - entry.getValue() >= RETENTION_NANOS
           && listedAtNanosByName.remove(entry.getKey(), entry.getValue())) {
         Files.deleteIfExists(directory.resolve(entry.getKey()));
