@@ -1,12 +1,31 @@
-# A load's retry is recognized only by its arguments and an hour
+# A load's retry was recognized only by its arguments and an hour
 
 `load_repeats_after_an_hour`. Found by an independent model, reading the manual and journal of 0.6.0.
 
-**Symptom.** A load that a synchronization completed is applied again if it is repeated over an hour later, or after a kill between the call
-and its output. A deliberate equal load within the hour is taken for the retry, which only the command reports. No money is lost: `unload`
-returns it.
+**Symptom.** A load that a synchronization had completed was applied again if it was repeated over an hour later, or after a kill
+between the call and its output. Within the hour, the library took a deliberate equal load for the retry and did not say so, and the
+command printed "Loaded" even if that allowance was empty.
 
-**Why it stays open.** Dropping the hour, as for refunds, would answer a deliberate load a week later with an expired allowance. Both
-wallets need an operation id that the caller names and acknowledges. That was not built yet.
+**Cause.** Arguments cannot tell a retry from a second load. The wallet guessed by the time, and ended the write before its caller
+had shown the result.
 
-**Test.** The expected failure `load_repeats_after_an_hour` in `tools/known-issues`.
+**Fix.** The wallet no longer guesses.
+
+- A caller can name a load with a reference. Its row is kept for ever, without the tickets.
+- A load or refund without a name lasts until a callback has presented its result. The command prints in that callback, and checks that
+  the output was written. Every later match is reported as a repetition, with what the phone can spend now.
+- `loadAllowance(request)` cannot report one, because it returns only the allowance. It throws `ALREADY_LOADED` if the phone no longer has the
+  amount. If it has, the call returns the earlier allowance, as programs for 0.6.0 expect of a retry.
+- A load that an enrolment or a restored store drops, or whose sequence is stale, has an unknown outcome. Its retry says so once.
+- A load that a restore of the ledger has lost is forgotten, or its retry would take effect zero times.
+- The web wallet shows a load's result until it is dismissed. In a restored database, a sent load overwrote the serial counter with 0,
+  and a queued one was sent again. The counter now wins, and a sequence at the bank that is ahead of the database's stops a queued load.
+
+Rejected: keeping the match for ever without reporting it, which answers next week's load with an expired allowance; and an exit code
+of 1 for a repetition, after which a retry loop would load twice.
+
+**Test.** The load scenarios of `phone/wallet-scenarios.txt`, `OnlineWalletTest`, and `synchronizeWallet_databaseRestored*` in
+`online.test.js`. The reproduction waits 61 minutes, so it was rerun with the stored answer dated back instead: an escrow of 2000 before, and 1000 now.
+
+**Cost.** A new type of stored write and a new table, which 0.6.0 cannot read. An app that never retries a failed load gets one
+`ALREADY_LOADED`, or the earlier allowance, at its next equal load.

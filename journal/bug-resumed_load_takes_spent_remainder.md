@@ -1,11 +1,14 @@
-# A resumed load takes more than was asked for
+# A resumed load took more than was asked for
 
 `resumed_load_takes_spent_remainder`. Found by an independent model, testing the wallet command of 0.6.0.
 
 **Symptom.** `load 5` failed with 400.00 on the phone. After that was spent, a synchronization moved 405.00 to escrow.
 
-**Cause.** The ceiling includes the remainders at the time of the first attempt.
+**Cause.** The ceiling includes the remainders at the time of the first attempt, and a retry must repeat that body.
 
-**Why it stays open.** Not attempted yet. The wallet could unload the difference from the new allowance.
+**Fix.** Both wallets store the sum of those remainders. When the answer arrives, they unload from the new allowance whatever the
+old ones no longer hold. Planning the load again was rejected: a delayed copy of the first attempt could still be applied.
 
-**Test.** The expected failure `resumed_load_takes_spent_remainder` in `tools/known-issues`.
+**Test.** The scenario "a resumed load does not reload what was spent in between". The reproduction took 40500 before, and takes 500.
+
+**Cost.** One serial of the new allowance. An allowance for a single payment keeps the excess, and so does a load that 0.6.0 sent.

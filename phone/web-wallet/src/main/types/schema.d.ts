@@ -51,11 +51,22 @@ export interface Settings {
   };
 }
 
-/** `ceiling` is `amount` plus the remainders of the allowances in `mergedIds`. */
 export type Load = { amount: number } & (
   | { state: "queued" }
-  | { state: "sent"; ceiling: number; requestSequence: number; mergedIds: string[] }
-  | { state: "loaded"; loadedAtMillis: number }
+  | {
+      state: "sent";
+      /** `amount` plus the remainders of the allowances that the load absorbs. */
+      ceiling: number;
+      requestSequence: number;
+      /** The allowances to unload once the bank has answered, and their remainders until then. */
+      mergedIds: string[];
+      mergedAmount?: number;
+      /** Whether the absorbed allowances were unloaded first. */
+      hasUnloaded?: boolean;
+    }
+  | { state: "loaded" }
+  /** A new key or a restore of the database has left the outcome unknown. */
+  | { state: "interrupted" }
   | { state: "refused"; reason: string }
 );
 

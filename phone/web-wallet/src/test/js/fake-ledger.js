@@ -9,7 +9,7 @@ import { PAYMENT } from "#web-wallet/protocol/messages.js";
 /**
  * @typedef {Omit<Allowance, "signature" | "signingKeyId">} Terms
  * @typedef {{ terms: Terms, spentAmount: number, decidedSerials: Set<number>, isReleased: boolean }} Escrow
- * @typedef {{ balance: number, transferCount: number, escrows: Escrow[], statement: (StatementEntry & { request_id: string })[] }} Account
+ * @typedef {{ balance: number, isFrozen?: boolean, transferCount: number, escrows: Escrow[], statement: (StatementEntry & { request_id: string })[] }} Account
  * @typedef {{ payment: Payment, outcome: Verdict["outcome"], decidedAtMillis: number, isPaid: boolean, refundedAmount: number }} Decision
  */
 
@@ -91,6 +91,7 @@ export class FakeLedger {
    */
   issueAllowance(walletId, payerKey, ceiling) {
     const account = this.getAccount(walletId);
+    if (account.isFrozen) throw new Refusal(403, "wallet_frozen");
     if (ceiling > account.balance) throw new Refusal(422, "insufficient_funds");
     const terms = {
       walletId,

@@ -13,6 +13,7 @@ import {
   forgetSpending,
   getSpendableAmount,
   loadMoney,
+  LOST_WRITE_ANSWERS,
   RELIABLE_NETWORK,
   runSale,
   Simulation,
@@ -157,6 +158,38 @@ test("queueLoad_refused_keepsTheLoadedMoney", async () => {
   await synchronizeWallet(payer);
   assert.equal((await payer.requireSetting("account")).load?.state, "refused");
   assert.equal(await getSpendableAmount(payer), 1000);
+});
+
+test("synchronizeWallet_databaseRestoredWithASentLoad_reusesNoSerial", async () => {
+  const simulation = await Simulation.start();
+  const [payer, payee] = [await simulation.enrolPhone(), await simulation.enrolPhone()];
+  simulation.network = LOST_WRITE_ANSWERS;
+  await assert.rejects(loadMoney(payer, 500));
+  simulation.network = RELIABLE_NETWORK;
+  const account = await payer.requireSetting("account");
+  await synchronizeWallet(payer);
+  await runSale(payer, payee, 100);
+
+  await forgetSpending(payer);
+  await payer.commitChanges({ account }, (transaction) => [
+    transaction.objectStore("allowances").clear(),
+  ]);
+  await synchronizeWallet(payer);
+
+  assert.equal(await getSpendableAmount(payer), 0);
+});
+
+test("synchronizeWallet_databaseRestoredWithAQueuedLoad_doesNotRepeatIt", async () => {
+  const { simulation, payer } = await startMarket();
+  await queueLoad(payer, 500);
+  const account = await payer.requireSetting("account");
+  await synchronizeWallet(payer);
+
+  await payer.commitChanges({ account });
+  await synchronizeWallet(payer);
+
+  assert.equal((await payer.requireSetting("account")).load?.state, "interrupted");
+  assert.equal((await simulation.getBankAccount(payer)).balance, OPENING_BALANCE - 1500);
 });
 
 test("unloadAllowances_expiredMoney_returnsIt", async () => {

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { discardLoad, queueLoad } from "#web-wallet/wallet/loads.js";
 import { synchronizeWallet, unloadAllowances } from "#web-wallet/wallet/online.js";
 import { acceptPayment } from "#web-wallet/wallet/payee.js";
 import { confirmPayment, payRequest } from "#web-wallet/wallet/payer.js";
@@ -16,7 +17,6 @@ import {
   computeTotals,
   cloneWallet,
   getSpendableAmount,
-  loadMoney,
   LOST_WRITE_ANSWERS,
   redirectReply,
   RELIABLE_NETWORK,
@@ -81,7 +81,21 @@ const BANK_STEPS = {
 
 /** @type {Record<string, (store: Store, step: Step) => Observations>} */
 const PHONE_STEPS = {
-  load: (store, { argument }) => loadMoney(store, Number(argument)),
+  async load(store, { argument, options }) {
+    const earlier = (await store.requireSetting("account")).load;
+    await queueLoad(store, Number(argument));
+    await synchronizeWallet(store);
+    const { state } = requireValue((await store.requireSetting("account")).load);
+    assert.ok(state !== "sent");
+    await discardLoad(store, state);
+    const result =
+      state === "interrupted" ? "unknown" : state === "loaded" && earlier ? "repeated" : state;
+    if (!options.result) assert.equal(result, "loaded");
+    return { result };
+  },
+  async freeze(store, { simulation }) {
+    (await simulation.getBankAccount(store)).isFrozen = true;
+  },
   unload: (store) => unloadAllowances(store).then(() => synchronizeWallet(store)),
   limit: (store, { argument }) => store.updateSetting("account", { payerLimit: Number(argument) }),
   cancel: (store, { requests, argument }) =>

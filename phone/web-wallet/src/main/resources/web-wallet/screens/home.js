@@ -2,7 +2,7 @@ import { html, nothing } from "lit-html";
 import { sanitizeName } from "../protocol/display-name.js";
 import { renderButton, renderNotice } from "../ui/widgets.js";
 import { isUsable, sumUnspentAmounts } from "../wallet/allowances.js";
-import { findReportableLoad, isLoadUnfinished } from "../wallet/loads.js";
+import { isLoadUnfinished } from "../wallet/loads.js";
 import { formatAmount } from "../wallet/money.js";
 import { listRecentPayments } from "../wallet/payments.js";
 import { findOpenRequest } from "../wallet/requests.js";
@@ -76,7 +76,7 @@ function renderStatusNotice(app, { account }) {
  * @param {Context} context
  */
 async function renderLoadNotice(app, context) {
-  const load = findReportableLoad(context);
+  const { load } = context.account;
   if (!load) return nothing;
   const { label, severity } = await describeLoadState(app, context, load);
   const text = `${label}: ${formatAmount(context.bank.currency, load.amount)}`;

@@ -4,7 +4,7 @@ import { html } from "lit-html";
 import { renderAmountForm } from "../ui/amount-form.js";
 import { describeError, renderButton, renderOutcome } from "../ui/widgets.js";
 import { isUsable, sumUnspentAmounts } from "../wallet/allowances.js";
-import { discardLoad, findReportableLoad, queueLoad } from "../wallet/loads.js";
+import { discardLoad, queueLoad } from "../wallet/loads.js";
 import { formatAmount } from "../wallet/money.js";
 import { formatBalance } from "./funds.js";
 
@@ -16,6 +16,7 @@ const LOAD_STATES = {
   queued: { label: "Loading", severity: "pending" },
   sent: { label: "Loading", severity: "pending" },
   loaded: { label: "Loaded", severity: "success" },
+  interrupted: { label: "Check this load", severity: "warning" },
   refused: { label: "Not loaded", severity: "failure" },
 };
 
@@ -38,7 +39,7 @@ export async function describeLoadState(app, { bank, nowMillis }, load) {
 /** @param {App} app */
 export async function renderLoad(app) {
   const context = await app.store.readContext();
-  const load = findReportableLoad(context);
+  const { load } = context.account;
   const title = "Load money";
   if (load) {
     const { label, severity, text } = await describeLoadState(app, context, load);
@@ -64,6 +65,9 @@ export async function renderLoad(app) {
 function describeLoad({ sync }, load) {
   if (load.state === "loaded") return "You can now spend it without signal.";
   if (load.state === "refused") return load.reason;
+  if (load.state === "interrupted") {
+    return "This phone was restored or set up again during the load. Your bank statement shows whether it took effect.";
+  }
   if (sync.getStatus() === "offline") {
     return "Waiting for signal. It finishes by itself, so do not load it again.";
   }
@@ -81,7 +85,12 @@ function renderActions(app, { state }) {
   if (state === "sent") return homeButton;
   const discardAndOpen = (/** @type {import("./routes.js").Route | null} */ route) =>
     app.runAction(() => discardLoad(app.store, state).then(() => route));
-  const label = { queued: "Cancel load", loaded: "Load more", refused: "Change amount" }[state];
+  const label = {
+    queued: "Cancel load",
+    loaded: "Load more",
+    interrupted: "Load more",
+    refused: "Change amount",
+  }[state];
   return html`<div class="columns">
     ${renderButton(label, () => discardAndOpen({ screen: "load" }), "secondary")}
     ${state === "queued" ? homeButton : renderButton("Done", () => discardAndOpen(null))}

@@ -18,7 +18,8 @@ export function countSettledPayments({ database }) {
  * @param {SyncBalance} funds
  * @param {number} settledCount the result of `countSettledPayments` before the request
  */
-export function storeBalance(store, { amount, isLowerBound, bankTimeMillis }, settledCount) {
+export function storeBalance(store, funds, settledCount) {
+  const { amount, isLowerBound, bankTimeMillis } = funds;
   return store.runExclusive(async () => {
     const { account, bank } = await store.readContext();
     const balance = {
@@ -26,8 +27,13 @@ export function storeBalance(store, { amount, isLowerBound, bankTimeMillis }, se
       isLowerBound: isLowerBound || (await countSettledPayments(store)) > settledCount,
       readAtMillis: bankTimeMillis,
     };
+    // A queued load must first see the difference, which reveals a restored database.
+    const requestSequence = Math.max(
+      account.requestSequence,
+      account.load?.state === "queued" ? 0 : funds.requestSequence,
+    );
     await store.commitChanges({
-      account: { ...account, balance, isLockedOut: false },
+      account: { ...account, balance, requestSequence, isLockedOut: false },
       bank: { ...bank, ...createClock(bankTimeMillis) },
     });
   });

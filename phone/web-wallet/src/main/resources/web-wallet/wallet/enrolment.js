@@ -41,13 +41,19 @@ export function enrolWallet(store, code) {
     const body = JSON.stringify({ code, public_key: walletKey.publicKey });
     const identity = /** @type {api.PayeeIdentity} */ (await callJson("/v1/enrolments", body));
     await store.runExclusive(async () => {
-      const earlier = (await store.getSetting("account")) ?? { requestSequence: 0 };
-      // An unfinished load, the open request and each allowance are bound to the earlier key.
+      const earlier = await store.getSetting("account");
+      // A sent load, the open request and each allowance are bound to the earlier key.
+      /** @type {import("../../../types/schema.js").Load | undefined} */
+      const load =
+        earlier?.load?.state === "sent"
+          ? { state: "interrupted", amount: earlier.load.amount }
+          : earlier?.load;
       const account = {
+        requestSequence: 0,
         ...earlier,
         ...(await decodeIdentity(store, identity)),
         isLockedOut: false,
-        load: undefined,
+        load,
         currentRequestId: undefined,
       };
       const allowances = await store.database.getAll("allowances");

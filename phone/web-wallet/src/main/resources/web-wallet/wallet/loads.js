@@ -1,23 +1,24 @@
 /** Moving money from the bank balance to an allowance on this phone. */
 
 import { ALLOWANCE } from "../protocol/messages.js";
-import { isUsable, sumUnspentAmounts } from "./allowances.js";
+import { countFreeSerials, isUsable, sumUnspentAmounts } from "./allowances.js";
 import { decodeFromBank } from "./bank.js";
 import { callWallet, GatewayError } from "./gateway.js";
-import { formatAmount } from "./money.js";
-import { writeCounter } from "./serial-counter.js";
+import { formatAmount, sumAmounts } from "./money.js";
+import { isBehindCounter, writeCounter } from "./serial-counter.js";
 import { commitSpendings } from "./spending.js";
 import { replaceTicketBook } from "./ticket-books.js";
-import { canUnload, listPendingUnloads, signUnloads } from "./unloading.js";
+import { canUnload, listPendingUnloads, signUnload, signUnloads } from "./unloading.js";
 import { WalletError } from "./wallet-error.js";
 
 /** @import * as api from "../../../types/api.js" */
-/** @import { AllowanceRecord, Load } from "../../../types/schema.js" */
+/** @import { Load } from "../../../types/schema.js" */
 /** @import { SyncBalance } from "../protocol/sync.js" */
 /** @import { SyncSession } from "./sync-session.js" */
-/** @import { Context, Store } from "./store.js" */
+/** @import { Store } from "./store.js" */
 
-const RETRY_WINDOW_MILLIS = 60 * 60_000;
+/** The bank checks the wallet's status and its policy before it gives one of these. */
+const FUNDING_ERROR_CODES = ["insufficient_funds", "limit_exceeded"];
 
 /** @param {Load | undefined} load */
 export function isLoadUnfinished(load) {
@@ -32,9 +33,8 @@ export function isLoadUnfinished(load) {
  */
 export function queueLoad(store, amount) {
   return store.runExclusive(async () => {
-    const context = await store.readContext();
-    const { account, bank } = context;
-    const earlier = findReportableLoad(context);
+    const { account, bank } = await store.readContext();
+    const earlier = account.load;
     // A user who has not seen the outcome of a load and repeats it expects the amount once.
     if (earlier?.amount === amount && earlier.state !== "refused") return;
     if (isLoadUnfinished(earlier)) throw new WalletError("Your last load is not finished.");
@@ -45,15 +45,6 @@ export function queueLoad(store, amount) {
     }
     await store.commitChanges({ account: { ...account, load: { state: "queued", amount } } });
   });
-}
-
-/**
- * Returns the load that is unfinished, or whose outcome the user has yet to dismiss.
- * @param {Context} context
- */
-export function findReportableLoad({ account: { load }, nowMillis }) {
-  const isOld = load?.state === "loaded" && nowMillis > load.loadedAtMillis + RETRY_WINDOW_MILLIS;
-  return isOld ? undefined : load;
 }
 
 /**
@@ -78,12 +69,24 @@ export function discardLoad(store, expectedState) {
  */
 export async function finishLoad(store, session) {
   const isResumed = (await store.requireSetting("account")).load?.state === "sent";
-  await prepareLoad(store, session.requireFunds());
+  await prepareLoad(store, session.requireFunds(), "queued");
+  if (!(await sendLoad(store, session))) return;
+  // A copy of this database may have received the same answer earlier, and used the allowance.
+  await (isResumed ? session.exchangeMessages() : session.uploadNewPackets());
+}
+
+/**
+ * Returns whether the bank has answered a load.
+ * @param {Store} store
+ * @param {SyncSession} session
+ * @returns {Promise<boolean>}
+ */
+async function sendLoad(store, session) {
   const { load } = await store.requireSetting("account");
-  if (load?.state !== "sent") return;
+  if (load?.state !== "sent") return false;
   await session.uploadNewPackets();
   // The balance may not cover the ceiling until the unloads have settled.
-  if ((await listPendingUnloads(store)).length > 0) return;
+  if ((await listPendingUnloads(store)).length > 0) return false;
   const isInBalance = session.requireFunds().requestSequence >= load.requestSequence;
   const { amount, ceiling, requestSequence } = load;
   try {
@@ -92,40 +95,71 @@ export async function finishLoad(store, session) {
     await storeAllowance(store, load, /** @type {api.IssuedAllowance} */ (issued), isInBalance);
   } catch (error) {
     if (!(error instanceof GatewayError && error.isDefinite)) throw error;
+    const { code = "" } = error.problem;
+    if (load.mergedIds.length > 0 && FUNDING_ERROR_CODES.includes(code)) {
+      await session.exchangeMessages();
+      await prepareLoad(store, session.requireFunds(), "sent");
+      return sendLoad(store, session);
+    }
+    const unloadText = load.hasUnloaded ? " The money on this phone is back in your balance." : "";
     await store.updateSetting("account", {
-      load: { state: "refused", amount, reason: error.message },
+      load:
+        // A copy of this database has written since, and may have had the answer.
+        code === "stale_request_sequence"
+          ? { state: "interrupted", amount }
+          : { state: "refused", amount, reason: error.message + unloadText },
     });
   }
-  // A copy of this database may have received the same answer earlier, and used the allowance.
-  await (isResumed ? session.exchangeMessages() : session.uploadNewPackets());
+  return true;
 }
 
 /**
- * Fixes a queued load. One payment draws on one allowance, so the new one absorbs the remainders of
- * the usable ones. Those stay spendable until it arrives, unless the bank needs their escrow for it.
+ * Fixes the terms of a load. One payment draws on one allowance, so the new one absorbs the
+ * remainders of the usable ones. Those stay spendable until it arrives, unless the bank has refused
+ * the sent load for want of their escrow.
  * @param {Store} store
  * @param {SyncBalance} funds
+ * @param {"queued" | "sent"} expectedState
  */
-async function prepareLoad(store, funds) {
+async function prepareLoad(store, funds, expectedState) {
   await store.runExclusive(async () => {
     const context = await store.readContext();
     const { account, bank, nowMillis } = context;
-    if (account.load?.state !== "queued") return;
+    if (account.load?.state !== expectedState) return;
     const { amount } = account.load;
+    const wasRefused = expectedState === "sent";
+    if (!wasRefused && funds.requestSequence > account.requestSequence) {
+      // The database is a restored copy, whose original may have sent this load.
+      /** @type {Load} */
+      const load = { state: "interrupted", amount };
+      const { requestSequence } = funds;
+      return store.commitChanges({ account: { ...account, requestSequence, load } });
+    }
     const availableAmount = Math.min(funds.amount, (bank.maxEscrow ?? Infinity) - funds.escrow);
     const candidates = (await store.database.getAll("allowances")).filter(
       (record) => isUsable(record, bank, nowMillis) && canUnload(context, record),
     );
+    const total = amount + sumUnspentAmounts(candidates);
+    // If the funds cover the total, a refusal had a cause that unloading would not remove.
     const canMerge =
-      amount <= availableAmount && amount + sumUnspentAmounts(candidates) <= bank.maxCeiling;
+      amount <= availableAmount &&
+      total <= bank.maxCeiling &&
+      (!wasRefused || total > availableAmount);
     const merged = canMerge ? candidates : [];
-    const ceiling = amount + sumUnspentAmounts(merged);
+    const [unloaded, replaced] = wasRefused ? [merged, []] : [[], merged];
     const requestSequence = Math.max(funds.requestSequence, account.requestSequence) + 1;
-    const mergedIds = merged.map((record) => record.allowance.allowanceId);
     /** @type {Load} */
-    const load = { state: "sent", amount, ceiling, requestSequence, mergedIds };
-    const unloads = ceiling > availableAmount ? await signUnloads(context, merged) : [];
-    await commitSpendings(store, unloads, { account: { ...account, requestSequence, load } });
+    const load = {
+      state: "sent",
+      amount,
+      ceiling: amount + sumUnspentAmounts(merged),
+      requestSequence,
+      mergedIds: replaced.map((record) => record.allowance.allowanceId),
+      mergedAmount: sumUnspentAmounts(replaced),
+      hasUnloaded: unloaded.length > 0,
+    };
+    const settings = { account: { ...account, requestSequence, load } };
+    return commitSpendings(store, await signUnloads(context, unloaded), settings);
   });
 }
 
@@ -135,7 +169,8 @@ async function prepareLoad(store, funds) {
  * @param {api.IssuedAllowance} issued
  * @param {boolean} isInBalance whether the stored balance was read after the bank applied the load
  */
-async function storeAllowance(store, { amount, ceiling, mergedIds }, issued, isInBalance) {
+async function storeAllowance(store, sentLoad, issued, isInBalance) {
+  const { amount, ceiling, mergedIds, mergedAmount = 0 } = sentLoad;
   const allowance = await decodeFromBank(store, ALLOWANCE, issued.signed_allowance);
   const unused = { allowance, usedSerialCount: 0, spentAmount: 0, isSpendable: true };
   const record = await replaceTicketBook(store, unused, issued);
@@ -144,16 +179,23 @@ async function storeAllowance(store, { amount, ceiling, mergedIds }, issued, isI
     const merged = (await store.database.getAll("allowances")).filter((held) =>
       mergedIds.includes(held.allowance.allowanceId),
     );
-    /** @type {Load} */
-    const load = { state: "loaded", amount, loadedAtMillis: context.nowMillis };
-    const settings = { account: { ...context.account, load } };
+    const settings = {
+      account: { ...context.account, load: /** @type {Load} */ ({ state: "loaded", amount }) },
+    };
     const { balance } = context.account;
     if (balance && !isInBalance) {
       settings.account.balance = { ...balance, amount: Math.max(0, balance.amount - ceiling) };
     }
-    writeCounter(record);
-    await commitSpendings(store, await signUnloads(context, merged), settings, (transaction) => [
-      transaction.objectStore("allowances").put(record),
-    ]);
+    // A counter that is ahead shows that this database has forgotten the answer and its payments.
+    if (!isBehindCounter(record)) writeCounter(record);
+    const unloads = await signUnloads(context, merged);
+    // The merged allowances have paid this since the load was sent, and the user did not ask for it.
+    const excessAmount = mergedAmount - sumAmounts(unloads, ({ facts }) => facts.payment.amount);
+    const hasExcess =
+      excessAmount > 0 && canUnload(context, record) && countFreeSerials(record) > 1;
+    if (hasExcess) unloads.push(await signUnload(context, record, excessAmount));
+    await commitSpendings(store, unloads, settings, (transaction) =>
+      hasExcess ? [] : [transaction.objectStore("allowances").put(record)],
+    );
   });
 }

@@ -34,14 +34,21 @@ export function canUnload({ bank, nowMillis }, record) {
 export function signUnloads(context, records) {
   const sources = records.filter((record) => canUnload(context, record));
   return Promise.all(
-    sources.map((source) =>
-      signPayment(context, source, "unloaded", {
-        payee: context.account.certificate.address,
-        amount: getUnspentAmount(source),
-        requestId: encodeHex(generateBytes(16)),
-      }),
-    ),
+    sources.map((source) => signUnload(context, source, getUnspentAmount(source))),
   );
+}
+
+/**
+ * @param {Context} context
+ * @param {AllowanceRecord} source
+ * @param {number} amount
+ */
+export function signUnload(context, source, amount) {
+  return signPayment(context, source, "unloaded", {
+    payee: context.account.certificate.address,
+    amount,
+    requestId: encodeHex(generateBytes(16)),
+  });
 }
 
 /** @param {Store} store */

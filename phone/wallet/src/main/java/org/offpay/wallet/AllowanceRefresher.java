@@ -24,6 +24,7 @@ record AllowanceRefresher(Device device, WalletClient client) {
     device.updateStore(
         rows -> {
           new EpochRollback(rows).deleteLostAllowances(listedIds);
+          new EpochRollback(rows).deleteLostLoads(listedIds, bankTimeMillis);
           new StoredAccount(device, rows).deleteRetiredAllowances(listedIds, bankTimeMillis);
         });
   }

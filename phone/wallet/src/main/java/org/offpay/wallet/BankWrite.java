@@ -21,10 +21,11 @@ record BankWrite(long sequence, Operation<?> operation) {
   private static final int PLAIN_LOAD = 1;
   private static final int REFUND = 2;
   private static final int LOAD = 3;
+  private static final int REFERENCED_LOAD = 4;
 
   /** The arguments of a write whose answer has type {@code R}. */
   sealed interface Operation<R> {
-    /** Returns whether a caller who passes {@code request} means this operation. */
+    /** Returns whether a {@link LoadRequest} or {@link RefundRequest} means this operation. */
     boolean matchesRequest(Object request);
 
     ApiCall<R> createCall(WalletCalls calls, long sequence);
@@ -42,18 +43,22 @@ record BankWrite(long sequence, Operation<?> operation) {
    *
    * @param request what the caller asked for
    * @param terms what the bank is asked for
-   * @param replacedIds the allowances whose remainders {@code terms} includes
+   * @param replacedIds the allowances to unload once the bank has answered
+   * @param replacedAmount their remainders, which {@code terms} includes; 0 before release 0.7.0
    */
   record IssueAllowance(
-      AllowanceRequest request, AllowanceRequest terms, List<AllowanceId> replacedIds)
+      LoadRequest request,
+      AllowanceRequest terms,
+      List<AllowanceId> replacedIds,
+      long replacedAmount)
       implements Operation<IssuedAllowance> {
     IssueAllowance(AllowanceRequest request) {
-      this(request, request, List.of());
+      this(new LoadRequest(request, null), request, List.of(), 0);
     }
 
     @Override
     public boolean matchesRequest(Object other) {
-      return request.equals(other);
+      return other instanceof LoadRequest load && load.isSameLoad(request);
     }
 
     @Override
@@ -65,7 +70,7 @@ record BankWrite(long sequence, Operation<?> operation) {
     public void storeAnswer(Device device, StoreTransaction rows, IssuedAllowance answer) {
       new StoredAccount(device, rows).storeIssuedAllowance(answer.signedAllowance());
       new TicketBooks(device, rows).storeBook(answer);
-      new Unloader(device, rows).unloadAllowances(replacedIds::contains);
+      new Unloader(device, rows).completeMerge(this, answer.signedAllowance().allowance().id());
     }
 
     @Override
@@ -76,10 +81,11 @@ record BankWrite(long sequence, Operation<?> operation) {
     @Override
     public void writeTo(ByteWriter writer) {
       writer
-          .writeUint8(LOAD)
-          .writeSizedBytes(ApiJson.write(request))
+          .writeUint8(REFERENCED_LOAD)
+          .writeBytes(request.encode())
           .writeSizedBytes(ApiJson.write(terms))
-          .writeList(replacedIds, AllowanceId::toBytes);
+          .writeList(replacedIds, AllowanceId::toBytes)
+          .writeInt64(replacedAmount);
     }
   }
 
@@ -138,11 +144,14 @@ record BankWrite(long sequence, Operation<?> operation) {
         switch (type) {
           case PLAIN_LOAD -> new IssueAllowance(Schema.readJson(reader, AllowanceRequest.class));
           case REFUND -> new Refund(Schema.readJson(reader, RefundRequest.class));
-          case LOAD ->
+          case LOAD, REFERENCED_LOAD ->
               new IssueAllowance(
+                  type == LOAD
+                      ? new LoadRequest(Schema.readJson(reader, AllowanceRequest.class), null)
+                      : LoadRequest.readFrom(reader),
                   Schema.readJson(reader, AllowanceRequest.class),
-                  Schema.readJson(reader, AllowanceRequest.class),
-                  reader.readList(Short.MAX_VALUE, AllowanceId::readFrom));
+                  reader.readList(Short.MAX_VALUE, AllowanceId::readFrom),
+                  type == LOAD ? 0 : reader.readInt64());
           default -> throw new MalformedMessageException("stored write has unknown type " + type);
         });
   }

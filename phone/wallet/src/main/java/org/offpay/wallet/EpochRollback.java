@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.offpay.api.wallet.RefundId;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.protocol.AllowanceId;
 import org.offpay.protocol.PaymentId;
+import org.offpay.protocol.SignedAllowance;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.keys.RestoreEpoch;
 import org.offpay.wallet.ClaimRecord.State;
@@ -60,13 +62,28 @@ record EpochRollback(StoreTransaction rows) {
 
   /** Deletes the allowances from before a restore, except {@code listedIds}, which the bank has. */
   void deleteLostAllowances(Set<AllowanceId> listedIds) {
-    int firstKeyId =
-        listEpochs().stream().mapToInt(RestoreEpoch::firstSigningKeyId).max().orElse(0);
+    Predicate<SignedAllowance> isLost = createLossFilter(listedIds);
     Schema.ALLOWANCES
         .scanAll(rows)
-        .filter(record -> record.signedAllowance().signingKeyId() < firstKeyId)
-        .filter(record -> !listedIds.contains(record.getTerms().id()))
+        .filter(record -> isLost.test(record.signedAllowance()))
         .forEach(record -> Schema.ALLOWANCES.delete(rows, record.getTerms().id()));
+  }
+
+  /** An allowance past its deadline may be missing from the bank's list because it is retired. */
+  void deleteLostLoads(Set<AllowanceId> listedIds, long bankTimeMillis) {
+    if (!listEpochs().isEmpty()) {
+      new UnreportedAnswers(rows)
+          .deleteLostLoads(
+              createLossFilter(listedIds)
+                  .and(signed -> signed.allowance().uploadDeadlineMillis() >= bankTimeMillis));
+    }
+  }
+
+  private Predicate<SignedAllowance> createLossFilter(Set<AllowanceId> listedIds) {
+    int firstKeyId =
+        listEpochs().stream().mapToInt(RestoreEpoch::firstSigningKeyId).max().orElse(0);
+    return signed ->
+        signed.signingKeyId() < firstKeyId && !listedIds.contains(signed.allowance().id());
   }
 
   /** Stops the use of an own allowance that the bank does not know. */

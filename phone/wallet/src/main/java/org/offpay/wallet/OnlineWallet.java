@@ -91,7 +91,7 @@ public final class OnlineWallet {
     this.allowances = new AllowanceRefresher(device, client);
     this.uploader = new PaymentUploader(wallet, syncClient, allowances);
     this.recovery = new EpochRecovery(device, gateways, client);
-    this.writes = new WriteSender(device, client, uploader);
+    this.writes = new WriteSender(device, client, uploader, this::readFunds);
   }
 
   /**
@@ -125,26 +125,64 @@ public final class OnlineWallet {
   /**
    * Moves money from the balance to escrow, for this phone to spend offline. On a device with a
    * signing counter, the new allowance also holds what remained of the earlier ones.
+   *
+   * <p>After a call that failed with its result unknown, the next with an equal {@code request} is
+   * its repetition. That throws {@code ALREADY_LOADED} if the phone no longer has the amount to
+   * spend. The overloads tell a repetition from a new load in every case.
    */
   public Allowance loadAllowance(AllowanceRequest request) throws IOException {
+    WriteResult<Allowance> result = loadAllowance(request, null, ignored -> {});
+    if (result.isRepetition()
+        && request.payerKey() == null
+        && wallet.getSummary().computeSpendableAmount() < request.ceiling()) {
+      throw new WalletException(
+          WalletException.Code.ALREADY_LOADED,
+          "an earlier, interrupted load of "
+              + wallet.getCurrency().formatAmount(request.ceiling())
+              + " took effect, and this call moved no more money; repeat it for a second load");
+    }
+    return result.answer();
+  }
+
+  /** Loads once for each {@code reference}, however often and late the call is repeated. */
+  public WriteResult<Allowance> loadAllowance(AllowanceRequest request, String reference)
+      throws IOException {
+    return loadAllowance(request, reference, ignored -> {});
+  }
+
+  /**
+   * Loads, and passes the result to {@code presentResult}. Without a {@code reference}, an equal
+   * call is a repetition until that has returned normally.
+   */
+  public WriteResult<Allowance> loadAllowance(
+      AllowanceRequest request,
+      @Nullable String reference,
+      Consumer<WriteResult<Allowance>> presentResult)
+      throws IOException {
+    if (reference != null) {
+      Requests.checkReference("reference", reference);
+    }
     requirePermission(!wallet.findAddedDevice().isPresent(), "load money");
     Currency currency = wallet.getCurrency();
-    Balance funds = askBank(Goal.LOAD).requireBalance();
+    Balance funds = readFunds();
     BankInfo bank = device.store().runTransaction(Schema.BANK_INFO::get);
     if (!bank.currency().equals(currency)) {
       throw new WalletException(
           WalletException.Code.CURRENCY_MISMATCH,
           "the bank's currency is now " + bank.currency().code() + "; enter the amount again");
     }
-    Optional<IssuedAllowance> repeated = writes.tryRepeat(request, IssuedAllowance.class);
-    IssuedAllowance issued = repeated.isPresent() ? repeated.get() : sendLoad(request, bank, funds);
+    LoadRequest load = new LoadRequest(request, reference);
+    Optional<IssuedAllowance> repeated = writes.tryRepeat(load, IssuedAllowance.class);
+    IssuedAllowance issued = repeated.isPresent() ? repeated.get() : sendLoad(load, funds);
     try {
       uploader.completeUnloads();
     } catch (IOException | ApiException ignored) {
       // The load is complete, and the next synchronization uploads what it replaced.
     }
-    writes.markLoadReported(request);
-    return issued.signedAllowance().allowance();
+    return reportResult(
+        load,
+        new WriteResult<>(issued.signedAllowance().allowance(), repeated.isPresent()),
+        presentResult);
   }
 
   /**
@@ -180,12 +218,30 @@ public final class OnlineWallet {
 
   /** Refunds a payment that is known from the statement, such as a sale of another device. */
   public RefundResult refundPayment(RefundRequest request) throws IOException {
+    return refundPayment(request, ignored -> {}).answer();
+  }
+
+  /**
+   * Refunds, and passes the result to {@code presentResult}. An equal call is a repetition until
+   * that has returned normally.
+   */
+  public WriteResult<RefundResult> refundPayment(
+      RefundRequest request, Consumer<WriteResult<RefundResult>> presentResult) throws IOException {
     refreshBankInfo();
     requirePermission(mayRefund(), "refund");
     Optional<RefundResult> repeated = writes.tryRepeat(request, RefundResult.class);
-    if (repeated.isPresent()) {
-      return repeated.get();
-    }
+    RefundResult answer = repeated.isPresent() ? repeated.get() : sendNewRefund(request);
+    return reportResult(request, new WriteResult<>(answer, repeated.isPresent()), presentResult);
+  }
+
+  private <R> WriteResult<R> reportResult(
+      Object request, WriteResult<R> result, Consumer<WriteResult<R>> presentResult) {
+    presentResult.accept(result);
+    writes.markReported(request);
+    return result;
+  }
+
+  private RefundResult sendNewRefund(RefundRequest request) throws IOException {
     writes.resumeUnansweredWrite();
     if (!wallet.findPayment(request.paymentId()).isPresent()) {
       // Without its record, a reply that arrives later would pay for a sale with refunded money.
@@ -308,14 +364,15 @@ public final class OnlineWallet {
         .collect(toList());
   }
 
-  private IssuedAllowance sendLoad(AllowanceRequest request, BankInfo bank, Balance earlierFunds)
-      throws IOException {
+  private Balance readFunds() throws IOException {
+    return askBank(Goal.LOAD).requireBalance();
+  }
+
+  private IssuedAllowance sendLoad(LoadRequest request, Balance earlierFunds) throws IOException {
     Balance funds =
-        writes.resumeUnansweredWrite() == SyncResult.ResumedWrite.NONE
-            ? earlierFunds
-            : askBank(Goal.LOAD).requireBalance();
+        writes.resumeUnansweredWrite() == SyncResult.ResumedWrite.NONE ? earlierFunds : readFunds();
     return writes.sendNew(
-        rows -> new Unloader(device, rows).planLoad(request, bank.allowanceLimits(), funds),
+        rows -> new Unloader(device, rows).planLoad(request, funds),
         funds.requestSequence(),
         IssuedAllowance.class);
   }

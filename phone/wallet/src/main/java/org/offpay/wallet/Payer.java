@@ -110,7 +110,7 @@ final class Payer {
   }
 
   /** Signs and stores the payment of all that remains of {@code allowance} to this wallet. */
-  PaymentRecord payOwnAddress(AllowanceRecord allowance) {
+  PaymentRecord payOwnAddress(AllowanceRecord allowance, long amount) {
     PayeeCertificate own = Schema.CERTIFICATE.get(rows);
     Allowance terms = allowance.getTerms();
     long nowMillis = new BankClock(device.clock(), rows).estimateTimeMillis();
@@ -118,7 +118,7 @@ final class Payer {
         signPayment(
             allowance,
             own.address(),
-            allowance.getRemainingAmount(),
+            amount,
             Math.min(nowMillis, terms.expiresAtMillis()),
             RequestIds.generateId(device, Schema.CURRENCY.get(rows)));
     KeyCertificate sealingKey =

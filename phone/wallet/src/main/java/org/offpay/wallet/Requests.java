@@ -73,16 +73,19 @@ record Requests(Device device, StoreTransaction rows) {
   }
 
   Optional<PaymentRequest> findOrderRequest(String orderReference) {
-    Protocol.requireRange(
-        "order reference length", orderReference.length(), 1, MAX_ORDER_REFERENCE_LENGTH);
-    // Different references decode to the same replacement characters.
-    if (orderReference.indexOf('\ufffd') >= 0) {
-      throw new IllegalArgumentException(
-          "order reference '" + orderReference + "' was not decoded; pass it in a UTF-8 locale");
-    }
+    checkReference("order reference", orderReference);
     return Schema.REQUESTS_BY_ORDER
         .find(rows, orderReference)
         .map(message -> message.requireType(PaymentRequest.class));
+  }
+
+  static void checkReference(String name, String reference) {
+    Protocol.requireRange(name + " length", reference.length(), 1, MAX_ORDER_REFERENCE_LENGTH);
+    // Different references decode to the same replacement characters.
+    if (reference.indexOf('\ufffd') >= 0) {
+      throw new IllegalArgumentException(
+          name + " '" + reference + "' was not decoded; pass it in a UTF-8 locale");
+    }
   }
 
   Optional<RequestId> findOpenRequestId() {

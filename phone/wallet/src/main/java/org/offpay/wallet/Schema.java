@@ -91,6 +91,9 @@ final class Schema {
   static final WalletTable<BankWrite, UnreportedAnswer> UNREPORTED_ANSWERS =
       new WalletTable<>(
           26, BankWrite::encodeIdentity, UnreportedAnswer::encode, UnreportedAnswer::readFrom);
+  static final WalletTable<String, UnreportedAnswer> REFERENCED_LOADS =
+      new WalletTable<>(
+          27, key -> key.getBytes(UTF_8), UnreportedAnswer::encode, UnreportedAnswer::readFrom);
 
   static final WalletTable<AllowanceId, TicketBooks.StoredBook> TICKET_BOOKS =
       new WalletTable<>(

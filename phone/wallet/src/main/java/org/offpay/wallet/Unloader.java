@@ -20,16 +20,18 @@ record Unloader(Device device, StoreTransaction rows) {
   List<PaymentRecord> unloadAllowances(Predicate<AllowanceId> filter) {
     return listUnloadable().stream()
         .filter(record -> filter.test(record.getTerms().id()))
-        .map(record -> new Payer(device, rows).payOwnAddress(record))
+        .map(record -> new Payer(device, rows).payOwnAddress(record, record.getRemainingAmount()))
         .collect(toList());
   }
 
   /**
    * Returns the load of {@code request}. A payment comes from one allowance, so the load also takes
-   * over the remainders of the earlier ones where the bank's limits permit it.
+   * over the remainders of the earlier ones where the bank's limits permit it. Those are unloaded
+   * on the answer, so that a refusal or a lost answer leaves them spendable.
    */
-  BankWrite.IssueAllowance planLoad(
-      AllowanceRequest request, AllowanceLimits limits, Balance funds) {
+  BankWrite.IssueAllowance planLoad(LoadRequest load, Balance funds) {
+    AllowanceRequest request = load.terms();
+    AllowanceLimits limits = getLimits();
     long nowMillis = estimateTimeMillis();
     List<AllowanceRecord> replaced =
         listUnloadable().stream()
@@ -37,25 +39,63 @@ record Unloader(Device device, StoreTransaction rows) {
             .collect(toList());
     long ceiling =
         request.ceiling() + replaced.stream().mapToLong(AllowanceRecord::getRemainingAmount).sum();
-    long maxEscrow = limits.maxEscrow() == null ? Long.MAX_VALUE : limits.maxEscrow();
-    long availableAmount = Math.min(funds.balance(), maxEscrow - funds.escrow());
     boolean canMerge =
         Boolean.TRUE.equals(funds.mayUnload())
             && hasDefaultTerms(request)
-            && request.ceiling() <= availableAmount
+            && request.ceiling() <= computeAvailableAmount(funds)
             && ceiling <= limits.maxCeiling();
     if (!canMerge) {
-      return new BankWrite.IssueAllowance(
-          request, createTerms(request, request.ceiling(), limits), List.of());
-    }
-    List<AllowanceId> replacedIds =
-        replaced.stream().map(record -> record.getTerms().id()).collect(toList());
-    // Otherwise they are unloaded on the answer, so that a lost answer leaves them spendable.
-    if (ceiling > availableAmount) {
-      unloadAllowances(replacedIds::contains);
+      return planPlainLoad(load);
     }
     return new BankWrite.IssueAllowance(
-        request, createTerms(request, ceiling, limits), replacedIds);
+        load,
+        createTerms(request, ceiling, limits),
+        replaced.stream().map(record -> record.getTerms().id()).collect(toList()),
+        ceiling - request.ceiling());
+  }
+
+  /** Returns the load that replaces a merge which the bank has refused to fund. */
+  BankWrite.IssueAllowance planLoadAfterUnloading(LoadRequest load, Balance funds) {
+    BankWrite.IssueAllowance merge = planLoad(load, funds);
+    if (merge.terms().ceiling() <= computeAvailableAmount(funds)) {
+      // The refusal had another cause, which unloading would not remove.
+      return planPlainLoad(load);
+    }
+    unloadAllowances(merge.replacedIds()::contains);
+    return new BankWrite.IssueAllowance(load, merge.terms(), List.of(), 0);
+  }
+
+  /**
+   * Unloads the allowances that {@code load} replaces. What they have paid since it was planned is
+   * unloaded from the new allowance, so that the balance falls by the requested amount alone.
+   */
+  void completeMerge(BankWrite.IssueAllowance load, AllowanceId issuedId) {
+    long excessAmount = load.replacedAmount();
+    for (PaymentRecord unload : unloadAllowances(load.replacedIds()::contains)) {
+      excessAmount -= unload.getPayment().amount();
+    }
+    AllowanceRecord issued = Schema.ALLOWANCES.get(rows, issuedId);
+    if (excessAmount > 0
+        && issued.canUnloadAt(estimateTimeMillis())
+        && issued.getRemainingPaymentCount() > 1) {
+      new Payer(device, rows).payOwnAddress(issued, excessAmount);
+    }
+  }
+
+  private BankWrite.IssueAllowance planPlainLoad(LoadRequest load) {
+    return new BankWrite.IssueAllowance(
+        load, createTerms(load.terms(), load.terms().ceiling(), getLimits()), List.of(), 0);
+  }
+
+  private long computeAvailableAmount(Balance funds) {
+    Long maxEscrow = getLimits().maxEscrow();
+    return maxEscrow == null
+        ? funds.balance()
+        : Math.min(funds.balance(), maxEscrow - funds.escrow());
+  }
+
+  private AllowanceLimits getLimits() {
+    return Schema.BANK_INFO.get(rows).allowanceLimits();
   }
 
   /** Adds the serial for unloading to an explicit serial count. */

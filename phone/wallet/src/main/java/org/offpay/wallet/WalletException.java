@@ -21,14 +21,18 @@ public final class WalletException extends RuntimeException {
     /** An added device cannot load, and refunds only if the bank gave it that right. */
     NOT_PERMITTED,
     UNKNOWN_REQUEST,
-    /** A request id or an order reference was used before, with other terms or a final result. */
+    /** A request id or a reference was used before, with other terms or a final result. */
     REQUEST_CONFLICT,
     ALREADY_PAID,
     NO_USABLE_ALLOWANCE,
     INVALID_ACKNOWLEDGEMENT,
     UNKNOWN_PAYMENT,
     /** Another thread or process has an unanswered write at the bank. */
-    WRITE_IN_PROGRESS
+    WRITE_IN_PROGRESS,
+    /** The call repeats a completed load whose money is no longer on the phone. */
+    ALREADY_LOADED,
+    /** The call repeats a load that an enrolment or a restore of the store has interrupted. */
+    LOAD_OUTCOME_UNKNOWN
   }
 
   private final Code code;

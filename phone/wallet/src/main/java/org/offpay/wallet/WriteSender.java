@@ -9,6 +9,8 @@ import java.util.function.Function;
 import org.offpay.api.ApiException;
 import org.offpay.api.ApiJson;
 import org.offpay.api.ErrorCode;
+import org.offpay.api.wallet.Balance;
+import org.offpay.api.wallet.IssuedAllowance;
 import org.offpay.api.wallet.RefundId;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.api.wallet.RefundResult;
@@ -18,21 +20,33 @@ import org.offpay.wallet.WalletException.Code;
 import org.offpay.wallet.store.StoreTransaction;
 
 /** Sends writes to the bank one at a time, each exactly once across lost answers and crashes. */
-record WriteSender(Device device, WalletClient client, PaymentUploader uploader) {
+record WriteSender(
+    Device device, WalletClient client, PaymentUploader uploader, FundsReader fundsReader) {
+  /** Reads the balance, and stores the bank's terms and allowances. */
+  interface FundsReader {
+    Balance readFunds() throws IOException;
+  }
 
   /** Returns the answer if {@code request} repeats a write whose caller has not had its answer. */
   <R> Optional<R> tryRepeat(Object request, Class<R> answerType) throws IOException {
     // In this order, because a concurrent synchronization turns the first into the second.
     Optional<BankWrite> unanswered = findUnansweredWrite();
     if (unanswered.isPresent() && unanswered.get().operation().matchesRequest(request)) {
-      return Optional.of(answerType.cast(sendForCaller(unanswered.get())));
+      requireSameTerms(unanswered.get(), request);
+      return Optional.of(answerType.cast(sendWrite(unanswered.get())));
     }
     Optional<UnreportedAnswer> unreported =
-        device
-            .store()
-            .runTransaction(rows -> new UnreportedAnswers(device, rows).findAnswer(request));
+        device.store().runTransaction(rows -> new UnreportedAnswers(rows).findAnswer(request));
     if (unreported.isPresent() && !unreported.get().write().operation().hasId()) {
-      markRefundReported(unreported.get().write());
+      requireSameTerms(unreported.get().write(), request);
+      if (unreported.get().answerJson().length == 0) {
+        markReported(request);
+        throw new WalletException(
+            Code.LOAD_OUTCOME_UNKNOWN,
+            "this load was interrupted before the wallet was restored or enrolled again, and the"
+                + " statement shows whether it took effect. To load in any case, repeat it, under"
+                + " a new reference if it has one");
+      }
       return Optional.of(ApiJson.readResponse(unreported.get().answerJson(), answerType));
     }
     // A restore may have lost the refund since it was answered, so only the bank can answer.
@@ -62,16 +76,12 @@ record WriteSender(Device device, WalletClient client, PaymentUploader uploader)
         new RestoreGuard(device)
             .runSigningTransaction(
                 rows -> storeWrite(rows, planOperation.apply(rows), bankSequence));
-    return answerType.cast(sendForCaller(write));
+    return answerType.cast(sendWrite(write));
   }
 
-  /** A load is followed by an upload, during which its caller still has no answer. */
-  void markLoadReported(Object request) {
-    device.updateStore(
-        rows -> {
-          UnreportedAnswers answers = new UnreportedAnswers(device, rows);
-          answers.findAnswer(request).ifPresent(answer -> answers.deleteAnswer(answer.write()));
-        });
+  /** Records that the caller of {@code request} has its answer, and so will not repeat it. */
+  void markReported(Object request) {
+    device.updateStore(rows -> new UnreportedAnswers(rows).markReported(request));
   }
 
   SyncResult.ResumedWrite resumeUnansweredWrite() throws IOException {
@@ -80,7 +90,7 @@ record WriteSender(Device device, WalletClient client, PaymentUploader uploader)
       return SyncResult.ResumedWrite.NONE;
     }
     try {
-      sendStored(unanswered.get(), unanswered.get().operation());
+      sendWrite(unanswered.get());
       return SyncResult.ResumedWrite.COMPLETED;
     } catch (ApiException e) {
       if (!isDefiniteRefusal(unanswered.get().operation(), e)) {
@@ -107,11 +117,24 @@ record WriteSender(Device device, WalletClient client, PaymentUploader uploader)
 
   /** A key's sequences start again at its enrolment, so the bank would take a repeat for new. */
   static void discardSequencedWrite(StoreTransaction rows) {
-    if (Schema.UNANSWERED_WRITE
+    Schema.UNANSWERED_WRITE
         .find(rows)
         .filter(write -> !write.operation().hasId())
-        .isPresent()) {
-      Schema.UNANSWERED_WRITE.delete(rows);
+        .ifPresent(
+            write -> {
+              Schema.UNANSWERED_WRITE.delete(rows);
+              if (write.operation() instanceof BankWrite.IssueAllowance) {
+                new UnreportedAnswers(rows).putAnswer(write, new byte[0]);
+              }
+            });
+  }
+
+  private static void requireSameTerms(BankWrite write, Object request) {
+    if (write.operation() instanceof BankWrite.IssueAllowance load
+        && !load.request().equals(request)) {
+      throw new WalletException(
+          Code.REQUEST_CONFLICT,
+          "reference '" + load.request().reference() + "' names a load with other terms");
     }
   }
 
@@ -128,37 +151,61 @@ record WriteSender(Device device, WalletClient client, PaymentUploader uploader)
     return write;
   }
 
-  private Object sendForCaller(BankWrite write) throws IOException {
-    Object answer = sendStored(write, write.operation());
-    markRefundReported(write);
-    return answer;
+  private Object sendWrite(BankWrite write) throws IOException {
+    try {
+      return sendStored(write, write.operation());
+    } catch (ApiException e) {
+      if (write.operation() instanceof BankWrite.IssueAllowance load && needsUnloading(load, e)) {
+        return sendWrite(replanLoad(write, load.request()));
+      }
+      if (isDefiniteRefusal(write.operation(), e)) {
+        finishWrite(write, rows -> storeRefusal(rows, write, e));
+      }
+      throw e;
+    }
   }
 
-  private void markRefundReported(BankWrite write) {
-    if (write.operation() instanceof BankWrite.Refund) {
-      device.updateStore(rows -> new UnreportedAnswers(device, rows).deleteAnswer(write));
-    }
+  /** The bank checks the wallet's status and its policy first, so neither forbids the load. */
+  private static boolean needsUnloading(BankWrite.IssueAllowance load, ApiException refusal) {
+    return !load.replacedIds().isEmpty()
+        && (refusal.hasCode(ErrorCode.INSUFFICIENT_FUNDS)
+            || refusal.hasCode(ErrorCode.LIMIT_EXCEEDED));
+  }
+
+  private BankWrite replanLoad(BankWrite refused, LoadRequest request) throws IOException {
+    Balance funds = fundsReader.readFunds();
+    return new RestoreGuard(device)
+        .runSigningTransaction(
+            rows -> {
+              if (!Schema.UNANSWERED_WRITE.find(rows).equals(Optional.of(refused))) {
+                throw new WalletException(
+                    Code.WRITE_IN_PROGRESS, "another call has taken over this load; repeat it");
+              }
+              Schema.UNANSWERED_WRITE.delete(rows);
+              return storeWrite(
+                  rows,
+                  new Unloader(device, rows).planLoadAfterUnloading(request, funds),
+                  funds.requestSequence());
+            });
   }
 
   private <R> R sendStored(BankWrite write, Operation<R> operation) throws IOException {
     if (operation instanceof BankWrite.IssueAllowance) {
       uploader.completeUnloads();
     }
-    try {
-      R answer = client.execute(calls -> operation.createCall(calls, write.sequence()));
-      finishWrite(
-          write,
-          rows -> {
-            operation.storeAnswer(device, rows, answer);
-            keepUnreportedAnswer(rows, write, ApiJson.write(answer));
-          });
-      return answer;
-    } catch (ApiException e) {
-      if (isDefiniteRefusal(operation, e)) {
-        finishWrite(write, rows -> storeRefusal(rows, write, e));
-      }
-      throw e;
-    }
+    R answer = client.execute(calls -> operation.createCall(calls, write.sequence()));
+    // A repetition does not need the tickets, which are most of a load's answer.
+    Object kept =
+        answer instanceof IssuedAllowance issued
+            ? IssuedAllowance.of(issued.signedAllowance())
+            : answer;
+    finishWrite(
+        write,
+        rows -> {
+          operation.storeAnswer(device, rows, answer);
+          keepUnreportedAnswer(rows, write, ApiJson.write(kept));
+        });
+    return answer;
   }
 
   private void finishWrite(BankWrite write, Consumer<StoreTransaction> storeAnswer) {
@@ -179,7 +226,7 @@ record WriteSender(Device device, WalletClient client, PaymentUploader uploader)
   /** The refund of a declined payment has no caller. */
   private void keepUnreportedAnswer(StoreTransaction rows, BankWrite write, byte[] answerJson) {
     if (!isAutomatic(rows, write.operation())) {
-      new UnreportedAnswers(device, rows).putAnswer(write, answerJson);
+      new UnreportedAnswers(rows).putAnswer(write, answerJson);
     }
   }
 
@@ -192,6 +239,11 @@ record WriteSender(Device device, WalletClient client, PaymentUploader uploader)
   }
 
   private void storeRefusal(StoreTransaction rows, BankWrite write, ApiException refusal) {
+    if (write.operation() instanceof BankWrite.IssueAllowance
+        && refusal.hasCode(ErrorCode.STALE_REQUEST_SEQUENCE)) {
+      // A copy of this store has written since, and may have had the answer.
+      new UnreportedAnswers(rows).putAnswer(write, new byte[0]);
+    }
     if (write.operation() instanceof BankWrite.Refund refund && refund.hasId()) {
       RefundId id = requireNonNull(refund.request().refundId());
       if (refusal.hasCode(ErrorCode.WRITE_OPEN)) {
@@ -199,7 +251,7 @@ record WriteSender(Device device, WalletClient client, PaymentUploader uploader)
         keepUnreportedAnswer(rows, write, new byte[0]);
       } else {
         Schema.LOST_REFUNDS.delete(rows, id);
-        new UnreportedAnswers(device, rows).deleteAnswer(write);
+        new UnreportedAnswers(rows).deleteAnswer(write);
       }
     }
   }

@@ -12,6 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.offpay.api.wallet.AllowanceRequest;
+import org.offpay.api.wallet.RefundRequest;
 import org.offpay.protocol.BankId;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.peer.AcceptanceStatus;
@@ -99,6 +101,60 @@ class OnlineWalletTest extends TwoPhoneFixture {
   }
 
   @Test
+  void loadAllowance_repeatedAfterItsMoneyIsSpent_throwsAndThenLoads() throws IOException {
+    dropAnswer(() -> payee.loadAmount(500));
+    payee.online.synchronize();
+    payee.payAmount(payer, 500);
+
+    TestPhone.assertRefused(WalletException.Code.ALREADY_LOADED, () -> payee.loadAmount(500));
+    payee.loadAmount(500);
+
+    assertThat(bank.getBalanceChange(payee.wallet.getId())).isEqualTo(-1_000);
+  }
+
+  @Test
+  void loadAllowance_references_loadOnceEach() throws IOException {
+    AllowanceRequest request = AllowanceRequest.of(500);
+    dropAnswer(() -> payee.online.loadAllowance(request, "first"));
+
+    assertThat(payee.online.loadAllowance(request, "second").isRepetition()).isFalse();
+    for (String reference : new String[] {"first", "first", "second"}) {
+      assertThat(payee.online.loadAllowance(request, reference).isRepetition()).isTrue();
+    }
+    TestPhone.assertRefused(
+        WalletException.Code.REQUEST_CONFLICT,
+        () -> payee.online.loadAllowance(AllowanceRequest.of(501), "first"));
+    assertEscrow(payee, 1_000);
+  }
+
+  @Test
+  void loadAllowance_repeatedAfterTheBankLostIt_loadsAgain() throws IOException {
+    bank.createBackup();
+    payee.online.loadAllowance(AllowanceRequest.of(500), "top-up");
+    bank.restoreBackup();
+
+    assertThat(payee.online.loadAllowance(AllowanceRequest.of(500), "top-up").isRepetition())
+        .isFalse();
+    assertEscrow(payee, 500);
+  }
+
+  @Test
+  void loadAndRefund_killedBeforeTheResultIsPresented_takeEffectOnce() throws IOException {
+    RefundRequest refund = RefundRequest.of(payer.payAmount(payee, 300).payment(), 100);
+    payee.online.synchronize();
+    AllowanceRequest load = AllowanceRequest.of(500);
+    assertThatThrownBy(() -> payee.online.loadAllowance(load, null, this::killProcess))
+        .hasMessage("killed");
+    assertThatThrownBy(() -> payee.online.refundPayment(refund, this::killProcess))
+        .hasMessage("killed");
+
+    payee.online.loadAllowance(load);
+    payee.online.refundPayment(refund);
+
+    assertThat(bank.getBalanceChange(payee.wallet.getId())).isEqualTo(300 - 100 - 500);
+  }
+
+  @Test
   void loadAllowance_emptyStoreWithSurvivingKey_neverResumesOldAllowance() throws IOException {
     payer.payAmount(payee, 100);
     TestPhone reset = new TestPhone(bank, "Payer");
@@ -166,6 +222,10 @@ class OnlineWalletTest extends TwoPhoneFixture {
     Wallet stall = OnlineWallet.enrol(device, bank.client, bank.bankId, "Stall");
 
     assertThat(stall.requestPayment(100).terms().createdAtMillis()).isEqualTo(bank.timeMillis);
+  }
+
+  private void killProcess(WriteResult<?> unused) {
+    throw new IllegalStateException("killed");
   }
 
   private void dropAnswer(ThrowingCallable write) {

@@ -19,7 +19,9 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.offpay.api.ApiException;
 import org.offpay.api.Currency;
+import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.RequestId;
 import org.offpay.protocol.Verdict;
@@ -140,7 +142,12 @@ class SharedScenariosTest {
   private void runPhoneStep(TestPhone phone, Step step) throws IOException {
     Wallet wallet = phone.wallet;
     switch (step.verb()) {
-      case "load" -> phone.loadAmount(step.getNumber());
+      case "load" -> {
+        step.options().putIfAbsent("result", "loaded");
+        String expected = step.takeOption("result");
+        assertThat(loadAmount(phone, step.getNumber())).isEqualTo(expected);
+      }
+      case "freeze" -> bank.frozenWallets.add(wallet.getId());
       case "unload" -> phone.online.unloadAllowances();
       case "limit" -> wallet.setPayerLimit(step.getNumber());
       case "sell" -> requests.put(step.takeOption("as"), wallet.requestPayment(step.getNumber()));
@@ -170,6 +177,19 @@ class SharedScenariosTest {
       case "payment" -> assertPayment(wallet.findPayment(getPaymentId(step)), step);
       case "expect" -> assertWallet(wallet, step);
       default -> throw new AssertionError("unknown verb " + step.verb());
+    }
+  }
+
+  private static String loadAmount(TestPhone phone, long amount) throws IOException {
+    try {
+      WriteResult<?> result =
+          phone.online.loadAllowance(AllowanceRequest.of(amount), null, ignored -> {});
+      return result.isRepetition() ? "repeated" : "loaded";
+    } catch (ApiException refusal) {
+      return "refused";
+    } catch (WalletException e) {
+      assertThat(e.getCode()).isEqualTo(WalletException.Code.LOAD_OUTCOME_UNKNOWN);
+      return "unknown";
     }
   }
 

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import okhttp3.HttpUrl;
 import org.offpay.api.ApiException;
@@ -96,6 +98,7 @@ final class TestBank implements AutoCloseable {
   volatile boolean opensTickets = true;
   volatile List<AllowanceId> deniedIds = List.of();
   volatile String droppedPathSuffix = "";
+  final Set<WalletId> frozenWallets = ConcurrentHashMap.newKeySet();
 
   private final List<String> httpCalls = new ArrayList<>();
   private volatile boolean dropsAnswers;
@@ -402,6 +405,9 @@ final class TestBank implements AutoCloseable {
   }
 
   private IssuedAllowance issueAllowance(WalletAuthorization caller, AllowanceRequest request) {
+    if (frozenWallets.contains(caller.wallet())) {
+      throw new ApiException(ErrorCode.WALLET_FROZEN, caller.wallet().toString());
+    }
     long expiresAtMillis =
         timeMillis + Objects.requireNonNullElse(request.lifetimeMillis(), DAY_MILLIS);
     Allowance allowance =

@@ -39,6 +39,7 @@ class UnloadingTest {
     payer.online.synchronize();
 
     assertThat(payer.wallet.getSummary().computeSpendableAmount()).isZero();
+    TestPhone.assertRefused(WalletException.Code.LOAD_OUTCOME_UNKNOWN, () -> payer.loadAmount(500));
   }
 
   @Test
@@ -175,8 +176,8 @@ class UnloadingTest {
     assertThat(payer.payAmount(payee, 150).getStatus()).isEqualTo(AcceptanceStatus.ACCEPTED);
     bank.setDropsAnswers(false);
     payer.online.synchronize();
-    assertThat(payer.wallet.getSummary().computeSpendableAmount()).isEqualTo(500);
-    assertThat(bank.getBalanceChange(payer.wallet.getId())).isEqualTo(-650);
+    assertThat(payer.wallet.getSummary().computeSpendableAmount()).isEqualTo(350);
+    assertThat(bank.getBalanceChange(payer.wallet.getId())).isEqualTo(-500);
   }
 
   @Test

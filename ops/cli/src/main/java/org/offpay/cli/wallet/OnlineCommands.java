@@ -29,6 +29,8 @@ import org.offpay.wallet.OnlineWallet;
 import org.offpay.wallet.PaymentRecord;
 import org.offpay.wallet.SyncResult;
 import org.offpay.wallet.Wallet;
+import org.offpay.wallet.WalletSummary;
+import org.offpay.wallet.WriteResult;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -37,7 +39,8 @@ import picocli.CommandLine.Parameters;
 final class OnlineCommands {
   private static final int STATEMENT_PAGE_SIZE = 1000;
   private static final String REPEAT_NOTICE =
-      "'sync' had already completed this after its answer was lost. No more money was moved.";
+      "This call repeated an earlier one, and the money has moved only once. To move it a second"
+          + " time, run the command again.";
 
   private OnlineCommands() {}
 
@@ -52,51 +55,92 @@ final class OnlineCommands {
         description = "The most payments that it can make (default: the bank's policy).")
     private @Nullable Integer serialCount;
 
+    @Option(
+        names = "--reference",
+        paramLabel = "TEXT",
+        description = "Names the load. Each reference loads once, however often it is repeated.")
+    private @Nullable String reference;
+
+    private record Result(
+        String allowanceId,
+        long ceiling,
+        int serialCount,
+        long expiresAtMillis,
+        long uploadDeadlineMillis,
+        boolean repeated,
+        long spendable) {}
+
     @Override
     void runCommand(WalletDirectory directory) throws IOException {
+      Wallet wallet = directory.openWallet();
       OnlineWallet online = directory.connectWallet();
       Currency currency = online.refreshBankInfo().currency();
-      List<AllowanceRecord> earlier = directory.openWallet().getSummary().allowances();
       AllowanceRequest request =
           new AllowanceRequest(currency.parseAmount(amount), serialCount, null, null, null);
-      Allowance allowance =
-          DebitCall.executeDebit(
-              currency.formatAmount(request.ceiling()), () -> online.loadAllowance(request));
-      if (findRecord(earlier, allowance).isPresent()) {
-        printNotice(REPEAT_NOTICE);
+      long earlierAmount = wallet.getSummary().computeSpendableAmount();
+      try {
+        DebitCall.executeDebit(
+            currency.formatAmount(request.ceiling()),
+            () ->
+                online.loadAllowance(
+                    request, reference, result -> printLoad(wallet, request.ceiling(), result)));
+      } catch (IOException | ApiException failure) {
+        long spendableAmount = wallet.getSummary().computeSpendableAmount();
+        if (spendableAmount < earlierAmount) {
+          printNotice(
+              describeSpendable(currency, spendableAmount) + " 'balance' shows where the rest is.");
+        }
+        throw failure;
       }
-      int paymentCount =
-          findRecord(directory.openWallet().getSummary().allowances(), allowance)
-              .map(AllowanceRecord::getRemainingPaymentCount)
-              .orElse(0);
+    }
 
-      record Result(
-          String allowanceId,
-          long ceiling,
-          int serialCount,
-          long expiresAtMillis,
-          long uploadDeadlineMillis) {}
+    private void printLoad(Wallet wallet, long loadedAmount, WriteResult<Allowance> result) {
+      Currency currency = wallet.getCurrency();
+      Allowance allowance = result.answer();
+      WalletSummary summary = wallet.getSummary();
+      Optional<AllowanceRecord> usable =
+          summary.allowances().stream()
+              .filter(record -> record.getTerms().equals(allowance))
+              .filter(record -> record.isUsableAt(summary.timeMillis()))
+              .findFirst();
+      int paymentCount = usable.map(AllowanceRecord::getRemainingPaymentCount).orElse(0);
+      long remainingAmount = usable.map(AllowanceRecord::getRemainingAmount).orElse(0L);
+      String text =
+          result.isRepetition() && remainingAmount < loadedAmount
+              ? "An earlier call loaded %s. %s"
+                  .formatted(
+                      currency.formatAmount(loadedAmount),
+                      describeSpendable(currency, summary.computeSpendableAmount()))
+              : "Loaded %s%s for up to %d payments until %s.%nWhat is unspent returns after %s."
+                  .formatted(
+                      currency.formatAmount(loadedAmount),
+                      remainingAmount > loadedAmount
+                          ? ", which makes " + currency.formatAmount(remainingAmount)
+                          : "",
+                      paymentCount,
+                      WalletText.formatTime(allowance.expiresAtMillis()),
+                      WalletText.formatTime(allowance.uploadDeadlineMillis()));
+      if (result.isRepetition()) {
+        printNotice(
+            reference == null
+                ? REPEAT_NOTICE
+                : "Reference '" + reference + "' was used before. The money has moved only once.");
+      }
       output.printResult(
           new Result(
               allowance.id().toString(),
               allowance.ceiling(),
               paymentCount,
               allowance.expiresAtMillis(),
-              allowance.uploadDeadlineMillis()),
-          "Loaded %s%s for up to %d payments until %s.%nWhat is unspent returns after %s."
-              .formatted(
-                  currency.formatAmount(request.ceiling()),
-                  allowance.ceiling() == request.ceiling()
-                      ? ""
-                      : ", which makes " + currency.formatAmount(allowance.ceiling()),
-                  paymentCount,
-                  WalletText.formatTime(allowance.expiresAtMillis()),
-                  WalletText.formatTime(allowance.uploadDeadlineMillis())));
+              allowance.uploadDeadlineMillis(),
+              result.isRepetition(),
+              summary.computeSpendableAmount()),
+          text);
+      requireWrittenOutput();
     }
 
-    private static Optional<AllowanceRecord> findRecord(
-        List<AllowanceRecord> records, Allowance allowance) {
-      return records.stream().filter(record -> record.getTerms().equals(allowance)).findFirst();
+    private static String describeSpendable(Currency currency, long amount) {
+      return "This phone now has " + currency.formatAmount(amount) + " to spend.";
     }
   }
 
@@ -176,30 +220,34 @@ final class OnlineCommands {
       online.uploadPayments();
       RefundRequest whole =
           payment.matches("\\d{1,18}") ? findByNumber(wallet) : findInStatement(online);
-      long earlierTotal =
-          wallet.findPayment(whole.paymentId()).map(PaymentRecord::refundedAmount).orElse(0L);
-      RefundResult result = refundPayment(online, whole, currency);
-      if (result.refundedTotal() <= earlierTotal) {
+      refundPayment(online, whole, currency);
+    }
+
+    private void printRefund(
+        RefundRequest whole, Currency currency, WriteResult<RefundResult> result) {
+      if (result.isRepetition()) {
         printNotice(REPEAT_NOTICE);
       }
       output.printResult(
-          result,
+          result.answer(),
           "Refunded %s to %s (%s of %s in total)."
               .formatted(
-                  currency.formatAmount(result.amount()),
+                  currency.formatAmount(result.answer().amount()),
                   whole.payer(),
-                  currency.formatAmount(result.refundedTotal()),
+                  currency.formatAmount(result.answer().refundedTotal()),
                   currency.formatAmount(whole.amount())));
+      requireWrittenOutput();
     }
 
-    private RefundResult refundPayment(OnlineWallet online, RefundRequest whole, Currency currency)
+    private void refundPayment(OnlineWallet online, RefundRequest whole, Currency currency)
         throws IOException {
       long refundAmount = amount == null ? whole.amount() : currency.parseAmount(amount);
       RefundRequest request =
           new RefundRequest(whole.payer(), whole.serial(), whole.paymentId(), refundAmount);
       try {
-        return DebitCall.executeDebit(
-            currency.formatAmount(refundAmount), () -> online.refundPayment(request));
+        DebitCall.executeDebit(
+            currency.formatAmount(refundAmount),
+            () -> online.refundPayment(request, result -> printRefund(whole, currency, result)));
       } catch (ApiException refusal) {
         if (refusal.hasCode(ErrorCode.LIMIT_EXCEEDED)) {
           throw new ApiException(

@@ -1,6 +1,7 @@
 package org.offpay.cli.wallet;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.offpay.cli.common.OutputOption;
@@ -44,6 +45,14 @@ abstract class WalletSubcommand implements Callable<Integer> {
         .findOrderRequest(orderReference)
         .orElseThrow(
             () -> new IllegalArgumentException("order '" + orderReference + "' has no request"));
+  }
+
+  /** Throws if the user has not received the result, and may therefore repeat the command. */
+  final void requireWrittenOutput() {
+    if (command.commandLine().getOut().checkError() || System.out.checkError()) {
+      throw new UncheckedIOException(
+          new IOException("cannot write to standard output; repeat the command for its result"));
+    }
   }
 
   /** Prints to standard error, which keeps standard output fit for a pipe. */

@@ -1,0 +1,30 @@
+package org.offpay.wallet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.offpay.api.ApiJson;
+import org.offpay.api.wallet.AllowanceRequest;
+import org.offpay.protocol.encoding.ByteReader;
+import org.offpay.protocol.encoding.ByteWriter;
+
+/** The arguments of a load. Its identity is {@code reference}, or {@code terms} if that is null. */
+record LoadRequest(AllowanceRequest terms, @Nullable String reference) {
+  boolean isSameLoad(LoadRequest other) {
+    return reference != null ? reference.equals(other.reference) : equals(other);
+  }
+
+  static LoadRequest readFrom(ByteReader reader) {
+    AllowanceRequest terms = Schema.readJson(reader, AllowanceRequest.class);
+    String reference = new String(reader.readSizedBytes(), UTF_8);
+    return new LoadRequest(terms, reference.isEmpty() ? null : reference);
+  }
+
+  byte[] encode() {
+    return new ByteWriter()
+        .writeSizedBytes(ApiJson.write(terms))
+        .writeSizedBytes(Objects.toString(reference, "").getBytes(UTF_8))
+        .toBytes();
+  }
+}
