@@ -1,22 +1,30 @@
-# The owner was not told of a refund that only she can make (partly open)
+# The owner was not told of a refund that only she can make
 
-`web_owner_counts_cancelled_till_sale`
+`web_owner_counts_cancelled_till_sale`, `web_replacement_phone_omits_purchases`
 
 **Found by.** An independent model, testing release 0.6.0 in Chromium. Its report has steps and no script.
 
 **Symptom.** A till without the right to refund cancelled a paid sale of 9.00 and sold 0.90. The owner's phone showed takings of
-9.90, and nobody refunded the customer.
+9.90, and nobody refunded the customer. The Java wallet's owner was not told either. A replacement web wallet also omitted the
+purchases of the earlier phone.
 
-**Cause.** A decline exists only on the device that made it. The bank has no record of it, so the statement shows an ordinary
-sale.
+**Cause.** A decline existed only on the device that made it, so the statement showed an ordinary sale. The web wallet adopted
+only received payments from the statement.
 
-**Fix.** The till shows a red notice for each such payment until it is refunded, with a code that the owner scans or pastes. It
-opens that refund for her to confirm, so it needs no signature. Until then her phone still counts the sale: that part is open. It
-needs a ledger command that records a device's decline, and a statement field that older phones ignore; that was not built.
-Letting the till refund declined payments was rejected, because the bank cannot verify a decline, and the till could then refund
-any sale.
+**First attempt.** The till showed a code for the owner to scan. That needs the two to meet, and until then she counted the sale.
 
-**Test.** `WebWalletMerchantTest.cancelledSale_onATillWithoutRefunds_isPassedToTheOwner`. The open part is
-`computeTakings_saleCancelledOnATillWithoutRefunds_isNotInTheOwnersTotal`, marked `todo`, which gets 990 for 90.
+**Fix.** The till reports the payment to the bank, which checks that it settled to that device and lists it on the wallet's shard until
+it is refunded in full. The till reports whatever that list lacks, so it needs no state and also repairs a restore. The primary
+device reads the list in each synchronization, once its statement has had a sale of another device. The web wallet takes the sale out of the
+takings and shows a notice, and `wallet sync` prints it. Neither refunds without its user: the bank cannot verify a decline, so
+the till could then refund any of its sales. A field of the statement was rejected, because phones have read that entry before the report exists.
 
-**Cost.** A new code, `OFFPAY-REFUND:` and the payment id, which only the web wallet reads.
+The web wallet now adopts purchases too. They are kept out of the unique index of its own serials, where a payment that a clone
+made would stop every synchronization.
+
+**Test.** `computeTakings_saleCancelledOnATillWithoutRefunds_isNotInTheOwnersTotal`, which got 990 for 90,
+`formatCsv_replacementPhone_listsTheEarlierPhonesPurchases`, `WebWalletMerchantTest`, and
+`PhoneLibraryTest.synchronize_devicesOfOneAccount_eachSettlesAndRefundsItsOwnSales`.
+
+**Cost.** A ledger command, a query and a table in entry format 5, and the route `declines`. One more request in each synchronization of an
+owner of devices, and of a device with a refund due. A Java wallet that has already read its statement starts to ask at the next sale of a device.

@@ -49,6 +49,7 @@ export interface StatementEntry {
   serial?: number;
   balance_change?: number;
   counterparty?: string;
+  counterparty_name?: string;
   device_id?: string;
   device_name?: string;
   signed_payment?: string;
@@ -58,4 +59,8 @@ export interface StatementPage {
   entries: StatementEntry[];
   next_cursor: string;
   has_more: boolean;
+}
+
+export interface DeclinePage {
+  declines: { payment_id: string }[];
 }

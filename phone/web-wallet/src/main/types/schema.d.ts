@@ -125,8 +125,10 @@ export interface PaymentFacts {
   claimAnswer?: "filed" | "refused";
   /** Whether `verdict` is a double spend or an overspend that a restored bank has yet to hear of. */
   hasUnfiledRejection?: boolean;
-  /** Of a sale that another device of the account made. */
+  /** Of a sale or a purchase that another device of the account made. */
   deviceName?: string;
+  /** Of such a purchase. */
+  payeeName?: string;
 }
 
 export interface PaymentRecord extends PaymentFacts {

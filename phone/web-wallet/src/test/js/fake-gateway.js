@@ -178,11 +178,33 @@ export class FakeGateway {
     const caller = this.#authenticateCaller(claims);
     if (route === "GET statement") return this.#readNamedStatement(caller, url.searchParams);
     if (route === "POST refunds") return this.#refundPayment(caller, await request.json());
+    if (route === "POST declines") return this.#recordDecline(caller, await request.json());
+    if (route === "GET declines") return this.#listDeclines(caller);
     const escrow = this.ledger
       .getAccount(caller.walletId)
       .escrows.find(({ terms }) => route === `GET ${terms.firstSerial}`);
     if (escrow) return this.#signWithTickets(escrow.terms);
     return this.#issueAllowance(caller, claims.requestSequence, (await request.json()).ceiling);
+  }
+
+  /**
+   * @param {Enrolment} caller
+   * @param {{ payment_id: string }} request
+   */
+  #recordDecline({ device }, { payment_id }) {
+    const decision = this.ledger.decisions.get(payment_id);
+    if (!device || !decision?.isPaid) throw new Refusal(422, "payment_not_eligible");
+    decision.isDeclined = true;
+    return { payment_id };
+  }
+
+  /** @param {Enrolment} caller */
+  #listDeclines({ walletId }) {
+    const open = [...this.ledger.decisions].filter(
+      ([, { isDeclined, payment, refundedAmount }]) =>
+        isDeclined && payment.payee.startsWith(walletId) && refundedAmount < payment.amount,
+    );
+    return { declines: open.map(([payment_id]) => ({ payment_id })) };
   }
 
   /** @param {Refusal} refusal */

@@ -10,7 +10,7 @@ import { PAYMENT } from "#web-wallet/protocol/messages.js";
  * @typedef {Omit<Allowance, "signature" | "signingKeyId">} Terms
  * @typedef {{ terms: Terms, spentAmount: number, decidedSerials: Set<number>, isReleased: boolean }} Escrow
  * @typedef {{ balance: number, isFrozen?: boolean, transferCount: number, escrows: Escrow[], statement: (StatementEntry & { request_id: string })[] }} Account
- * @typedef {{ payment: Payment, outcome: Verdict["outcome"], decidedAtMillis: number, isPaid: boolean, refundedAmount: number }} Decision
+ * @typedef {{ payment: Payment, outcome: Verdict["outcome"], decidedAtMillis: number, isPaid: boolean, isDeclined?: boolean, refundedAmount: number }} Decision
  */
 
 export const HOUR_MILLIS = 3_600_000;

@@ -3,12 +3,14 @@ import { test } from "node:test";
 import { sanitizeName } from "#web-wallet/protocol/display-name.js";
 import { formatCsv } from "#web-wallet/screens/csv-export.js";
 import { synchronizeWallet } from "#web-wallet/wallet/online.js";
+import { acceptPayment } from "#web-wallet/wallet/payee.js";
 import { payRequest } from "#web-wallet/wallet/payer.js";
 import { listRecentPayments } from "#web-wallet/wallet/payments.js";
 import { queueRefund } from "#web-wallet/wallet/refunds.js";
 import { cancelRequest, requestPayment } from "#web-wallet/wallet/requests.js";
 import { computeTakings, listPostingsSince } from "#web-wallet/wallet/takings.js";
-import { HOUR_MILLIS } from "./fake-ledger.js";
+import { HOUR_MILLIS, OPENING_BALANCE } from "./fake-ledger.js";
+import { requireValue } from "./fixtures.js";
 import { loadMoney, runSale, Simulation, startMarket } from "./simulation.js";
 
 // A simulation starts at 13:30 on 2027-01-15 in this zone.
@@ -44,27 +46,46 @@ test("computeTakings_salesThatSettleLater_countOnTheLocalDayOfTheSale", async ()
   );
 });
 
-test(
-  "computeTakings_saleCancelledOnATillWithoutRefunds_isNotInTheOwnersTotal",
-  { todo: "the bank does not carry a till's declines to the owner's phone" },
-  async () => {
-    const { simulation, payer, payee: owner } = await startMarket();
-    const { walletId } = await owner.requireSetting("account");
-    const till = await simulation.enrolPhone({
-      walletId,
-      device: { name: "till", may_refund: false },
-    });
-    const request = await requestPayment(till, 900);
-    await payRequest(payer, request);
-    await cancelRequest(till, request.requestId);
-    await runSale(payer, till, 90);
-    for (const store of [payer, till, owner]) await synchronizeWallet(store);
+test("computeTakings_saleCancelledOnATillWithoutRefunds_isNotInTheOwnersTotal", async () => {
+  const { simulation, payer, payee: owner } = await startMarket();
+  const { walletId } = await owner.requireSetting("account");
+  const till = await simulation.enrolPhone({
+    walletId,
+    device: { name: "till", may_refund: false },
+  });
+  const request = await requestPayment(till, 900);
+  await payRequest(payer, request);
+  await cancelRequest(till, request.requestId);
+  await runSale(payer, till, 90);
+  for (const store of [payer, till, owner]) await synchronizeWallet(store);
 
-    const [day] = computeTakings(await listPostingsSince(owner, 0, Date.now()));
+  const [day] = computeTakings(await listPostingsSince(owner, 0, Date.now()));
 
-    assert.equal(day?.netAmount, 90);
-  },
-);
+  assert.equal(day?.netAmount, 90);
+  await synchronizeWallet(owner);
+  const { balance } = await simulation.getBankAccount(owner);
+  assert.equal(balance, OPENING_BALANCE + 990, "the refund awaits the owner's consent");
+});
+
+test("formatCsv_replacementPhone_listsTheEarlierPhonesPurchases", async () => {
+  const { simulation, payer, payee } = await startMarket();
+  await queueRefund(payee, (await runSale(payer, payee, 300)).paymentId, 100);
+  await synchronizeWallet(payee);
+  const request = await requestPayment(payee, 50);
+  const { reply } = await payRequest(payer, request);
+  const { walletId } = await payer.requireSetting("account");
+  const replacement = await simulation.enrolPhone({ walletId });
+  await synchronizeWallet(replacement);
+
+  await acceptPayment(payee, requireValue(reply));
+  for (const store of [payee, replacement]) await synchronizeWallet(store);
+
+  assert.deepEqual((await formatCsv(replacement)).match(/Purchase.*EUR(,[-.\d]+){3}/g)?.sort(), [
+    `Purchase,"Wallet ${request.payee.address.slice(0, 16)}","Another phone",Partly refunded,EUR,3.00,1.00,-2.00`,
+    `Purchase,"Wallet ${request.payee.address.slice(0, 16)}","Another phone",Settled,EUR,0.50,0.00,-0.50`,
+  ]);
+  await assert.rejects(payRequest(replacement, request), /on another phone/);
+});
 
 test("listRecentPayments_clockCorrectedBackwards_keepsTheOrderOfTheSales", async () => {
   const simulation = await Simulation.start();

@@ -119,7 +119,10 @@ test("synchronizeWallet_salesOfAnAddedDevice_fetchesItsNameOnce", async () => {
     walletId,
     device: { name: "till", may_refund: false },
   });
-  for (const expected of [["sync", "statement"], ["sync"]]) {
+  for (const expected of [
+    ["sync", "statement", "declines"],
+    ["sync", "declines"],
+  ]) {
     const { paymentId } = await runSale(payer, till, 5);
     assert.deepEqual(await listSyncRequests(simulation, till), ["sync"]);
     assert.deepEqual(await listSyncRequests(simulation, payee), expected);
@@ -194,7 +197,12 @@ test("synchronizeWallet_resumedLoadWhoseAllowanceACopyHasUsed_doesNotSpendIt", a
   await assert.rejects(loadMoney(payer, 1000), /cannot be reached/);
   requireValue((await simulation.getBankAccount(payer)).escrows[0]).decidedSerials.add(0);
 
-  assert.deepEqual(await listSyncRequests(simulation, payer), ["sync", "allowances", "sync"]);
+  assert.deepEqual(await listSyncRequests(simulation, payer), [
+    "sync",
+    "allowances",
+    "sync",
+    "sync",
+  ]);
 
   assert.equal(await getSpendableAmount(payer), 0);
   assert.deepEqual(await getBalanceChange(payer), [-1000, false]);

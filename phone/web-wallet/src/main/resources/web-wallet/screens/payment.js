@@ -54,7 +54,7 @@ export async function renderPayment(app, paymentId) {
       <dd>${formatTime(record.soldAtMillis)}</dd>
       ${
         deviceName &&
-        html`<dt>Sold by</dt>
+        html`<dt>${direction === "received" ? "Sold by" : "Paid by"}</dt>
           <dd><bdi>${deviceName}</bdi></dd>`
       }
       <dt>Reference</dt>

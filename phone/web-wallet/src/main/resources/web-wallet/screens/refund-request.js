@@ -5,7 +5,7 @@ import { renderQrCode } from "../ui/qr-code.js";
 import { renderButton, renderNotice } from "../ui/widgets.js";
 import { formatAmount } from "../wallet/money.js";
 import { getRefundDue } from "../wallet/payment-record.js";
-import { mayRefund } from "../wallet/refunds.js";
+import { getRefundableAmount, mayRefund } from "../wallet/refunds.js";
 import { WalletError } from "../wallet/wallet-error.js";
 import { renderPayment } from "./payment.js";
 
@@ -19,13 +19,32 @@ const PREFIX = "OFFPAY-REFUND:";
  * @param {import("../wallet/store.js").Context} context
  */
 export async function renderRefundRequestNotices(app, context) {
-  if (mayRefund(context)) return nothing;
-  return (await app.store.database.getAllFromIndex("payments", "refundDue")).map((record) =>
+  const due = await app.store.database.getAllFromIndex("payments", "refundDue");
+  if (mayRefund(context)) {
+    return Promise.all(due.map((record) => renderDeviceDecline(app, context, record)));
+  }
+  return due.map((record) =>
     renderNotice(
       "failure",
       `The owner must refund ${formatAmount(context.bank.currency, getRefundDue(record))}. Tap for the code.`,
       () => app.openRoute({ screen: "refundRequest", paymentId: record.paymentId }),
     ),
+  );
+}
+
+/**
+ * @param {App} app
+ * @param {import("../wallet/store.js").Context} context
+ * @param {import("../../../types/schema.js").PaymentRecord} record
+ */
+async function renderDeviceDecline(app, { bank }, record) {
+  const { deviceName, paymentId } = record;
+  const amount = deviceName ? await getRefundableAmount(app.store, record) : 0;
+  if (amount === 0) return nothing;
+  return renderNotice(
+    "failure",
+    `${deviceName} cancelled a sale that was paid. Tap to refund ${formatAmount(bank.currency, amount)}.`,
+    () => app.openRoute({ screen: "refund", paymentId }),
   );
 }
 

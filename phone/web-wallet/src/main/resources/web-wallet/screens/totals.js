@@ -104,7 +104,13 @@ function listSellerHints(context, { today, pending, refundDue }) {
       `must reach the bank by ${formatTime(Math.min(...listDeadlines(timely)))}.`,
     ],
     [sumPayments(pending) - sumPayments(timely), "is past its deadline and may not settle."],
-    [sumAmounts(refundDue, getRefundDue), `was declined but reached the bank. ${refundAction}`],
+    [
+      sumAmounts(
+        refundDue.filter((record) => !record.deviceName),
+        getRefundDue,
+      ),
+      `was declined but reached the bank. ${refundAction}`,
+    ],
     [
       sumPostedRefunds(
         today.filter((posting) => getPostedAmount(posting) < 0),

@@ -114,14 +114,16 @@ export function getPaymentTitle({ direction }) {
   return direction === "received" ? "Sale" : "Purchase";
 }
 
-/** @param {PayeeCertificate} payee */
+/** @param {Pick<PayeeCertificate, "displayName" | "address">} payee */
 export function getPayeeName(payee) {
   return sanitizeName(payee.displayName) || `Wallet ${payee.address.slice(0, 16)}`;
 }
 
 /** @param {PaymentRecord} record */
-export function getCounterpartyName({ payee, payment }) {
-  return payee ? getPayeeName(payee) : `Customer ${payment.payer.slice(-4).toUpperCase()}`;
+export function getCounterpartyName({ direction, payee, payeeName = "", payment }) {
+  return direction === "sent"
+    ? getPayeeName(payee ?? { displayName: payeeName, address: payment.payee })
+    : `Customer ${payment.payer.slice(-4).toUpperCase()}`;
 }
 
 /**

@@ -61,7 +61,9 @@ export function storeUsages(store, usages) {
       });
     }
     if (outdated.length === 0) return;
-    await store.commitChanges({}, (transaction) =>
+    // The statement has the payments, but its version does not follow the wallet's own.
+    const account = { ...(await store.requireSetting("account")), statementVersion: undefined };
+    await store.commitChanges({ account }, (transaction) =>
       outdated.map((record) => transaction.objectStore("allowances").put(record)),
     );
   });

@@ -2,6 +2,7 @@
 
 import { runOnline } from "./bank.js";
 import { fileClaims } from "./claims.js";
+import { exchangeDeclines } from "./declines.js";
 import { stopSpendingLostAllowances } from "./epoch-rollback.js";
 import { GatewayError } from "./gateway.js";
 import { finishLoad, isLoadUnfinished } from "./loads.js";
@@ -77,4 +78,5 @@ async function synchronizeAccount(store, session) {
   await queueDueRefunds(store);
   // A refund changes the balance.
   if (await sendQueuedRefunds(store)) await session.exchangeMessages();
+  await exchangeDeclines(store);
 }

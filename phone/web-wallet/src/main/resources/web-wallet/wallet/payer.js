@@ -117,6 +117,7 @@ async function findStoredPayment(store, { requestId, payee, amount }) {
       "You have paid this code with another seller or price. Ask for a new one.",
     );
   }
+  if (stored?.deviceName) throw new WalletError("You have paid this code on another phone.");
   if (stored && isDeclined(stored)) {
     throw new WalletError("The seller has declined your payment of this code. Ask for a new one.");
   }

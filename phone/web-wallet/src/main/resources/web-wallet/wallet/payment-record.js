@@ -110,7 +110,9 @@ export function deriveRecord(facts) {
   const indexKeys = {
     ...(packet && !verdict && !isDeclined(facts) && { upload: facts.soldAtMillis }),
     ...(getRefundDue(facts) > 0 && { refundDue: facts.soldAtMillis }),
-    ...(direction !== "received" && { ownSerial: [payment.allowanceId, payment.serial] }),
+    // Another phone may have used a serial that this database has used too.
+    ...(direction !== "received" &&
+      !facts.deviceName && { ownSerial: [payment.allowanceId, payment.serial] }),
   };
   return { ...facts, state: deriveState(facts), indexKeys };
 }

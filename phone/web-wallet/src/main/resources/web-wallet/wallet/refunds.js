@@ -65,7 +65,8 @@ export function queueRefund(store, paymentId, amount) {
 }
 
 /**
- * Stores a refund for each declined payment that has settled.
+ * Stores a refund for each declined payment that has settled. The decline of another device needs
+ * the owner's consent, or that device could refund any of its sales.
  * @param {Store} store
  */
 export function queueDueRefunds(store) {
@@ -73,7 +74,7 @@ export function queueDueRefunds(store) {
     if (!mayRefund(await store.readContext())) return;
     for (const record of await store.database.getAllFromIndex("payments", "refundDue")) {
       const amount = await getRefundableAmount(store, record);
-      if (amount > 0) await addRefund(store, record.paymentId, amount);
+      if (amount > 0 && !record.deviceName) await addRefund(store, record.paymentId, amount);
     }
   });
 }

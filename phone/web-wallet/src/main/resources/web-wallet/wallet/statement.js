@@ -70,7 +70,7 @@ export async function storeStatementPage(store, unnamedPage, position, version) 
     ...account.deviceNames,
     [await computeDeviceId(publicKey)]: account.device?.name,
   };
-  const page = (await hasSaleOfUnknownDevice(store, unnamedPage, deviceNames))
+  const page = (await hasPaymentOfUnknownDevice(store, unnamedPage, deviceNames))
     ? await fetchNamedPage(store, position.cursor, unnamedPage.entries.length)
     : unnamedPage;
   for (const { device_id, device_name } of page.entries) {
@@ -86,14 +86,20 @@ export async function storeStatementPage(store, unnamedPage, position, version) 
 }
 
 /**
- * A sync response has no names, and only its name proves that a device belongs to the wallet.
+ * A sync response has no names, and only its name proves that a device belongs to the wallet. A
+ * purchase of another phone lacks the seller's name.
  * @param {Store} store
  * @param {StatementPage} page
  * @param {DeviceNames} deviceNames
  */
-async function hasSaleOfUnknownDevice(store, { entries }, deviceNames) {
+async function hasPaymentOfUnknownDevice(store, { entries }, deviceNames) {
   for (const entry of entries) {
-    const requestId = (await decodeSale(store, entry))?.requestId;
+    const found = await decodePayment(store, entry);
+    if (found?.direction === "sent") {
+      if ((await store.database.count("payments", entry.reference)) === 0) return true;
+      continue;
+    }
+    const requestId = found?.payment.requestId;
     if (!requestId || getDeviceId(requestId) in deviceNames) continue;
     if ((await store.database.count("requests", requestId)) === 0) return true;
   }
@@ -191,32 +197,41 @@ async function convertRefund(store, entry) {
 }
 
 /**
- * Returns the entry's payment if another wallet made it.
+ * Returns the entry's payment, unless it is an unload.
  * @param {Store} store
  * @param {StatementEntry} entry
+ * @returns {Promise<Pick<PaymentFacts, "direction" | "payment"> | undefined>}
  */
-async function decodeSale(store, { type, signed_payment }) {
+async function decodePayment(store, { type, signed_payment }) {
   if (!["payment", "compensation"].includes(type) || !signed_payment) return undefined;
   const payment = decodeValue(PAYMENT, decodeHex(signed_payment));
-  return payment.payer === (await store.requireSetting("account")).walletId ? undefined : payment;
+  const { walletId } = await store.requireSetting("account");
+  if (payment.payer !== walletId) return { direction: "received", payment };
+  return payment.payee.startsWith(walletId) ? undefined : { direction: "sent", payment };
 }
 
 /**
- * Returns the facts of an unknown payment if it is a sale of this wallet, on whichever device.
+ * Returns the facts of an unknown sale or purchase of this wallet, on whichever device.
  * @param {Store} store
  * @param {StatementEntry} entry
  * @param {DeviceNames} deviceNames
  * @returns {Promise<PaymentFacts | undefined>}
  */
 async function adoptPayment(store, entry, deviceNames) {
-  const payment = await decodeSale(store, entry);
-  if (!payment) return undefined;
+  const found = await decodePayment(store, entry);
+  if (!found) return undefined;
+  const { direction, payment } = found;
   const stored = await store.database.get("requests", payment.requestId);
-  if (!stored) {
-    const deviceName = deviceNames[getDeviceId(payment.requestId)] ?? UNNAMED_DEVICE_NAME;
+  if (!stored || direction === "sent") {
     // The payer chooses createdAtMillis, but no sale is later than its settlement.
     const soldAtMillis = Math.min(Math.max(0, Number(payment.createdAtMillis)), entry.time_millis);
-    return { ...(await createPaymentFacts("received", payment, soldAtMillis)), deviceName };
+    const facts = await createPaymentFacts(direction, payment, soldAtMillis);
+    return direction === "sent"
+      ? { ...facts, deviceName: UNNAMED_DEVICE_NAME, payeeName: entry.counterparty_name }
+      : {
+          ...facts,
+          deviceName: deviceNames[getDeviceId(payment.requestId)] ?? UNNAMED_DEVICE_NAME,
+        };
   }
   const facts = await createPaymentFacts("received", payment, stored.storedAtMillis);
   if (payment.amount !== stored.request.amount) {

@@ -8,6 +8,9 @@ import org.offpay.api.wallet.AllowancePage;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.Balance;
 import org.offpay.api.wallet.BankInfo;
+import org.offpay.api.wallet.Decline;
+import org.offpay.api.wallet.DeclinePage;
+import org.offpay.api.wallet.DeclineRequest;
 import org.offpay.api.wallet.DenyListUpdate;
 import org.offpay.api.wallet.EnrolmentRequest;
 import org.offpay.api.wallet.IssuedAllowance;
@@ -124,6 +127,23 @@ public final class PublicEndpoints {
           RefundRequest.class,
           RefundResult.class,
           "Return all or part of a received payment",
+          Parameter.WALLET);
+  public static final Endpoint<DeclineRequest, Decline> REPORT_DECLINE =
+      TABLE.addWrite(
+          "reportDecline",
+          Access.WALLET,
+          "POST /v1/wallets/{wallet}/declines",
+          DeclineRequest.class,
+          Decline.class,
+          "Ask the wallet's owner to refund a payment that this device has declined",
+          Parameter.WALLET);
+  public static final Endpoint<Void, DeclinePage> LIST_DECLINES =
+      TABLE.addRead(
+          "listDeclines",
+          Access.WALLET,
+          "/v1/wallets/{wallet}/declines",
+          DeclinePage.class,
+          "List the payments that devices have declined and nobody has refunded",
           Parameter.WALLET);
 
   public static final Endpoint<ClaimRequest, Claim> FILE_CLAIM =

@@ -12,6 +12,9 @@ import org.offpay.api.wallet.AllowancePage;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.Balance;
 import org.offpay.api.wallet.Consistency;
+import org.offpay.api.wallet.Decline;
+import org.offpay.api.wallet.DeclinePage;
+import org.offpay.api.wallet.DeclineRequest;
 import org.offpay.api.wallet.IssuedAllowance;
 import org.offpay.api.wallet.PayeeIdentity;
 import org.offpay.api.wallet.RefundRequest;
@@ -69,6 +72,14 @@ public record WalletCalls(BankId bankId, WalletId wallet, SigningKey key, long b
 
   public ApiCall<RefundResult> refundPayment(RefundRequest request, long requestSequence) {
     return signCall(startCall(PublicEndpoints.REFUND).build(request), requestSequence);
+  }
+
+  public ApiCall<Decline> reportDecline(DeclineRequest request) {
+    return signCall(startCall(PublicEndpoints.REPORT_DECLINE).build(request), 0);
+  }
+
+  public ApiCall<DeclinePage> listDeclines() {
+    return signCall(startCall(PublicEndpoints.LIST_DECLINES).build(), 0);
   }
 
   /** Returns {@code call} with this wallet's signature; {@code requestSequence} is 0 for a read. */

@@ -279,11 +279,14 @@ public final class OnlineWallet {
     }
     allowances.refreshTickets();
     List<Problem> refundRefusals = recovery.repeatRefunds();
+    DeviceDeclines declines = new DeviceDeclines(device, client);
     if (mayRefund()) {
       refundRefusals.addAll(sendDueRefunds(changed::add));
+    } else {
+      declines.reportDueRefunds();
     }
     changed.removeIf(record -> record.awaitsVerdict() && !record.onStatement());
-    return new SyncResult(changed, resumedWrite, refundRefusals);
+    return new SyncResult(changed, resumedWrite, refundRefusals, declines.listDeclines());
   }
 
   /** Uploads every pending payment once, and returns those that got a verdict. */

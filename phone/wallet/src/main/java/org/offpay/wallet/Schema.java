@@ -64,6 +64,7 @@ final class Schema {
       new Cell<>(14, UnreportedAnswer::encode, UnreportedAnswer::readFrom);
   static final Cell<WalletDevice> ADDED_DEVICE =
       new Cell<>(15, Schema::encodeJson, reader -> readJson(reader, WalletDevice.class));
+  static final Cell<Long> OTHER_DEVICE_SALE_MILLIS = createLongCell(28);
   static final Cell<Long> ONLINE_BANK_TIME_MILLIS = createLongCell(31);
 
   static final WalletTable<AllowanceId, AllowanceRecord> ALLOWANCES =

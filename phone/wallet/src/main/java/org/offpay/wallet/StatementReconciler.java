@@ -79,6 +79,8 @@ record StatementReconciler(Device device, StoreTransaction rows) {
     PaymentId paymentId = PaymentId.parse(entry.reference());
     if (Schema.PAYMENTS.find(rows, paymentId).isPresent()) {
       Schema.SETTLEMENT_TIMES.put(rows, paymentId, entry.timeMillis());
+    } else if (entry.balanceChange() > 0) {
+      Schema.OTHER_DEVICE_SALE_MILLIS.put(rows, entry.timeMillis());
     }
   }
 

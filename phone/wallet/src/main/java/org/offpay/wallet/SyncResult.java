@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.offpay.api.Problem;
+import org.offpay.api.wallet.Decline;
 
 /**
  * What one synchronization did.
@@ -12,9 +13,14 @@ import org.offpay.api.Problem;
  * @param decidedPayments the payments that got a verdict or a refund, or that the statement
  *     revealed
  * @param refundRefusals why the bank refused refunds that are due; the next synchronization retries
+ * @param deviceDeclines the settled payments that devices without the right to refund have
+ *     declined. The primary device must show them, and refund each if its user agrees.
  */
 public record SyncResult(
-    List<PaymentRecord> decidedPayments, ResumedWrite resumedWrite, List<Problem> refundRefusals) {
+    List<PaymentRecord> decidedPayments,
+    ResumedWrite resumedWrite,
+    List<Problem> refundRefusals,
+    List<Decline> deviceDeclines) {
   /** Keeps only the last record of each payment. */
   public SyncResult {
     Map<Long, PaymentRecord> latestByNumber = new LinkedHashMap<>();

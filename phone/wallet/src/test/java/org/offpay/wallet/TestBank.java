@@ -32,6 +32,7 @@ import org.offpay.api.wallet.AllowancePage.AllowanceUsage;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.Balance;
 import org.offpay.api.wallet.BankInfo;
+import org.offpay.api.wallet.DeclinePage;
 import org.offpay.api.wallet.DenyListUpdate;
 import org.offpay.api.wallet.EnrolmentRequest;
 import org.offpay.api.wallet.IssuedAllowance;
@@ -368,6 +369,7 @@ final class TestBank implements AutoCloseable {
               wallet,
               Long.parseLong(Objects.requireNonNullElse(url.queryParameter("cursor"), "0")),
               Integer.parseInt(url.queryParameter("limit")));
+      case "GET declines" -> new DeclinePage(List.of());
       case "POST allowances" ->
           applyOnce(
               caller,

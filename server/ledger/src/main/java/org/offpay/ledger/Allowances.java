@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.Cbor;
+import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
@@ -55,20 +56,7 @@ final class Allowances {
   }
 
   AllowanceTerms issue(WalletId wallet, IssueAllowance.Parameters request) {
-    if (wallets.getUnfrozenProfile(wallet).status() == WalletStatus.BLOCKED) {
-      throw new RefusalException(
-          RefusalCode.WALLET_BLOCKED,
-          "wallet " + wallet + " is blocked after a double spend or an overspend");
-    }
-    if (listLive(wallet).count() >= Limits.MAX_LIVE_ALLOWANCES_PER_WALLET) {
-      throw new RefusalException(
-          RefusalCode.LIMIT_EXCEEDED,
-          "wallet "
-              + wallet
-              + " already holds "
-              + Limits.MAX_LIVE_ALLOWANCES_PER_WALLET
-              + " allowances");
-    }
+    requireIssuable(wallet);
     Account previous =
         wallets.updateAccount(
             wallet,
@@ -102,7 +90,28 @@ final class Allowances {
     return terms;
   }
 
-  AllowanceTerms issueWithinCap(IssueCappedAllowance command) {
+  private void requireIssuable(WalletId wallet) {
+    if (wallets.getUnfrozenProfile(wallet).status() == WalletStatus.BLOCKED) {
+      throw new RefusalException(
+          RefusalCode.WALLET_BLOCKED,
+          "wallet " + wallet + " is blocked after a double spend or an overspend");
+    }
+    if (listLive(wallet).count() >= Limits.MAX_LIVE_ALLOWANCES_PER_WALLET) {
+      throw new RefusalException(
+          RefusalCode.LIMIT_EXCEEDED,
+          "wallet "
+              + wallet
+              + " already holds "
+              + Limits.MAX_LIVE_ALLOWANCES_PER_WALLET
+              + " allowances");
+    }
+  }
+
+  AllowanceTerms issueWithinCap(IssueCappedAllowance command, ShardFormat format) {
+    // A wallet answers a refusal for the cap by unloading, which is in vain if it is frozen.
+    if (format.isAtLeast(EntryFormat.V5)) {
+      requireIssuable(command.wallet());
+    }
     IssueAllowance.Parameters request = command.issue().parameters();
     long escrow = getEscrow(command.wallet());
     if (request.ceiling() > command.maxEscrow() - escrow) {

@@ -58,6 +58,9 @@ final class Reimbursements {
         CappedTotal.read(rows, Table.REFUND_TOTAL.createKey(event.paymentId()), paymentAmount);
     refunds.requireRemaining(event.amount(), "refunds of this payment");
     moveMoney(event, record, event.recipient());
+    if (event.amount() == refunds.getRemaining()) {
+      Declines.deleteDecline(rows, event.wallet(), event.paymentId());
+    }
     return new Refund.Result(refunds.add(event.amount()), event.timeMillis());
   }
 

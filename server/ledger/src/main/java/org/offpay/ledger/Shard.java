@@ -1,5 +1,7 @@
 package org.offpay.ledger;
 
+import org.offpay.ledger.api.query.ListDeclines;
+import org.offpay.ledger.api.command.RecordDecline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -275,7 +277,7 @@ final class Shard {
                 command, () -> allowances.issue(command.wallet(), command.parameters())));
     handlers.add(
         IssueCappedAllowance.class,
-        command -> requests.applyOnce(command.issue(), () -> allowances.issueWithinCap(command)));
+        command -> requests.applyOnce(command.issue(), () -> allowances.issueWithinCap(command, format)));
     handlers.add(
         RecordRefusal.OfAllowance.class,
         command -> requests.refuse(command, command.wallet(), command.authorization()));
@@ -319,6 +321,9 @@ final class Shard {
         });
     handlers.add(RefundById.class, refunds::refund);
     handlers.add(HoldRefund.class, refunds::holdRefund);
+    Declines declines = new Declines(rows, wallets, devices);
+    handlers.add(RecordDecline.class, declines::recordDecline);
+    handlers.add(ListDeclines.class, declines::listDeclines);
     handlers.add(RecordRefusal.OfRefundById.class, command -> refunds.refuse(command, false));
     handlers.add(
         RecordRefusal.OfRepeatedRefund.class, command -> refunds.refuse(command.attempt(), true));

@@ -84,6 +84,8 @@ enum Table {
   DEVICE_NAME(38),
   /** Wallet, name: marks a name that was revoked before any device had it. */
   RESERVED_DEVICE_NAME(39),
+  /** Wallet, payment id: the {@code RecordDecline}, until the payment is refunded in full. */
+  DECLINE(90),
   /** Consumer name: the refusal of every later {@code SetFeedCursor}. */
   CLOSED_CONSUMER(40),
   /** Digest of a key replacement, or of a wallet and a device name: the refusal. */

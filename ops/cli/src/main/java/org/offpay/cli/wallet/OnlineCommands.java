@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
 import org.offpay.api.ApiJson;
@@ -15,10 +16,12 @@ import org.offpay.api.history.EventType;
 import org.offpay.api.history.StatementEntry;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.wallet.AllowanceRequest;
+import org.offpay.api.wallet.Decline;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.api.wallet.RefundResult;
 import org.offpay.cli.common.DebitCall;
 import org.offpay.protocol.Allowance;
+import org.offpay.protocol.DisplayNames;
 import org.offpay.protocol.PaymentId;
 import org.offpay.relay.Relay;
 import org.offpay.sdk.OffpayPhone;
@@ -184,15 +187,34 @@ final class OnlineCommands {
           int uploadedCount,
           List<PaymentOutput> decidedPayments,
           int pendingCount,
-          String resumedWrite) {}
+          String resumedWrite,
+          List<Decline> deviceDeclines) {}
       output.printResult(
-          new Result(uploadedCount, PaymentOutput.ofAll(decided), pendingCount, resumedWrite),
+          new Result(
+              uploadedCount,
+              PaymentOutput.ofAll(decided),
+              pendingCount,
+              resumedWrite,
+              result.deviceDeclines()),
           new WalletText(wallet.getCurrency()).describePayments(decided)
               + (result.resumedWrite() == SyncResult.ResumedWrite.NONE
                   ? ""
                   : "Interrupted load or refund: " + resumedWrite + "\n")
+              + describeDeclines(wallet.getCurrency(), result.deviceDeclines())
               + "Packets uploaded: %d. Own payments pending: %d."
                   .formatted(uploadedCount, pendingCount));
+    }
+
+    private static String describeDeclines(Currency currency, List<Decline> declines) {
+      return declines.stream()
+          .map(
+              decline ->
+                  "Device %s declined a payment that settled. To be refunded: %s of payment %s%n"
+                      .formatted(
+                          DisplayNames.sanitize(decline.deviceName()),
+                          currency.formatAmount(decline.refundDue()),
+                          decline.paymentId()))
+          .collect(Collectors.joining());
     }
   }
 

@@ -8,6 +8,9 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
+import org.offpay.api.wallet.Decline;
+import org.offpay.api.wallet.DeclinePage;
+import org.offpay.api.wallet.DeclineRequest;
 import org.offpay.api.wallet.RefundId;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.api.wallet.RefundResult;
@@ -19,6 +22,7 @@ import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.RestoreClaim;
 import org.offpay.ledger.api.command.Debit;
 import org.offpay.ledger.api.command.HoldRefund;
+import org.offpay.ledger.api.command.RecordDecline;
 import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.Refund;
 import org.offpay.ledger.api.command.RefundById;
@@ -26,7 +30,9 @@ import org.offpay.ledger.api.command.RefundInstruction;
 import org.offpay.ledger.api.command.VerifiedAuthorization;
 import org.offpay.ledger.api.query.CheckRevokedKey;
 import org.offpay.ledger.api.query.ListAllowances;
+import org.offpay.ledger.api.query.ListDeclines;
 import org.offpay.ledgerclient.LedgerClient;
+import org.offpay.protocol.DeviceId;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Payment;
 import org.offpay.protocol.PaymentId;
@@ -38,6 +44,8 @@ import org.offpay.transport.Futures;
  * caps the total.
  */
 public final class PaymentRefunds {
+  private static final int MAX_DECLINE_COUNT = 1_000;
+
   private final BankContext bank;
   private final LedgerClient ledger;
   private final Payments payments;
@@ -102,6 +110,65 @@ public final class PaymentRefunds {
                     ? ledger.callHomeShard(wallet, new HoldRefund(instruction))
                     : CompletableFuture.failedFuture(error))
         .thenApply(paid -> describeRefund(request, paid));
+  }
+
+  /** Lists a sale of the calling device for the wallet's owner to refund. */
+  public CompletableFuture<Decline> reportDecline(
+      AuthenticatedWallet caller, DeclineRequest request) {
+    DeviceRecord device = caller.device();
+    if (device == null) {
+      throw new ApiException(ErrorCode.FORBIDDEN, "the primary key refunds its declines itself");
+    }
+    WalletId wallet = caller.getWallet();
+    PaymentId paymentId = request.paymentId();
+    DeviceId deviceId = DeviceId.of(caller.request().claims().key());
+    return readSettledPayment(
+            wallet, new RefundRequest(request.payer(), request.serial(), paymentId, 1))
+        .thenCompose(
+            payment -> {
+              if (!payment.requestId().getDeviceId().equals(deviceId)) {
+                throw new ApiException(
+                    ErrorCode.FORBIDDEN,
+                    "payment " + paymentId + " is no sale of device " + device.name());
+              }
+              RecordDecline decline =
+                  new RecordDecline(
+                      wallet,
+                      device.name(),
+                      payment.payer(),
+                      payment.serial(),
+                      paymentId.toBytes(),
+                      payment.amount());
+              return ledger
+                  .callHomeShard(wallet, decline)
+                  .thenApply(refundDue -> describeDecline(decline, refundDue));
+            });
+  }
+
+  /** An added device gets only its own. */
+  public CompletableFuture<DeclinePage> listDeclines(AuthenticatedWallet caller) {
+    DeviceRecord device = caller.device();
+    return ledger
+        .callHomeShard(caller.getWallet(), new ListDeclines(caller.getWallet(), MAX_DECLINE_COUNT))
+        .thenApply(
+            result ->
+                new DeclinePage(
+                    result.entries().stream()
+                        .filter(
+                            entry ->
+                                device == null
+                                    || entry.decline().deviceName().equals(device.name()))
+                        .map(entry -> describeDecline(entry.decline(), entry.refundDue()))
+                        .toList()));
+  }
+
+  private static Decline describeDecline(RecordDecline decline, long refundDue) {
+    return new Decline(
+        decline.payer(),
+        decline.serial(),
+        new PaymentId(decline.paymentId()),
+        decline.deviceName(),
+        refundDue);
   }
 
   private static RefundResult describeRefund(RefundRequest request, Refund.Result paid) {

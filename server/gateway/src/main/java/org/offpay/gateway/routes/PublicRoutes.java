@@ -81,6 +81,15 @@ final class PublicRoutes {
             request
                 .verifySignature(bank.context(), verifier)
                 .thenCompose(signed -> refundPayment(bank, request, signed)));
+    routes.addRoute(
+        PublicEndpoints.REPORT_DECLINE,
+        authenticate(
+            bank,
+            verifier,
+            (request, caller) -> bank.refunds().reportDecline(caller, request.parseBody())));
+    routes.addRoute(
+        PublicEndpoints.LIST_DECLINES,
+        authenticate(bank, verifier, (request, caller) -> bank.refunds().listDeclines(caller)));
 
     Function<ApiRequest<Void>, CompletableFuture<StatementPage>> readStatement =
         authenticate(

@@ -1,5 +1,7 @@
 package org.offpay.ledger.api;
 
+import org.offpay.ledger.api.query.ListDeclines;
+import org.offpay.ledger.api.command.RecordDecline;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -179,7 +181,9 @@ public final class ShardCodec {
           MarkNoEarlyWrites.class,
           ReplaceKeyByReference.class,
           CheckNoEarlyWrites.class,
-          ReadNoEarlyWritesMark.class);
+          ReadNoEarlyWritesMark.class,
+          RecordDecline.class,
+          ListDeclines.class);
 
   private static final ClassValue<Class<?>> RESULT_TYPES =
       new ClassValue<>() {

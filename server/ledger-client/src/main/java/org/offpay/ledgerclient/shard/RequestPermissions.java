@@ -1,5 +1,7 @@
 package org.offpay.ledgerclient.shard;
 
+import org.offpay.ledger.api.query.ListDeclines;
+import org.offpay.ledger.api.command.RecordDecline;
 import java.util.Set;
 import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.tls.Identity;
@@ -63,6 +65,8 @@ final class RequestPermissions {
           Refund.class,
           RefundById.class,
           HoldRefund.class,
+          RecordDecline.class,
+          ListDeclines.class,
           RecordRefusal.OfAllowance.class,
           RecordRefusal.OfRefund.class,
           RecordRefusal.OfRefundById.class,

@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.FutureTask;
@@ -28,13 +29,20 @@ import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.Consistency;
+import org.offpay.api.wallet.Decline;
+import org.offpay.api.wallet.DeclineRequest;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.client.ApiClient;
 import org.offpay.client.BankCalls;
 import org.offpay.client.PublicCalls;
+import org.offpay.client.WalletCalls;
 import org.offpay.cluster.config.FileNames;
 import org.offpay.protocol.Payment;
 import org.offpay.protocol.WalletId;
+import org.offpay.protocol.WalletKey;
+import org.offpay.protocol.crypto.PortableCryptoProvider;
+import org.offpay.protocol.crypto.SecretBytes;
+import org.offpay.protocol.crypto.SigningKey;
 import org.offpay.relay.RelayOptions;
 import org.offpay.relay.store.RelayStore;
 import org.offpay.sdk.OffpayPhone;
@@ -143,8 +151,33 @@ class PhoneLibraryTest {
     assertThatThrownBy(() -> till.getOnlineWallet().loadAllowance(AllowanceRequest.of(1)))
         .hasMessageContaining("may not load");
 
-    owner.getOnlineWallet().refundPayment(RefundRequest.of(declinedAtGate, 300));
+    Decline expected =
+        new Decline(
+            declinedAtGate.payer(),
+            declinedAtGate.serial(),
+            declinedAtGate.computeId(),
+            "gate",
+            300);
+    assertThat(owner.synchronize().deviceDeclines()).containsExactly(expected);
+    SigningKey key =
+        PortableCryptoProvider.INSTANCE.importP256Key(SecretBytes.generate(new SecureRandom()));
+    cluster.publicApi.execute(
+        PublicCalls.enrolWallet(addDevice(owner, "other gate", false), WalletKey.of(key)));
+    WalletCalls otherCalls =
+        new WalletCalls(
+            cluster.gateways.bankId(), owner.getWallet().getId(), key, System.currentTimeMillis());
+    assertThat(cluster.publicApi.execute(otherCalls.listDeclines()).declines()).isEmpty();
+    SharedCluster.assertRefused(
+        ErrorCode.FORBIDDEN,
+        () ->
+            cluster.publicApi.execute(otherCalls.reportDecline(DeclineRequest.of(declinedAtGate))));
+
+    owner.getOnlineWallet().refundPayment(RefundRequest.of(declinedAtGate, 100));
+    owner
+        .getOnlineWallet()
+        .refundPayment(owner.synchronize().deviceDeclines().get(0).createRefundRequest());
     gate.synchronize();
+    assertThat(owner.synchronize().deviceDeclines()).isEmpty();
     assertThat(gate.getWallet().getSummary().received().refundDue()).isZero();
 
     sellFor(gate, buyer, 40);

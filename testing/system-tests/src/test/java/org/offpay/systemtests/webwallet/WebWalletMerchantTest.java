@@ -173,6 +173,10 @@ class WebWalletMerchantTest {
     newPhone.tapButtons("Set up my wallet");
     newPhone.assertShows("Today €9.00", "Another phone", "Online");
     newPhone.assertLacks("Not ready for offline use");
+    WalletTab newCustomer = phones.openWithoutWallet();
+    newCustomer.openFragment("code=" + phones.resetKey("Earlier customer"));
+    newCustomer.tapButtons("Set up my wallet");
+    newCustomer.assertShows("Purchases", "Today €9.00", "Replaced seller");
 
     // Release 0.6.0 stored a cursor after the sale, and no record of it.
     phones.disconnectAndReload(newPhone);
@@ -201,7 +205,7 @@ class WebWalletMerchantTest {
     customer.assertShows("Today €9.00 Pending €0.00");
     till.synchronize();
     owner.synchronize();
-    owner.assertShows("Ben");
+    owner.assertShows("Ben cancelled a sale that was paid. Tap to refund €9.00.", "Today €0.00");
 
     till.tapButtons("The owner must refund €9.00. Tap for the code.");
     owner.tapButtons("Scan");

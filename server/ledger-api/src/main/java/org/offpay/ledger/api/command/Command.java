@@ -30,6 +30,7 @@ public sealed interface Command<R> extends ShardRequest<R>
         SetWalletStatus,
         SetOrderedStatus,
         HoldRefund,
+        RecordDecline,
         PutDocument,
         SetShardCount,
         AdvanceExpiry,

@@ -12,6 +12,7 @@ public sealed interface Query<R> extends ShardRequest<R>
         ReadSyncState,
         FindDevice,
         ListDevices,
+        ListDeclines,
         ReadFormerKey,
         CheckRevokedKey,
         ReadStatusCause,
