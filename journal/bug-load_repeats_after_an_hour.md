@@ -1,6 +1,7 @@
 # A load's retry was recognized only by its arguments and an hour
 
 `load_repeats_after_an_hour`. Found by an independent model, reading the manual and journal of 0.6.0.
+Another found `load_after_unload_reports_loaded`, testing the wallet command of 0.7.0 before its release.
 
 **Symptom.** A load that a synchronization had completed was applied again if it was repeated over an hour later, or after a kill
 between the call and its output. Within the hour, the library took a deliberate equal load for the retry and did not say so, and the
@@ -22,7 +23,7 @@ had shown the result.
   and a queued one was sent again. The counter now wins, and a sequence at the bank that is ahead of the database's stops a queued load.
 
 Rejected: keeping the match for ever without reporting it, which answers next week's load with an expired allowance; and an exit code
-of 1 for a repetition, after which a retry loop would load twice.
+of 1 for every repetition, after which a retry loop would load twice. It is 1 only without a reference, if the phone no longer has the amount.
 
 **Test.** The load scenarios of `phone/wallet-scenarios.txt`, `OnlineWalletTest`, and `synchronizeWallet_databaseRestored*` in
 `online.test.js`. The reproduction waits 61 minutes, so it was rerun with the stored answer dated back instead: an escrow of 2000 before, and 1000 now.

@@ -1,4 +1,4 @@
-# A relay's outdated deny list overrides a synchronization
+# A relay's outdated deny list overrode a synchronization
 
 `stale_deny_list_replaces_current`. Found by an independent model, testing the phone libraries of 0.6.0.
 
@@ -10,6 +10,12 @@
 reproduction passed. But an independent model, testing the fixes of the wallets, found `stale_gateway_confirms_old_deny_list`: during a
 shard's outage a gateway serves an old list, so the seller ignored a newer one and accepted a frozen payer. The change was undone.
 
-**Why it stays open.** The wallet needs the date of the gateway's list, which the sync message lacks.
+**Fix.** A sync response over HTTPS carries the date of the gateway's own list, which is old if the list is. The wallet stores that date if
+its checksum is equal, and also the date of a newer equal list from a peer. It ignores lists that are not later. The gateway's date
+is unsigned, so it lapses when the signing key that was current is revoked. The web wallet takes lists only from gateways.
 
-**Test.** The expected failure `stale_deny_list_replaces_current` in `tools/known-issues`.
+**Test.** `DenyListStoreTest`, with a current and an outdated gateway. The reproduction failed before and passes, and
+`stale_gateway_confirms_old_deny_list` still passes.
+
+**Cost.** About 45 bytes in each response with a status over HTTPS. A datagram has no room for the date, so a phone that has never sold
+relies on its last HTTPS status until it synchronizes as a seller.

@@ -22,7 +22,11 @@ export interface Settings {
   };
   denyList: messages.DenyList;
   walletKey: { privateKey: CryptoKey; publicKey: string };
-  /** The key of an enrolment, until that succeeds. */
+  /** The key before the latest enrolment. It signs only the acknowledgements of its own requests. */
+  formerKey: Settings["walletKey"];
+  /** The keys of unfinished enrolments, by the digests of their codes. */
+  stagedKeys: Record<string, Settings["walletKey"]>;
+  /** The key of an unfinished enrolment of release 0.6.0 or earlier. */
   enrolmentKey: Settings["walletKey"];
   /** The first signing key id of each restore epoch that the stored records reflect. */
   appliedEpochs: number[];

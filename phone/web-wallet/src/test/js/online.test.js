@@ -1,10 +1,12 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { removeWallet } from "#web-wallet/wallet/enrolment.js";
+import { enrolWallet, removeWallet } from "#web-wallet/wallet/enrolment.js";
 import { queueLoad } from "#web-wallet/wallet/loads.js";
 import { synchronizeWallet, unloadAllowances } from "#web-wallet/wallet/online.js";
+import { payRequest } from "#web-wallet/wallet/payer.js";
 import { listRefunds, queueRefund } from "#web-wallet/wallet/refunds.js";
 import { listPackets } from "#web-wallet/wallet/relay.js";
+import { cancelRequest, requestPayment } from "#web-wallet/wallet/requests.js";
 import { SyncScheduler } from "#web-wallet/wallet/sync-scheduler.js";
 import { HOUR_MILLIS, OPENING_BALANCE } from "./fake-ledger.js";
 import {
@@ -215,6 +217,59 @@ test("unloadAllowances_restoredDatabase_throwsAndCannotCatchUp", async () => {
   await assert.rejects(unloadAllowances(payer), /no money that it can unload/);
   await assert.rejects(runSale(payer, payee, 1));
   await assert.rejects(unloadAllowances(payer), /no money that it can unload/);
+});
+
+test("enrolWallet_afterFailures_reusesAKeyOnlyForItsCode", async () => {
+  const { simulation, payer } = await startMarket();
+  const { walletId } = await payer.requireSetting("account");
+  const createCode = () => simulation.gateway.createCode({ walletId, displayName: "Ann" });
+  const [first, second] = [createCode(), createCode()];
+  /** @type {string[]} */
+  const keys = [];
+  simulation.network = async (target, { body }, forward) => {
+    if (target !== "/v1/enrolments") return forward();
+    keys.push((await new Response(body).json()).public_key);
+    return Response.json({ code: "unavailable" }, { status: 503 });
+  };
+
+  for (const code of [first, second, first]) await assert.rejects(enrolWallet(payer, code));
+
+  assert.equal(new Set(keys).size, 2);
+  assert.equal(keys.at(-1), keys[0]);
+});
+
+test("enrolWallet_tillAfterARestore_refundsItsCancelledSale", async () => {
+  const { simulation, payer, payee } = await startMarket();
+  const { walletId } = await payee.requireSetting("account");
+  const grant = { walletId, displayName: "Shop", device: { name: "Till", may_refund: true } };
+  const restoreBackup = simulation.gateway.createBackup();
+  const till = await simulation.enrolPhone(grant);
+  const request = await requestPayment(till, 800);
+  await payRequest(payer, request);
+  await cancelRequest(till, request.requestId);
+
+  await restoreBackup();
+  await enrolWallet(till, simulation.gateway.createCode(grant));
+  for (const phone of [payer, till]) await synchronizeWallet(phone);
+
+  assert.equal((await computeTotals(till, "received")).refunded, 800);
+});
+
+test("queueRefund_unscannedSaleThatBecomesAClaim_waitsAndIsPaid", async () => {
+  const simulation = await Simulation.start();
+  const [payer, payee] = [await simulation.enrolPhone(), await simulation.enrolPhone()];
+  const restoreBackup = simulation.gateway.createBackup();
+  await loadMoney(payer, 1000);
+  const { paymentId } = await payRequest(payer, await requestPayment(payee, 800));
+  for (const phone of [payer, payee]) await synchronizeWallet(phone);
+  await queueRefund(payee, paymentId, 800);
+
+  await restoreBackup();
+  for (const phone of [payer, payee]) await synchronizeWallet(phone);
+  simulation.ledger.payClaims();
+  await synchronizeWallet(payee);
+
+  assert.equal((await simulation.getBankAccount(payer)).balance, OPENING_BALANCE);
 });
 
 test("removeWallet_pendingPaymentOrRefund_throws", async () => {

@@ -1,13 +1,14 @@
 /** Setting a wallet up on this phone, and removing it. */
 
-import { encodeHex } from "../protocol/bytes.js";
-import { generateWalletKey } from "../protocol/signatures.js";
+import { encodeHex, encodeUtf8 } from "../protocol/bytes.js";
+import { computeDigest, generateWalletKey } from "../protocol/signatures.js";
 import { decodeIdentity, runOnline, storeBankInfo } from "./bank.js";
-import { callJson } from "./gateway.js";
+import { callJson, GatewayError } from "./gateway.js";
 import { listPendingPayments } from "./payments.js";
 import { WalletError } from "./wallet-error.js";
 
 /** @import * as api from "../../../types/api.js" */
+/** @import { Load, Settings } from "../../../types/schema.js" */
 /** @import { Store } from "./store.js" */
 
 /** Base64url of at least 37 bytes, which start with a version and the wallet's id. */
@@ -35,15 +36,11 @@ export function enrolWallet(store, code) {
       throw new WalletError("This browser has another wallet already.");
     }
     await storeBankInfo(store, /** @type {api.BankInfo} */ (await callJson("/v1/keys")));
-    // The key is stored first, so that the call can be repeated after a lost answer.
-    const walletKey = (await store.getSetting("enrolmentKey")) ?? (await generateWalletKey());
-    await store.commitChanges({ enrolmentKey: walletKey });
-    const body = JSON.stringify({ code, public_key: walletKey.publicKey });
-    const identity = /** @type {api.PayeeIdentity} */ (await callJson("/v1/enrolments", body));
+    const { walletKey, identity } = await enrolKey(store, code);
     await store.runExclusive(async () => {
       const earlier = await store.getSetting("account");
       // A sent load, the open request and each allowance are bound to the earlier key.
-      /** @type {import("../../../types/schema.js").Load | undefined} */
+      /** @type {Load | undefined} */
       const load =
         earlier?.load?.state === "sent"
           ? { state: "interrupted", amount: earlier.load.amount }
@@ -57,14 +54,56 @@ export function enrolWallet(store, code) {
         currentRequestId: undefined,
       };
       const allowances = await store.database.getAll("allowances");
-      await store.commitChanges({ account, walletKey }, (transaction) => [
-        transaction.objectStore("settings").delete("enrolmentKey"),
-        ...allowances.map((record) =>
-          transaction.objectStore("allowances").put({ ...record, isSpendable: false }),
-        ),
-      ]);
+      const formerKey = await store.getSetting("walletKey");
+      await store.commitChanges(
+        { account, walletKey, ...(formerKey && { formerKey }) },
+        (transaction) => [
+          transaction.objectStore("settings").delete("stagedKeys"),
+          ...allowances.map((record) =>
+            transaction.objectStore("allowances").put({ ...record, isSpendable: false }),
+          ),
+        ],
+      );
     });
   });
+}
+
+/**
+ * An added device's sales are on its statement by the id of its key. So it keeps the key if the bank
+ * accepts that, as it does only after a restore that has lost the enrolment.
+ * @param {Store} store
+ * @param {string} code
+ */
+async function enrolKey(store, code) {
+  const sendKey = async (/** @type {Settings["walletKey"]} */ walletKey) => {
+    const body = JSON.stringify({ code, public_key: walletKey.publicKey });
+    const identity = /** @type {api.PayeeIdentity} */ (await callJson("/v1/enrolments", body));
+    return { walletKey, identity };
+  };
+  try {
+    const { device } = (await store.getSetting("account")) ?? {};
+    if (device) return await sendKey(await store.requireSetting("walletKey"));
+  } catch (error) {
+    if (!(error instanceof GatewayError && error.isDefinite)) throw error;
+  }
+  return sendKey(await stageKey(store, code));
+}
+
+/**
+ * Stores the key of `code`, so that the call can be repeated after a lost answer. Any other code gets
+ * a new key, which no earlier copy of the database has.
+ * @param {Store} store
+ * @param {string} code
+ */
+async function stageKey(store, code) {
+  const staged = await store.getSetting("stagedKeys");
+  const digest = await computeDigest(encodeUtf8(code));
+  const key =
+    staged?.[digest] ?? (await store.getSetting("enrolmentKey")) ?? (await generateWalletKey());
+  await store.commitChanges({ stagedKeys: { ...staged, [digest]: key } }, (transaction) => [
+    transaction.objectStore("settings").delete("enrolmentKey"),
+  ]);
+  return key;
 }
 
 /**
@@ -85,6 +124,7 @@ export function removeWallet(store) {
     await store.commitChanges({}, (transaction) => [
       transaction.objectStore("settings").delete("account"),
       transaction.objectStore("settings").delete("walletKey"),
+      transaction.objectStore("settings").delete("formerKey"),
       transaction.objectStore("allowances").clear(),
       transaction.objectStore("requests").clear(),
       transaction.objectStore("payments").clear(),

@@ -82,8 +82,13 @@ export function acceptPayment(store, reply, saleId) {
       "requests",
       saleId ?? known.account.currentRequestId ?? "",
     );
+    const formerKey = await store.getSetting("formerKey");
+    const signer =
+      formerKey?.publicKey === addressed.request.payee.payeeKey
+        ? { ...context.signer, privateKey: formerKey.privateKey }
+        : context.signer;
     return {
-      acknowledgement: await signMessage(context.signer, ACKNOWLEDGEMENT, body, suffix),
+      acknowledgement: await signMessage(signer, ACKNOWLEDGEMENT, body, suffix),
       result: evaluateSale(status, record, sale?.request),
       paymentId,
       saleId: sale?.request.requestId,

@@ -3,7 +3,7 @@
 import { encodeHex, generateBytes } from "../protocol/bytes.js";
 import { callWallet, GatewayError } from "./gateway.js";
 import { formatAmount, sumAmounts } from "./money.js";
-import { deriveRecord, getClaimState } from "./payment-record.js";
+import { deriveRecord, isClaimable } from "./payment-record.js";
 import { WalletError } from "./wallet-error.js";
 
 /** @import { PaymentRecord, RefundRecord } from "../../../types/schema.js" */
@@ -116,7 +116,7 @@ async function decideRefund(store, refund) {
     return source && sendRefund(store, source, refund, true);
   }
   if (record?.state === "settled") return sendRefund(store, record.payment, refund);
-  return record?.state === "rejected" && getClaimState(record) !== "filed"
+  return record?.state === "rejected" && !isClaimable(record)
     ? { ...refund, state: "refused", reason: "The sale did not settle." }
     : undefined;
 }

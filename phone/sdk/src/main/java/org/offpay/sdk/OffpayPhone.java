@@ -106,7 +106,10 @@ public final class OffpayPhone {
             carrier.verdictCount > 0 || !hasUndecidedPackets(), carrier.retryAfter);
         carrier.decidedPayments.addAll(result.decidedPayments());
         return new SyncResult(
-            carrier.decidedPayments, result.resumedWrite(), result.refundRefusals(), result.deviceDeclines());
+            carrier.decidedPayments,
+            result.resumedWrite(),
+            result.refundRefusals(),
+            result.deviceDeclines());
       } catch (IOException | ApiException e) {
         backoff.recordFailure(e);
         throw e;

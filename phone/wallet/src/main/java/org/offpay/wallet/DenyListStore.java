@@ -3,11 +3,30 @@ package org.offpay.wallet;
 import java.util.Optional;
 import org.offpay.protocol.AllowanceId;
 import org.offpay.protocol.DenyList;
+import org.offpay.protocol.encoding.ByteReader;
+import org.offpay.protocol.encoding.ByteWriter;
 import org.offpay.protocol.keys.KeyPurpose;
 import org.offpay.wallet.store.StoreTransaction;
 
 /** The latest deny list that the wallet has seen, within one store transaction. */
 record DenyListStore(Device device, StoreTransaction rows) {
+  /**
+   * The latest date at which the bank's list had the stored one's entries, with its signing key.
+   */
+  record Confirmation(long issuedAtMillis, long checksum, int signingKeyId) {
+    static Confirmation readFrom(ByteReader reader) {
+      return new Confirmation(reader.readInt64(), reader.readInt64(), reader.readUint16());
+    }
+
+    byte[] encode() {
+      return new ByteWriter()
+          .writeInt64(issuedAtMillis)
+          .writeInt64(checksum)
+          .writeUint16(signingKeyId)
+          .toBytes();
+    }
+  }
+
   /** Returns the list, unless its signing key has been revoked. */
   Optional<DenyList> findList() {
     return Schema.DENY_LIST
@@ -17,10 +36,48 @@ record DenyListStore(Device device, StoreTransaction rows) {
   }
 
   void addList(DenyList list) {
-    if (list.supersedesList(findList().orElse(null))
-        && Schema.BANK_KEYS.get(rows).verifySignature(device.crypto(), list)) {
+    if (list.getIssuedAtMillis() <= getConfirmedMillis()
+        || !Schema.BANK_KEYS.get(rows).verifySignature(device.crypto(), list)) {
+      return;
+    }
+    if (list.supersedesList(findList().orElse(null))) {
       Schema.DENY_LIST.put(rows, list);
     }
+    confirmList(
+        new Confirmation(list.getIssuedAtMillis(), list.getChecksum(), list.signingKeyId()));
+  }
+
+  /** Records the date of a gateway's list, which it does not send if the phone has an equal one. */
+  void confirmGatewayList(long issuedAtMillis, long checksum) {
+    // The date has no signature. It ends with the gateway's key, in case a thief has supplied it.
+    Schema.BANK_KEYS
+        .get(rows)
+        .findCurrentKey(
+            KeyPurpose.SIGNING, new BankClock(device.clock(), rows).estimateTimeMillis())
+        .ifPresent(key -> confirmList(new Confirmation(issuedAtMillis, checksum, key.keyId())));
+  }
+
+  private void confirmList(Confirmation confirmation) {
+    if (confirmation.checksum() == getChecksum()
+        && confirmation.issuedAtMillis() > getConfirmedMillis()) {
+      Schema.DENY_LIST_CONFIRMATION.put(rows, confirmation);
+    }
+  }
+
+  private long getConfirmedMillis() {
+    long issuedAtMillis = findList().map(DenyList::getIssuedAtMillis).orElse(Long.MIN_VALUE);
+    return Schema.DENY_LIST_CONFIRMATION
+        .find(rows)
+        .filter(found -> found.checksum() == getChecksum())
+        .filter(
+            found ->
+                !Schema.BANK_KEYS.get(rows).isRevoked(KeyPurpose.SIGNING, found.signingKeyId()))
+        .map(found -> Math.max(found.issuedAtMillis(), issuedAtMillis))
+        .orElse(issuedAtMillis);
+  }
+
+  long getChecksum() {
+    return findList().map(DenyList::getChecksum).orElse(DenyList.EMPTY_CHECKSUM);
   }
 
   boolean isDenied(AllowanceId allowanceId) {

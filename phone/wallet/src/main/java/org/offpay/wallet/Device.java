@@ -4,6 +4,10 @@ import java.security.SecureRandom;
 import java.time.Clock;
 import java.util.Random;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.offpay.protocol.DeviceId;
+import org.offpay.protocol.RequestId;
+import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.crypto.CryptoProvider;
 import org.offpay.protocol.crypto.PortableCryptoProvider;
 import org.offpay.protocol.crypto.SigningKey;
@@ -17,6 +21,8 @@ import org.offpay.wallet.store.WalletStore;
  * @param key the wallet's P-256 key, preferably in secure hardware
  * @param random a {@link SecureRandom} outside simulations
  * @param signingCounter enables unloading and merging allowances
+ * @param formerKey the key before the latest enrolment. It signs only the acknowledgements of its
+ *     own requests, which a payer verifies with no other key.
  */
 public record Device(
     WalletStore store,
@@ -24,7 +30,19 @@ public record Device(
     CryptoProvider crypto,
     Clock clock,
     Random random,
-    SigningCounter signingCounter) {
+    SigningCounter signingCounter,
+    @Nullable SigningKey formerKey) {
+
+  /** Creates a device without a former key. */
+  public Device(
+      WalletStore store,
+      SigningKey key,
+      CryptoProvider crypto,
+      Clock clock,
+      Random random,
+      SigningCounter signingCounter) {
+    this(store, key, crypto, clock, random, signingCounter, null);
+  }
 
   /** Creates a device without a signing counter. */
   public Device(
@@ -39,7 +57,18 @@ public record Device(
   }
 
   public Device withSigningCounter(SigningCounter counter) {
-    return new Device(store, key, crypto, clock, random, counter);
+    return new Device(store, key, crypto, clock, random, counter, formerKey);
+  }
+
+  public Device withFormerKey(@Nullable SigningKey replacedKey) {
+    return new Device(store, key, crypto, clock, random, signingCounter, replacedKey);
+  }
+
+  /** Returns the key that signed the request {@code id}, or else the current one. */
+  SigningKey selectRequestKey(RequestId id) {
+    return formerKey != null && DeviceId.of(WalletKey.of(formerKey)).equals(id.getDeviceId())
+        ? formerKey
+        : key;
   }
 
   boolean hasSigningCounter() {

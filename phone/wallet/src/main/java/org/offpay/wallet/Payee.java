@@ -61,7 +61,8 @@ final class Payee {
             .orElseGet(() -> decideNewPayment(proof, matchesRequest));
     return new Acceptance(
         payment,
-        Acknowledgement.sign(keys.getBankId(), device.key(), payment, status),
+        Acknowledgement.sign(
+            keys.getBankId(), device.selectRequestKey(payment.requestId()), payment, status),
         status.isAccepted() ? applyCarriedVerdicts(payment.computeId(), carriedVerdicts) : null,
         requests.isSuperseded(payment));
   }

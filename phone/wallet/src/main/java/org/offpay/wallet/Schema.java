@@ -103,6 +103,8 @@ final class Schema {
           TicketBooks.StoredBook::encode,
           TicketBooks.StoredBook::readFrom);
   static final Cell<DenyList> DENY_LIST = new Cell<>(65, DenyList::encode, DenyList::readFrom);
+  static final Cell<DenyListStore.Confirmation> DENY_LIST_CONFIRMATION =
+      new Cell<>(66, DenyListStore.Confirmation::encode, DenyListStore.Confirmation::readFrom);
 
   // For the recovery from a restore of the bank's ledger.
   static final WalletTable<Long, Long> APPLIED_EPOCHS = createSums(80, Schema::encodeLong);

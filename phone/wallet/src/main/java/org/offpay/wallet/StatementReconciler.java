@@ -10,6 +10,9 @@ import org.offpay.api.history.StatementEntry;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.api.wallet.WalletDevice;
+import org.offpay.protocol.DeviceId;
+import org.offpay.protocol.PayeeCertificate;
+import org.offpay.protocol.Payment;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.WalletId;
@@ -48,10 +51,37 @@ record StatementReconciler(Device device, StoreTransaction rows) {
     PaymentHistory history = new PaymentHistory(rows);
     Optional<PaymentRecord> stored = history.findBySubject(payment.payment().computeId());
     if (!stored.isPresent()) {
-      return new Payee(device, rows).storeStatementPayment(payment);
+      Optional<PaymentRecord> sale = new Payee(device, rows).storeStatementPayment(payment);
+      // Each shard has its own order, so a refund can precede its payment.
+      long refundedTotal =
+          Schema.STATEMENT_REFUND_TOTALS.find(rows, payment.payment().computeId()).orElse(0L);
+      return (sale.isPresent() ? sale : createForgottenRecord(payment))
+          .map(record -> history.putPayment(record.withRefundedTotal(refundedTotal)));
     }
     PaymentRecord updated = history.putPayment(stored.get().withStatementEntry());
     return updated.state() == stored.get().state() ? Optional.empty() : Optional.of(updated);
+  }
+
+  /** A store that was restored or reset lacks some of what its key has signed or requested. */
+  private Optional<PaymentRecord> createForgottenRecord(SignedPayment signed) {
+    Payment payment = signed.payment();
+    PayeeCertificate own = Schema.CERTIFICATE.get(rows);
+    WalletId wallet = own.address().wallet();
+    boolean isPayer = payment.payer().equals(wallet);
+    boolean isPayee = payment.payee().wallet().equals(wallet);
+    boolean isOwnKey =
+        isPayer
+            ? payment.payerKey().equals(own.key())
+            : isPayee && payment.requestId().getDeviceId().equals(DeviceId.of(own.key()));
+    if (!isOwnKey) {
+      return Optional.empty();
+    }
+    Direction direction =
+        !isPayer ? Direction.RECEIVED : isPayee ? Direction.UNLOADED : Direction.SENT;
+    return Optional.of(
+        new PaymentHistory(rows)
+            .createRecord(direction, signed, isPayee ? own.displayName() : "")
+            .withStatementEntry());
   }
 
   /** Only a claim is paid from the balance of the payment's own payer. */
@@ -92,7 +122,7 @@ record StatementReconciler(Device device, StoreTransaction rows) {
     // Refunds without an id were sent one after another, so their times differ.
     String refundKey =
         paymentId + " " + (entry.refundId() == null ? entry.timeMillis() : entry.refundId());
-    if (!stored.isPresent() || Schema.STATEMENT_REFUNDS.find(rows, refundKey).isPresent()) {
+    if (Schema.STATEMENT_REFUNDS.find(rows, refundKey).isPresent()) {
       return Optional.empty();
     }
     long total = Schema.STATEMENT_REFUND_TOTALS.find(rows, paymentId).orElse(0L) + entry.amount();

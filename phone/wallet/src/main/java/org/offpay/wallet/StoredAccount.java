@@ -115,10 +115,11 @@ record StoredAccount(Device device, StoreTransaction rows) {
     if (!stored.isPresent() && Schema.UNANSWERED_WRITE.find(rows).isPresent()) {
       return;
     }
-    putAllowance(
-        stored
-            .orElse(new AllowanceRecord(allowance, 0, 0, false, false))
-            .withBankUsage(allowance, usage.spent(), usage.decidedCount()));
+    storeBankUsage(
+        stored.orElse(new AllowanceRecord(allowance, 0, 0, false, false)),
+        allowance,
+        usage.spent(),
+        usage.decidedCount());
   }
 
   /**
@@ -141,7 +142,7 @@ record StoredAccount(Device device, StoreTransaction rows) {
           }
         }
         if (spentAmount > record.spentAmount() || decidedCount > record.usedSerialCount()) {
-          putAllowance(record.withBankUsage(record.signedAllowance(), spentAmount, decidedCount));
+          storeBankUsage(record, record.signedAllowance(), spentAmount, decidedCount);
         }
       }
     }
@@ -218,6 +219,16 @@ record StoredAccount(Device device, StoreTransaction rows) {
           message.getDomain()
               + " does not verify under bank signing key "
               + message.signingKeyId());
+    }
+  }
+
+  private void storeBankUsage(
+      AllowanceRecord record, SignedAllowance resigned, long spentAmount, int decidedCount) {
+    AllowanceRecord updated = record.withBankUsage(resigned, spentAmount, decidedCount);
+    putAllowance(updated);
+    if (!updated.spendable() && decidedCount > 0) {
+      // The statement has the forgotten payments, but its version does not follow the wallet's own.
+      Schema.STATEMENT_VERSION.delete(rows);
     }
   }
 

@@ -42,10 +42,7 @@ record StoredVersions(Device device, StoreTransaction rows) {
                 signingKeyIds.put(
                     record.getTerms().firstSerial(), record.signedAllowance().signingKeyId()));
     return new WalletVersions(
-        new DenyListStore(device, rows)
-            .findList()
-            .map(DenyList::getChecksum)
-            .orElse(DenyList.EMPTY_CHECKSUM),
+        new DenyListStore(device, rows).getChecksum(),
         WalletVersions.computeDigest(Schema.CERTIFICATE.get(rows).encodeBody()),
         WalletVersions.digestAllowances(signingKeyIds),
         getStatementVersion());

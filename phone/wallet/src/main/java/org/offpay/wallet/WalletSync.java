@@ -243,6 +243,11 @@ final class WalletSync implements SyncHandler {
             new StoredAccount(device, rows).storeIdentity(updates.identity());
           }
           storeStatus(rows, status);
+          Long listMillis = updates.denyListIssuedAtMillis();
+          if (listMillis != null) {
+            new DenyListStore(device, rows)
+                .confirmGatewayList(listMillis, status.versions().denyList());
+          }
         });
     if (updates.allowances() != null) {
       allowances.storeList(updates.allowances(), status.bankTimeMillis());

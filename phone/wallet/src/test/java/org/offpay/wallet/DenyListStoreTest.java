@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.offpay.protocol.AllowanceId;
 import org.offpay.protocol.BankSigner;
 import org.offpay.protocol.DenyList;
@@ -24,6 +26,29 @@ class DenyListStoreTest extends TwoPhoneFixture {
     bank.advanceTime(1);
     payee.online.synchronize();
     payee.wallet.addDenyList(earlier);
+    assertThat(payAndGetStatus()).isEqualTo(AcceptanceStatus.ACCEPTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, ACCEPTED", "2000, ALLOWANCE_DENIED"})
+  void addDenyList_afterASynchronizationWithoutChange_appliesOnlyIfNewerThanTheGateways(
+      long gatewayListAgeMillis, AcceptanceStatus expected) throws IOException {
+    DenyList carried = bank.signer.signDenyList(bank.timeMillis, List.of(allowance.id()));
+    bank.advanceTime(1_000);
+    bank.denyListAgeMillis = gatewayListAgeMillis;
+    payee.online.synchronize();
+
+    payee.wallet.addDenyList(carried);
+
+    assertThat(payAndGetStatus()).isEqualTo(expected);
+  }
+
+  @Test
+  void addDenyList_olderThanAnEqualListFromAPeer_isIgnored() {
+    payee.wallet.addDenyList(bank.signer.signDenyList(2, List.of()));
+
+    payee.wallet.addDenyList(bank.signer.signDenyList(1, List.of(allowance.id())));
+
     assertThat(payAndGetStatus()).isEqualTo(AcceptanceStatus.ACCEPTED);
   }
 

@@ -168,6 +168,22 @@ class OnlineWalletTest extends TwoPhoneFixture {
   }
 
   @Test
+  void synchronize_restoredStores_listWhatTheyForgot() throws IOException {
+    payer.online.synchronize();
+    TestPhone restoredPayer =
+        new TestPhone(bank, "Payer", ((MemoryWalletStore) payer.device.store()).copyStore());
+    TestPhone restoredPayee = new TestPhone(bank, "Payee");
+    payer.payAmount(payee, 300);
+    payee.online.synchronize();
+
+    restoredPayer.online.synchronize();
+    restoredPayee.online.synchronize();
+
+    assertThat(restoredPayer.wallet.getSummary().sent().settled()).isEqualTo(300);
+    assertThat(restoredPayee.wallet.getSummary().received().settled()).isEqualTo(300);
+  }
+
+  @Test
   void synchronize_storeBehindBank_stopsSpendingAllowance() throws IOException {
     payer.payAmount(payee, 100);
     payer.online.synchronize();

@@ -98,6 +98,7 @@ final class TestBank implements AutoCloseable {
   volatile boolean issuesTickets = true;
   volatile boolean opensTickets = true;
   volatile List<AllowanceId> deniedIds = List.of();
+  volatile long denyListAgeMillis;
   volatile String droppedPathSuffix = "";
   final Set<WalletId> frozenWallets = ConcurrentHashMap.newKeySet();
 
@@ -267,7 +268,7 @@ final class TestBank implements AutoCloseable {
   }
 
   DenyList signDenyList() {
-    return signer.signDenyList(timeMillis, deniedIds);
+    return signer.signDenyList(timeMillis - denyListAgeMillis, deniedIds);
   }
 
   PayeeIdentity certifyPayee(WalletId wallet, WalletKey key) {

@@ -47,6 +47,16 @@ final class TestPhone {
   }
 
   TestPhone(TestBank bank, String name, WalletStore store, SigningKey key, SigningCounter counter) {
+    this(bank, name, store, key, counter, null);
+  }
+
+  private TestPhone(
+      TestBank bank,
+      String name,
+      WalletStore store,
+      SigningKey key,
+      SigningCounter counter,
+      SigningKey formerKey) {
     InstantSource time = () -> Instant.ofEpochMilli(bank.timeMillis + clockErrorMillis);
     device =
         new Device(
@@ -55,7 +65,8 @@ final class TestPhone {
             TestBank.CRYPTO,
             time.withZone(ZoneOffset.UTC),
             new Random(bank.random.nextLong()),
-            counter);
+            counter,
+            formerKey);
     wallet =
         Wallet.create(
             device,
@@ -122,7 +133,12 @@ final class TestPhone {
     String name = wallet.getCertificate().displayName();
     bank.resetSequence(wallet.getId());
     return new TestPhone(
-        bank, name, device.store(), deriveKey("new " + name), device.signingCounter());
+        bank,
+        name,
+        device.store(),
+        deriveKey("new " + name),
+        device.signingCounter(),
+        device.key());
   }
 
   /** Encrypts the proof in a reply to this phone to {@code target}, as the payer could. */

@@ -124,7 +124,7 @@ final class TestSyncEndpoint {
       SyncHoldings holdings, SyncSection.Claims claims, SyncStatus status) {
     BankInfo info = bank.getInfo().version() == holdings.bankVersion() ? null : bank.getInfo();
     if (status == null) {
-      return new SyncUpdates(info, null, null, null, null, null);
+      return new SyncUpdates(info, null, null, null, null, null, null);
     }
     WalletVersions held = holdings.versions();
     WalletVersions current = status.versions();
@@ -140,6 +140,13 @@ final class TestSyncEndpoint {
                 Long.parseLong("0" + holdings.statementCursor()),
                 holdings.statementLimit())
             : null;
-    return new SyncUpdates(info, denyList, identity, allowances, statement, null);
+    return new SyncUpdates(
+        info,
+        denyList,
+        bank.signDenyList().getIssuedAtMillis(),
+        identity,
+        allowances,
+        statement,
+        null);
   }
 }

@@ -1,7 +1,5 @@
 package org.offpay.ledger;
 
-import org.offpay.ledger.api.query.ListDeclines;
-import org.offpay.ledger.api.command.RecordDecline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +27,7 @@ import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.command.IssueCappedAllowance;
 import org.offpay.ledger.api.command.PutDocument;
 import org.offpay.ledger.api.command.PutDocumentOnce;
+import org.offpay.ledger.api.command.RecordDecline;
 import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.Refund;
 import org.offpay.ledger.api.command.RefundById;
@@ -49,6 +48,7 @@ import org.offpay.ledger.api.query.FindExternalTransaction;
 import org.offpay.ledger.api.query.FindRegistration;
 import org.offpay.ledger.api.query.GetDocument;
 import org.offpay.ledger.api.query.ListAllowances;
+import org.offpay.ledger.api.query.ListDeclines;
 import org.offpay.ledger.api.query.ListDevices;
 import org.offpay.ledger.api.query.ListEvidence;
 import org.offpay.ledger.api.query.PendingCredits;
@@ -277,7 +277,8 @@ final class Shard {
                 command, () -> allowances.issue(command.wallet(), command.parameters())));
     handlers.add(
         IssueCappedAllowance.class,
-        command -> requests.applyOnce(command.issue(), () -> allowances.issueWithinCap(command, format)));
+        command ->
+            requests.applyOnce(command.issue(), () -> allowances.issueWithinCap(command, format)));
     handlers.add(
         RecordRefusal.OfAllowance.class,
         command -> requests.refuse(command, command.wallet(), command.authorization()));

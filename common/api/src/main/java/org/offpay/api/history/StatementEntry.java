@@ -34,7 +34,7 @@ public record StatementEntry(
         @Nullable DeviceId deviceId,
     @JsonPropertyDescription("Absent for the primary key.") @Nullable String deviceName,
     @JsonPropertyDescription(
-            "Of a payment, or of a claim that was paid to this wallet. Only with signed_payments=true.")
+            "Of a payment, or of a claim that was paid. Only with signed_payments=true.")
         @Nullable SignedPayment signedPayment) {
 
   /** Returns the entry without the names and the device, which {@code event} does not hold. */

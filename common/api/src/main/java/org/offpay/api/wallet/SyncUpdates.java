@@ -10,17 +10,19 @@ import org.offpay.protocol.DenyList;
 /**
  * What a sync response over HTTPS adds for each of the phone's holdings that is outdated.
  *
+ * @param denyListIssuedAtMillis the date of the list whose checksum the status has, sent or not
  * @param allowances the first page
  * @param problem the cause of the response's refusal
  */
 public record SyncUpdates(
     @Nullable BankInfo bank,
     @Nullable DenyList denyList,
+    @Nullable Long denyListIssuedAtMillis,
     @Nullable PayeeIdentity identity,
     @Nullable AllowancePage allowances,
     @Nullable StatementPage statement,
     @Nullable Problem problem) {
-  private static final SyncUpdates NONE = new SyncUpdates(null, null, null, null, null, null);
+  private static final SyncUpdates NONE = new SyncUpdates(null, null, null, null, null, null, null);
 
   public static SyncUpdates decode(byte[] encoded) throws IOException {
     return encoded.length == 0 ? NONE : ApiJson.readResponse(encoded, SyncUpdates.class);

@@ -2,11 +2,14 @@ package org.offpay.cli.wallet;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.offpay.api.ApiException;
 import org.offpay.api.wallet.WalletDevice;
 import org.offpay.client.ApiClient;
 import org.offpay.protocol.BankId;
 import org.offpay.protocol.DisplayNames;
+import org.offpay.wallet.Device;
 import org.offpay.wallet.OnlineWallet;
 import org.offpay.wallet.Wallet;
 import picocli.CommandLine.Command;
@@ -41,7 +44,7 @@ final class EnrolCommand extends WalletSubcommand {
       throw new IllegalArgumentException(
           directoryPath + " already holds a wallet: pass another --directory, or --again");
     }
-    return WalletDirectory.create(directoryPath);
+    return WalletDirectory.create(directoryPath, code);
   }
 
   @Override
@@ -50,9 +53,8 @@ final class EnrolCommand extends WalletSubcommand {
     GatewaySettings settings = gateways.readSettings();
     Wallet wallet;
     try (ApiClient client = settings.createClient()) {
-      wallet = OnlineWallet.enrol(directory.getDevice(), client, bankId, code);
+      wallet = enrolKey(directory, client, bankId);
     }
-    directory.activateNewKey();
     directory.saveGateways(settings);
 
     record Result(String wallet, String displayName, @Nullable WalletDevice device) {}
@@ -65,6 +67,29 @@ final class EnrolCommand extends WalletSubcommand {
             + " "
             + name
             + (device == null ? "" : " as device " + device.name()));
+  }
+
+  /**
+   * An added device's sales are on its statement by the id of its key. So it keeps the key if the
+   * bank accepts that, as it does only after a restore that has lost the enrolment.
+   */
+  private Wallet enrolKey(WalletDirectory directory, ApiClient client, BankId bankId)
+      throws IOException {
+    Optional<Device> added = directory.findAddedDevice();
+    try {
+      if (added.isPresent()) {
+        Wallet wallet = OnlineWallet.enrol(added.get(), client, bankId, code);
+        directory.deleteStagedKeys();
+        return wallet;
+      }
+    } catch (ApiException e) {
+      if (e.isRetryable()) {
+        throw e;
+      }
+    }
+    Wallet wallet = OnlineWallet.enrol(directory.getDevice(), client, bankId, code);
+    directory.activateNewKey();
+    return wallet;
   }
 
   private BankId readBankId() throws IOException {

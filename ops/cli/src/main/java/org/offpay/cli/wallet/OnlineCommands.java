@@ -81,12 +81,16 @@ final class OnlineCommands {
       AllowanceRequest request =
           new AllowanceRequest(currency.parseAmount(amount), serialCount, null, null, null);
       long earlierAmount = wallet.getSummary().computeSpendableAmount();
+      WriteResult<Allowance> loaded;
       try {
-        DebitCall.executeDebit(
-            currency.formatAmount(request.ceiling()),
-            () ->
-                online.loadAllowance(
-                    request, reference, result -> printLoad(wallet, request.ceiling(), result)));
+        loaded =
+            DebitCall.executeDebit(
+                currency.formatAmount(request.ceiling()),
+                () ->
+                    online.loadAllowance(
+                        request,
+                        reference,
+                        result -> printLoad(wallet, request.ceiling(), result)));
       } catch (IOException | ApiException failure) {
         long spendableAmount = wallet.getSummary().computeSpendableAmount();
         if (spendableAmount < earlierAmount) {
@@ -94,6 +98,12 @@ final class OnlineCommands {
               describeSpendable(currency, spendableAmount) + " 'balance' shows where the rest is.");
         }
         throw failure;
+      }
+      if (loaded.isRepetition()
+          && reference == null
+          && wallet.getSummary().computeSpendableAmount() < request.ceiling()) {
+        throw new IllegalArgumentException(
+            "the money of the earlier load is no longer on this phone");
       }
     }
 

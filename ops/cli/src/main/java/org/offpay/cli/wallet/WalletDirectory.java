@@ -2,9 +2,13 @@ package org.offpay.cli.wallet;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
 import org.offpay.api.ApiJson;
@@ -14,6 +18,7 @@ import org.offpay.protocol.DeviceId;
 import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.crypto.PortableCryptoProvider;
 import org.offpay.protocol.crypto.SecretBytes;
+import org.offpay.protocol.crypto.Sha256;
 import org.offpay.protocol.crypto.SigningKey;
 import org.offpay.relay.RelayLimits;
 import org.offpay.relay.RelayOptions;
@@ -24,6 +29,7 @@ import org.offpay.sdk.OffpayPhone;
 import org.offpay.wallet.Device;
 import org.offpay.wallet.OnlineWallet;
 import org.offpay.wallet.Wallet;
+import org.offpay.wallet.WalletException;
 import org.offpay.wallet.store.FileSigningCounter;
 import org.offpay.wallet.store.SigningCounter;
 import org.offpay.wallet.store.SqliteWalletStore;
@@ -31,7 +37,8 @@ import org.offpay.wallet.store.SqliteWalletStore;
 /** The open files of one wallet. Only their owner can read them. */
 final class WalletDirectory implements Closeable {
   private static final String KEY_FILE = "wallet.key";
-  private static final String NEW_KEY_FILE = "wallet.key.new";
+  private static final String STAGED_KEY_PREFIX = "wallet.key.new-";
+  private static final String FORMER_KEY_FILE = "former.key";
   private static final String STORE_FILE = "wallet.db";
   private static final String GATEWAYS_FILE = "gateways.json";
   private static final String RELAY_DIRECTORY = "relay";
@@ -39,6 +46,7 @@ final class WalletDirectory implements Closeable {
   private static final String DEPOT_MARKER_FILE = "depot";
 
   private final Path path;
+  private final Path keyFile;
   private final SqliteWalletStore store;
   private final Device device;
   private @Nullable ApiClient client;
@@ -49,11 +57,14 @@ final class WalletDirectory implements Closeable {
   }
 
   private WalletDirectory(Path path, String keyFileName) throws IOException {
-    SecretBytes scalar = new SecretBytes(Files.readAllBytes(path.resolve(keyFileName)));
+    this.keyFile = path.resolve(keyFileName);
+    SigningKey key = readKey(keyFile);
+    Path formerKeyFile = path.resolve(FORMER_KEY_FILE);
+    SigningKey formerKey = Files.exists(formerKeyFile) ? readKey(formerKeyFile) : null;
     this.path = path;
     this.store = new SqliteWalletStore(path.resolve(STORE_FILE));
-    SigningKey key = PortableCryptoProvider.INSTANCE.importP256Key(scalar);
-    this.device = Device.of(store, key).withSigningCounter(openSigningCounter(key));
+    this.device =
+        Device.of(store, key).withSigningCounter(openSigningCounter(key)).withFormerKey(formerKey);
   }
 
   /** Returns whether an enrolment has finished. Its last step is {@link #saveGateways}. */
@@ -69,22 +80,54 @@ final class WalletDirectory implements Closeable {
     return new WalletDirectory(path, KEY_FILE);
   }
 
-  /** Creates what is missing. An interrupted enrolment must be repeated with the same key. */
-  static WalletDirectory create(Path path) throws IOException {
-    // Every copy of the directory has the key that the bank has just replaced.
-    String keyFileName = isEnrolled(path) ? NEW_KEY_FILE : KEY_FILE;
+  /**
+   * Creates what is missing. An interrupted enrolment must be repeated with the same key, but any
+   * other {@code code} gets a new one, which no earlier copy of the directory has.
+   */
+  static WalletDirectory create(Path path, String code) throws IOException {
+    boolean hasUnfinishedKey = !isEnrolled(path) && Files.exists(path.resolve(KEY_FILE));
+    byte[] codeDigest = Sha256.computeDigest(code.strip().getBytes(StandardCharsets.UTF_8));
+    String keyFileName =
+        hasUnfinishedKey
+            ? KEY_FILE
+            : STAGED_KEY_PREFIX + HexFormat.of().formatHex(codeDigest, 0, 8);
     writeIfAbsent(
         path.resolve(keyFileName), SecretBytes.generate(new SecureRandom()).exposeBytes());
     writeIfAbsent(path.resolve(STORE_FILE), new byte[0]);
     return new WalletDirectory(path, keyFileName);
   }
 
-  /** Replaces the former key, if this enrolment has used a new one. */
+  /** Makes this enrolment's key the wallet's, and deletes every staged key. */
   void activateNewKey() throws IOException {
-    Path newKeyFile = path.resolve(NEW_KEY_FILE);
-    if (isEnrolled(path) && Files.exists(newKeyFile)) {
-      DurableFiles.write(path.resolve(KEY_FILE), Files.readAllBytes(newKeyFile));
-      Files.delete(newKeyFile);
+    Path activeFile = path.resolve(KEY_FILE);
+    if (Files.exists(activeFile) && Files.mismatch(activeFile, keyFile) >= 0) {
+      DurableFiles.write(path.resolve(FORMER_KEY_FILE), Files.readAllBytes(activeFile));
+    }
+    DurableFiles.write(activeFile, Files.readAllBytes(keyFile));
+    deleteStagedKeys();
+  }
+
+  void deleteStagedKeys() throws IOException {
+    try (DirectoryStream<Path> stagedFiles =
+        Files.newDirectoryStream(path, STAGED_KEY_PREFIX + "*")) {
+      for (Path file : stagedFiles) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  /**
+   * Returns the directory's device with its present key, if that is enrolled as an added device.
+   */
+  Optional<Device> findAddedDevice() throws IOException {
+    if (!isEnrolled(path)) {
+      return Optional.empty();
+    }
+    Device present = Device.of(store, readKey(path.resolve(KEY_FILE)));
+    try {
+      return Wallet.open(present).findAddedDevice().map(unused -> present);
+    } catch (WalletException interruptedEnrolment) {
+      return Optional.empty();
     }
   }
 
@@ -179,6 +222,10 @@ final class WalletDirectory implements Closeable {
     } catch (ApiException e) {
       throw new IllegalArgumentException(file + ": " + e.getProblem().detail(), e);
     }
+  }
+
+  private static SigningKey readKey(Path file) throws IOException {
+    return PortableCryptoProvider.INSTANCE.importP256Key(new SecretBytes(Files.readAllBytes(file)));
   }
 
   private static void writeIfAbsent(Path file, byte[] content) throws IOException {

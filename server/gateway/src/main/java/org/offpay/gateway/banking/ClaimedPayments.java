@@ -21,8 +21,9 @@ import org.offpay.protocol.WalletId;
 import org.offpay.transport.Futures;
 
 /**
- * Adds the signed payment, which a feed record has no room for, to the claims that a wallet was
- * paid. A seller who never scanned the payment learns of it in no other way.
+ * Adds the signed payment, which a feed record has no room for, to the claims that a wallet has
+ * paid or was paid. A seller who never scanned the payment, or a payer with an older store, learns
+ * of it in no other way.
  */
 final class ClaimedPayments {
   private static final int MAX_CONCURRENT_READS = 16;
@@ -42,14 +43,11 @@ final class ClaimedPayments {
         new ConcurrentLinkedQueue<>(payouts.stream().map(LedgerEvent::wallet).distinct().toList());
   }
 
-  /** Returns {@code events} of the statement of {@code payee}, with the payments of its claims. */
+  /** Returns {@code events} of one wallet's statement, with the payments of its claims. */
   static CompletableFuture<List<LedgerEvent>> addPayments(
-      BankContext bank, WalletId payee, List<LedgerEvent> events) {
+      BankContext bank, List<LedgerEvent> events) {
     List<LedgerEvent> payouts =
-        events.stream()
-            .filter(
-                event -> event.type() == EventType.COMPENSATION && payee.equals(event.recipient()))
-            .toList();
+        events.stream().filter(event -> event.type() == EventType.COMPENSATION).toList();
     if (payouts.isEmpty() || !bank.isRestored()) {
       return completedFuture(events);
     }

@@ -110,7 +110,7 @@ public final class Statements {
               boolean isTruncated =
                   reachesDeletedRecords(query, scans)
                       && !(isNewestFirst(query) && merged.hasMore());
-              return ClaimedPayments.addPayments(bank, wallet, merged.events())
+              return ClaimedPayments.addPayments(bank, merged.events())
                   .thenCompose(events -> describeEvents.apply(events, unavailableShards))
                   .thenApply(
                       entries ->

@@ -19,17 +19,19 @@ record SectionAnswer(
     @Nullable SyncStatus status,
     @Nullable SyncBalance balance,
     @Nullable DenyList denyList,
+    @Nullable Long denyListIssuedAtMillis,
     @Nullable PayeeIdentity identity,
     @Nullable AllowancePage allowances,
     @Nullable StatementPage statement,
     @Nullable Problem problem) {
-  static final SectionAnswer NONE = new SectionAnswer(null, null, null, null, null, null, null);
+  static final SectionAnswer NONE =
+      new SectionAnswer(null, null, null, null, null, null, null, null);
 
   static final SectionAnswer TIMEOUT =
       refuse(Problem.of(ErrorCode.UNAVAILABLE, "a shard did not answer the section in time"));
 
   static SectionAnswer refuse(Problem problem) {
-    return new SectionAnswer(null, null, null, null, null, null, problem);
+    return new SectionAnswer(null, null, null, null, null, null, null, problem);
   }
 
   @Nullable SyncRefusal createRefusal() {

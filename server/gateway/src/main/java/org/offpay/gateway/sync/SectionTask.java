@@ -54,7 +54,7 @@ record SectionTask(
     if (read == null || holdings == null) {
       return completedFuture(
           new SectionAnswer(
-              read == null ? null : read.status(), balance, null, null, null, null, null));
+              read == null ? null : read.status(), balance, null, null, null, null, null, null));
     }
     SyncHoldings held = holdings;
     CompletableFuture<@Nullable StatementPage> statement =
@@ -71,6 +71,7 @@ record SectionTask(
                         read.status(),
                         balance,
                         read.findDenyListUpdate(held),
+                        read.denyList() == null ? null : read.denyList().getIssuedAtMillis(),
                         reader.findIdentityUpdate(read, held),
                         page,
                         entries,

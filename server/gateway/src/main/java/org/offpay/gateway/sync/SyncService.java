@@ -168,6 +168,7 @@ public final class SyncService {
             : new SyncUpdates(
                     info.filter(known -> lacksBankInfo(request, known)).orElse(null),
                     section.denyList(),
+                    section.denyListIssuedAtMillis(),
                     section.identity(),
                     section.allowances(),
                     section.statement(),

@@ -1,7 +1,5 @@
 package org.offpay.ledger.api;
 
-import org.offpay.ledger.api.query.ListDeclines;
-import org.offpay.ledger.api.command.RecordDecline;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -32,6 +30,7 @@ import org.offpay.ledger.api.command.PayCompensatedClaim;
 import org.offpay.ledger.api.command.PayRestoreClaim;
 import org.offpay.ledger.api.command.PutDocument;
 import org.offpay.ledger.api.command.PutDocumentOnce;
+import org.offpay.ledger.api.command.RecordDecline;
 import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.Refund;
 import org.offpay.ledger.api.command.RefundById;
@@ -59,6 +58,7 @@ import org.offpay.ledger.api.query.FindRegistration;
 import org.offpay.ledger.api.query.GetDocument;
 import org.offpay.ledger.api.query.ListAllowances;
 import org.offpay.ledger.api.query.ListClaims;
+import org.offpay.ledger.api.query.ListDeclines;
 import org.offpay.ledger.api.query.ListDeniedAllowances;
 import org.offpay.ledger.api.query.ListDevices;
 import org.offpay.ledger.api.query.ListEvidence;

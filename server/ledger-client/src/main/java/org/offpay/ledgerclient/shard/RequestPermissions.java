@@ -1,7 +1,5 @@
 package org.offpay.ledgerclient.shard;
 
-import org.offpay.ledger.api.query.ListDeclines;
-import org.offpay.ledger.api.command.RecordDecline;
 import java.util.Set;
 import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.tls.Identity;
@@ -24,6 +22,7 @@ import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.command.IssueCappedAllowance;
 import org.offpay.ledger.api.command.PutDocument;
 import org.offpay.ledger.api.command.PutDocumentOnce;
+import org.offpay.ledger.api.command.RecordDecline;
 import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.Refund;
 import org.offpay.ledger.api.command.RefundById;
@@ -35,6 +34,7 @@ import org.offpay.ledger.api.query.CheckRevokedKey;
 import org.offpay.ledger.api.query.FindDevice;
 import org.offpay.ledger.api.query.GetDocument;
 import org.offpay.ledger.api.query.ListAllowances;
+import org.offpay.ledger.api.query.ListDeclines;
 import org.offpay.ledger.api.query.ListDeniedAllowances;
 import org.offpay.ledger.api.query.ListPayments;
 import org.offpay.ledger.api.query.ListRestoreClaims;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.offpay.systemtests.banking.SharedCluster.assertRefused;
 
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.StreamSupport;
@@ -26,6 +27,7 @@ import org.offpay.api.policy.VersionedPolicy;
 import org.offpay.api.snapshot.AuditResult;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.Consistency;
+import org.offpay.api.wallet.DeclineRequest;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.client.ApiCall;
 import org.offpay.client.BankCalls;
@@ -35,11 +37,14 @@ import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.localcluster.sample.SamplePayer;
 import org.offpay.localcluster.sample.SampleWallet;
 import org.offpay.protocol.Allowance;
+import org.offpay.protocol.DeviceId;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Payment;
+import org.offpay.protocol.RequestId;
 import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.WalletKey;
+import org.offpay.protocol.crypto.SigningKey;
 import org.offpay.systemtests.support.Restores;
 
 /** Builds a valid request for each endpoint around one settled payment of a restored cluster. */
@@ -82,6 +87,8 @@ record EndpointExamples(
       case "getOwnStatementCsv", "getStatementCsv" ->
           createGet(endpoint.path().replace("{wallet}", wallet.toString()), body -> body);
       case "refund" -> calls.refundPayment(RefundRequest.of(payment, 10), 1);
+      case "reportDecline" -> createDeclineCall();
+      case "listDeclines" -> calls.listDeclines();
       case "registerWallet" -> BankCalls.registerWallet(registration);
       case "registerWallets" -> BankCalls.registerWallets(List.of(registration));
       case "findWallet" -> BankCalls.findWallet(payee.name(), Consistency.STRONG);
@@ -149,6 +156,20 @@ record EndpointExamples(
       case "decideOpenWrite" -> BankCalls.decideOpenWrite(openWithdrawal(), true);
       default -> throw new AssertionError("add an example of " + endpoint);
     };
+  }
+
+  private ApiCall<?> createDeclineCall() throws IOException {
+    SigningKey key = SharedCluster.generateKey();
+    cluster.callBank(
+        BankCalls.addDevice(payee.id(), new DeviceRegistration("Gate", false, WalletKey.of(key))));
+    Payment sale =
+        cluster.uploadPayment(
+            payer,
+            payer.createPayment(1, payee, 10).body(),
+            System.currentTimeMillis(),
+            RequestId.generate(DeviceId.of(WalletKey.of(key)), new SecureRandom()),
+            Outcome.SETTLED);
+    return cluster.createCalls(payee.id(), key).reportDecline(DeclineRequest.of(sale));
   }
 
   /** Returns the id of an open write. */

@@ -27,6 +27,9 @@ import org.offpay.systemtests.support.TestCluster;
  * One tab of the web wallet in the viewport of an iPhone SE, operated through what its user sees.
  */
 record WalletTab(Page page) {
+  private static final List<String> HOME_BUTTON_NAMES =
+      List.of("Back", "Done", "Home", "Cancel sale");
+
   /** Opens {@code link} in a new browser profile. */
   static WalletTab openLink(TestBrowser browser, URI link) throws IOException {
     BrowserContext context =
@@ -59,6 +62,10 @@ record WalletTab(Page page) {
   void tapButtons(String... names) {
     for (String name : names) {
       findButton(name).tap();
+      if (HOME_BUTTON_NAMES.contains(name)) {
+        // The app returns home by an asynchronous history traversal, which would abort a reload.
+        assertThat(findButton("Back")).isHidden();
+      }
     }
   }
 
@@ -145,12 +152,6 @@ record WalletTab(Page page) {
     submitLoad(amount);
     assertShows("Loaded");
     tapButtons("Done");
-    waitForHomeScreen();
-  }
-
-  /** The app returns home by an asynchronous history traversal, which would abort a reload. */
-  void waitForHomeScreen() {
-    findButton("Sell").waitFor();
   }
 
   void submitLoad(String amount) {

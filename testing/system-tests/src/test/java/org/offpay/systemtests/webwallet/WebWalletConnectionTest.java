@@ -66,7 +66,7 @@ class WebWalletConnectionTest {
     customer.assertShows("Loading €30.00", "It finishes by itself");
     customer.saveScreenshot("loading");
     customer.tapButtons("Home");
-    customer.assertShows("€90.00 will be ready when the load has finished");
+    customer.assertShows("Loading: €30.00", "Ready to spend €60.00");
     customer.saveScreenshot("loading-home");
     customer.tapButtons("Load");
 

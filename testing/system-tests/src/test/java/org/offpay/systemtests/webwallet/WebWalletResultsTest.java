@@ -78,7 +78,6 @@ class WebWalletResultsTest {
     seller.tapButtons("Wallet", "Limit per customer: none", "5", "0", "Set limit");
     seller.assertShows("Limit per customer: €50.00");
     seller.tapButtons("Back");
-    seller.waitForHomeScreen();
     phones.disconnectAndReload(seller);
     // A rejection that a relay brings comes without the deny list.
     seller.queryDatabase("database.delete('settings', 'denyList')");
