@@ -11,6 +11,7 @@ import java.util.stream.StreamSupport;
 import org.offpay.api.ApiException;
 import org.offpay.api.Endpoint;
 import org.offpay.api.ErrorCode;
+import org.offpay.api.PublicEndpoints;
 import org.offpay.api.Validation;
 import org.offpay.api.bank.AccountStatus;
 import org.offpay.api.bank.DeviceRegistration;
@@ -49,11 +50,20 @@ import org.offpay.systemtests.support.Restores;
 
 /** Builds a valid request for each endpoint around one settled payment of a restored cluster. */
 record EndpointExamples(
-    SharedCluster cluster, SamplePayer payer, SampleWallet payee, Payment payment) {
+    SharedCluster cluster,
+    SamplePayer payer,
+    SampleWallet payee,
+    Payment payment,
+    SigningKey gateKey) {
   static EndpointExamples create(SharedCluster cluster) throws IOException {
     SamplePayer payer = cluster.test.createPayer(1);
     SampleWallet payee = cluster.createFundedWallet(2, 500);
-    return new EndpointExamples(cluster, payer, payee, cluster.settlePayment(payer, 0, payee, 100));
+    return new EndpointExamples(
+        cluster,
+        payer,
+        payee,
+        cluster.settlePayment(payer, 0, payee, 100),
+        SharedCluster.generateKey());
   }
 
   ApiCall<?> createExample(Endpoint<?, ?> endpoint) throws IOException {
@@ -159,17 +169,31 @@ record EndpointExamples(
   }
 
   private ApiCall<?> createDeclineCall() throws IOException {
-    SigningKey key = SharedCluster.generateKey();
     cluster.callBank(
-        BankCalls.addDevice(payee.id(), new DeviceRegistration("Gate", false, WalletKey.of(key))));
+        BankCalls.addDevice(
+            payee.id(), new DeviceRegistration("Gate", false, WalletKey.of(gateKey))));
     Payment sale =
         cluster.uploadPayment(
             payer,
             payer.createPayment(1, payee, 10).body(),
             System.currentTimeMillis(),
-            RequestId.generate(DeviceId.of(WalletKey.of(key)), new SecureRandom()),
+            RequestId.generate(DeviceId.of(WalletKey.of(gateKey)), new SecureRandom()),
             Outcome.SETTLED);
-    return cluster.createCalls(payee.id(), key).reportDecline(DeclineRequest.of(sale));
+    return cluster.createCalls(payee.id(), gateKey).reportDecline(DeclineRequest.of(sale));
+  }
+
+  /** Only an added device may report a decline. */
+  SigningKey selectKey(Endpoint<?, ?> endpoint) {
+    return endpoint.equals(PublicEndpoints.REPORT_DECLINE) ? gateKey : payee.key();
+  }
+
+  /** Returns the refusal's code if the example has added no gate. */
+  private Object readDeclines() throws IOException {
+    try {
+      return cluster.publicApi.execute(cluster.createCalls(payee.id(), gateKey).listDeclines());
+    } catch (ApiException refusal) {
+      return refusal.getProblem().code();
+    }
   }
 
   /** Returns the id of an open write. */
@@ -230,6 +254,7 @@ record EndpointExamples(
         wallet.keyVersion(),
         wallet.funds().balance(),
         findRegisteredExample(),
+        readDeclines(),
         cluster.callBank(BankCalls.listDevices(payee.id(), null)),
         cluster.callBank(BankCalls.readFeed(null, null, Validation.MAX_BATCH_SIZE)).nextCursor(),
         cluster.callBank(BankCalls.getPolicy()),

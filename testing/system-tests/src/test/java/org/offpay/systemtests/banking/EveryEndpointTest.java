@@ -113,7 +113,7 @@ class EveryEndpointTest {
     SampleWallet payee = examples.payee();
     ApiCall<String> call =
         endpoint.access() == Access.WALLET
-            ? cluster.createCalls(payee.id(), payee.key()).signCall(unsigned, 1)
+            ? cluster.createCalls(payee.id(), examples.selectKey(endpoint)).signCall(unsigned, 1)
             : unsigned;
     // Nodes refuse gateway 2 any request that is not listed for the public role.
     boolean isPublic = endpoint.access() == Access.PUBLIC || endpoint.access() == Access.WALLET;
