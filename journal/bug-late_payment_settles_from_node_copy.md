@@ -6,6 +6,8 @@
 
 **Fix.** Reports no longer decide this. The leader answers every new payment past its deadline with that deadline, and also counts its wall clock, since its confirmed time is stale after an outage. The gateway compares the deadline with the packet's own time of receipt, which a copy now carries. It releases a late packet, and submits any other again in a call that cannot be withheld, as those of 0.6.0 are.
 
+This also ended `copies_replay_one_shard_at_a_time`, which another model found: each copy file had waited 3 s for its report, so 32 shards took 48 to 56 s. They now take 1 s.
+
 **Rejected on paper.** Reporting the copy's time would still admit the gateway's other late packets. A time in each payment needs a request that 0.6.0 nodes cannot parse. The gateway cannot judge alone, because a packet does not hold its deadline.
 
 **What remains.** A packet of unknown age counts as timely: one from the spool of an earlier process, one received before the shard's first answer, and a copy of `unconfirmed`. A spool file has one time, that of its oldest packet.

@@ -6,4 +6,6 @@
 
 **Fix.** An upload is admitted, and stays charged, for at least as many whole packets as it announces in its first three bytes. A packet too short to hold a signed payment still gets its verdict, but is never spooled. Datagrams were bounded already, because each must be as long as its answer.
 
+The same model saw in the code that an upload which still owned packets after its answer kept its request and connection, which nothing charged. It now drops them (`PacketPipelineTest.submitUpload_ownsPacketsAfterAnswer_keepsNoReferenceToSender`).
+
 **Tests.** `UploadHandlerTest.post_manyShortPackets_needRoomForAsManyWholeOnes`, `PacketPipelineTest.submitUpload_senderOfShortPacketHasDisconnected_spoolsOnlyWholePackets`. The script failed before and passes now.

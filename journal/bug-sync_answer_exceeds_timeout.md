@@ -6,4 +6,4 @@
 
 **Fix.** The section also ends 4.5 s after the request.
 
-**Tests.** Only the script covers this timer. It failed before and passes now.
+**Tests.** `SyncServiceTest`, in virtual time. The script failed before and passes now.

@@ -141,18 +141,18 @@ class NodeServerTest {
                 .allMatch(nodeId -> nodes.getStatus(nodeId).topologyVersion() == version));
     SyntheticPayer latePayer = nodes.createPayer(0, 2_000);
     long deadlineMillis = nodes.callShard(0, new ReadShard()).timeMillis() + 2_000;
-    nodes.gateway.callShard(0, new ReportBacklog(0, deadlineMillis - 60_000)).join();
+    nodes.gateway.callShard(0, new ReportBacklog(0, deadlineMillis - 60_000, 0)).join();
     nodes.stopNodes(0);
     waitUntil(() -> nodes.callShard(0, new ReadShard()).timeMillis() > deadlineMillis + 7_000);
 
     assertThat(listOutcomes(nodes.submitPayments(latePayer, payee, 0, 10).join()))
         .containsOnly(Outcome.SETTLED);
     assertThat(readHomeBalance(latePayer.wallet())).isZero();
-    assertThatThrownBy(nodes.gateway.callShard(0, new ReportBacklog(1, Long.MAX_VALUE))::join)
+    assertThatThrownBy(nodes.gateway.callShard(0, new ReportBacklog(1, Long.MAX_VALUE, 0))::join)
         .hasMessageContaining("may not send");
     assertThatThrownBy(nodes.gateway.callShard(0, new AdvanceExpiry(Long.MAX_VALUE, 0))::join)
         .hasMessageContaining("may not send");
-    nodes.gateway.callShard(0, new ReportBacklog(0, deadlineMillis + 1)).join();
+    nodes.gateway.callShard(0, new ReportBacklog(0, deadlineMillis + 1, 0)).join();
     waitUntil(() -> readHomeBalance(latePayer.wallet()) > 0);
     assertThat(listOutcomes(nodes.submitPayments(latePayer, payee, 9, 11).join()))
         .containsExactly(Outcome.SETTLED, Outcome.EXPIRED);

@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import org.offpay.cluster.config.Topology;
 import org.offpay.ledger.api.ReportBacklog;
 import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.ledgerclient.shard.ShardUnavailableException;
@@ -85,6 +86,10 @@ final class BacklogReporter {
 
   private void sendReport(int shard) {
     nextIdleReportMillisByShard.remove(shard);
+    // Read first, so that the backlog is that of this topology or a later one.
+    long gatewaySetHash =
+        ReportBacklog.hashGatewayIds(
+            client.getTopology().gateways().stream().map(Topology.Gateway::id).toList());
     boolean hasBacklog = hasBacklog(shard);
     // Half an interval early, so that the report is due at a whole number of intervals.
     long nextIdleReportMillis =
@@ -96,7 +101,7 @@ final class BacklogReporter {
         converter.convertToShardTime(
             TimeUnit.NANOSECONDS.toMillis(oldestReceivedAtNanos.applyAsLong(shard)));
     client
-        .call(shard, new ReportBacklog(gatewayId, oldestMillis), TIMEOUT_MILLIS)
+        .call(shard, new ReportBacklog(gatewayId, oldestMillis, gatewaySetHash), TIMEOUT_MILLIS)
         .whenComplete(
             (result, error) -> {
               if (error instanceof ShardUnavailableException failure && !failure.isOverloaded()) {

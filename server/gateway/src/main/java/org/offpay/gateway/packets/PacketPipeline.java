@@ -335,12 +335,9 @@ public final class PacketPipeline implements AutoCloseable {
         .thenApply(parts -> parts.stream().flatMap(List::stream).toList());
   }
 
-  /** Reads the uploads first, because a packet leaves them only once it is in the spool. */
+  /** Reads the uploads, the spool and the copies in the order in which they take over a packet. */
   private long findOldestReceivedAtNanos(int shard) {
     long nowNanos = scheduler.getNowNanos();
-    if (copies.holdsExpiry(shard)) {
-      return nowNanos - Spool.UNKNOWN_AGE_NANOS;
-    }
     long oldestNanos;
     synchronized (this) {
       oldestNanos =
@@ -350,9 +347,11 @@ public final class PacketPipeline implements AutoCloseable {
         nowNanos - spool.findOldestReceivedAtNanos(List.of(Partition.REFUSED), nowNanos);
     long ageNanos =
         Math.max(nowNanos - oldestNanos, Math.min(refusedAgeNanos, MAX_REFUSED_HOLD_NANOS));
-    return spool.findOldestReceivedAtNanos(
-        List.of(Partition.UNOPENED, Partition.UNCONFIRMED, new Partition(shard)),
-        nowNanos - ageNanos);
+    long spooledNanos =
+        spool.findOldestReceivedAtNanos(
+            List.of(Partition.UNOPENED, Partition.UNCONFIRMED, new Partition(shard)),
+            nowNanos - ageNanos);
+    return copies.holdsExpiry(shard) ? nowNanos - Spool.UNKNOWN_AGE_NANOS : spooledNanos;
   }
 
   private synchronized List<Upload> copyUploads() {

@@ -61,12 +61,14 @@ final class Upload {
   final Submission submission;
 
   private final PacketPipeline pipeline;
-  private final Sender sender;
   private final AtomicBoolean isAnswered = new AtomicBoolean();
   private final Storage[] storages;
 
   /** Replaces the sender's lease from the answer on. */
   private final ByteBudget.Lease lease;
+
+  /** Replaced after the answer, because it keeps a request and a connection that nobody charges. */
+  private Sender sender;
 
   private SenderState senderState = SenderState.WAITING;
   private int runningAppendCount;
@@ -188,6 +190,7 @@ final class Upload {
       watchRefusal();
     }
     sender.handleResults(results, retryAfterSeconds);
+    sender = (unusedResults, unusedSeconds) -> {};
   }
 
   private void watchRefusal() {

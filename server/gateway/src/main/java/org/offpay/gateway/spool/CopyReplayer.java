@@ -50,10 +50,15 @@ public final class CopyReplayer implements AutoCloseable {
   /** The partitions that each node has listed in all of its answers. */
   private final Map<Integer, Set<Integer>> initialPartitionsByNodeId = new HashMap<>();
 
+  private final Map<Integer, Long> answerNanosByNodeId = new HashMap<>();
+
   /** Whether the nodes may hold copies of packets for which no gateway's spool holds expiry. */
   private boolean isCheckingCopies = true;
 
-  private long silentNodeTimeoutNanos;
+  /** Whether packets are known to be lost, with a disk, a record or a removed gateway. */
+  private boolean areCopiesNeeded;
+
+  private long knownDamageCount;
   private List<Topology.Gateway> knownGateways;
 
   private long firstAnswerNanos;
@@ -68,8 +73,7 @@ public final class CopyReplayer implements AutoCloseable {
     this.spool = spool;
     this.markerFile = markerFile;
     scheduler = client.getScheduler();
-    silentNodeTimeoutNanos =
-        Files.exists(markerFile) ? RESTART_TIMEOUT_NANOS : SILENT_NODE_TIMEOUT_NANOS;
+    areCopiesNeeded = !Files.exists(markerFile);
     Topology topology = client.getTopology();
     knownGateways = topology.gateways();
     pollCount =
@@ -88,6 +92,11 @@ public final class CopyReplayer implements AutoCloseable {
   /** See {@link RemoteCopies#holdsExpiry}. */
   public boolean holdsExpiry(int shard) {
     detectRemovedGateways();
+    long damageCount = spool.damagedFileCount.get();
+    if (damageCount != knownDamageCount) {
+      knownDamageCount = damageCount;
+      startCheck();
+    }
     List<Integer> partitions = List.of(shard, Partition.UNCONFIRMED.id());
     return isCheckingCopies
         && (awaitsNode()
@@ -111,17 +120,38 @@ public final class CopyReplayer implements AutoCloseable {
     }
     List<Integer> gatewayIds = gateways.stream().map(Topology.Gateway::id).toList();
     if (!knownGateways.stream().map(Topology.Gateway::id).allMatch(gatewayIds::contains)) {
-      isCheckingCopies = true;
-      silentNodeTimeoutNanos = SILENT_NODE_TIMEOUT_NANOS;
-      initialPartitionsByNodeId.clear();
+      startCheck();
     }
     knownGateways = gateways;
+  }
+
+  private void startCheck() {
+    isCheckingCopies = true;
+    areCopiesNeeded = true;
+    initialPartitionsByNodeId.clear();
+  }
+
+  /** The copies that a node listed before it fell silent hold expiry only if they are needed. */
+  private void checkSilence(int nodeId, Set<Integer> partitions) {
+    long nowNanos = scheduler.getNowNanos();
+    if (partitions.isEmpty()
+        || nowNanos - answerNanosByNodeId.getOrDefault(nodeId, nowNanos)
+            < SILENT_NODE_TIMEOUT_NANOS) {
+      return;
+    }
+    if (areCopiesNeeded) {
+      logger.warn("Expiry waits for packet copies on node-{}; start or remove that node", nodeId);
+      answerNanosByNodeId.put(nodeId, nowNanos);
+    } else {
+      partitions.clear();
+    }
   }
 
   private boolean awaitsNode() {
     return initialPartitionsByNodeId.isEmpty()
         || (initialPartitionsByNodeId.size() < client.getTopology().nodes().size()
-            && scheduler.getNowNanos() - firstAnswerNanos < silentNodeTimeoutNanos);
+            && scheduler.getNowNanos() - firstAnswerNanos
+                < (areCopiesNeeded ? SILENT_NODE_TIMEOUT_NANOS : RESTART_TIMEOUT_NANOS));
   }
 
   private void pollNodes() {
@@ -132,8 +162,9 @@ public final class CopyReplayer implements AutoCloseable {
     pollNode(nodeIds.get((int) (pollCount++ % nodeIds.size())), null);
     if (isCheckingCopies) {
       initialPartitionsByNodeId.keySet().retainAll(nodeIds);
+      initialPartitionsByNodeId.forEach(this::checkSilence);
       nodeIds.stream()
-          .filter(nodeId -> !initialPartitionsByNodeId.containsKey(nodeId))
+          .filter(nodeId -> !Set.of().equals(initialPartitionsByNodeId.get(nodeId)))
           .forEach(nodeId -> pollNode(nodeId, null));
       if (!awaitsNode() && initialPartitionsByNodeId.values().stream().allMatch(Set::isEmpty)) {
         isCheckingCopies = false;
@@ -182,6 +213,7 @@ public final class CopyReplayer implements AutoCloseable {
     if (initialPartitionsByNodeId.isEmpty()) {
       firstAnswerNanos = scheduler.getNowNanos();
     }
+    answerNanosByNodeId.put(nodeId, scheduler.getNowNanos());
     initialPartitionsByNodeId
         .computeIfAbsent(nodeId, unused -> new HashSet<>(result.partitions()))
         .retainAll(result.partitions());

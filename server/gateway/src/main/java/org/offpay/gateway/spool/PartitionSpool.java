@@ -302,6 +302,9 @@ final class PartitionSpool {
         files.add(files.indexOf(file), rest);
       }
     }
+    if (content.isDamaged()) {
+      spool.damagedFileCount.incrementAndGet();
+    }
     deleteFile(file);
     writtenDigests.clear();
     synchronized (spool.removalLock) {

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.offpay.gateway.budget.ByteBudget;
@@ -46,6 +47,9 @@ public final class Spool implements AutoCloseable {
 
   /** Held to remove a file, whose packets may just have moved to another partition. */
   final Object removalLock = new Object();
+
+  /** The replayed files that have lost records, whose second copies must then hold expiry. */
+  final AtomicLong damagedFileCount = new AtomicLong();
 
   final Scheduler scheduler;
   final Counter errorCounter;

@@ -123,10 +123,20 @@ public final class SyncService {
     if (token != null) {
       limitWait(timely, DATAGRAM_TIMEOUT_MILLIS, loop);
     } else if (!request.packets().isEmpty()) {
-      limitWait(timely, PacketPipeline.DEFAULT_TIMEOUT_MILLIS, loop);
-      upload.thenRun(() -> limitWait(timely, MAX_VERDICT_DELAY_MILLIS, loop));
+      limitWaitBesidePackets(timely, upload, loop);
     }
     return upload.thenCombine(timely, (done, answer) -> createAnswer(done, answer, reads));
+  }
+
+  /**
+   * Over HTTPS, a section ends at the timeout of its upload, or soon after that has its results.
+   */
+  static void limitWaitBesidePackets(
+      CompletableFuture<SectionAnswer> answer,
+      CompletableFuture<?> upload,
+      ScheduledExecutorService loop) {
+    limitWait(answer, PacketPipeline.DEFAULT_TIMEOUT_MILLIS, loop);
+    upload.thenRun(() -> limitWait(answer, MAX_VERDICT_DELAY_MILLIS, loop));
   }
 
   private CompletableFuture<SectionAnswer> readSection(

@@ -6,6 +6,7 @@ import static org.offpay.protocol.upload.UploadResult.Undecided.PENDING;
 import static org.offpay.protocol.upload.UploadResult.Undecided.RETRY;
 
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -388,6 +389,22 @@ class PacketPipelineTest {
     cluster.commitGate.complete(null);
     assertThat(answer).isEqualTo(new Answer(List.of(RETRY), 0));
     assertThat(spooledBytes).isPositive();
+  }
+
+  @Test
+  void submitUpload_ownsPacketsAfterAnswer_keepsNoReferenceToSender() {
+    cluster.commitGate = new CompletableFuture<>();
+    WeakReference<Object> answer =
+        new WeakReference<>(gateway.startUpload(cluster.createPackets(1, 1), true, 1));
+
+    waitUntil(
+        () -> {
+          System.gc();
+          return answer.get() == null;
+        });
+
+    assertThat(gateway.getUsedUploadRatio()).isPositive();
+    cluster.commitGate.complete(null);
   }
 
   @Test

@@ -11,21 +11,26 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.cluster.config.Address;
 import org.offpay.cluster.config.Topology;
 import org.offpay.gateway.budget.ByteBudget;
+import org.offpay.gateway.simulation.VirtualScheduler;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledgerclient.PacketCopyCall;
 import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.transport.NodeCaller;
+import org.offpay.transport.RpcException;
 import org.offpay.transport.Service;
 
 /** The test is the only node, and lists copies that it never hands out. */
 class CopyReplayerTest implements NodeCaller {
   private volatile List<Integer> copiedPartitions = List.of(0);
+  private final VirtualScheduler virtualScheduler = new VirtualScheduler();
+  private boolean isNodeDown;
   private ShardClient client;
   private CopyReplayer replayer;
 
@@ -53,9 +58,55 @@ class CopyReplayerTest implements NodeCaller {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void holdsExpiry_nodeWithCopiesFallsSilent_holdsBeyond30SecondsOnlyWithNewDisk(
+      boolean isDiskUsed, @TempDir Path directory) throws IOException {
+    if (isDiskUsed) {
+      Files.createFile(directory.resolve("marker"));
+    }
+    startInVirtualTime(directory);
+    isNodeDown = true;
+
+    virtualScheduler.runForSeconds(29);
+    assertThat(replayer.holdsExpiry(0)).isTrue();
+    virtualScheduler.runForSeconds(2);
+    assertThat(replayer.holdsExpiry(0)).isEqualTo(!isDiskUsed);
+  }
+
+  @Test
+  void holdsExpiry_spoolLosesRecords_holdsUntilTheCopiesAreGone(@TempDir Path directory)
+      throws IOException {
+    copiedPartitions = List.of();
+    Spool spool = startInVirtualTime(directory);
+    spool.appendPackets(new Partition(0), List.of(new byte[300]), 0, Spool.Limit.NONE);
+    copiedPartitions = List.of(0);
+    virtualScheduler.runForSeconds(1);
+    assertThat(replayer.holdsExpiry(0)).isFalse();
+    try (var files = Files.newDirectoryStream(directory, "*.spool")) {
+      Files.writeString(files.iterator().next(), "damaged");
+    }
+
+    spool.startReplay(
+        spool.budget,
+        partition -> true,
+        (partition, packets, receivedAtNanos) -> CompletableFuture.completedFuture(List.of()));
+    virtualScheduler.runForSeconds(1);
+
+    assertThat(spool.isEmpty()).isTrue();
+    assertThat(replayer.holdsExpiry(0)).isTrue();
+    copiedPartitions = List.of();
+    virtualScheduler.runForSeconds(2);
+    assertThat(replayer.holdsExpiry(0)).isFalse();
+  }
+
   @Override
   public CompletableFuture<byte[]> call(
       int nodeId, Service service, ByteBuf request, long timeoutMillis) {
+    if (isNodeDown) {
+      return CompletableFuture.failedFuture(
+          new RpcException(RpcException.Reason.UNREACHABLE, "the node is down"));
+    }
     return CompletableFuture.completedFuture(
         Cbor.encode(new PacketCopyCall.Result(copiedPartitions, null)));
   }
@@ -65,6 +116,16 @@ class CopyReplayerTest implements NodeCaller {
 
   @Override
   public void close() {}
+
+  private Spool startInVirtualTime(Path directory) throws IOException {
+    Spool spool = new Spool(directory, 0, new SimpleMeterRegistry(), virtualScheduler, () -> {});
+    spool.budget = ByteBudget.createForHeap();
+    client = new ShardClient(this, virtualScheduler, createTopology(1));
+    replayer = new CopyReplayer(0, client, spool, directory.resolve("marker"));
+    replayer.startPolling(copies -> CompletableFuture.completedFuture(true));
+    virtualScheduler.runForSeconds(1);
+    return spool;
+  }
 
   private void assertShard0IsHeldUntilCopiesAreGone() {
     waitUntil(() -> !holdsExpiry(1));

@@ -1,15 +1,23 @@
 package org.offpay.ledger.api;
 
+import java.util.List;
+
 /**
  * Tells a shard's leader how far expiry may advance as far as one gateway is concerned.
  *
  * @param oldestReceivedAtMillis a lower bound, in the shard's confirmed time, of when the gateway
  *     received or will receive any undecided packet for this shard
+ * @param gatewaySetHash of the gateways that the sender knew, or 0 from releases before 0.7.0
  */
-public record ReportBacklog(int gatewayId, long oldestReceivedAtMillis)
+public record ReportBacklog(int gatewayId, long oldestReceivedAtMillis, long gatewaySetHash)
     implements ShardRequest<ReportBacklog.Result> {
   private static final int MAX_IDLE_REPORTS_PER_SECOND = 12;
   private static final int MAX_IDLE_INTERVAL_SECONDS = 10;
+
+  /** Returns a value that is never 0, and changes whenever a gateway is added or removed. */
+  public static long hashGatewayIds(List<Integer> gatewayIds) {
+    return (gatewayIds.size() + 1L) << Integer.SIZE | Integer.toUnsignedLong(gatewayIds.hashCode());
+  }
 
   /**
    * Returns the interval between the reports of a gateway without a backlog. It grows with the

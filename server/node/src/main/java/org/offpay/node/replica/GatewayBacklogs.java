@@ -18,34 +18,46 @@ final class GatewayBacklogs {
   /** A report that is further ahead of the confirmed time is in another time scale. */
   private static final long MAX_REPORT_LEAD_MILLIS = 2_000;
 
-  private final Map<Integer, Long> oldestMillisByGatewayId = new HashMap<>();
+  private final Map<Integer, ReportBacklog> reportsByGatewayId = new HashMap<>();
   private final Map<Integer, Long> awaitedSinceUptimeMillisByGatewayId = new HashMap<>();
 
   synchronized void recordReport(ReportBacklog report, long confirmedMillis, long uptimeMillis) {
     awaitedSinceUptimeMillisByGatewayId.put(report.gatewayId(), uptimeMillis);
     if (report.oldestReceivedAtMillis() <= confirmedMillis + MAX_REPORT_LEAD_MILLIS) {
-      oldestMillisByGatewayId.put(report.gatewayId(), report.oldestReceivedAtMillis());
+      reportsByGatewayId.put(report.gatewayId(), report);
     }
   }
 
-  /** Returns a time before which the gateway received no undecided packet, or 0. */
-  private long getOldestMillis(int gatewayId) {
-    return oldestMillisByGatewayId.getOrDefault(gatewayId, 0L);
+  /**
+   * Returns a time before which the gateway received no undecided packet, or 0. A report under an
+   * earlier topology may omit the copies of a removed gateway, and one under a later topology shows
+   * that this node may not know all gateways.
+   */
+  private long getOldestMillis(int gatewayId, long gatewaySetHash) {
+    ReportBacklog report = reportsByGatewayId.get(gatewayId);
+    return report != null
+            && (report.gatewaySetHash() == gatewaySetHash || report.gatewaySetHash() == 0)
+        ? report.oldestReceivedAtMillis()
+        : 0;
   }
 
   /** Returns the limit for the entry that the leader proposes at {@code uptimeMillis}. */
   synchronized long computeLimitMillis(List<Integer> gatewayIds, long uptimeMillis) {
+    long gatewaySetHash = ReportBacklog.hashGatewayIds(gatewayIds);
     long limitMillis = Long.MAX_VALUE;
     for (int id : gatewayIds) {
       awaitedSinceUptimeMillisByGatewayId.putIfAbsent(id, uptimeMillis);
-      limitMillis = Math.min(limitMillis, getOldestMillis(id));
+      limitMillis = Math.min(limitMillis, getOldestMillis(id, gatewaySetHash));
     }
     return limitMillis;
   }
 
   /** Returns the gateway with the earliest report, or 0 if there is none. */
   synchronized int findLimitingId(List<Integer> gatewayIds) {
-    return gatewayIds.stream().min(Comparator.comparingLong(this::getOldestMillis)).orElse(0);
+    long gatewaySetHash = ReportBacklog.hashGatewayIds(gatewayIds);
+    return gatewayIds.stream()
+        .min(Comparator.comparingLong(id -> getOldestMillis(id, gatewaySetHash)))
+        .orElse(0);
   }
 
   /** Gateways report only to the leader, so a follower calls this. */

@@ -115,7 +115,7 @@ class GatewayRolesTest {
         List.of(
             client.call(0, new PutDocument("policy", 0, new byte[1])),
             client.call(0, new PutDocument("gateway-1-protocol", 0, new byte[1])),
-            client.call(0, new ReportBacklog(1, Long.MAX_VALUE)))) {
+            client.call(0, new ReportBacklog(1, Long.MAX_VALUE, 0)))) {
       assertThatThrownBy(call::join).hasMessageContaining("may not send");
     }
     EnrolKey replacement =
