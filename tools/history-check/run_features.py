@@ -3,6 +3,7 @@
 
 import argparse
 import re
+import shutil
 import signal
 import sys
 import time
@@ -10,8 +11,8 @@ from contextlib import closing
 from functools import partial
 
 from client import Client
-from cluster import FOLLOWER, SERVERS, Cluster, get_monitoring_port, wait_until
-from conditions import SECOND_US, Fault
+from cluster import FOLLOWER, GATEWAYS, NODES, SERVERS, Cluster, get_monitoring_port, wait_until
+from conditions import SECOND_US, SETTLEMENT_TIMEOUT_US, Fault
 from faults import DURABLE_GATEWAY, FaultInjector
 from feed_check import read_feed, verify_restored_feed
 from operations import Operations
@@ -25,6 +26,7 @@ from workloads import DURATION_S
 ROTATION = ("keys", "rotate", "signing", "sealing", "address")
 FINAL_SHARD_COUNT = 5
 SPOOLED_LIFETIME_S = 10
+PENDING_LIFETIME_S = 20
 
 
 def start_follower(cluster: Cluster) -> None:
@@ -78,6 +80,29 @@ def spool_past_deadline(cluster: Cluster, traffic: Traffic) -> None:
     traffic.operations.recorder.faults.append(fault)
 
 
+def settle_without_gateway(cluster: Cluster, traffic: Traffic) -> None:
+    """A gateway answers `pending` during an outage, loses its disk, and stays down for 30 s."""
+    gateway, operations = GATEWAYS[0], traffic.operations
+    copies = traffic.create_batches(lifetime_s=0) + traffic.create_batches(PENDING_LIFETIME_S)
+    start_us = get_time_us()
+    for node in NODES[:2]:
+        cluster.set_isolated(node, True)
+    traffic.upload_until_pending(gateway, copies)
+    kill_us = get_time_us()
+    cluster.stop_process(gateway, signal.SIGKILL)
+    shutil.rmtree(cluster.directory / gateway / "data")
+    for node in NODES[:2]:
+        cluster.discard_stalled_traffic(node)
+        operations.recorder.faults.append(Fault(node, "partition", start_us, get_time_us()))
+    time.sleep(SETTLEMENT_TIMEOUT_US / SECOND_US + 1)
+    for wallet in traffic.payers[:6] + traffic.payees:
+        operations.read_balance(wallet)
+    cluster.start_server(gateway)
+    cluster.wait_until_ready(gateway)
+    operations.recorder.faults.append(Fault(gateway, "wipe", kill_us, get_time_us()))
+    log_progress(f"{gateway} was wiped after it had answered {len(copies)} packets with `pending`")
+
+
 def change_ledger_without_follower(cluster: Cluster, traffic: Traffic) -> int:
     """Creates keys, a shard, payments and statuses that the backup lacks. Returns its time."""
     wait_for_follower(cluster)
@@ -117,6 +142,8 @@ def run_features(arguments: argparse.Namespace) -> bool:
         injector.cut_links_without_excuse()
         cluster.wait_until_healthy()
         spool_past_deadline(cluster, traffic)
+        cluster.wait_until_healthy()
+        settle_without_gateway(cluster, traffic)
         saved_until_us = change_ledger_without_follower(cluster, traffic)
         traffic.finish()
         is_valid = check_history(operations.recorder)

@@ -5,7 +5,6 @@ import argparse
 import os
 import random
 import sys
-from collections import Counter
 from pathlib import Path
 from typing import Any
 
@@ -16,9 +15,11 @@ from scenario import add_distribution_argument
 from workloads import Scenario
 
 CALIBRATION_UPLOADS_PER_CORE_S = 8000
-CAPACITY_WINDOW_S = 5
+CALIBRATION_DURATION_S = 15
 OVERLOAD_START_S = 5
-OVERLOAD_DURATION_S = 20
+MAX_OVERLOAD_DURATION_S = 30
+# Limits the size of a history, in seconds of the capacity.
+MAX_WORK_S = 100
 TAIL_DURATION_S = 10
 GATEWAY_ACTIONS = ("kill", "pause", "wipe")
 
@@ -40,17 +41,16 @@ def create_scenario(server_cpus: list[int], **fields: Any) -> Scenario:
 
 
 def measure_capacity(distribution: Path, directory: Path, server_cpus: list[int]) -> int:
-    """Returns the highest rate of decisions over CAPACITY_WINDOW_S of a saturating load."""
+    """Returns the mean rate of decisions under a saturating load."""
     directory.mkdir()
     uploads_per_s = CALIBRATION_UPLOADS_PER_CORE_S * len(server_cpus)
-    phases = [{"duration_s": 3 * CAPACITY_WINDOW_S, "uploads_per_s": uploads_per_s}]
+    phases = [{"duration_s": CALIBRATION_DURATION_S, "uploads_per_s": uploads_per_s}]
     scenario = create_scenario(server_cpus, name="capacity", phases=phases)
     record_history(scenario, distribution, directory)
     with (directory / "history.jsonl").open() as lines:
         uploads = parse_history(lines).uploads
-    counts = Counter(upload.decided_us // SECOND_US for upload in uploads if upload.decided_us)
-    windows = (range(second, second + CAPACITY_WINDOW_S) for second in counts)
-    capacity = max(sum(counts[second] for second in item) for item in windows) // CAPACITY_WINDOW_S
+    times_us = [upload.decided_us for upload in uploads if upload.decided_us]
+    capacity = len(times_us) * SECOND_US // (max(times_us) - min(times_us))
     if capacity > 0.9 * uploads_per_s:
         sys.exit(f"{uploads_per_s} uploads/s did not saturate the servers: pass --capacity")
     return capacity
@@ -59,10 +59,11 @@ def measure_capacity(distribution: Path, directory: Path, server_cpus: list[int]
 def create_overload(server_cpus: list[int], capacity: int, factor: int, seed: int) -> Scenario:
     """Two gateway faults and an upload deadline fall into the overload."""
     generator = random.Random(100 * seed + factor)
+    duration_s = min(MAX_OVERLOAD_DURATION_S, MAX_WORK_S // factor)
     faults = [
         {"at_s": at_s, "action": action, "target": "gateway", "count": 1, "duration_s": 3}
         for at_s, action in zip(
-            (OVERLOAD_START_S + generator.randint(4, 8), OVERLOAD_START_S + OVERLOAD_DURATION_S),
+            (OVERLOAD_START_S + generator.randint(3, 6), OVERLOAD_START_S + duration_s),
             generator.sample(GATEWAY_ACTIONS, 2),
             strict=True,
         )
@@ -74,10 +75,10 @@ def create_overload(server_cpus: list[int], capacity: int, factor: int, seed: in
         uplink={"hangup_fraction": 0.1, "datagram_loss_fraction": 0.01},
         phases=[
             {"duration_s": OVERLOAD_START_S, "uploads_per_s": capacity // 4},
-            {"duration_s": OVERLOAD_DURATION_S, "uploads_per_s": factor * capacity},
+            {"duration_s": duration_s, "uploads_per_s": factor * capacity},
             {"duration_s": TAIL_DURATION_S, "uploads_per_s": capacity // 4},
         ],
-        expiring_allowances={"fraction": 0.1, "at_s": OVERLOAD_START_S + OVERLOAD_DURATION_S // 2},
+        expiring_allowances={"fraction": 0.1, "at_s": OVERLOAD_START_S + duration_s // 2},
         faults=faults,
     )
 

@@ -156,28 +156,52 @@ class Traffic:
         with self.snapshot_lock:
             self.operations.take_snapshot()
 
-    def fill_spool(self, cluster: Cluster, gateway: str, lifetime_s: int = 0) -> None:
-        """Isolates the gateway, and leaves payments in its spool that no other gateway gets."""
-        copies = [
+    def create_batches(self, lifetime_s: int) -> list[Copy]:
+        """Returns new payments that the background load does not upload."""
+        return [
             copy
             for payer in self.payers[:6]
             for copy in self.operations.create_payments(payer, self.payees, "valid", lifetime_s)
         ]
+
+    def upload_until_pending(self, gateway: str, copies: list[Copy]) -> None:
+        """Needs the shards of copies to be unavailable to gateway."""
+        index, start_us = GATEWAYS.index(gateway), get_time_us()
+        remaining_copies = copies
+        for _ in generate_attempts(f"`pending` from {gateway}"):
+            remaining_copies = self.operations.attempt_upload(
+                index, remaining_copies, start_us, stops_at_pending=True
+            )
+            if not remaining_copies:
+                break
+        if decided_count := sum(copy.payment.outcome is not None for copy in copies):
+            raise AssertionError(f"{gateway} decided {decided_count} payments without their shard")
+
+    def fill_spool(self, cluster: Cluster, gateway: str, lifetime_s: int = 0) -> None:
+        """Isolates the gateway, and leaves payments in its spool that no other gateway gets.
+
+        An old gateway must answer `pending`. A new one must not, because no node has a copy.
+        """
+        copies = self.create_batches(lifetime_s)
         cluster.set_isolated(gateway, True)
-        start_us = get_time_us()
-        index, spool_directory = GATEWAYS.index(gateway), cluster.directory / gateway / "data/spool"
+        index, start_us = GATEWAYS.index(gateway), get_time_us()
+        if index in self.operations.old_gateways:
+            self.upload_until_pending(gateway, copies)
+            return
         for _ in generate_attempts(f"the spooling at {gateway}"):
-            copies = self.operations.attempt_upload(index, copies, start_us, stops_at_pending=True)
-            # Without a node for the second copy, a gateway spools a packet but answers `retry`.
+            unanswered_copies = self.operations.attempt_upload(
+                index, copies, start_us, stops_at_pending=True
+            )
+            if answered_count := len(copies) - len(unanswered_copies):
+                raise AssertionError(f"isolated {gateway} answered {answered_count} packets")
             content = b""
-            for path in spool_directory.glob("shard-*.spool"):
+            for path in (cluster.directory / gateway).glob("data/spool/shard-*.spool"):
                 with contextlib.suppress(FileNotFoundError):
                     content += path.read_bytes()
             for copy in copies:
-                if copy.intact and copy.packet in content:
+                if copy.packet in content:
                     fields = copy.payment.record.payment_id, index, start_us, get_time_us()
-                    record = Pending(*fields, has_second_copy=False)
-                    self.operations.recorder.add_record(record)
+                    self.operations.recorder.add_record(Pending(*fields, has_second_copy=False))
             copies = [copy for copy in copies if copy.packet not in content]
             if not copies:
                 return
