@@ -37,6 +37,12 @@ public final class DatagramExchange {
   /** Covers the spread of a busy gateway's response times. */
   private static final long MIN_TIMEOUT_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** A later answer shows a pause of the gateway or of the app, not the speed of the path. */
+  private static final long MAX_ROUND_TRIP_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** With a window of 1, the timeouts of the datagrams would add up. */
+  private static final long MAX_DURATION_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private static final int MAX_ATTEMPT_COUNT = 4;
 
   /** A datagram to send now. */
@@ -92,6 +98,7 @@ public final class DatagramExchange {
   private long roundTripNanos;
   private long answeredAtNanos = Long.MIN_VALUE;
   private boolean isStopped;
+  private @Nullable Long deadlineNanos;
 
   /**
    * Encrypts a part of {@code whole} for each route. The first has its section and its request for
@@ -143,6 +150,10 @@ public final class DatagramExchange {
 
   /** Returns the next datagram that is due, or null. A repetition has the same bytes. */
   public @Nullable Transmission pollTransmission(long nowNanos) {
+    if (deadlineNanos == null) {
+      deadlineNanos = nowNanos + MAX_DURATION_NANOS;
+    }
+    isStopped |= nowNanos - deadlineNanos >= 0;
     for (Slot slot : listInWindow()) {
       if (!isStopped
           && slot.attemptCount < MAX_ATTEMPT_COUNT
@@ -161,7 +172,7 @@ public final class DatagramExchange {
 
   /**
    * Returns the time until the next timeout, once {@link #pollTransmission} has returned null. It
-   * is 0 if the exchange is over: all is answered, or the rest has failed.
+   * is 0 if the exchange is over: all is answered, or the rest has failed or is out of time.
    */
   public long getWaitNanos(long nowNanos) {
     long waitNanos = Long.MAX_VALUE;
@@ -171,7 +182,10 @@ public final class DatagramExchange {
         waitNanos = Math.min(waitNanos, delayNanos);
       }
     }
-    return waitNanos == Long.MAX_VALUE ? 0 : waitNanos;
+    if (waitNanos == Long.MAX_VALUE || deadlineNanos == null) {
+      return 0;
+    }
+    return Math.max(0, Math.min(waitNanos, deadlineNanos - nowNanos));
   }
 
   /** Returns null unless {@code received} is an authentic answer to a datagram that awaits one. */
@@ -214,7 +228,8 @@ public final class DatagramExchange {
       return null;
     }
     if (slot.isUnambiguous && slot.gatewayIndex == sourceIndex) {
-      roundTripNanos = Math.max(roundTripNanos, nowNanos - slot.sentAtNanos);
+      roundTripNanos =
+          Math.max(roundTripNanos, Math.min(MAX_ROUND_TRIP_NANOS, nowNanos - slot.sentAtNanos));
     }
     // A datagram may be replayed, and the thief of one key must not follow the phone to the next.
     List<DatagramToken> newTokens =

@@ -237,6 +237,25 @@ class DatagramExchangeTest {
     assertThat(exchange.getWaitNanos(0)).isZero();
   }
 
+  @Test
+  void exchange_oneLateAnswerThenLosses_repeatsSoonAndEndsAfter30Seconds() {
+    DatagramExchange exchange = createExchange(2 * DatagramExchange.PACKETS_PER_DATAGRAM);
+    Transmission first = pollAll(exchange, 0).get(0);
+    long nowNanos = MILLISECONDS.toNanos(20_000);
+    exchange.acceptDatagram(answerDatagram(first, null, 0), first.gatewayIndex(), nowNanos);
+
+    List<Long> repetitionsMillis = new ArrayList<>();
+    for (long waitNanos = -1; waitNanos != 0; nowNanos += waitNanos) {
+      if (!pollAll(exchange, nowNanos).isEmpty()) {
+        repetitionsMillis.add(nowNanos / 1_000_000);
+      }
+      waitNanos = exchange.getWaitNanos(nowNanos);
+    }
+
+    assertThat(repetitionsMillis).containsExactly(20_000L, 26_000L);
+    assertThat(nowNanos).isEqualTo(MILLISECONDS.toNanos(30_000));
+  }
+
   private DatagramExchange createExchange(int packetCount) {
     return createExchange(packetCount, /* destinationCount= */ 1);
   }

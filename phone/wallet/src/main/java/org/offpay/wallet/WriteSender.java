@@ -275,7 +275,14 @@ record WriteSender(
         .findFirst();
   }
 
+  /** A restored store must not send a load whose allowance it would then discard. */
   private Optional<BankWrite> findUnansweredWrite() {
-    return device.store().runTransaction(Schema.UNANSWERED_WRITE::find);
+    return device
+        .store()
+        .runTransaction(
+            rows -> {
+              new RestoreGuard(device).stopSpendingIfRestored(rows);
+              return Schema.UNANSWERED_WRITE.find(rows);
+            });
   }
 }

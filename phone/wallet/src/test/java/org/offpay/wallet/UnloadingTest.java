@@ -36,8 +36,10 @@ class UnloadingTest {
     bank.setDropsAnswers(false);
     payer.device.signingCounter().writeCount(1);
 
+    bank.takeHttpCalls();
     payer.online.synchronize();
 
+    assertThat(bank.takeHttpCalls()).doesNotContain("POST allowances");
     assertThat(payer.wallet.getSummary().computeSpendableAmount()).isZero();
     TestPhone.assertRefused(WalletException.Code.LOAD_OUTCOME_UNKNOWN, () -> payer.loadAmount(500));
   }

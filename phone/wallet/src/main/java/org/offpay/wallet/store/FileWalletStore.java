@@ -59,8 +59,11 @@ public final class FileWalletStore implements WalletStore, Closeable {
   private void compactIfDue() throws IOException {
     if (log.getLengthBytes() > compactionThresholdBytes) {
       byte[] allRows = encodeChanges(rows.copyRows());
-      log.replaceRecords(allRows);
-      setCompactionThreshold(allRows);
+      if (log.tryReplaceRecords(allRows)) {
+        setCompactionThreshold(allRows);
+      } else {
+        compactionThresholdBytes = log.getLengthBytes() + MIN_COMPACTED_FILE_BYTES;
+      }
     }
   }
 

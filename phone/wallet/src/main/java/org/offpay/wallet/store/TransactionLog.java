@@ -42,7 +42,7 @@ final class TransactionLog implements Closeable {
 
   List<byte[]> readRecords() throws IOException {
     if (!Files.exists(file)) {
-      replaceContent(new byte[0]);
+      activateTemporaryFile(writeTemporaryFile(new byte[0]));
     }
     byte[] content = Files.readAllBytes(file);
     try {
@@ -69,9 +69,21 @@ final class TransactionLog implements Closeable {
     }
   }
 
-  void replaceRecords(byte[] body) throws IOException {
+  /**
+   * Returns false, with the log unchanged, if the new file cannot be written, as on a full disk.
+   */
+  boolean tryReplaceRecords(byte[] body) throws IOException {
     requireOpen();
-    replaceContent(encodeRecord(body));
+    long newLengthBytes;
+    try {
+      newLengthBytes = writeTemporaryFile(encodeRecord(body));
+    } catch (IOException e) {
+      // Its space may be what the next transaction needs.
+      boolean unused = getTemporaryFile().toFile().delete();
+      return false;
+    }
+    activateTemporaryFile(newLengthBytes);
+    return true;
   }
 
   @Override
@@ -114,14 +126,23 @@ final class TransactionLog implements Closeable {
     }
   }
 
-  private void replaceContent(byte[] records) throws IOException {
+  private Path getTemporaryFile() {
+    return file.resolveSibling(file.getFileName() + ".tmp");
+  }
+
+  /** Returns the file's length in bytes. */
+  private long writeTemporaryFile(byte[] records) throws IOException {
     byte[] content =
         encodeHeader(HEADER_LENGTH + (long) records.length).writeBytes(records).toBytes();
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    Files.deleteIfExists(temporaryFile);
-    Files.write(temporaryFile, content, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-    lengthBytes = content.length;
+    Files.deleteIfExists(getTemporaryFile());
+    Files.write(
+        getTemporaryFile(), content, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+    return content.length;
+  }
+
+  private void activateTemporaryFile(long newLengthBytes) throws IOException {
+    Files.move(getTemporaryFile(), file, StandardCopyOption.ATOMIC_MOVE);
+    lengthBytes = newLengthBytes;
     try (FileChannel directory = FileChannel.open(requireNonNull(file.getParent()))) {
       directory.force(true);
     }

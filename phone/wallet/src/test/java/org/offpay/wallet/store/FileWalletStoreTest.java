@@ -72,6 +72,24 @@ class FileWalletStoreTest {
   }
 
   @Test
+  void runTransaction_compactionCannotWriteItsFile_keepsAppending() throws IOException {
+    WalletStore expected = new MemoryWalletStore();
+    try (FileWalletStore store = new FileWalletStore(file)) {
+      Files.createDirectories(file.resolveSibling("wallet.tmp/obstacle"));
+      for (int count = 0; count < 100; count++) {
+        long seed = count;
+        store.runTransaction(rows -> changeRows(rows, new Random(seed)));
+        expected.runTransaction(rows -> changeRows(rows, new Random(seed)));
+      }
+    }
+
+    assertThat(Files.size(file)).isGreaterThan(1_500_000);
+    try (FileWalletStore store = new FileWalletStore(file)) {
+      assertThat(scanRows(store)).containsExactlyElementsOf(scanRows(expected));
+    }
+  }
+
+  @Test
   void open_alreadyOpen_isRefused() throws IOException {
     try (FileWalletStore store = new FileWalletStore(file)) {
       assertThatThrownBy(() -> new FileWalletStore(file)).hasMessageContaining("open elsewhere");
