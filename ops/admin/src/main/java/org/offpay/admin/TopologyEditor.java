@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.admin.provision.CertificateAuthority;
@@ -47,6 +48,7 @@ public final class TopologyEditor {
     Node node = ClusterLayout.parseNode(server.index(), spec);
     UnaryOperator<Topology> change = topology -> topology.withNodes(append(topology.nodes(), node));
     writeServer(server, change);
+    revokeEarlierNonMembers(server);
     admin.updateTopology(change);
     return server;
   }
@@ -76,6 +78,7 @@ public final class TopologyEditor {
     UnaryOperator<Topology> change =
         topology -> topology.withGateways(append(topology.gateways(), gateway));
     writeServer(server, change);
+    revokeEarlierNonMembers(server);
     Path serverDirectory = directory.getServerDirectory(server);
     Curve25519Key wrappingKey = KeyFiles.createWrappingKey(serverDirectory);
     KeyFiles.writeInitialRing(
@@ -131,8 +134,9 @@ public final class TopologyEditor {
     List<String> serialNumbers = authority.listSerialNumbers(server.toString());
     Topology current = admin.fetchTopology();
     if (!ServerId.listServers(current).contains(server)
-        && current.isHolderRevoked(server.toString())) {
-      directory.writeTopology(current);
+        && (current.isHolderRevoked(server.toString()) || !serialNumbers.isEmpty())) {
+      revokeNonMembers(List.of(server));
+      directory.writeTopology(admin.fetchTopology());
       RevocationPropagation.waitForNodes(admin.getLedger(), admin.getLedger().getTopologyWatcher());
       return;
     }
@@ -160,6 +164,46 @@ public final class TopologyEditor {
                 .revokeCertificates(serialNumbers)
                 .revokeHolder(server.toString()));
     RevocationPropagation.waitForNodes(admin.getLedger(), admin.getLedger().getTopologyWatcher());
+  }
+
+  /** An interrupted addition leaves a server with credentials outside the topology. */
+  private void revokeEarlierNonMembers(ServerId added) throws IOException {
+    revokeNonMembers(
+        IntStream.range(0, added.index())
+            .mapToObj(index -> new ServerId(added.kind(), index))
+            .toList());
+  }
+
+  /** Revokes those of {@code servers} that the topology lacks, and gives them no later bank key. */
+  private void revokeNonMembers(List<ServerId> servers) throws IOException {
+    Topology topology = admin.fetchTopology();
+    if (!listNonMemberNames(topology, servers).stream().allMatch(topology::isHolderRevoked)) {
+      // The membership is checked again in the update, because an earlier addition may still
+      // commit.
+      admin.updateTopology(
+          latest -> {
+            Topology changed = latest;
+            for (String name : listNonMemberNames(latest, servers)) {
+              changed =
+                  changed.revokeCertificates(authority.listSerialNumbers(name)).revokeHolder(name);
+            }
+            return changed;
+          });
+    }
+    List<String> names = listNonMemberNames(admin.fetchTopology(), servers);
+    KeyOperations keys = new KeyOperations(admin);
+    if (keys.fetchRing().recipients().stream()
+        .anyMatch(recipient -> names.contains(recipient.name()))) {
+      keys.updateRing(editor -> names.forEach(editor::removeGateway));
+    }
+  }
+
+  private static List<String> listNonMemberNames(Topology topology, List<ServerId> servers) {
+    List<ServerId> members = ServerId.listServers(topology);
+    return servers.stream()
+        .filter(server -> !members.contains(server))
+        .map(ServerId::toString)
+        .toList();
   }
 
   /** Finishes an addition that was committed after its command had timed out. */

@@ -58,7 +58,8 @@ public interface RaftGroup<P extends Proposal> extends AutoCloseable {
 
   /**
    * Returns the highest entry format that every member has reported in this leader's term, so that
-   * a rolling upgrade proposes nothing that an older member cannot apply.
+   * a rolling upgrade proposes nothing that an older member cannot apply. An export-only group uses
+   * the latest format of this replica, which excludes older members.
    */
   int getCommonEntryFormat();
 

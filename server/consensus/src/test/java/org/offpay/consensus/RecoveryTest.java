@@ -87,6 +87,23 @@ class RecoveryTest extends ClusterTestBase {
   }
 
   @Test
+  void getCommonEntryFormat_exportOnly_excludesAnAbsentMemberOfAnEarlierRelease()
+      throws IOException {
+    commitOnNodes1And2AndRollBackNode2();
+    int laterFormat = RaftGroup.FIRST_ENTRY_FORMAT + 1;
+    for (TestNode node : List.of(node2, node3)) {
+      node.latestEntryFormat = laterFormat;
+      node.start();
+    }
+
+    cluster.waitUntil(() -> node2.getGroup().grantConsent(RecoveryConsent.EXPORT_ONLY));
+    cluster.commitValues(1);
+
+    assertThat(List.of(node2, node3))
+        .allMatch(node -> node.getGroup().getCommonEntryFormat() == laterFormat);
+  }
+
+  @Test
   void start_allDisksReplaced_doesNotFoundTheGroupAgain() throws IOException {
     cluster.startNodes(3);
     for (TestNode node : cluster.listStartedNodes()) {

@@ -33,6 +33,7 @@ import org.offpay.consensus.leader.MembershipReconciler;
 import org.offpay.consensus.leader.ProgressWatchdog;
 import org.offpay.consensus.network.RequestHeader;
 import org.offpay.consensus.recovery.MemberReport;
+import org.offpay.consensus.recovery.RecoveryRounds;
 import org.offpay.consensus.recovery.StateQuery;
 import org.offpay.consensus.recovery.VoteStore;
 import org.offpay.ledgerclient.shard.ReplicaRole;
@@ -196,6 +197,10 @@ final class ActiveReplica<P extends Proposal> {
 
   int getCommonEntryFormat() {
     int format = latestEntryFormat;
+    if (storage.getVotes().getTerm() >= RecoveryRounds.EXPORT_ONLY_TERM) {
+      // A returning member of release 0.6.0 must fail on the log, because it would serve clients.
+      return format;
+    }
     for (int nodeId : members.getAllIds()) {
       if (nodeId != context.host().nodeId()) {
         format = Math.min(format, followers.getLatestEntryFormat(nodeId, driver.getLeaderTerm()));

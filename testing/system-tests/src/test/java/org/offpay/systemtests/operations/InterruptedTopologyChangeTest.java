@@ -8,10 +8,15 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.offpay.admin.ClusterAdmin;
+import org.offpay.admin.KeyOperations;
 import org.offpay.admin.ServerId;
+import org.offpay.admin.ShardMover;
+import org.offpay.admin.TopologyEditor;
 import org.offpay.admin.provision.ClusterLayout;
 import org.offpay.admin.provision.ClusterProvisioner;
 import org.offpay.cluster.config.Topology;
+import org.offpay.crypto.keyring.Recipient;
+import org.offpay.ledgerclient.document.DocumentWatcher;
 import org.offpay.localcluster.LocalCluster;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.localcluster.network.PortAllocator;
@@ -38,17 +43,36 @@ class InterruptedTopologyChangeTest {
     assertThat(test.runCommand("topology", "add-node", address)).contains("node-3");
     assertThat(admin.getDirectory().readTopology().nodes()).hasSize(4);
     Topology.Shard moving = new Topology.Shard(0, List.of(0, 1, 3), 0, Topology.ShardState.ACTIVE);
-    admin
-        .getLedger()
-        .getTopologyWatcher()
-        .update(topology -> topology.withShards(List.of(moving)))
-        .join();
+    publishPlacement(moving);
+    new ShardMover(admin, progress -> {}).rebalanceShards();
+    assertThat(admin.fetchTopology().getShard(0).replicas()).containsExactly(0, 1, 2);
+
+    publishPlacement(moving);
 
     test.runCommand("topology", "remove", "node-3");
     test.runCommand("topology", "remove", "node-3");
 
     assertThat(admin.fetchTopology().nodes()).isEqualTo(initial.nodes());
     assertThat(admin.fetchTopology().getShard(0).replicas()).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void addGateway_interruptedBeforeItsTopologyUpdate_isUndoneByRepetitionOrRemoval()
+      throws IOException {
+    ClusterAdmin admin = test.getCluster().getAdmin();
+    TopologyEditor editor = new TopologyEditor(admin);
+    String address = ports.allocatePorts(ClusterLayout.GATEWAY_PORT_COUNT).toString();
+    Topology initial = admin.fetchTopology();
+    DocumentWatcher<Topology> watcher = admin.getLedger().getTopologyWatcher();
+    ServerId first = editor.addGateway(address, null);
+    watcher.update(topology -> topology.withGateways(initial.gateways())).join();
+
+    ServerId second = editor.addGateway(address, null);
+    assertRevoked(first);
+
+    watcher.update(topology -> topology.withGateways(initial.gateways())).join();
+    editor.removeServer(second, new ShardMover(admin, progress -> {}), /* discardsSpool= */ false);
+    assertRevoked(second);
   }
 
   @Test
@@ -65,5 +89,23 @@ class InterruptedTopologyChangeTest {
 
     cluster.killServer(ServerId.ofNode(0));
     test.settlePayment(payment);
+  }
+
+  private void assertRevoked(ServerId gateway) {
+    ClusterAdmin admin = test.getCluster().getAdmin();
+    assertThat(admin.fetchTopology().isHolderRevoked(gateway.toString())).isTrue();
+    assertThat(new KeyOperations(admin).fetchRing().recipients())
+        .extracting(Recipient::name)
+        .contains("gateway-0")
+        .doesNotContain(gateway.toString());
+  }
+
+  private void publishPlacement(Topology.Shard shard) {
+    test.getCluster()
+        .getAdmin()
+        .getLedger()
+        .getTopologyWatcher()
+        .update(topology -> topology.withShards(List.of(shard)))
+        .join();
   }
 }
