@@ -13,4 +13,13 @@ wallets' index, and the storage format is unchanged. Each record is still matche
 
 **Test.** `StatementScanTest.readPage_deviceOfABusyWallet_*`, and `readPage_followingNextPosition_*` across an upgrade. The reproduction failed before the fix and passes now.
 
-**Cost and limits.** One more posting for each settled payment. Records from before the upgrade are still filtered, until retention deletes them, and so are statements by `payment_id`.
+**Cost and limits.** One more posting for each settled payment. On each replica, for the posting index alone (2.4 million payments to 20,001 payees, 35% to one
+with 500 gates; three runs on a busy machine):
+
+| Postings | CPU per payment, us | Disk per payment, B |
+|---|--:|--:|
+| Wallet only | 0.10, 0.11, 0.09 | 2.4 |
+| And device, with the request ids of phones | 0.15, 0.24, 0.17 | 6.0 |
+| And device, with wholly random request ids, as `offpay bench` makes them | 1.12, 1.00, 0.94 | 30.9 |
+
+Records from before the upgrade are still filtered, until retention deletes them, and so are statements by `payment_id`.

@@ -6,10 +6,13 @@
 
 **Cause.** A row that summed its neighbours was refused only if its label was on a list.
 
-**Fix.** Two kinds of evidence need no vocabulary. The summed rows share a form of reference, such as `d-` and a number, and this row has another that only such
+**Fix.** Two kinds of evidence need no vocabulary. The summed rows share a form of reference, such as `d-` and a number, and this row has another that mostly such
 sums have. Or the amounts are so varied, for the file's length, that the estimated chance of a coincidence is below 2%.
 
 **Other options.** Refusing every sum of neighbours would refuse most long files of round amounts.
+
+The first version required that every row of the form sums at least two rows. An independent model, testing the fix, found that one group of a single row then hid all
+subtotals (`single_row_group_hides_subtotals`). Such a row now counts as a sum, and the rows of a form decide by majority.
 
 **Test.** `RowAmountsTest.findLinesWithTotals_sumAmongOtherRows_*`.
 

@@ -1,9 +1,8 @@
 package org.offpay.cli.bank;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -49,8 +48,8 @@ final class UnlabelledSubtotals {
         indexes.set(sum.index());
       }
     }
-    indexes.or(findDistinctForms(sums, textForms));
-    indexes.or(findDistinctForms(sums, digitForms));
+    indexes.or(findDistinctForms(sums, textForms, amounts));
+    indexes.or(findDistinctForms(sums, digitForms, amounts));
     return indexes;
   }
 
@@ -87,29 +86,40 @@ final class UnlabelledSubtotals {
     return 2.0 * amounts.size() * divisor.longValue() / mean <= MAX_COINCIDENCE_PROBABILITY;
   }
 
-  /** Returns the rows of each form whose every row sums rows that share another form. */
-  private static BitSet findDistinctForms(List<Sum> sums, IntList forms) {
+  /**
+   * Returns the sums that have a form of subtotals: one of which more rows sum rows of a single
+   * other form than sum nothing.
+   */
+  private static BitSet findDistinctForms(List<Sum> sums, IntList forms, LongList amounts) {
     int[] runStarts = new int[forms.size()];
+    BitSet sumIndexes = new BitSet();
     for (int index = 1; index < runStarts.length; index++) {
-      runStarts[index] =
-          forms.getInt(index) == forms.getInt(index - 1) ? runStarts[index - 1] : index;
-    }
-    BitSet indexes = new BitSet();
-    for (Sum sum : sums) {
-      if (runStarts[sum.toIndex() - 1] <= sum.fromIndex()
-          && forms.getInt(sum.index()) != forms.getInt(sum.fromIndex())) {
-        indexes.set(sum.index());
+      boolean hasSameForm = forms.getInt(index) == forms.getInt(index - 1);
+      runStarts[index] = hasSameForm ? runStarts[index - 1] : index;
+      if (!hasSameForm && amounts.getLong(index) == amounts.getLong(index - 1)) {
+        // Either may be the subtotal of a group of one row.
+        sumIndexes.set(index - 1, index + 1);
       }
     }
-    IntSet exclusiveForms = new IntOpenHashSet(indexes.stream().map(forms::getInt).toArray());
-    for (int index = indexes.nextClearBit(0);
-        index < forms.size();
-        index = indexes.nextClearBit(index + 1)) {
-      exclusiveForms.remove(forms.getInt(index));
+    BitSet evidenceIndexes = new BitSet();
+    for (Sum sum : sums) {
+      sumIndexes.set(sum.index());
+      if (runStarts[sum.toIndex() - 1] <= sum.fromIndex()
+          && forms.getInt(sum.index()) != forms.getInt(sum.fromIndex())) {
+        evidenceIndexes.set(sum.index());
+      }
     }
-    for (int index : indexes.stream().toArray()) {
-      indexes.set(index, exclusiveForms.contains(forms.getInt(index)));
+    Int2IntOpenHashMap scoresByForm = new Int2IntOpenHashMap();
+    evidenceIndexes.stream().forEach(index -> scoresByForm.addTo(forms.getInt(index), 1));
+    for (int index = 0; index < forms.size(); index++) {
+      if (!sumIndexes.get(index) && scoresByForm.containsKey(forms.getInt(index))) {
+        scoresByForm.addTo(forms.getInt(index), -1);
+      }
     }
+    BitSet indexes = new BitSet();
+    sumIndexes.stream()
+        .filter(index -> scoresByForm.get(forms.getInt(index)) > 0)
+        .forEach(indexes::set);
     return indexes;
   }
 }

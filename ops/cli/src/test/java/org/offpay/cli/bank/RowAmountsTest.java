@@ -83,6 +83,8 @@ class RowAmountsTest {
     "70 30 10 20 90, d-1 Razem-2 d-3 d-4 d-5, 2",
     "70 10 20 30 90, 1a 2bc e3 Yhteensä f4, 4",
     "70 10 20 30 5 6 11 90, d-1 d-2 d-3 Toplam-A d-4 d-5 Toplam-B d-6, 4 7",
+    "70 10 20 30 5 5 90, d-1 d-2 d-3 Celkem-1 d-4 Celkem-2 d-5, 4 6",
+    "70 10 20 30 2 6 8 9 4 90, d-1 d-2 d-3 Celkem-1 d-4 d-5 Celkem-2 d-6 Celkem-3 d-7, 4 7",
     "7011 1037 2099 3136 9003, ann ben cid Celkem dan, 4",
     "70 10 20 30 90, d-1 d-2 d-3 d-4 d-5, ''",
     "70 10 20 30 90, ann ben cid dan eve, ''",
