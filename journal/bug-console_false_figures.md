@@ -13,10 +13,13 @@ also fell back to the default policy.
 
 **Fix.** A sum reads "≥" or "–" if some or all of its sources are missing. A shard with a ready node that gives no report has an
 unknown leader, and the node's problem names the certificate as a possible cause. Without a confirmed policy, amounts are minor
-units. The three counters are unchanged, and their labels now say what they count: gateways cannot count distinct rejected
-payments, or time a receipt across a phone's retries.
+units. The first fix only relabelled the three counters, because gateways cannot count distinct payments.
+
+Now each shard counts its unloads and its distinct frauds, and the console asks it. Forged, damaged and late packets leave no record, so
+they are still counted as packets, and labelled so. Gateways count the requests that they answer without a verdict. The console takes each as
+slower than every bucket, so a bound that it shows is true. It cannot time a receipt across a phone's retries, and then shows no percentile.
 
 **Test.** `ConsoleTest`: `checkFailures`, and `console_manyLoadsThenARevokedCertificate_showsTheLiveAllowanceAndNoFalseOutage`.
-The labels and the unconfirmed currency have no test.
+`SettlementTest.readPaymentCounts_*`, `TrafficCountersTest`, and the latency in `ConsoleOutageTest`. The unconfirmed currency has no test.
 
-**Cost.** None in formats or availability.
+**Cost.** Three rows in entry format 5, one written for each unload and fraud, and a query of each shard every 2 s while a console runs.

@@ -18,7 +18,9 @@ had shown the result.
 - `loadAllowance(request)` cannot report one, because it returns only the allowance. It throws `ALREADY_LOADED` if the phone no longer has the
   amount. If it has, the call returns the earlier allowance, as programs for 0.6.0 expect of a retry.
 - A load that an enrolment or a restored store drops, or whose sequence is stale, has an unknown outcome. Its retry says so once.
-- A load that a restore of the ledger has lost is forgotten, or its retry would take effect zero times.
+- A load that a restore of the ledger has lost is forgotten, or its retry would take effect zero times. The first version did that
+  only when it received a new list of allowances. An independent model, testing this fix, found `lost_load_remembered_after_enrolment`: a phone
+  whose key the bank has lost empties its list first, and then gets none. A load now also checks against an unchanged list.
 - The web wallet shows a load's result until it is dismissed. In a restored database, a sent load overwrote the serial counter with 0,
   and a queued one was sent again. The counter now wins, and a sequence at the bank that is ahead of the database's stops a queued load.
 

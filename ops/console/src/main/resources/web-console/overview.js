@@ -39,7 +39,7 @@ export function renderOverview(overview) {
           )
         : nothing
     }
-    <div class="figures">${renderTrafficFigures(overview)} ${renderPaymentTotal(shards)}</div>
+    <div class="figures">${renderTrafficFigures(overview)} ${renderPaymentTotal(overview)}</div>
     <div class="columns">
       ${renderTrafficCharts(overview.samples)} ${renderRejections(overview)}
       ${renderAudits(overview)} ${renderShards(shards, servers)} ${renderServers(servers)}
@@ -51,14 +51,14 @@ function countPayments(shard) {
   return Math.max(0, ...Object.values(shard.replicas).map((replica) => replica.payment_count));
 }
 
-/** @param {Shard[]} shards */
-function renderPaymentTotal(shards) {
-  const total = formatCount(shards.reduce((sum, shard) => sum + countPayments(shard), 0));
-  const isComplete = shards.every((shard) => shard.leader_id !== undefined);
+/** @param {Overview} overview */
+function renderPaymentTotal({ payment_count, counted_shard_count, status }) {
+  const total = formatCount(payment_count);
+  const isComplete = counted_shard_count === status.shards.length;
   return renderFigure(
     "Settled payments",
     isComplete ? total : `≥ ${total}`,
-    "With unloads, since the ledger was created",
+    "Since the ledger was created",
   );
 }
 

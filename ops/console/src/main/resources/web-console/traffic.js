@@ -5,6 +5,7 @@ import { formatCount, formatEnum } from "./format.js";
 import { html } from "./lit-html.js";
 
 const FIGURE_SAMPLE_COUNT = 5;
+const FRAUD_OUTCOMES = ["serial_conflict", "overspend"];
 const REJECTION_CAUSES = {
   serial_conflict: "Serial spent twice",
   overspend: "Above the allowance",
@@ -29,16 +30,18 @@ export function renderTrafficFigures({
   status,
   gateway_count,
   silent_gateway_count,
+  counted_shard_count,
 }) {
   const samples = allSamples.slice(-FIGURE_SAMPLE_COUNT);
-  /** @param {"duration_seconds" | "upload_count" | "payment_count"} field */
+  /** @param {"duration_seconds" | "upload_count" | "payment_count" | "undecided_count"} field */
   const sumField = (field) => samples.reduce((sum, sample) => sum + sample[field], 0);
   const seconds = sumField("duration_seconds");
   /** @param {number} count */
   const formatRate = (count) => (seconds > 0 ? `${formatCount(count / seconds)}/s` : "–");
-  const p99 = findPercentile(sumCounts(samples.map((sample) => sample.latency_buckets)), 0.99);
+  const buckets = sumCounts(samples.map((sample) => sample.latency_buckets));
+  const undecidedCount = sumField("undecided_count");
+  const p99 = findPercentile(buckets, undecidedCount, 0.99);
   const period = `last ${Math.round(seconds)} s`;
-  const leaderCount = status.shards.filter((shard) => shard.leader_id !== undefined).length;
   const uploadRate = formatPartialSum(
     formatRate(sumField("upload_count")),
     gateway_count - silent_gateway_count,
@@ -46,16 +49,18 @@ export function renderTrafficFigures({
   );
   const paymentRate = formatPartialSum(
     formatRate(sumField("payment_count")),
-    leaderCount,
+    counted_shard_count,
     status.shards.length,
   );
   return [
     renderFigure("Uploads", uploadRate, `All copies, ${period}`),
-    renderFigure("New payments", paymentRate, `Settled, with unloads, ${period}`),
+    renderFigure("New payments", paymentRate, `Settled, ${period}`),
     renderFigure(
       "Latency, p99",
       p99 ? `${p99.relation} ${formatCount(p99.boundMillis)} ms` : "–",
-      `Until any answer, even "retry", ${period}`,
+      undecidedCount > 0
+        ? `${formatCount(undecidedCount)} requests got no verdict, ${period}`
+        : `Until the verdict, ${period}`,
     ),
   ];
 }
@@ -78,7 +83,8 @@ export function renderTrafficCharts(samples) {
   const latencies = [99, 50].map((percent) => ({
     label: `p${percent}`,
     values: samples.map(
-      (sample) => findPercentile(sample.latency_buckets, percent / 100)?.boundMillis,
+      (sample) =>
+        findPercentile(sample.latency_buckets, sample.undecided_count, percent / 100)?.boundMillis,
     ),
   }));
   return [
@@ -95,25 +101,26 @@ export function renderTrafficCharts(samples) {
 export function renderRejections({
   samples,
   verdict_counts: totals,
+  status,
   gateway_count,
   silent_gateway_count,
+  counted_shard_count,
 }) {
-  /** @param {number} count */
-  const formatSum = (count) =>
-    formatPartialSum(formatCount(count), gateway_count - silent_gateway_count, gateway_count);
+  /** @type {(count: number, outcome: string) => string} */
+  const formatSum = (count, outcome) =>
+    FRAUD_OUTCOMES.includes(outcome)
+      ? formatPartialSum(formatCount(count), counted_shard_count, status.shards.length)
+      : formatPartialSum(formatCount(count), gateway_count - silent_gateway_count, gateway_count);
   const recent = sumCounts(samples.map((sample) => sample.verdict_counts));
   const rows = Object.entries(REJECTION_CAUSES).map(([outcome, meaning]) => [
     html`${formatEnum(outcome)} <span class="note">${meaning}</span>`,
-    formatSum(recent[outcome] ?? 0),
-    totals[outcome] === undefined ? "–" : formatSum(totals[outcome]),
+    formatSum(recent[outcome] ?? 0, outcome),
+    totals[outcome] === undefined ? "–" : formatSum(totals[outcome], outcome),
   ]);
   return renderCard(
     "Rejections",
-    "Verdicts signed, not payments: a copy can count again",
-    renderTable(
-      { Cause: "text", "Charted period": "number", "Since gateway start": "number" },
-      rows,
-    ),
+    "The first two count each payment once. The rest count packets, since each gateway's start",
+    renderTable({ Cause: "text", "Charted period": "number", Total: "number" }, rows),
   );
 }
 
@@ -128,17 +135,19 @@ function sumCounts(countsList) {
 }
 
 /**
- * Returns the bound of the bucket that holds a percentile, or undefined if there was no request.
+ * Returns the bound of the bucket that holds a percentile, or undefined if that is unknown. A
+ * request without a verdict counts as slower than every bound.
  * @param {Counts} buckets cumulative counts by upper bound in seconds
+ * @param {number} undecidedCount
  * @param {number} fraction
  */
-function findPercentile({ "+Inf": requestCount, ...finiteBuckets }, fraction) {
-  if (!requestCount) {
+function findPercentile({ "+Inf": requestCount, ...finiteBuckets }, undecidedCount, fraction) {
+  if (!requestCount || undecidedCount > (1 - fraction) * requestCount) {
     return undefined;
   }
   const bounds = Object.keys(finiteBuckets);
   const upperBounds = bounds.filter(
-    (bound) => (finiteBuckets[bound] ?? 0) >= fraction * requestCount,
+    (bound) => (finiteBuckets[bound] ?? 0) - undecidedCount >= fraction * requestCount,
   );
   return upperBounds.length > 0
     ? { relation: "≤", boundMillis: 1000 * Math.min(...upperBounds.map(Number)) }

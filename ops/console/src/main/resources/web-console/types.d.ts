@@ -38,6 +38,7 @@ export interface Sample {
   payment_count: number;
   verdict_counts: Counts;
   latency_buckets: Counts;
+  undecided_count: number;
 }
 
 export interface Audit {
@@ -62,6 +63,8 @@ export interface Overview {
   verdict_counts: Counts;
   gateway_count: number;
   silent_gateway_count: number;
+  payment_count: number;
+  counted_shard_count: number;
   currency?: Currency;
   audits: Audit[];
   audits_confirmed: boolean;

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +25,7 @@ import org.offpay.api.snapshot.LatestAudits;
 import org.offpay.cluster.config.Topology;
 import org.offpay.gateway.banking.Audits;
 import org.offpay.gateway.banking.Policies;
+import org.offpay.ledger.api.query.ReadPaymentCounts;
 import org.offpay.ledgerclient.document.ClusterDocuments;
 import org.offpay.ledgerclient.document.DocumentWatcher;
 
@@ -35,7 +37,9 @@ final class ClusterMonitor implements AutoCloseable {
   /**
    * The result of one poll.
    *
-   * @param verdictCounts by outcome, since the start of each gateway that answered
+   * @param verdictCounts by outcome. Frauds are the shards' totals, and the rest are since the
+   *     start of each gateway that answered.
+   * @param countedShardCount how many shards gave their counts in this poll
    * @param currency null until the policy is confirmed
    * @param auditsConfirmed whether shard 0 confirmed {@code audits}; otherwise they are a cached
    *     copy
@@ -47,6 +51,8 @@ final class ClusterMonitor implements AutoCloseable {
       ClusterStatus status,
       List<TrafficSample> samples,
       Map<String, Double> verdictCounts,
+      long paymentCount,
+      int countedShardCount,
       int gatewayCount,
       int silentGatewayCount,
       @Nullable Currency currency,
@@ -134,7 +140,9 @@ final class ClusterMonitor implements AutoCloseable {
               .exceptionally(refusal -> Optional.empty()));
     }
     // All counters are requested at once. readStatus may wait for an unresponsive server.
-    TrafficCounters counters = new TrafficCounters(System.nanoTime(), admin.readNodeStatuses());
+    long readAtNanos = System.nanoTime();
+    Map<Integer, ReadPaymentCounts.Result> countsByShard = readPaymentCounts();
+    TrafficCounters counters = new TrafficCounters(readAtNanos, countsByShard);
     ClusterStatus status = admin.readStatus();
     Set<Integer> silentGatewayIds = new HashSet<>();
     scrapes.forEach(
@@ -156,12 +164,32 @@ final class ClusterMonitor implements AutoCloseable {
             status,
             List.copyOf(samples),
             counters.sumVerdicts(),
+            counters.sumPayments(),
+            countsByShard.size(),
             scrapes.size(),
             silentGatewayIds.size(),
             policy.findConfirmed().map(confirmed -> confirmed.value().currency()).orElse(null),
             audits.getValue().audits(),
             areAuditsConfirmed);
     return new Poll(overview, silentGatewayIds, System.nanoTime());
+  }
+
+  private Map<Integer, ReadPaymentCounts.Result> readPaymentCounts() {
+    Map<Integer, ReadPaymentCounts.Result> countsByShard = new ConcurrentHashMap<>();
+    CompletableFuture.allOf(
+            admin.getLedger().getTopology().shards().stream()
+                .map(
+                    shard ->
+                        admin
+                            .getLedger()
+                            .callShard(
+                                shard.id(), new ReadPaymentCounts(), POLL_INTERVAL.toMillis())
+                            .thenAccept(counts -> countsByShard.put(shard.id(), counts)))
+                .toArray(CompletableFuture<?>[]::new))
+        // The page marks a sum that lacks a shard.
+        .handle((unused, error) -> error == null)
+        .join();
+    return countsByShard;
   }
 
   private void addSample(TrafficCounters counters, long timeMillis) {

@@ -1,12 +1,13 @@
 package org.offpay.console;
 
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
-import org.offpay.ledgerclient.shard.NodeStatus;
-import org.offpay.ledgerclient.shard.ReplicaStatus;
+import org.offpay.ledger.api.query.ReadPaymentCounts;
 
 /**
  * One reading of the cluster's cumulative counters. Readings are subtracted for each gateway and
@@ -17,17 +18,18 @@ final class TrafficCounters {
   private static final String UPLOADS = "offpay_gateway_uploads_total";
   private static final String VERDICTS = "offpay_gateway_verdicts_total";
   private static final String LATENCY_BUCKETS = "offpay_gateway_upload_duration_seconds_bucket";
+  private static final String UNDECIDED = "offpay_gateway_upload_undecided_total";
   private static final Pattern SERIES_LINE =
       Pattern.compile(
           "(?m)^("
-              + String.join("|", UPLOADS, VERDICTS, LATENCY_BUCKETS)
+              + String.join("|", UPLOADS, VERDICTS, LATENCY_BUCKETS, UNDECIDED)
               + ")\\{\\w+=\"([^\"]*)\"} (\\S+)$");
   private static final double NANOS_PER_SECOND = 1e9;
 
   private record Series(int gatewayId, String metric, String labelValue) {}
 
   private final long readAtNanos;
-  private final Map<Integer, Long> paymentCountsByShard = new HashMap<>();
+  private final Map<Integer, ReadPaymentCounts.Result> countsByShard;
   private final Map<Series, Double> gatewayCounts = new HashMap<>();
 
   /** The last reported values, including those of gateways that missed this reading. */
@@ -35,14 +37,10 @@ final class TrafficCounters {
 
   private int gatewayCount;
 
-  TrafficCounters(long readAtNanos, List<NodeStatus> nodes) {
+  /** {@code countsByShard} has the shards that answered. */
+  TrafficCounters(long readAtNanos, Map<Integer, ReadPaymentCounts.Result> countsByShard) {
     this.readAtNanos = readAtNanos;
-    nodes.stream()
-        .flatMap(node -> node.replicas().stream())
-        .filter(ReplicaStatus::caughtUp)
-        .forEach(
-            replica ->
-                paymentCountsByShard.merge(replica.shard(), replica.paymentCount(), Math::max));
+    this.countsByShard = new HashMap<>(countsByShard);
   }
 
   /** Adds the counters in a gateway's Prometheus text. */
@@ -59,7 +57,12 @@ final class TrafficCounters {
   }
 
   Map<String, Double> sumVerdicts() {
-    return sumByLabel(gatewayCounts, VERDICTS);
+    return replaceFrauds(sumByLabel(gatewayCounts, VERDICTS), countsByShard.values());
+  }
+
+  /** After {@link #computeSample}, it includes the last count of each shard that did not answer. */
+  long sumPayments() {
+    return countsByShard.values().stream().mapToLong(ReadPaymentCounts.Result::settledCount).sum();
   }
 
   /** Also takes over the baselines of {@code previous}, so call it for each reading in order. */
@@ -73,20 +76,36 @@ final class TrafficCounters {
           // A gateway's counters restart at 0 with its process.
           increases.put(series, count < baseline ? count : count - baseline);
         });
-    long paymentCount = 0;
-    for (Map.Entry<Integer, Long> baseline : previous.paymentCountsByShard.entrySet()) {
-      paymentCount +=
-          paymentCountsByShard.merge(baseline.getKey(), baseline.getValue(), Math::max)
-              - baseline.getValue();
-    }
+    List<ReadPaymentCounts.Result> shardIncreases = new ArrayList<>();
+    previous.countsByShard.forEach(
+        (shard, baseline) -> {
+          ReadPaymentCounts.Result counts = countsByShard.computeIfAbsent(shard, id -> baseline);
+          shardIncreases.add(
+              new ReadPaymentCounts.Result(
+                  counts.settledCount() - baseline.settledCount(),
+                  counts.serialConflictCount() - baseline.serialConflictCount(),
+                  counts.overspendCount() - baseline.overspendCount()));
+        });
     return new TrafficSample(
         timeMillis,
         (readAtNanos - previous.readAtNanos) / NANOS_PER_SECOND,
         gatewayCount,
         sumByLabel(increases, UPLOADS).values().stream().reduce(0.0, Double::sum),
-        paymentCount,
-        sumByLabel(increases, VERDICTS),
-        sumByLabel(increases, LATENCY_BUCKETS));
+        shardIncreases.stream().mapToLong(ReadPaymentCounts.Result::settledCount).sum(),
+        replaceFrauds(sumByLabel(increases, VERDICTS), shardIncreases),
+        sumByLabel(increases, LATENCY_BUCKETS),
+        sumByLabel(increases, UNDECIDED).values().stream().reduce(0.0, Double::sum));
+  }
+
+  /** A gateway signs a verdict for each copy of a fraud, but a shard records it once. */
+  private static Map<String, Double> replaceFrauds(
+      Map<String, Double> verdictCounts, Collection<ReadPaymentCounts.Result> shards) {
+    verdictCounts.put(
+        "serial_conflict",
+        shards.stream().mapToDouble(ReadPaymentCounts.Result::serialConflictCount).sum());
+    verdictCounts.put(
+        "overspend", shards.stream().mapToDouble(ReadPaymentCounts.Result::overspendCount).sum());
+    return verdictCounts;
   }
 
   private static Map<String, Double> sumByLabel(Map<Series, Double> counts, String metric) {

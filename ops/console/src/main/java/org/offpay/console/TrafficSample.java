@@ -6,8 +6,9 @@ import java.util.Map;
  * What happened between two polls.
  *
  * @param gatewayCount the gateways that reported their counters
- * @param paymentCount payments and unloads that settled for the first time
+ * @param paymentCount payments that settled for the first time
  * @param latencyBuckets by upper bound in seconds, the upload requests that were answered within it
+ * @param undecidedCount how many of those requests lacked a verdict in their answer
  */
 record TrafficSample(
     long timeMillis,
@@ -16,4 +17,5 @@ record TrafficSample(
     double uploadCount,
     long paymentCount,
     Map<String, Double> verdictCounts,
-    Map<String, Double> latencyBuckets) {}
+    Map<String, Double> latencyBuckets,
+    double undecidedCount) {}

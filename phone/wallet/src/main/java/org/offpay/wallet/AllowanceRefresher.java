@@ -3,6 +3,7 @@ package org.offpay.wallet;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
@@ -27,6 +28,19 @@ record AllowanceRefresher(Device device, WalletClient client) {
           new EpochRollback(rows).deleteLostLoads(listedIds, bankTimeMillis);
           new StoredAccount(device, rows).deleteRetiredAllowances(listedIds, bankTimeMillis);
         });
+  }
+
+  /** The stored list equals the bank's, perhaps because a refused key has emptied it. */
+  void confirmList(long bankTimeMillis) {
+    device.updateStore(
+        rows ->
+            new EpochRollback(rows)
+                .deleteLostLoads(
+                    Schema.ALLOWANCES
+                        .scanAll(rows)
+                        .map(record -> record.getTerms().id())
+                        .collect(Collectors.toSet()),
+                    bankTimeMillis));
   }
 
   /** Makes a call only for an allowance whose tickets are missing or under an old key. */

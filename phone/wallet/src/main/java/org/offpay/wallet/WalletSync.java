@@ -251,6 +251,8 @@ final class WalletSync implements SyncHandler {
         });
     if (updates.allowances() != null) {
       allowances.storeList(updates.allowances(), status.bankTimeMillis());
+    } else if (goal == Goal.LOAD) {
+      allowances.confirmList(status.bankTimeMillis());
     }
     StatementPage page = updates.statement();
     return readVersions(

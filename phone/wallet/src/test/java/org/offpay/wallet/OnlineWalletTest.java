@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.Set;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,11 +128,17 @@ class OnlineWalletTest extends TwoPhoneFixture {
     assertEscrow(payee, 1_000);
   }
 
-  @Test
-  void loadAllowance_repeatedAfterTheBankLostIt_loadsAgain() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void loadAllowance_repeatedAfterTheBankLostIt_loadsAgain(boolean wasKeyRefused)
+      throws IOException {
     bank.createBackup();
     payee.online.loadAllowance(AllowanceRequest.of(500), "top-up");
     bank.restoreBackup();
+    if (wasKeyRefused) {
+      payee.online.refreshBankInfo();
+      payee.device.updateStore(rows -> new EpochRollback(rows).deleteLostAllowances(Set.of()));
+    }
 
     assertThat(payee.online.loadAllowance(AllowanceRequest.of(500), "top-up").isRepetition())
         .isFalse();

@@ -68,6 +68,7 @@ final class FraudEvidence {
     } else if (!format.isAtLeast(EntryFormat.V5) || !addDigest(terms, rejectedPayment)) {
       return;
     }
+    new PaymentCounts(rows, format).countFraud(outcome);
     wallets.blockForFraud(terms.wallet(), outcome, clock.getTimeMillis());
   }
 

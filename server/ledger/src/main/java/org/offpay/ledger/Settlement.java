@@ -20,6 +20,7 @@ final class Settlement {
   private final Transfers transfers;
   private final Feed feed;
   private final FraudEvidence evidence;
+  private final PaymentCounts counts;
   private final byte[] decodedBytes = new byte[PREFETCH_COUNT * Decision.PAYMENT_LENGTH];
   private final PaymentView decoded = new PaymentView(decodedBytes);
   private final boolean[] omitsAllowance = new boolean[PREFETCH_COUNT];
@@ -34,6 +35,7 @@ final class Settlement {
       Transfers transfers,
       Feed feed,
       FraudEvidence evidence,
+      PaymentCounts counts,
       long paymentCount) {
     this.format = format;
     this.clock = clock;
@@ -43,6 +45,7 @@ final class Settlement {
     this.transfers = transfers;
     this.feed = feed;
     this.evidence = evidence;
+    this.counts = counts;
     this.paymentCount = paymentCount;
   }
 
@@ -161,6 +164,7 @@ final class Settlement {
     if (payment.getPayee() == payment.getPayer()) {
       // An unload is not money from another wallet, although it arrives as such.
       transfers.countTransfer(new WalletId(payment.getPayer()), -payment.getAmount());
+      counts.countUnload();
     }
     paymentCount++;
     return recordDecision(payment, allowance, Outcome.SETTLED);

@@ -55,6 +55,7 @@ import org.offpay.ledger.api.query.PendingCredits;
 import org.offpay.ledger.api.query.ReadConfirmedTime;
 import org.offpay.ledger.api.query.ReadEntryFormat;
 import org.offpay.ledger.api.query.ReadFormerKey;
+import org.offpay.ledger.api.query.ReadPaymentCounts;
 import org.offpay.ledger.api.query.ReadPendingCredits;
 import org.offpay.ledger.api.query.ReadRestoreStatus;
 import org.offpay.ledger.api.query.ReadShard;
@@ -117,6 +118,7 @@ final class Shard {
     deniedAllowances = new DeniedAllowances(rows, format, clock, wallets, live, allowances);
     wallets.setProfileListener(deniedAllowances::onProfileChange);
     evidence = new FraudEvidence(rows, format, clock, wallets, allowances);
+    PaymentCounts counts = new PaymentCounts(rows, format);
     settlement =
         new Settlement(
             format,
@@ -127,7 +129,9 @@ final class Shard {
             transfers,
             feed,
             evidence,
+            counts,
             stored.paymentCount());
+    handlers.add(ReadPaymentCounts.class, query -> counts.readCounts(settlement.getPaymentCount()));
     reimbursements = new Reimbursements(rows, clock, wallets, transfers, feed, openWrites);
     transactions =
         new ExternalTransactions(rows, format, clock, wallets, registrations, feed, openWrites);

@@ -86,6 +86,8 @@ enum Table {
   RESERVED_DEVICE_NAME(39),
   /** Wallet, payment id: the {@code RecordDecline}, until the payment is refunded in full. */
   DECLINE(90),
+  /** Kind: one of the {@link PaymentCounts}. */
+  PAYMENT_COUNT(91),
   /** Consumer name: the refusal of every later {@code SetFeedCursor}. */
   CLOSED_CONSUMER(40),
   /** Digest of a key replacement, or of a wallet and a device name: the refusal. */

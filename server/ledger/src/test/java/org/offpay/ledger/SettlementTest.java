@@ -31,6 +31,7 @@ import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.WalletStatus;
 import org.offpay.ledger.api.command.SetWalletStatus;
 import org.offpay.ledger.api.query.ListEvidence;
+import org.offpay.ledger.api.query.ReadPaymentCounts;
 import org.offpay.ledger.api.query.WalletState;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PaymentLayout;
@@ -61,6 +62,20 @@ class SettlementTest {
     public String toString() {
       return name;
     }
+  }
+
+  @Test
+  void readPaymentCounts_copiesAndAnUnload_countsEachPaymentOnceAndNoUnload() {
+    TestPayment unload = TestPayment.create(allowance, 1, payer, 10);
+    TestPayment conflict = createNext(first, 0, 1);
+    TestPayment overspend = createNext(first, 2, 99);
+
+    for (int copy = 0; copy < 3; copy++) {
+      List.of(first, unload, conflict, overspend).forEach(shard::settle);
+    }
+
+    assertThat(shard.call(new ReadPaymentCounts()))
+        .isEqualTo(new ReadPaymentCounts.Result(1, 1, 1));
   }
 
   private static TestPayment createNext(TestPayment first, long serial, long amount) {

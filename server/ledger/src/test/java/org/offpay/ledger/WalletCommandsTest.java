@@ -16,6 +16,7 @@ import org.offpay.ledger.api.command.Compensate;
 import org.offpay.ledger.api.command.CreateWallet;
 import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.IssueAllowance;
+import org.offpay.ledger.api.command.IssueCappedAllowance;
 import org.offpay.ledger.api.command.PutDocument;
 import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.Refund;
@@ -131,6 +132,8 @@ class WalletCommandsTest {
     shard.assertRefused(new ReplaceKey(wallet, 0, null), RefusalCode.STALE_KEY_VERSION);
     shard.assertRefused(signedWithOldKey, RefusalCode.STALE_KEY_VERSION);
     shard.assertRefused(shard.createIssue(wallet, 1), RefusalCode.WALLET_FROZEN);
+    shard.assertRefused(
+        new IssueCappedAllowance(shard.createIssue(wallet, 1), 50), RefusalCode.WALLET_FROZEN);
     shard.assertRefused(new Withdraw(wallet, 1, "w1"), RefusalCode.WALLET_FROZEN);
     assertThat(shard.settle(TestPayment.create(allowance, 0, other, 5)).outcome())
         .isEqualTo(Outcome.SETTLED);

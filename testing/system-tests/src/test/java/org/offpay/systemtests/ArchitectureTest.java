@@ -62,7 +62,9 @@ class ArchitectureTest {
               "admin",
               "protocol crypto ledger io storage cluster transport ledgerclient api client"),
           entry("audit", "protocol crypto api client admin"),
-          entry("console", "protocol cluster transport ledgerclient api gateway client admin"),
+          entry(
+              "console",
+              "protocol ledger.api cluster transport ledgerclient api gateway client admin"),
           entry(
               "localcluster",
               "protocol ledger.api cluster transport ledgerclient consensus api client admin"),

@@ -1,14 +1,10 @@
 package org.offpay.gateway.http;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Timer;
 import io.netty.buffer.ByteBuf;
 import java.net.HttpURLConnection;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.LongStream;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.Problem;
@@ -34,23 +30,12 @@ public final class UploadHandler implements RequestHandler {
 
   private final PacketPipeline pipeline;
   private final MeterRegistry registry;
-  private final Timer latency;
+  private final UploadLatency latency;
 
   private UploadHandler(PacketPipeline pipeline, MeterRegistry registry) {
     this.pipeline = pipeline;
     this.registry = registry;
-    latency = registerLatency(registry);
-  }
-
-  /** Returns the timer of all uploads, whichever route or transport brings them. */
-  public static Timer registerLatency(MeterRegistry registry) {
-    return Timer.builder("offpay.gateway.upload.duration")
-        .description("From the last byte of an upload request to its results")
-        .serviceLevelObjectives(
-            LongStream.of(5, 10, 25, 50, 100, 250, 500, 1000, 2500)
-                .mapToObj(Duration::ofMillis)
-                .toArray(Duration[]::new))
-        .register(registry);
+    latency = new UploadLatency(registry);
   }
 
   public static Route createRoute(PacketPipeline pipeline, MeterRegistry registry) {
@@ -108,7 +93,7 @@ public final class UploadHandler implements RequestHandler {
 
           @Override
           public void handleResults(List<UploadResult> results, long retryAfterSeconds) {
-            latency.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+            latency.recordUpload(startNanos, results);
             request.sendResponse(createResponse(results, retryAfterSeconds));
           }
         });

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Timer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,7 +23,7 @@ import org.offpay.gateway.banking.BankContext;
 import org.offpay.gateway.banking.BankOperations;
 import org.offpay.gateway.banking.SectionReader;
 import org.offpay.gateway.http.ServerRequest;
-import org.offpay.gateway.http.UploadHandler;
+import org.offpay.gateway.http.UploadLatency;
 import org.offpay.gateway.packets.PacketPipeline;
 import org.offpay.gateway.packets.RequestVerifier;
 import org.offpay.protocol.crypto.SignatureWithHint;
@@ -48,7 +47,7 @@ public final class SyncService {
   private final BankOperations bank;
   private final PacketPipeline pipeline;
   private final RequestVerifier verifier;
-  private final Timer latency;
+  private final UploadLatency latency;
   private final SecureRandom random = new SecureRandom();
 
   /**
@@ -71,7 +70,7 @@ public final class SyncService {
       PacketPipeline pipeline,
       RequestVerifier verifier,
       MeterRegistry registry) {
-    latency = UploadHandler.registerLatency(registry);
+    latency = new UploadLatency(registry);
     this.bank = bank;
     this.pipeline = pipeline;
     this.verifier = verifier;
@@ -226,7 +225,7 @@ public final class SyncService {
         new PacketPipeline.Sender() {
           @Override
           public void handleResults(List<UploadResult> results, long retryAfterSeconds) {
-            latency.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+            latency.recordUpload(startNanos, results);
             upload.complete(new Upload(results, retryAfterSeconds));
           }
 

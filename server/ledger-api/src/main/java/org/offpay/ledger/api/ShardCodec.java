@@ -73,6 +73,7 @@ import org.offpay.ledger.api.query.ReadFeedExtent;
 import org.offpay.ledger.api.query.ReadFormerKey;
 import org.offpay.ledger.api.query.ReadNames;
 import org.offpay.ledger.api.query.ReadNoEarlyWritesMark;
+import org.offpay.ledger.api.query.ReadPaymentCounts;
 import org.offpay.ledger.api.query.ReadPendingCredits;
 import org.offpay.ledger.api.query.ReadRestoreStatus;
 import org.offpay.ledger.api.query.ReadShard;
@@ -183,7 +184,8 @@ public final class ShardCodec {
           CheckNoEarlyWrites.class,
           ReadNoEarlyWritesMark.class,
           RecordDecline.class,
-          ListDeclines.class);
+          ListDeclines.class,
+          ReadPaymentCounts.class);
 
   private static final ClassValue<Class<?>> RESULT_TYPES =
       new ClassValue<>() {

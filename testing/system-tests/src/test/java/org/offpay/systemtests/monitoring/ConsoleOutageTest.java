@@ -17,6 +17,7 @@ import org.offpay.admin.ServerId;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.cluster.config.Topology;
 import org.offpay.localcluster.LocalClusterOptions;
+import org.offpay.localcluster.sample.SamplePayer;
 import org.offpay.localcluster.sample.SamplePayment;
 import org.offpay.localcluster.sample.SampleWallet;
 import org.offpay.systemtests.support.ConsolePage;
@@ -50,7 +51,8 @@ class ConsoleOutageTest {
     test.settlePayment(test.createPayer(healthyShard).createPayment(0, payee, 3_00));
     SampleWallet unreachable = test.createWallet(0);
     SampleWallet refunder = test.createWallet(healthyShard);
-    SamplePayment refunded = test.createPayer(0).createPayment(0, refunder, 5_00);
+    SamplePayer stranded = test.createPayer(0);
+    SamplePayment refunded = stranded.createPayment(0, refunder, 5_00);
     test.settlePayment(refunded);
     test.getBank()
         .createWalletClient(refunder)
@@ -66,6 +68,7 @@ class ConsoleOutageTest {
       checkStalledPoll();
       checkOneNodeDown(ServerId.ofNode(lostNodes.get(0)));
       test.getCluster().killServer(ServerId.ofNode(lostNodes.get(1)));
+      checkUploadWithoutVerdict(stranded.createPayment(1, payee, 1));
       checkShardDown(payee, unreachable);
       console.submitLookup(refunder.id().toString(), refunded.body().computeId().toString());
       assertThat(alert).containsText(Pattern.compile("cannot tell .* shard 0 is unreachable"));
@@ -104,6 +107,12 @@ class ConsoleOutageTest {
         .contains("violations: 1", cause)
         .doesNotContainPattern(RAW_ERROR);
     assertThat(alert).containsText(cause);
+  }
+
+  private void checkUploadWithoutVerdict(SamplePayment payment) {
+    test.getBank().uploadPackets(0, List.of(payment.packet()));
+    assertThat(page.locator(".figures"))
+        .containsText(Pattern.compile("p99\\s*–\\s*\\d+ requests got no verdict"));
   }
 
   private void checkShardDown(SampleWallet payee, SampleWallet unreachable) {

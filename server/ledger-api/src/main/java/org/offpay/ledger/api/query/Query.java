@@ -13,6 +13,7 @@ public sealed interface Query<R> extends ShardRequest<R>
         FindDevice,
         ListDevices,
         ListDeclines,
+        ReadPaymentCounts,
         ReadFormerKey,
         CheckRevokedKey,
         ReadStatusCause,
