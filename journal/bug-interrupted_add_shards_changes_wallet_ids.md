@@ -14,3 +14,6 @@ fix.
 **Cost.** A second scan of the wallets. A window remains, about which the restore warns: a wallet that is registered between the first scan and the
 activation can get another id, if the command is then interrupted and not repeated, and the backup lacks the wallet. Closing it would take a pause of
 all registrations.
+
+The expected failure `unfinished_add_shards_changes_wallet_ids` shows that window: 4 of 8 ids changed in one run. The restore gets the same files whether
+the command died just before or just after the activation, and the right ids differ.

@@ -14,3 +14,12 @@ merely repeated.
 
 **Cost.** After such a restore, all consumers resume at the slowest one's cursor. Events that the newer backup no longer retains cannot be
 delivered.
+
+**`longer_restore_skips_cursor_reader`.** An independent model, testing this fix, showed the same loss for a reader with its own cursor. Such a restore now
+starts its new positions where the earlier one did, so every later cursor is lost from there, on statements too. The events in between get new positions.
+Telling cursors of the earlier restore from others would keep those, but needs a new field between nodes and gateways. The same test failed without this,
+and the reproduction passed in one run.
+
+**`lost_consumer_skips_events_after_longer_restore`.** The same tester showed that a consumer which the first restore lost discards everything. The record
+now names the surviving consumers, and any other one makes all return to the feed's start. `RestoreHistoryTest` failed without that, and the
+reproduction passed in one run.

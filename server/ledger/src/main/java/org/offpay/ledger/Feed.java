@@ -96,8 +96,25 @@ final class Feed {
 
   /** Gives the next record a position of at least {@code minPosition}. */
   void skipPositions(long minPosition) {
+    addGap(endPosition, minPosition);
+  }
+
+  /** See {@link RestoredLedger#renumberFeed}. */
+  long renumberRecords(long maxIndex, long minPosition) {
+    long index = Math.max(startPosition, maxIndex);
+    if (index >= endPosition) {
+      return endPosition;
+    }
+    positions.gaps().stream()
+        .filter(gap -> gap.index() > index)
+        .forEach(gap -> rows.delete(Table.FEED_GAP.createKey(gap.index())));
+    addGap(index, minPosition);
+    return index;
+  }
+
+  private void addGap(long index, long minPosition) {
     long position = Math.max(minPosition, positions.toPosition(endPosition) + MIN_GAP_LENGTH);
-    rows.put(Table.FEED_GAP.createKey(endPosition), Cbor.encode(position));
+    rows.put(Table.FEED_GAP.createKey(index), Cbor.encode(position));
     positions = readPositions(rows);
   }
 

@@ -105,6 +105,16 @@ public record RestoredLedger(Ledger ledger) {
     return getShard().feed.rewindConsumers(maxIndex);
   }
 
+  /**
+   * After {@link #setRestorePoint}, starts the new feed positions at the archive index {@code
+   * maxIndex}, where an earlier restore that kept less has made readers continue.
+   *
+   * @return the index at which they start
+   */
+  public long renumberFeed(long maxIndex, RestorePoint point) {
+    return getShard().feed.renumberRecords(maxIndex, point.serialFloor());
+  }
+
   /** Makes the shard retain its feed for each of {@code names} that it does not know yet. */
   public void addFeedConsumers(List<String> names) {
     names.forEach(getShard().feed::addConsumer);

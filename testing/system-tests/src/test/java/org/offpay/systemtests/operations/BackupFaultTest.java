@@ -191,7 +191,9 @@ class BackupFaultTest {
     Files.writeString(
         test.getCluster().getDirectory().getOfflineDirectory().resolve("restores.json"),
         """
-        {"format_version": 1, "restores": [{"serial_floor": %d, "feed_indexes": [1, 0]}]}
+        {"format_version": 1,
+         "restores": [{"serial_floor": %d, "consumers": ["core"],
+           "consumer_indexes": [1, 0], "gap_indexes": [1, 0]}]}
         """
             .formatted(earlierFloor));
 
@@ -199,6 +201,11 @@ class BackupFaultTest {
 
     assertThat(test.tryCommand("bank", "feed", "read", "--consumer=core").requireFailure())
         .contains("from cursor 1-0 on", "feed commit core 1-0");
+    assertThat(
+            test.tryCommand("bank", "feed", "read", "--cursor=" + (earlierFloor + 1))
+                .requireFailure())
+        .contains("from position 1 on");
+    assertThat(test.runCommand("bank", "feed", "read", "--cursor=1")).contains("allowance");
     assertThat(test.createPayer(0).createPayment(0, test.createWallet(0), 1).body().serial())
         .isGreaterThan(earlierFloor + 1_000_000);
     test.assertLedgerConsistent();

@@ -17,6 +17,7 @@ import org.offpay.admin.ServerId;
 import org.offpay.admin.ShardHistory;
 import org.offpay.admin.backup.BackupDirectory;
 import org.offpay.admin.backup.BaseBackup;
+import org.offpay.admin.backup.restore.RestoreHistory.Restore;
 import org.offpay.admin.provision.ClusterLayout;
 import org.offpay.admin.provision.ClusterProvisioner;
 import org.offpay.cluster.config.FileNames;
@@ -96,15 +97,22 @@ public record BackupRestorer(
           RestorePoint.create(nowMillis, options.gracePeriod())
               .raiseAbove(Math.max(earlier.findMaxSerialFloor(), savedFloor));
       int shardCount = prepareShards(cluster, content, point);
-      List<Long> feedIndexes = new ArrayList<>();
+      List<String> consumers = cluster.getLedger(0).listFeedConsumers();
+      List<Long> consumerIndexes = new ArrayList<>();
+      List<Long> gapIndexes = new ArrayList<>();
       for (int shard = 0; shard < shardCount; shard++) {
-        feedIndexes.add(
-            cluster
-                .getLedger(shard)
-                .rewindFeedConsumers(earlier.findMinFeedIndex(shard, savedFloor)));
+        RestoredLedger ledger = cluster.getLedger(shard);
+        consumerIndexes.add(
+            ledger.rewindFeedConsumers(
+                earlier.findMinIndex(
+                    restore -> restore.selectConsumerIndexes(consumers), shard, savedFloor)));
+        gapIndexes.add(
+            ledger.renumberFeed(
+                earlier.findMinIndex(Restore::gapIndexes, shard, savedFloor), point));
       }
       RestoreHistory restores =
-          earlier.addRestore(new RestoreHistory.Restore(point.serialFloor(), feedIndexes));
+          earlier.addRestore(
+              new Restore(point.serialFloor(), consumers, consumerIndexes, gapIndexes));
       try (StagedCluster staged = new StagedCluster(directory.getPath())) {
         ClusterProvisioner.createCluster(
             staged.getDirectory(),

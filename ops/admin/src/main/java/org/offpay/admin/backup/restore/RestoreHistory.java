@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.offpay.cluster.config.ConfigCodec;
 
@@ -14,9 +15,18 @@ record RestoreHistory(List<Restore> restores) {
   /**
    * One restore.
    *
-   * @param feedIndexes by shard, the first archive index that a feed consumer may have discarded
+   * @param consumers the registered feed consumers that survived it
+   * @param consumerIndexes by shard, the first archive index that a registered consumer may have
+   *     discarded
+   * @param gapIndexes by shard, the first one that any other reader may have discarded
    */
-  record Restore(long serialFloor, List<Long> feedIndexes) {}
+  record Restore(
+      long serialFloor, List<String> consumers, List<Long> consumerIndexes, List<Long> gapIndexes) {
+    /** A consumer whose registration it lost has discarded every event. */
+    List<Long> selectConsumerIndexes(List<String> names) {
+      return consumers.containsAll(names) ? consumerIndexes : List.of();
+    }
+  }
 
   static RestoreHistory readFrom(Path offlineDirectory) {
     Path file = offlineDirectory.resolve(FILE_NAME);
@@ -38,11 +48,13 @@ record RestoreHistory(List<Restore> restores) {
     return restores.stream().mapToLong(Restore::serialFloor).max().orElse(0);
   }
 
-  /** Returns the lowest feed index of the restores after the one with {@code serialFloor}. */
-  long findMinFeedIndex(int shard, long serialFloor) {
+  /**
+   * Returns the lowest of {@code field} among the restores after the one with {@code serialFloor}.
+   */
+  long findMinIndex(Function<Restore, List<Long>> field, int shard, long serialFloor) {
     return restores.stream()
         .filter(restore -> restore.serialFloor() > serialFloor)
-        .map(Restore::feedIndexes)
+        .map(field)
         .mapToLong(indexes -> shard < indexes.size() ? indexes.get(shard) : 0)
         .min()
         .orElse(Long.MAX_VALUE);
