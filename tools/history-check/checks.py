@@ -120,8 +120,8 @@ def check_custody(
 
 def check_expiry(model: LedgerModel, payment: Payment, copies: list[Custody]) -> Iterator[str]:
     expiry_us = model.conditions.compute_earliest_expiry(payment.allowance_id)
-    copies = [copy for copy in copies if copy.time_us < expiry_us and payment.kind == "valid"]
-    if model.compute_custody_deadline(payment.payment_id, copies) < math.inf:
+    deadline_us = model.compute_custody_deadline(payment.payment_id, copies)
+    if payment.kind == "valid" and deadline_us < math.inf:
         yield f"{payment} expired, although it was delivered before {expiry_us}: {copies}"
 
 

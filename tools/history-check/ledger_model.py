@@ -77,7 +77,10 @@ class LedgerModel:
         return self.conditions.find_shards(payment.payer, payment.payee)
 
     def compute_custody_deadline(self, payment_id: str, copies: list[Custody]) -> float:
-        """Returns infinity if all copies may be lost."""
+        """Returns infinity if each copy may be lost, or came too late for P2 to apply."""
+        allowance_id = self.history.payments_by_id[payment_id].allowance_id
+        expiry_us = self.conditions.compute_earliest_expiry(allowance_id)
+        copies = [copy for copy in copies if copy.time_us < expiry_us]
         shards = self.find_shards(payment_id)
         deadlines = (self.conditions.compute_custody_deadline(copy, shards) for copy in copies)
         return min(deadlines, default=math.inf)

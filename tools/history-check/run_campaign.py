@@ -61,14 +61,15 @@ def link_server_logs(directory: Path) -> None:
 
 
 def run_scenario(distribution: Path, output_directory: Path, seed: int) -> bool:
+    """Returns whether the benchmark and the independent check both passed."""
     directory = output_directory / f"seed-{seed}"
-    return record_and_check(generate_scenario(seed), distribution, directory)
+    return record_and_check(generate_scenario(seed), distribution, directory) == (0, 0)
 
 
 def record_and_check(
     scenario: Scenario, distribution: Path, directory: Path, *check_options: str
-) -> bool:
-    """Returns whether the benchmark and the independent check both passed."""
+) -> tuple[int, int]:
+    """Returns the exit statuses of the benchmark and of the independent check."""
     directory.mkdir()
     bench_status = record_history(scenario, distribution, directory)
     checker = str(TOOL_DIRECTORY / "check_history.py")
@@ -76,7 +77,7 @@ def record_and_check(
     with (directory / "check.log").open("w") as log:
         check_status = subprocess.call(command, cwd=directory, stdout=log, stderr=log)
     print(f"{directory}: exit status {bench_status} (bench), {check_status} (check)", flush=True)
-    return bench_status == check_status == 0
+    return bench_status, check_status
 
 
 def print_fault_counts(output_directory: Path) -> None:

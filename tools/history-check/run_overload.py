@@ -105,7 +105,7 @@ def main() -> int:
         arguments.distribution, directory / "capacity", server_cpus
     )
     print(f"capacity of cores {server_cpus}: {capacity} payments/s", flush=True)
-    results = [
+    statuses = [
         record_and_check(
             create_overload(server_cpus, capacity, factor, arguments.seed),
             arguments.distribution,
@@ -114,6 +114,8 @@ def main() -> int:
         )
         for factor in arguments.factors
     ]
+    # The benchmark also times the arrival of receipts, which refusals of a phone's return delay.
+    results = [check_status == 0 for _, check_status in statuses]
     print(f"{sum(results)} of {len(results)} runs passed")
     return 0 if all(results) else 1
 

@@ -165,6 +165,16 @@ class ChecksTest(unittest.TestCase):
         self.upload["decided_us"] += 1
         self.assert_violations("P2 decision times")
 
+    def test_p2_only_a_copy_accepted_before_its_deadline_must_be_decided_in_time(self) -> None:
+        self.upload.update(end_us=convert_to_us(50), decided_us=convert_to_us(50))
+        self.release_escrow()
+        self.snapshot.update(balance_total=500, escrow_total=500)
+        self.conditions = replace(self.conditions, excuses=frozenset(Excuse))
+        self.upload.update(accepted_us=convert_to_us(11), accepting_gateway=0)
+        self.assert_violations()
+        self.upload["accepted_us"] = convert_to_us(7)
+        self.assert_violations("P2 decision times")
+
     def test_p2_expiry_of_accepted_copy_fails_unless_its_gateway_crashed(self) -> None:
         self.release_escrow()
         upload = self.add_payment("second", 1, 100, "expired", 20)

@@ -24,7 +24,6 @@ public final class LedgerModel {
   public LedgerModel(History history, RunConditions conditions) {
     this.history = history;
     this.conditions = conditions;
-    results = new PaymentResults(history, conditions);
     payments = history.plan().payments();
     allowances = history.plan().allowances();
     spentAmounts = new long[allowances.size()];
@@ -34,6 +33,7 @@ public final class LedgerModel {
           conditions.toHistoryMicros(
               history.allowances().getIssue(allowance).uploadDeadlineMillis());
     }
+    results = new PaymentResults(history, conditions, deadlineMicros);
     for (int payment = 0; payment < payments.size(); payment++) {
       if (isDebited(payment)) {
         spentAmounts[payments.getAllowance(payment)] += payments.getAmount(payment);

@@ -1,5 +1,6 @@
 package org.offpay.bench.check;
 
+import static org.offpay.bench.check.RunConditions.DEADLINE_TOLERANCE_MICROS;
 import static org.offpay.bench.history.HistoryClock.NEVER;
 
 import java.util.Arrays;
@@ -15,6 +16,7 @@ import org.offpay.protocol.Verdict;
 public final class PaymentResults {
   private final History history;
   private final RunConditions conditions;
+  private final long[] allowanceDeadlineMicros;
   private final long[] firstSendMicros;
   private final long[] firstAcceptanceMicros;
   private final long[] firstRetentionMicros;
@@ -23,7 +25,8 @@ public final class PaymentResults {
   private final long[] firstVerdictMicros;
   private final byte[] outcomeCodes;
 
-  PaymentResults(History history, RunConditions conditions) {
+  PaymentResults(History history, RunConditions conditions, long[] allowanceDeadlineMicros) {
+    this.allowanceDeadlineMicros = allowanceDeadlineMicros;
     this.history = history;
     this.conditions = conditions;
     outcomeCodes = new byte[history.plan().payments().size()];
@@ -100,7 +103,9 @@ public final class PaymentResults {
     int payment = log.getSchedule().getPayment(upload);
     keepMinimum(firstSendMicros, payment, log.getStartMicros(request));
     long acceptanceMicros = log.getAcceptanceMicros(request);
-    if (acceptanceMicros != NEVER && history.plan().payments().getKind(payment).isIntact()) {
+    if (acceptanceMicros != NEVER
+        && history.plan().payments().getKind(payment).isIntact()
+        && isBeforeDeadline(payment, acceptanceMicros)) {
       long deadlineMicros =
           conditions.computeGatewayDeadline(
               acceptanceMicros,
@@ -115,6 +120,12 @@ public final class PaymentResults {
       keepMinimum(firstAwaitedDeliveryMicros, payment, log.getDeliveryMicros(request));
       keepMinimum(firstVerdictMicros, payment, log.getEndMicros(upload));
     }
+  }
+
+  /** A gateway withholds a later packet while expiry is held, and promises nothing for it. */
+  private boolean isBeforeDeadline(int payment, long micros) {
+    int allowance = history.plan().payments().getAllowance(payment);
+    return micros < allowanceDeadlineMicros[allowance] - DEADLINE_TOLERANCE_MICROS;
   }
 
   private static void keepMinimum(long[] values, int index, long candidate) {
