@@ -23,7 +23,7 @@ PORTS_PER_CASE = 200
 CORES_PER_CASE = 4
 RESULTS = {0: "UNEXPECTED PASS", 1: "expected failure"}
 QUICK_TIMEOUT_SECONDS = 180
-SLOW_CASES = {"late_receipts_under_overload", "load_repeats_after_an_hour"}
+SLOW_CASES = {"late_receipts_under_overload"}
 
 
 def run_case(name: str, executable: Path, base_port: int, timeout_seconds: int | None) -> str:

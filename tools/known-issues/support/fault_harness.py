@@ -7,7 +7,6 @@ import os
 import struct
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric import ec
@@ -23,7 +22,6 @@ from support.harness import (
     generate_key,
     get_time_millis,
     log_message,
-    wait_until,
 )
 
 OFFPAY = os.environ.get("OFFPAY") or sys.argv[1]
@@ -69,42 +67,7 @@ class FaultCluster(Cluster):
                     f"-XX:ActiveProcessorCount=2 {compiler} {self.extra_options}"
                 ),
             )
-            with open(self.directory / f"{name}.log", "ab") as output:
-                self.processes[name] = subprocess.Popen(
-                    [
-                        self.executable,
-                        name.split("-")[0],
-                        "--directory",
-                        str(self.directory / name),
-                    ],
-                    env=environment,
-                    stdin=subprocess.DEVNULL,
-                    stdout=output,
-                    stderr=output,
-                )
-
-    def start_follower(self, backup_directory, *arguments):
-        environment = dict(
-            os.environ,
-            OFFPAY_CLUSTER=str(self.directory),
-            OFFPAY_JAVA_OPTS="-Xmx512m -XX:TieredStopAtLevel=1",
-        )
-        with open(self.directory / "follower.log", "ab") as output:
-            self.processes["follower"] = subprocess.Popen(
-                [
-                    self.executable,
-                    "backup",
-                    "follow",
-                    str(backup_directory),
-                    "--monitoring-address",
-                    f"127.0.0.1:{self.base_port + 39}",
-                    *arguments,
-                ],
-                env=environment,
-                stdin=subprocess.DEVNULL,
-                stdout=output,
-                stderr=output,
-            )
+            self.spawn_server(name, environment)
 
     def read_metrics(self, name):
         role, _, index = name.partition("-")
@@ -127,22 +90,6 @@ class FaultCluster(Cluster):
             for line in lines
             if line.startswith("offpay")
         }
-
-    def read_backup_lag(self):
-        return self.read_metrics("follower").get("offpay_backup_lag_seconds", float("inf"))
-
-    def wait_for_backup(self, timeout_seconds=60):
-        """Waits until offpay_backup_lag_seconds covers everything before this call, and returns
-        the lag.
-        """
-        start = time.time()
-        if not wait_until(
-            lambda: self.read_backup_lag() < time.time() - start - 1, timeout_seconds
-        ):
-            raise RuntimeError(
-                f"offpay_backup_lag_seconds is {self.read_backup_lag()} after {timeout_seconds} s"
-            )
-        return self.read_backup_lag()
 
 
 def sign_with_hint(key, message, nonce=None):

@@ -1,18 +1,14 @@
 """Extends fault_harness.py with spool disk faults, sync messages, datagrams and bulk payments."""
 
 import collections
-import contextlib
 import functools
 import hashlib
 import multiprocessing
 import os
 import re
 import resource
-import socket
 import struct
 from pathlib import Path
-
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from support import fault_harness
 from support.fault_harness import CURVE_ORDER, OFFPAY, FaultCluster, TicketClient, seal_with_ticket
@@ -72,14 +68,6 @@ class GatewayCluster(FaultCluster):
             if self.read_metrics(node).get(f'offpay_shard_leader{{shard="{shard}"}}')
         )
 
-    def list_spool_files(self, gateway="gateway-0"):
-        """Returns {file name: size in bytes}."""
-        sizes = {}
-        for path in (self.directory / gateway / "data/spool").glob("*.spool"):
-            with contextlib.suppress(FileNotFoundError):
-                sizes[path.name] = path.stat().st_size
-        return sizes
-
     def select_metrics(self, name, pattern):
         return {
             key: value
@@ -88,91 +76,13 @@ class GatewayCluster(FaultCluster):
         }
 
 
-def encode_sized(content):
-    return struct.pack(">H", len(content)) + content
-
-
-def encode_upload(packets):
-    return struct.pack(">BH", 1, len(packets)) + b"".join(map(encode_sized, packets))
-
-
-def encode_post(path, body):
-    return (
-        f"POST {path} HTTP/1.1\r\nHost: gateway\r\n"
-        f"Content-Type: application/octet-stream\r\nContent-Length: {len(body)}\r\n\r\n"
-    ).encode() + body
-
-
 def encode_optional(content):
     return b"\1" + content if content else b"\0"
-
-
-def encode_sync_request(packets=(), token_count=0, holdings=b"", section=b"", min_length=0):
-    request = (
-        encode_upload(packets)
-        + bytes([token_count])
-        + encode_optional(holdings)
-        + encode_optional(section)
-    )
-    return request + encode_sized(bytes(max(0, min_length - len(request) - 2)))
-
-
-def parse_sync_response(content):
-    """Returns bank_version, retry_after_seconds, outcomes, tokens, refusal_code and the
-    remaining bytes in a dict.
-    """
-    bank_version, retry_after_seconds, result_count = struct.unpack_from(">xqBH", content)
-    offset, outcomes = 12, []
-    for _ in range(result_count):
-        outcomes.append(
-            {1: "pending", 2: "retry"}.get(content[offset])
-            or get_outcome(content[offset + 1 : offset + 110].hex())
-        )
-        offset += 1 if content[offset] else 110
-    token_count = int.from_bytes(content[offset : offset + 2], "big")
-    tokens = [
-        content[offset + 2 + 50 * index : offset + 52 + 50 * index] for index in range(token_count)
-    ]
-    remainder = content[offset + 2 + 50 * token_count :]
-    return {
-        "bank_version": bank_version,
-        "retry_after_seconds": retry_after_seconds,
-        "outcomes": outcomes,
-        "tokens": tokens,
-        "refusal_code": remainder[1] if remainder[0] else None,
-        "remainder": remainder,
-    }
-
-
-def seal_datagram(token, request):
-    header = b"\1" + token[:18] + os.urandom(12)
-    return header + AESGCM(token[18:34]).encrypt(header[19:], request, header)
-
-
-def open_answer(token, datagram, answer):
-    return parse_sync_response(AESGCM(token[34:]).decrypt(answer[4:16], answer[16:], datagram[:31]))
 
 
 class GatewayClient(TicketClient):
     def record_event(self, event_type, **fields):
         """Records nothing, because these scripts send bulk loads."""
-
-    def connect_tls(self, gateway=0, timeout_seconds=15):
-        connection = socket.create_connection(
-            ("127.0.0.1", self.cluster.get_gateway_port(gateway)), timeout_seconds
-        )
-        return self.contexts[0].wrap_socket(connection, server_hostname="127.0.0.1")
-
-    def send_datagram(self, gateway, token, request, timeout_seconds=3):
-        """Returns the parsed answer, or None after timeout_seconds."""
-        datagram = seal_datagram(token, request)
-        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as endpoint:
-            endpoint.settimeout(timeout_seconds)
-            endpoint.sendto(datagram, ("127.0.0.1", self.cluster.get_gateway_port(gateway)))
-            try:
-                return open_answer(token, datagram, endpoint.recv(2048))
-            except TimeoutError:
-                return None
 
     def create_bulk_packets(
         self, payees, packet_count, prefix="bulk", shard=None, use_tickets=True

@@ -74,16 +74,6 @@ def report_violations(violations):
     sys.exit(1 if violations else 0)
 
 
-def flip_bit(path, offset):
-    with open(path, "r+b") as file:
-        file.seek(offset)
-        value = file.read(1)[0]
-        file.seek(offset)
-        file.write(bytes([value ^ 1]))
-        file.flush()
-        os.fsync(file.fileno())
-
-
 def create_run_directory(name):
     directory = RUN_DIRECTORY / name
     shutil.rmtree(directory, ignore_errors=True)
@@ -172,19 +162,17 @@ class Cluster:
                     "-XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1"
                 ),
             )
-            with open(self.directory / f"{name}.log", "ab") as output:
-                self.processes[name] = subprocess.Popen(
-                    [
-                        self.executable,
-                        name.split("-")[0],
-                        "--directory",
-                        str(self.directory / name),
-                    ],
-                    env=environment,
-                    stdin=subprocess.DEVNULL,
-                    stdout=output,
-                    stderr=output,
-                )
+            self.spawn_server(name, environment)
+
+    def spawn_server(self, name, environment):
+        with open(self.directory / f"{name}.log", "ab") as output:
+            self.processes[name] = subprocess.Popen(
+                [self.executable, name.split("-")[0], "--directory", str(self.directory / name)],
+                env=environment,
+                stdin=subprocess.DEVNULL,
+                stdout=output,
+                stderr=output,
+            )
 
     def start_cluster(self):
         self.start_servers(
@@ -204,9 +192,6 @@ class Cluster:
     def destroy_cluster(self):
         self.kill_servers(*list(self.processes))
         shutil.rmtree(self.recovery_directory, ignore_errors=True)
-
-    def get_shard_directory(self, node, shard):
-        return self.directory / node / "data" / f"shard-{shard}"
 
 
 def bind_message(bank_id, label, body):

@@ -5,18 +5,13 @@ hang-ups and feed reads.
 import asyncio
 import atexit
 import contextlib
-import http.client
-import io
 import json
 import multiprocessing
 import os
 import signal
-import socket
 import struct
 import time
 from pathlib import Path
-
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from support import fault_harness
 from support.fault_harness import OFFPAY, FaultCluster, TicketClient
@@ -32,14 +27,6 @@ from support.harness import (
 BASE_PORT = int(os.environ.get("BASE_PORT", 10000))
 IS_CONTROL = os.environ.get("CONTROL") == "1"
 FORWARD, DELAY, STALL, RESET = range(4)
-SYNC_REFUSALS = {
-    1: "unauthenticated",
-    2: "request_expired",
-    3: "overloaded",
-    4: "unavailable",
-    5: "request_too_large",
-    6: "invalid_request",
-}
 # Each server reads its boot id from FAULT_CONTROL.boot if that file exists, as on separate
 # machines.
 fault_harness.FAULT_LIBRARY_SOURCE += (
@@ -148,37 +135,6 @@ def encode_optional(content):
     return b"\1" + content if content else b"\0"
 
 
-def parse_sync_response(content):
-    stream = io.BytesIO(content)
-
-    def read_fields(layout):
-        return struct.unpack(">" + layout, stream.read(struct.calcsize(">" + layout)))
-
-    def read_list(read_item):
-        return [read_item() for _ in range(read_fields("H")[0])]
-
-    def read_optional(read_item):
-        return read_item() if read_fields("B")[0] else None
-
-    def read_result():
-        tag = read_fields("B")[0]
-        return {1: "pending", 2: "retry"}[tag] if tag else stream.read(109).hex()
-
-    _, bank_version, retry_after_seconds = read_fields("BqB")
-    return {
-        "bank_version": bank_version,
-        "retry_after_seconds": retry_after_seconds,
-        "results": read_list(read_result),
-        "tokens": read_list(lambda: read_fields("18s16s16s")),
-        "refusal": read_optional(lambda: SYNC_REFUSALS[read_fields("Bq")[0]]),
-        "status": read_optional(
-            lambda: (*read_fields("q32s"), read_list(lambda: read_fields("qqH")))
-        ),
-        "balance": read_optional(lambda: read_fields("qqqq?")),
-        "updates": json.loads(stream.read(read_fields("i")[0]) or b"{}"),
-    }
-
-
 class SyncClient(TicketClient):
     def encode_sync_request(
         self, packets, token_count=0, wallet=None, balance_read=0, holdings=b"", token=None
@@ -204,83 +160,6 @@ class SyncClient(TicketClient):
         )
         padding_length = max(0, 1200 - 47 - 2 - len(request)) if token else 0
         return request + struct.pack(">H", padding_length) + bytes(padding_length)
-
-    def send_sync(self, gateway, packets, timeout_seconds=10, **options):
-        """Returns the HTTP status and, for 200, the parsed response."""
-        status, content = self.send_request(
-            gateway,
-            "POST",
-            "/v1/sync",
-            self.encode_sync_request(packets, **options),
-            {"Content-Type": "application/octet-stream"},
-            timeout_seconds,
-        )
-        return status, parse_sync_response(content) if status == 200 else None
-
-    def fetch_tokens(self, gateway=0):
-        return self.send_sync(gateway, [], token_count=16)[1]["tokens"]
-
-    def send_datagram(self, gateway, token, packets, timeout_seconds=2, **options):
-        """Returns the parsed answer, or None after timeout_seconds."""
-        nonce = os.urandom(12)
-        header = b"\1" + token[0] + nonce
-        with socket.socket(type=socket.SOCK_DGRAM) as sender:
-            sender.settimeout(timeout_seconds)
-            sender.sendto(
-                header
-                + AESGCM(token[1]).encrypt(
-                    nonce, self.encode_sync_request(packets, token=token, **options), header
-                ),
-                ("127.0.0.1", self.cluster.get_gateway_port(gateway)),
-            )
-            try:
-                answer = sender.recv(2048)
-            except OSError:
-                return None
-        return dict(
-            parse_sync_response(AESGCM(token[2]).decrypt(answer[4:16], answer[16:], header)),
-            answer_length=len(answer),
-        )
-
-    def upload_and_disconnect(self, gateway, packets, delay_seconds=0.0):
-        """Sends a whole upload, and closes the connection after delay_seconds. Returns whether
-        it was sent on an established connection.
-        """
-        connection = http.client.HTTPSConnection(
-            "127.0.0.1", self.cluster.get_gateway_port(gateway), context=self.contexts[0], timeout=3
-        )
-        try:
-            # The first exchange consumes the TLS tickets, so that close() sends a FIN and not a
-            # reset.
-            connection.request("GET", "/v1/keys")
-            connection.getresponse().read()
-            connection.request(
-                "POST",
-                "/v1/packets",
-                encode_packets(packets),
-                {"Content-Type": "application/octet-stream"},
-            )
-            time.sleep(delay_seconds)
-            return True
-        except (OSError, http.client.HTTPException):
-            return False
-        finally:
-            connection.close()
-
-    def read_feed(self, gateway=0):
-        events, cursor, has_more = [], "0", True
-        while has_more:
-            page = self.require_success(gateway, "GET", f"/v1/bank/feed?limit=1000&cursor={cursor}")
-            events += page["events"]
-            cursor, has_more = page["next_cursor"], page["has_more"]
-        return events
-
-    def count_settled(self, payments, gateway=0):
-        """Reads the ledger feed, so it uploads nothing."""
-        settled_ids = {
-            event["reference"] for event in self.read_feed(gateway) if event["type"] == "payment"
-        }
-        return sum(payment.payment_id in settled_ids for payment in payments)
 
 
 def start_scenario(name, payment_count, cluster_class=ProxiedCluster, shard_count=1):

@@ -5,11 +5,8 @@ faults.
 import json
 import os
 import re
-import ssl
 import subprocess
 import sys
-import threading
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 from support.fault_harness import OFFPAY, FaultCluster
@@ -161,58 +158,5 @@ class TerminalWallet:
     def export_bundle(self):
         return self.read_json("relay export")
 
-    def read_totals(self, direction):
-        return self.read_json("balance", "--offline")[direction]
-
     def read_bank_funds(self):
         return self.call_bank("GET", f"/v1/bank/wallets/{self.wallet_id}")["funds"]
-
-
-class ResponseDroppingProxy:
-    """An HTTPS proxy for gateway-0. It forwards every request, and closes the connection
-    instead of answering if drops_response(path, body).
-    """
-
-    def __init__(self, cluster, port):
-        self.cluster, self.port, self.drops_response = cluster, port, lambda path, body: False
-        client, proxy = Client(cluster, cluster.directory.parent / "history.jsonl"), self
-
-        class Handler(BaseHTTPRequestHandler):
-            def forward_request(self):
-                body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-                headers = {
-                    name: value
-                    for name, value in self.headers.items()
-                    if name.lower() in ("authorization", "content-type")
-                    or name.lower().startswith("offpay")
-                }
-                status, content = client.send_request(0, self.command, self.path, body, headers, 10)
-                client.close_connections()
-                if not proxy.drops_response(self.path, body):
-                    self.send_response(status)
-                    self.send_header("Content-Length", len(content))
-                    self.end_headers()
-                    self.wfile.write(content)
-
-            do_GET = do_POST = forward_request  # noqa: N815
-
-            def log_message(self, *arguments):
-                pass
-
-        server, context = (
-            ThreadingHTTPServer(("127.0.0.1", port), Handler),
-            ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER),
-        )
-        server.handle_error = lambda *arguments: None
-        context.load_cert_chain(cluster.directory / "gateway-0/tls-identity.pem")
-        server.socket = context.wrap_socket(server.socket, server_side=True)
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-
-    def route_wallet(self, wallet):
-        wallet.read_json(
-            "gateways",
-            "--gateway",
-            f"https://127.0.0.1:{self.port}",
-            "--ca-certificate",
-            self.cluster.directory / "operator/tls-ca.pem",
-        )
