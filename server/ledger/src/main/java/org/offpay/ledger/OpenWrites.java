@@ -235,7 +235,7 @@ record OpenWrites(RowStore rows, ShardFormat format, ShardClock clock, RestoreSt
     String remedy =
         switch (write.kind()) {
           case COMPENSATION -> requestIds.isEmpty() ? "" : "; use a new external_reference";
-          case KEY_REPLACEMENT -> "; set a new key instead";
+          case KEY_REPLACEMENT -> "; send a new external_reference";
           case DEVICE -> "; use another device name";
           default -> "";
         };

@@ -67,7 +67,7 @@ final class WalletKeys {
         OpenWriteType.KEY_REPLACEMENT,
         command.wallet(),
         "version " + command.expectedKeyVersion(),
-        command,
+        request,
         () -> decideRegisteredReplacement(command, request));
   }
 

@@ -24,6 +24,7 @@ import org.offpay.ledger.api.command.RefundById;
 import org.offpay.ledger.api.command.RefundInstruction;
 import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.command.ReplaceKey;
+import org.offpay.ledger.api.command.ReplaceKeyByReference;
 import org.offpay.ledger.api.command.RevokeDevice;
 import org.offpay.ledger.api.command.Withdraw;
 import org.offpay.protocol.PaymentId;
@@ -178,6 +179,21 @@ class OpenWritesTest {
     commands.forEach(command -> shard.assertRefused(command, RefusalCode.REFERENCE_CONFLICT));
     shard.assertRefused(new AddDevice(wallet, "gate", true, null), RefusalCode.REFERENCE_CONFLICT);
     assertThat(shard.call(new ReplaceKey(wallet, 0, null)).keyVersion()).isOne();
+  }
+
+  @Test
+  void cancel_openKeyRemoval_acceptsOneWithANewReference() {
+    RegisterWallet registration = new RegisterWallet("lost", 0, "", key);
+    WalletId wallet = new TestShard(0, 1).call(registration).wallet();
+    ReplaceKey removal = new ReplaceKey(wallet, 0, null);
+    List<Command<?>> cancelled = List.of(removal, new ReplaceKeyByReference(removal, "first"));
+    cancelled.forEach(command -> shard.assertRefused(command, RefusalCode.WRITE_OPEN));
+
+    cancelOpenWrites();
+    shard.call(registration);
+
+    cancelled.forEach(command -> shard.assertRefused(command, RefusalCode.REFERENCE_CONFLICT));
+    assertThat(shard.call(new ReplaceKeyByReference(removal, "second")).publicKey()).isNull();
   }
 
   private void cancelOpenWrites() {

@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.admin.bank.BankSession;
 import org.offpay.api.ApiException;
@@ -93,10 +94,12 @@ final class WalletCommands {
       try {
         bank.execute(BankCalls.replaceKey(details.wallet(), new KeyReplacement(version, null)));
       } catch (ApiException e) {
-        if (!e.hasCode(ErrorCode.STALE_KEY_VERSION) && !e.hasCode(ErrorCode.UNKNOWN_WALLET)) {
+        if (Stream.of(
+                ErrorCode.STALE_KEY_VERSION, ErrorCode.UNKNOWN_WALLET, ErrorCode.REFERENCE_CONFLICT)
+            .noneMatch(e::hasCode)) {
           throw e;
         }
-        // The refusal may be that of an equal request before the wallet had this version.
+        // The refusal may be that of an equal request that was cancelled, or preceded this version.
         KeyReplacement distinct = new KeyReplacement(version, null, UUID.randomUUID().toString());
         bank.execute(BankCalls.replaceKey(details.wallet(), distinct));
       }
