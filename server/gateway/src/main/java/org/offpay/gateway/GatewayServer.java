@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.function.Supplier;
 import org.offpay.cluster.config.DocumentType;
 import org.offpay.cluster.config.GatewayConfig;
@@ -150,7 +151,10 @@ public final class GatewayServer implements AutoCloseable {
                 crypto,
                 spool,
                 new NodeCopies(
-                    config.gatewayId(), ledger.getShardClient(), copyReplayer::holdsExpiry),
+                    config.gatewayId(),
+                    ledger.getShardClient(),
+                    copyReplayer::holdsExpiry,
+                    new Random()),
                 budget,
                 CACHE_CAPACITY,
                 registry));

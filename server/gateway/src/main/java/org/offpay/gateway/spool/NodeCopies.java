@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +32,7 @@ public final class NodeCopies implements RemoteCopies {
   private final int gatewayId;
   private final ShardClient client;
   private final IntPredicate expiryHold;
+  private final Random random;
 
   /** The time of receipt in each recent copy. An earlier upload needs a copy with its own time. */
   private final Map<PacketDigest, Long> storedDigests = new HashMap<>();
@@ -40,10 +42,11 @@ public final class NodeCopies implements RemoteCopies {
   /** The node that took the last copy, or -1. */
   private int preferredNodeId = -1;
 
-  public NodeCopies(int gatewayId, ShardClient client, IntPredicate expiryHold) {
+  public NodeCopies(int gatewayId, ShardClient client, IntPredicate expiryHold, Random random) {
     this.gatewayId = gatewayId;
     this.client = client;
     this.expiryHold = expiryHold;
+    this.random = random;
     digestsClearedAtNanos = client.getScheduler().getNowNanos();
   }
 
@@ -110,7 +113,7 @@ public final class NodeCopies implements RemoteCopies {
             .filter(node -> !ownHosts.contains(node.address().host()))
             .toList();
     List<Topology.Node> nodes = new ArrayList<>(remote.isEmpty() ? topology.nodes() : remote);
-    Collections.shuffle(nodes);
+    Collections.shuffle(nodes, random);
     return nodes.stream()
         .map(Topology.Node::id)
         .sorted(Comparator.comparing(nodeId -> nodeId != preferredNodeId))

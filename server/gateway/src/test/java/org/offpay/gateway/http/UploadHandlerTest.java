@@ -38,6 +38,7 @@ import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.budget.WorkClass;
 import org.offpay.gateway.packets.FakeCluster;
 import org.offpay.gateway.packets.PipelineFixture;
+import org.offpay.gateway.simulation.VirtualScheduler;
 import org.offpay.gateway.spool.Partition;
 import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.upload.UploadCodec;
@@ -61,7 +62,11 @@ class UploadHandlerTest {
 
   @BeforeEach
   void startServer(@TempDir Path directory) throws IOException {
-    cluster = new FakeCluster(directory);
+    startServer(directory, new FakeCluster(directory));
+  }
+
+  private void startServer(Path directory, FakeCluster newCluster) throws IOException {
+    cluster = newCluster;
     gateway = new PipelineFixture(cluster, directory, 4 << 20);
     Route route = UploadHandler.createRoute(gateway.pipeline, gateway.registry);
     ListenerOptions options =
@@ -162,23 +167,25 @@ class UploadHandlerTest {
   }
 
   @Test
-  void post_uploadShareIsFull_returns429WithGrowingRetryAfter() throws Exception {
+  void post_uploadShareIsFull_returns429WithGrowingRetryAfter(@TempDir Path directory)
+      throws Exception {
+    // Its time stands still, because every 100 ms another slot with a delay of 1 s would open.
+    listener.close();
+    gateway.close();
+    startServer(directory, new FakeCluster(directory, new VirtualScheduler()));
     assertThat(
             Stream.generate(() -> budget.tryReserve(WorkClass.UPLOAD, 0))
                 .takeWhile(Objects::nonNull))
         .isNotEmpty();
     byte[] body = UploadCodec.encodeRequest(cluster.createPackets(0, 1));
 
-    // Every 100 ms a new slot with a delay of 1 s opens, which a single request might get.
-    long retryAfterSeconds = 0;
-    for (int attempt = 0; attempt < 50 && retryAfterSeconds <= 1; attempt++) {
-      IntStream.range(0, 2_000).forEach(unused -> gateway.pipeline.refuseUpload(64));
-      HttpResponse<byte[]> response = postChunked(body);
-      assertThat(response.statusCode()).isEqualTo(429);
-      retryAfterSeconds = response.headers().firstValueAsLong("Retry-After").orElseThrow();
-    }
+    HttpResponse<byte[]> first = postChunked(body);
+    IntStream.range(0, 2_000).forEach(unused -> gateway.pipeline.refuseUpload(64));
+    HttpResponse<byte[]> second = postChunked(body);
 
-    assertThat(retryAfterSeconds).isGreaterThan(1);
+    assertThat(List.of(first.statusCode(), second.statusCode())).containsOnly(429);
+    assertThat(first.headers().firstValue("Retry-After")).contains("1");
+    assertThat(second.headers().firstValue("Retry-After")).contains("25");
     assertThat(cluster.decisions).isEmpty();
   }
 

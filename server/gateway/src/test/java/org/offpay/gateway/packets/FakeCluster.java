@@ -66,9 +66,15 @@ public final class FakeCluster implements Cluster, NodeCaller {
   private final AtomicLong timeMillis = new AtomicLong();
   private volatile OnlineKeys currentKeys;
   private volatile OnlineKeys knownKeys;
-  private volatile ShardClient client = new ShardClient(this, SCHEDULER, createTopology());
+  private volatile ShardClient client;
 
   public FakeCluster(Path directory) throws IOException {
+    this(directory, SCHEDULER);
+  }
+
+  /** The gateway takes its time from {@code clientScheduler}. */
+  public FakeCluster(Path directory, Scheduler clientScheduler) throws IOException {
+    client = new ShardClient(this, clientScheduler, createTopology());
     gatewayDirectory = directory.resolve("gateway");
     currentKeys =
         openRing(

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -130,6 +131,24 @@ class FlowControlSimulationTest {
   }
 
   @Test
+  void outage_gatewayDiesAfterPending_othersSettleItsCopiesWithin30Seconds() {
+    region.phones.departureFraction = 1;
+    region.addGateways(2, 10_000);
+    shard.isDown = true;
+    region.runLoad(4_000, 20);
+    region.runLoad(0, 5);
+    region.gateways.get(0).isRunning = false;
+    assertThat(
+            region.phones.openPromises.stream().filter(promise -> promise.gatewayId() == 0).count())
+        .isGreaterThan(30_000);
+
+    shard.isDown = false;
+    region.runLoad(0, 30);
+
+    assertThat(region.phones.openPromises.size()).isZero();
+  }
+
+  @Test
   void addedGateways_saturatedShard_convergeToEqualShares() {
     shard.paymentsPerSecond = 10_000;
     region.addGateways(2, FAST_GATEWAY_RATE);
@@ -178,32 +197,23 @@ class FlowControlSimulationTest {
     assertThat(region.getP99Millis()).isLessThan(250);
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "600,4,20,3000",
-    "2000,4,20,3000",
-    "2000,30,20,3000",
-    "600,4,30,3000",
-    "2000,4,30,3000",
-    "2000,30,30,3000",
-    "2000,30,10,3000",
-    "2000,30,10,400000"
-  })
-  void slowDisks_twiceCapacityAndElection_noReceiptFollowsPendingBy30Seconds(
-      int commitMillis, int gatewayCount, int electionAtSeconds, int shardRate) {
-    shard.paymentsPerSecond = shardRate;
-    shard.commitMillis = commitMillis;
-    region.addGateways(gatewayCount, FAST_GATEWAY_RATE);
-    int rate = 6_000;
-    region.runLoad(rate, electionAtSeconds);
-    shard.isDown = true;
-    region.runLoad(rate, 4);
-    shard.isDown = false;
-    region.runLoad(rate, 10);
-    region.runLoad(0, 300);
-
-    assertThat(region.phones.activeRequestCount).isZero();
-    assertThat(region.getMaxReceiptDelayMillis()).isLessThan(30_000);
+  /** In parallel, because with 30 gateways each refused payment is replayed by most of them. */
+  @Test
+  void slowDisks_twiceCapacityAndElection_noReceiptFollowsPendingBy30Seconds() {
+    Stream.of(
+            new SlowDiskCase(2_000, 30, 30, 3_000),
+            new SlowDiskCase(600, 4, 20, 3_000),
+            new SlowDiskCase(600, 4, 30, 3_000),
+            new SlowDiskCase(2_000, 30, 20, 3_000),
+            new SlowDiskCase(2_000, 4, 20, 3_000),
+            new SlowDiskCase(2_000, 30, 20, 400_000),
+            new SlowDiskCase(600, 4, 20, 400_000),
+            new SlowDiskCase(2_000, 4, 20, 400_000),
+            new SlowDiskCase(2_000, 30, 10, 3_000),
+            new SlowDiskCase(2_000, 4, 30, 3_000),
+            new SlowDiskCase(2_000, 30, 10, 400_000))
+        .parallel()
+        .forEach(slowDisks -> slowDisks.simulate(directory.resolve(slowDisks.toString())));
   }
 
   @Test
@@ -271,6 +281,15 @@ class FlowControlSimulationTest {
     assertThat(shard.decidedAtMillisById.size() - initialCount).isGreaterThan(8 * 9_000);
   }
 
+  @Test
+  void overload_disconnectedPhonesNeedLittleCapacity_connectedOnesKeepTheRest() {
+    region.phones.disconnectFraction = 0.02;
+    region.addGateways(1, 10_000);
+    region.runLoad(40_000, 3);
+
+    assertThat(region.runLoad(40_000, 8)).isGreaterThan(9_000);
+  }
+
   @ParameterizedTest
   @CsvSource({"1000,400000", "100000,1000"})
   void overload_disconnectedPhonesAloneExceedCapacity_settlesEachDeliveryWithin30Seconds(
@@ -286,6 +305,29 @@ class FlowControlSimulationTest {
           .allMatch(promise -> promise.deliveredMillis() >= oldestMillis);
     }
     assertThat(region.phones.openPromises).isNotEmpty();
+  }
+
+  private record SlowDiskCase(
+      int commitMillis, int gatewayCount, int electionAtSeconds, int shardRate) {
+    void simulate(Path directory) {
+      SimulatedRegion region = new SimulatedRegion(directory, 1, new Random(SEED));
+      SimulatedShard shard = region.shards.get(0);
+      shard.paymentsPerSecond = shardRate;
+      shard.commitMillis = commitMillis;
+      region.addGateways(gatewayCount, FAST_GATEWAY_RATE);
+      int rate = 6_000;
+      region.runLoad(rate, electionAtSeconds);
+      shard.isDown = true;
+      region.runLoad(rate, 4);
+      shard.isDown = false;
+      region.runLoad(rate, 10);
+      for (int second = 0; second < 300 && region.phones.activeRequestCount > 0; second++) {
+        region.runLoad(0, 1);
+      }
+
+      assertThat(region.phones.activeRequestCount).as("requests of %s", this).isZero();
+      assertThat(region.getMaxReceiptDelayMillis()).as("delay of %s", this).isLessThan(30_000);
+    }
   }
 
   private long countUndecidedSpooled() {

@@ -57,8 +57,8 @@ class RandomFaultSimulationTest {
   }
 
   private static final class Run {
-    /** Until {@code endMillis}, P2 does not apply to a shard, a gateway or a pair; -1 is any. */
-    private record Outage(int shard, int gatewayId, long endMillis) {}
+    /** Time that does not count toward P2 for a shard, a gateway or a pair; -1 is any. */
+    private record Outage(int shard, int gatewayId, long startMillis, long endMillis) {}
 
     private final Random random;
     private final SimulatedRegion region;
@@ -108,24 +108,33 @@ class RandomFaultSimulationTest {
         }
       }
       return region.phones.activeRequestCount == 0
+          && region.shards.stream().allMatch(shard -> shard.copies.isEmpty())
           && region.gateways.stream().allMatch(gateway -> gateway.isRunning && gateway.isIdle());
     }
 
     private void runSecond(int uploadsPerSecond) {
       region.runLoad(uploadsPerSecond, 1);
-      long oldestMillis = region.scheduler.getNowMillis() - SETTLEMENT_MILLIS;
-      for (Promise promise : region.phones.openPromises) {
-        if (promise.deliveredMillis() < oldestMillis
-            && outages.stream().noneMatch(outage -> isExcused(promise, outage, oldestMillis))) {
+      for (Promise promise : region.phones.listPromises()) {
+        if (computeDeadlineMillis(promise) < region.scheduler.getNowMillis()) {
           fail("P2: %s is undecided at %d ms", promise, region.scheduler.getNowMillis());
         }
       }
     }
 
-    private static boolean isExcused(Promise promise, Outage outage, long oldestMillis) {
-      return outage.endMillis() >= oldestMillis
-          && (outage.shard() < 0 || outage.shard() == promise.payment().shard)
-          && (outage.gatewayId() < 0 || outage.gatewayId() == promise.gatewayId());
+    /** An outage stops the clock of {@code promise}, and does not restart it. */
+    private long computeDeadlineMillis(Promise promise) {
+      long deadlineMillis = promise.deliveredMillis() + SETTLEMENT_MILLIS;
+      long countedUntilMillis = promise.deliveredMillis();
+      for (Outage outage : outages) {
+        if ((outage.shard() < 0 || outage.shard() == promise.payment().shard)
+            && (outage.gatewayId() < 0 || outage.gatewayId() == promise.gatewayId())
+            && outage.startMillis() < deadlineMillis
+            && outage.endMillis() > countedUntilMillis) {
+          deadlineMillis += outage.endMillis() - Math.max(outage.startMillis(), countedUntilMillis);
+          countedUntilMillis = outage.endMillis();
+        }
+      }
+      return deadlineMillis;
     }
 
     private void startFault() {
@@ -133,22 +142,29 @@ class RandomFaultSimulationTest {
       SimulatedShard shard = region.shards.get(shardId);
       SimulatedGateway gateway = region.gateways.get(random.nextInt(region.gateways.size()));
       long durationMillis = 100L + random.nextInt(random.nextBoolean() ? 2_000 : 20_000);
-      long endMillis = region.scheduler.getNowMillis() + durationMillis;
+      long startMillis = region.scheduler.getNowMillis();
+      long endMillis = startMillis + durationMillis;
       Runnable recovery = () -> {};
-      switch (random.nextInt(8)) {
+      int faultKind = random.nextInt(8);
+      switch (faultKind) {
         case 0, 1 -> {
           shard.isDown = true;
-          outages.add(new Outage(shardId, -1, endMillis));
-          recovery = () -> shard.isDown = false;
+          shard.copies.isDown |= faultKind == 1;
+          outages.add(new Outage(shardId, -1, startMillis, endMillis));
+          recovery =
+              () -> {
+                shard.isDown = false;
+                shard.copies.isDown = false;
+              };
         }
         case 2 -> {
           gateway.silentShards.add(shardId);
-          outages.add(new Outage(shardId, gateway.id, endMillis));
+          outages.add(new Outage(shardId, gateway.id, startMillis, endMillis));
           recovery = () -> gateway.silentShards.remove(shardId);
         }
         case 3 -> {
           gateway.isRunning = false;
-          outages.add(new Outage(-1, gateway.id, endMillis));
+          outages.add(new Outage(-1, gateway.id, startMillis, endMillis));
           recovery = () -> region.restartGateway(gateway.id);
         }
         case 4 -> {

@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +24,10 @@ import org.offpay.gateway.budget.WorkClass;
 import org.offpay.gateway.packets.Cluster;
 import org.offpay.gateway.packets.PacketPipeline;
 import org.offpay.gateway.packets.ShardFrames;
+import org.offpay.gateway.spool.CopyReplayer;
+import org.offpay.gateway.spool.NodeCopies;
+import org.offpay.gateway.spool.Partition;
+import org.offpay.gateway.spool.RemoteCopies;
 import org.offpay.gateway.spool.Spool;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledgerclient.shard.NodeStatus;
@@ -34,7 +39,7 @@ import org.offpay.transport.RpcException;
 import org.offpay.transport.Scheduler;
 import org.offpay.transport.Service;
 
-/** One run of a gateway process: the real budget, pipeline, spool and shard client. */
+/** One run of a gateway process: the real budget, pipeline, spool, copies and shard client. */
 final class SimulatedGateway implements Cluster, NodeCaller, Scheduler {
   private static final OnlineKeys KEYS =
       OnlineKeys.generateThrowaway(NativeCryptoProvider.INSTANCE);
@@ -50,6 +55,9 @@ final class SimulatedGateway implements Cluster, NodeCaller, Scheduler {
 
   /** The shards that get this gateway's calls, but whose responses are lost. */
   final Set<Integer> silentShards = new HashSet<>();
+
+  /** The payments that it has spooled within its capacity, with or without a second copy. */
+  final Set<Long> spooledIds = new HashSet<>();
 
   boolean isRunning = true;
 
@@ -95,17 +103,28 @@ final class SimulatedGateway implements Cluster, NodeCaller, Scheduler {
       throw new UncheckedIOException(e);
     }
     SimulatedCpu cpu = new SimulatedCpu(this, packetsPerSecond);
-    pipeline =
-        new PacketPipeline(
-            id,
-            this,
-            cpu,
-            cpu,
-            spool,
-            (partition, packets, minReceivedAtMillis) -> CompletableFuture.completedFuture(true),
-            budget,
-            1 << 14,
-            registry);
+    CopyReplayer replayer =
+        new CopyReplayer(id, client, spool, spoolDirectory.resolve("copies-checked"));
+    NodeCopies nodeCopies = new NodeCopies(id, client, replayer::holdsExpiry, new Random(id));
+    RemoteCopies copies =
+        new RemoteCopies() {
+          @Override
+          public CompletableFuture<Boolean> storePackets(
+              Partition partition, List<byte[]> packets, long minReceivedAtMillis) {
+            packets.forEach(packet -> spooledIds.add(SimulatedCpu.getId(packet)));
+            return nodeCopies.storePackets(partition, packets, minReceivedAtMillis);
+          }
+
+          @Override
+          public boolean holdsExpiry(int shard) {
+            return nodeCopies.holdsExpiry(shard);
+          }
+        };
+    pipeline = new PacketPipeline(id, this, cpu, cpu, spool, copies, budget, 1 << 14, registry);
+    // A poll holds a lease, so none is in progress when a test looks for one, on a whole second.
+    scheduler.scheduleAfterMillis(
+        Math.floorMod(250 - scheduler.getNowMillis(), 500),
+        () -> replayer.startPolling(pipeline::replayCopies));
   }
 
   boolean acceptsConnections() {

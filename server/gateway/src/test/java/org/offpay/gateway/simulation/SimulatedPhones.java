@@ -22,6 +22,7 @@ final class SimulatedPhones {
 
   private static final int MAX_REQUEST_PACKETS = 64;
   private static final long RESPONSE_TIMEOUT_MILLIS = 5_000;
+  private static final long SPOOL_DELAY_MILLIS = 50;
   private static final long DATAGRAM_TIMEOUT_MILLIS = 800;
 
   /** What the phones know of one payment. */
@@ -47,6 +48,9 @@ final class SimulatedPhones {
 
   final List<Payment> payments = new ArrayList<>();
   final List<Promise> openPromises = new ArrayList<>();
+
+  /** The same for packets that were answered as in progress. */
+  final List<Promise> acceptedPromises = new ArrayList<>();
 
   /** Shares of the requests: that disconnect, that are datagrams, and that are uploaded twice. */
   double disconnectFraction;
@@ -80,6 +84,10 @@ final class SimulatedPhones {
     this.shards = shards;
     this.gateways = gateways;
     scheduler.execute(this::startRequest);
+  }
+
+  List<Promise> listPromises() {
+    return Stream.concat(openPromises.stream(), acceptedPromises.stream()).toList();
   }
 
   /** Sends full requests of junk without pause, until {@code endMillis}. */
@@ -176,13 +184,17 @@ final class SimulatedPhones {
                   }
                   // A task of its own, so that no future swallows a failed check.
                   scheduler.execute(
-                      () -> handleResults(gatewayId, sentMillis, results, retryAfterSeconds));
+                      () -> handleResults(gateway, sentMillis, results, retryAfterSeconds));
                 }));
       }
     }
 
     private void handleResults(
-        int gatewayId, long sentMillis, List<UploadResult> results, long retryAfterSeconds) {
+        SimulatedGateway gateway,
+        long sentMillis,
+        List<UploadResult> results,
+        long retryAfterSeconds) {
+      int gatewayId = gateway.id;
       List<Payment> remaining = new ArrayList<>();
       for (int index = 0; index < results.size(); index++) {
         Payment payment = unanswered.get(index);
@@ -190,7 +202,7 @@ final class SimulatedPhones {
         if (results.get(index) instanceof Decided decided) {
           recordReceipt(payment, decided.encodedVerdict());
           receiptCountsByGatewayId[gatewayId] += isConnected ? 1 : 0;
-        } else if (isPending) {
+        } else if (isPending || (!isConnected && gateway.spooledIds.contains(payment.id))) {
           openPromises.add(new Promise(payment, gatewayId, sentMillis));
           if (isConnected && !isDeparting) {
             payment.firstPendingMillis = Math.min(payment.firstPendingMillis, sentMillis);
@@ -199,6 +211,9 @@ final class SimulatedPhones {
         } else if (!isConnected) {
           fail("gateway %d dropped %s, whose phone has disconnected", gatewayId, payment);
         } else {
+          if (retryAfterSeconds == 0) {
+            recordAcceptance(gateway, new Promise(payment, gatewayId, sentMillis));
+          }
           refusedCount++;
           remaining.add(payment);
         }
@@ -210,6 +225,17 @@ final class SimulatedPhones {
       } else {
         scheduleRetry(gatewayId, HttpURLConnection.HTTP_OK, retryAfterSeconds);
       }
+    }
+
+    /** The limit of P2: a gateway that dies before its next fsync loses the packet. */
+    private void recordAcceptance(SimulatedGateway gateway, Promise promise) {
+      scheduler.scheduleAfterMillis(
+          SPOOL_DELAY_MILLIS,
+          () -> {
+            if (gateway.isRunning) {
+              acceptedPromises.add(promise);
+            }
+          });
     }
 
     private void scheduleRetry(int gatewayId, int status, long retryAfterSeconds) {

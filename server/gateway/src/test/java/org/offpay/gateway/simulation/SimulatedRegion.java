@@ -95,7 +95,8 @@ final class SimulatedRegion {
       }
     }
     phones.openPromises.removeIf(promise -> isDecided(promise.payment()));
-    for (Promise promise : phones.openPromises) {
+    phones.acceptedPromises.removeIf(promise -> isDecided(promise.payment()));
+    for (Promise promise : phones.listPromises()) {
       if (getExpiryLimitMillis(promise.payment().shard, promise.gatewayId())
           > promise.deliveredMillis()) {
         fail("expiry has passed the stored packet %s", promise);

@@ -11,9 +11,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.offpay.gateway.packets.ShardFrames;
+import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.ReportBacklog;
 import org.offpay.ledger.api.ShardCodec;
+import org.offpay.ledgerclient.PacketCopyCall;
 import org.offpay.ledgerclient.shard.ReplicaRole;
 import org.offpay.ledgerclient.shard.ReplicaStatus;
 import org.offpay.protocol.Outcome;
@@ -38,6 +40,9 @@ final class SimulatedShard {
 
   /** Calls fail, but the commits in progress still take effect. */
   boolean isDown;
+
+  /** Those of the node with the same number, which usually outlasts its shard's majority. */
+  final SimulatedCopyStore copies = new SimulatedCopyStore();
 
   final Map<Long, Long> decidedAtMillisById = new HashMap<>();
   final Map<Integer, Long> reportedMillisByGatewayId = new HashMap<>();
@@ -65,8 +70,15 @@ final class SimulatedShard {
 
   CompletableFuture<byte[]> receiveCall(Service service, byte[] request) {
     CompletableFuture<byte[]> response = new CompletableFuture<>();
-    if (isDown) {
+    if (service == Service.PACKET_COPIES ? copies.isDown : isDown) {
       scheduler.execute(() -> response.completeExceptionally(createUnreachableError()));
+      return response;
+    }
+    if (service == Service.PACKET_COPIES) {
+      PacketCopyCall call = Cbor.decode(request, PacketCopyCall.class);
+      byte[] result = Cbor.encode(copies.executeCall(call, scheduler.getNowMillis()));
+      scheduler.scheduleAfterMillis(
+          call.store() == null ? 1 : commitMillis, () -> response.complete(result));
       return response;
     }
     long nowNanos = scheduler.getNowNanos();

@@ -5,12 +5,14 @@ import static org.offpay.systemtests.support.TestCluster.waitUntilAsserted;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.offpay.admin.ServerId;
@@ -129,7 +131,12 @@ class DamageTest {
     test.getCluster().getServers().startAll();
 
     waitUntilRepaired(flippedBits);
-    TestCluster.waitUntilAsserted(() -> test.assertTransferred(payer, payee, SPOOLED_PACKET_COUNT));
+    assertThat(test.getBank().readBalance(payee).balance())
+        .isGreaterThanOrEqualTo(SPOOLED_PACKET_COUNT - 1);
+    Awaitility.await("the damaged record's copy")
+        .pollInSameThread()
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(() -> test.assertTransferred(payer, payee, SPOOLED_PACKET_COUNT));
     assertThat(test.getBank().uploadUntilDecided(0, packets)).allMatch(Verdict::isReceipt);
   }
 

@@ -1,5 +1,6 @@
 package org.offpay.systemtests.faults;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.offpay.protocol.upload.UploadResult.Undecided.PENDING;
 import static org.offpay.protocol.upload.UploadResult.Undecided.RETRY;
@@ -7,6 +8,7 @@ import static org.offpay.systemtests.support.TestCluster.ESCROW_AMOUNT;
 import static org.offpay.systemtests.support.TestCluster.waitUntilAsserted;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -42,6 +44,7 @@ import org.offpay.systemtests.support.TestCluster;
 class DeliveredPaymentTest {
   private static final Duration ALLOWANCE_LIFETIME = Duration.ofSeconds(10);
   private static final Duration REPLAY_DELAY = Duration.ofSeconds(8);
+  private static final Duration LATE_UPLOAD_DELAY = Duration.ofSeconds(4);
   private static final int MIN_HOLD_SECONDS = 30;
   private static final String HOLD_METRIC = "offpay_shard_expiry_hold_seconds";
   private static final long AMOUNT = 100;
@@ -63,7 +66,7 @@ class DeliveredPaymentTest {
     }
 
     @Test
-    void pendingPayment_gatewayStartsAfterShardAndDeadline_settles() throws IOException {
+    void spooledPayment_gatewayStartsAfterShardAndDeadline_settles() throws IOException {
       SamplePayer payer = createShortLivedPayer();
       SamplePayment payment = payer.createPayment(0, payee, AMOUNT);
       cluster.killServer(NODE);
@@ -99,9 +102,8 @@ class DeliveredPaymentTest {
       waitUntilAsserted(
           () -> assertThat(test.sumMetric(NODE, HOLD_METRIC)).isGreaterThan(MIN_HOLD_SECONDS));
 
-      // The empty packet gets a verdict, without which the status would be 429.
-      assertThat(test.getBank().uploadPackets(0, List.of(latePayment.packet(), new byte[0])))
-          .startsWith(RETRY);
+      assertThat(test.getBank().uploadPackets(0, List.of(latePayment.packet())))
+          .containsExactly(RETRY);
       assertThat(readAvailableFunds().escrow()).isEqualTo(ESCROW_AMOUNT);
 
       cluster.startServer(GATEWAY);
@@ -141,7 +143,9 @@ class DeliveredPaymentTest {
       List<List<byte[]>> requests =
           List.of(packets.subList(0, 750), packets.subList(750, packetCount));
       cluster.killServer(NODE);
-      requests.forEach(DeliveredPaymentTest.this::assertOnlySpooled);
+      for (List<byte[]> request : requests) {
+        assertOnlySpooled(request);
+      }
       cluster.killServer(GATEWAY);
       var damage =
           new FlippedBit(cluster.getDataDirectory(GATEWAY), "spool/*.spool", new Random(1));
@@ -183,6 +187,48 @@ class DeliveredPaymentTest {
     }
   }
 
+  /** One node stays up for the second copies. */
+  @Nested
+  class ThreeReplicas {
+    @RegisterExtension
+    final TestCluster threeNodes = new TestCluster(new LocalClusterOptions(3, 2));
+
+    @BeforeEach
+    void prepareCluster() throws IOException {
+      createWallets(threeNodes, 0);
+    }
+
+    @Test
+    void pendingPayment_gatewayIsLostAndShardReturnsAfterDeadline_settlesUnlessItWasLate()
+        throws IOException {
+      SamplePayer payer = createShortLivedPayer();
+      SamplePayment payment = payer.createPayment(0, payee, AMOUNT);
+      SamplePayment latePayment = payer.createPayment(1, payee, AMOUNT);
+      List<ServerId> stoppedNodes = List.of(ServerId.ofNode(1), ServerId.ofNode(2));
+      for (ServerId node : stoppedNodes) {
+        cluster.killServer(node);
+      }
+      assertPending(List.of(payment.packet()));
+      long lateMillis = payer.allowance().uploadDeadlineMillis() + LATE_UPLOAD_DELAY.toMillis();
+      waitUntilAsserted(() -> assertThat(System.currentTimeMillis()).isGreaterThan(lateMillis));
+      assertPending(List.of(latePayment.packet()));
+      cluster.killServer(GATEWAY);
+
+      for (ServerId node : stoppedNodes) {
+        cluster.startServer(node);
+      }
+      cluster.waitForLeader(0);
+      test.runCommand("topology", "remove", GATEWAY.toString(), "--discard-spool");
+
+      waitUntilAsserted(() -> assertThat(readAvailableFunds().escrow()).isZero());
+      assertThat(test.getBank().readBalance(payee).balance()).isEqualTo(AMOUNT);
+      assertThat(
+              test.getBank().uploadUntilDecided(0, List.of(payment.packet(), latePayment.packet())))
+          .map(Verdict::outcome)
+          .containsExactly(Outcome.SETTLED, Outcome.EXPIRED);
+    }
+  }
+
   /** Shards 0 and 3 have no node in common. */
   @Nested
   class TwoCopysets {
@@ -194,7 +240,7 @@ class DeliveredPaymentTest {
     }
 
     @Test
-    void pendingPayment_gatewayMissedRotationAndShard0IsDown_settlesWithANodesKeyRing()
+    void spooledPayment_gatewayMissedRotationAndShard0IsDown_settlesWithANodesKeyRing()
         throws IOException {
       cluster.killServer(GATEWAY);
       test.runCommand("keys", "rotate", "sealing");
@@ -292,10 +338,22 @@ class DeliveredPaymentTest {
   }
 
   /** A gateway that reaches no node has no second copy, so it must not answer pending. */
-  private void assertOnlySpooled(List<byte[]> packets) {
+  private void assertOnlySpooled(List<byte[]> packets) throws IOException {
     assertThat(test.getBank().uploadPackets(GATEWAY.index(), packets)).containsOnly(RETRY);
-    assertThat(cluster.getDataDirectory(GATEWAY).resolve("spool"))
-        .isDirectoryContaining("glob:**.spool");
+    StringBuilder spooled = new StringBuilder();
+    try (var files =
+        Files.newDirectoryStream(
+            cluster.getDataDirectory(GATEWAY).resolve("spool"), "{shard-*,unconfirmed_*}.spool")) {
+      for (Path file : files) {
+        spooled.append(Files.readString(file, ISO_8859_1));
+      }
+    }
+    assertThat(
+            packets.stream()
+                .filter(packet -> spooled.indexOf(new String(packet, ISO_8859_1)) < 0)
+                .count())
+        .as("packets that are not in the spool")
+        .isZero();
   }
 
   private void assertPending(List<byte[]> packets) {
