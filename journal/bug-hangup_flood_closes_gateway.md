@@ -6,6 +6,8 @@ Known bug 2. A model that reviewed the journal and the code found that a few ful
 
 **Fix.** `DisconnectSources` attributes hang-ups to addresses. What an address with over 512 KiB of them has caused counts only against that address.
 
-**What remains.** Clients that share the address of a flood are closed with it. A flood from hundreds of addresses looks like a crowd, and closes the gateway to all: to stay open, it would have to drop hang-ups or settle them late.
+**Many addresses.** Against separate processes, junk from 300 alternating addresses left another client 5 of 40 new connections, because an address was forgotten with a half-life of 10 s. It now stays heavy with one of 10 minutes, among 65,536 addresses, and that client got 40 of 40 after 90 s of the flood.
 
-**Tests.** `UploadHandlerTest.connect_backlogOfHungUpClientsIsFull_isClosedUntilBacklogSettles` connects from a second address; `DisconnectSourcesTest`. No flood was run against separate processes.
+**What remains.** Clients that share the address of a flood are closed with it. A flood that keeps using new addresses (`hangups_from_many_addresses_close_gateway`) looks like a crowd, and still left 5 of 40. Junk is known only once it is opened, so to stay open the gateway would have to drop hang-ups or settle them late.
+
+**Tests.** `UploadHandlerTest.connect_backlogOfHungUpClientsIsFull_isClosedUntilBacklogSettles` connects from a second address; `DisconnectSourcesTest`.

@@ -10,7 +10,7 @@ This also ended `copies_replay_one_shard_at_a_time`, which another model found: 
 
 **Rejected on paper.** Reporting the copy's time would still admit the gateway's other late packets. A time in each payment needs a request that 0.6.0 nodes cannot parse. The gateway cannot judge alone, because a packet does not hold its deadline.
 
-**What remains.** A packet of unknown age counts as timely: one from the spool of an earlier process, one received before the shard's first answer, and a copy of `unconfirmed`. A spool file has one time, that of its oldest packet.
+**What remains.** A packet of unknown age counts as timely: one from the spool of an earlier process (`late_payment_settles_after_gateway_restart`), one received before the shard's first answer, and a copy of `unconfirmed`. A spool file has one time, that of its oldest packet. A time in each spool record would end the first and the last, but release 0.6.0 could not read such a spool. That was not attempted.
 
 **Tests.** `PacketPipelineTest.replayCopies_receivedBeforeAndAfterDeadline_settlesOnlyTheTimelyOne`, `SettlementTest.screenPayments_deadlinePassedSinceLatestEntry_withholdsOnlyNewPayments`. The script failed before with the outage and with the killed leader, and passes now with both and with a restarted gateway.
 

@@ -6,7 +6,7 @@
 
 **Fix.** At every start, and whenever a gateway leaves the topology, a gateway holds expiry until the copies that the nodes then list are decided. Holding it for every copy was rejected: after each outage, late payments would settle.
 
-**The removal's race.** The leader could learn of a removal before the other gateways, and then went by their earlier reports. A model found that in the code. A script showed it by pausing the other gateway during the removal, while the copy's node was down: the payment got `expired`. Now a report carries a hash of the gateways that its sender knows, and a leader counts it only if that is its own. This also holds expiry while a leader has yet to learn of an added gateway. The script passes; the test is `GatewayBacklogsTest.computeLimitMillis_reportNamesOtherGateways_releasesNothing`. A node of 0.6.0 cannot read such a report, so nodes are upgraded first.
+**The removal's race.** The leader could learn of a removal before the other gateways, and then went by their earlier reports. A model found that in the code. A script showed it by pausing the other gateway during the removal, while the copy's node was down: the payment got `expired`. Now a report carries a hash of the gateways that its sender knows, and a leader counts it only if that is its own. This also holds expiry while a leader has yet to learn of an added gateway. The script then passed four times. In one more run the paused gateway never answered again; its log was not kept, and the cause is unknown. The test is `GatewayBacklogsTest.computeLimitMillis_reportNamesOtherGateways_releasesNothing`. A node of 0.6.0 cannot read such a report, so nodes are upgraded first.
 
 **Damage.** A damaged spool record released the hold before its copy was replayed, as another model saw in the code. It now starts the same check (`CopyReplayerTest.holdsExpiry_spoolLosesRecords_holdsUntilTheCopiesAreGone`).
 

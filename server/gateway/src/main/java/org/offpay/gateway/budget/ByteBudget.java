@@ -95,6 +95,10 @@ public final class ByteBudget {
                 .register(registry));
   }
 
+  public double getUsedRatio(WorkClass workClass) {
+    return requireNonNull(shares.get(workClass)).getUsedRatio();
+  }
+
   /** Returns a lease of no bytes. */
   public Lease createLease(WorkClass workClass) {
     return new Lease(requireNonNull(shares.get(workClass)));

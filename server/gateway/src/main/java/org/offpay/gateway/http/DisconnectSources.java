@@ -17,30 +17,51 @@ final class DisconnectSources {
   private static final long HEAVY_SOURCE_BYTES = 512 << 10;
 
   private static final long HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(10);
-  private static final int MAX_SOURCE_COUNT = 4_096;
+
+  /** A source stays heavy for longer, or a flood could avoid that by alternating its addresses. */
+  private static final int HISTORY_HALF_LIFE_PERIODS = 60;
+
+  private static final int MAX_SOURCE_COUNT = 65_536;
+
+  private static final class Source {
+    long recentBytes;
+    long historyBytes;
+
+    boolean isHeavy() {
+      return historyBytes >= HEAVY_SOURCE_BYTES;
+    }
+
+    long countHeavyBytes() {
+      return isHeavy() ? recentBytes : 0;
+    }
+  }
 
   private final LongSupplier clockNanos;
+  private final long startNanos;
 
   /** By IPv4 address or 64-bit IPv6 prefix, in access order. */
-  private final Map<Long, Long> bytesBySource = new LinkedHashMap<>(16, 0.75f, true);
+  private final Map<Long, Source> sources = new LinkedHashMap<>(16, 0.75f, true);
 
   private long totalBytes;
   private long heavyBytes;
-  private long lastDecayNanos;
+  private long decayedPeriod;
 
   DisconnectSources(LongSupplier clockNanos) {
     this.clockNanos = clockNanos;
-    lastDecayNanos = clockNanos.getAsLong();
+    startNanos = clockNanos.getAsLong();
   }
 
   synchronized void recordDisconnect(InetAddress address, long uploadBytes) {
     applyDecay();
-    long sourceBytes = bytesBySource.merge(getSource(address), uploadBytes, Long::sum);
+    Source source = sources.computeIfAbsent(getSource(address), unused -> new Source());
+    heavyBytes -= source.countHeavyBytes();
+    source.recentBytes += uploadBytes;
+    source.historyBytes += uploadBytes;
+    heavyBytes += source.countHeavyBytes();
     totalBytes += uploadBytes;
-    heavyBytes += countHeavyBytes(sourceBytes) - countHeavyBytes(sourceBytes - uploadBytes);
-    if (bytesBySource.size() > MAX_SOURCE_COUNT) {
-      var eldest = bytesBySource.values().iterator();
-      heavyBytes -= countHeavyBytes(eldest.next());
+    if (sources.size() > MAX_SOURCE_COUNT) {
+      var eldest = sources.values().iterator();
+      heavyBytes -= eldest.next().countHeavyBytes();
       eldest.remove();
     }
   }
@@ -51,24 +72,31 @@ final class DisconnectSources {
    */
   synchronized double getBacklogShare(InetAddress address) {
     applyDecay();
-    boolean isHeavy = bytesBySource.getOrDefault(getSource(address), 0L) >= HEAVY_SOURCE_BYTES;
-    return isHeavy || heavyBytes == 0 ? 1 : 1 - (double) heavyBytes / totalBytes;
+    Source source = sources.get(getSource(address));
+    return (source != null && source.isHeavy()) || heavyBytes < HEAVY_SOURCE_BYTES
+        ? 1
+        : 1 - (double) heavyBytes / totalBytes;
   }
 
   private void applyDecay() {
-    long periodCount = (clockNanos.getAsLong() - lastDecayNanos) / HALF_LIFE_NANOS;
-    if (periodCount > 0) {
-      lastDecayNanos += periodCount * HALF_LIFE_NANOS;
-      int shift = (int) Math.min(periodCount, Long.SIZE - 1);
-      bytesBySource.replaceAll((source, byteCount) -> byteCount >> shift);
-      totalBytes >>= shift;
-      heavyBytes =
-          bytesBySource.values().stream().mapToLong(DisconnectSources::countHeavyBytes).sum();
+    long period = (clockNanos.getAsLong() - startNanos) / HALF_LIFE_NANOS;
+    if (period == decayedPeriod) {
+      return;
     }
-  }
-
-  private static long countHeavyBytes(long sourceBytes) {
-    return sourceBytes >= HEAVY_SOURCE_BYTES ? sourceBytes : 0;
+    int recentShift = (int) Math.min(period - decayedPeriod, Long.SIZE - 1);
+    int historyShift =
+        (int)
+            Math.min(
+                period / HISTORY_HALF_LIFE_PERIODS - decayedPeriod / HISTORY_HALF_LIFE_PERIODS,
+                Long.SIZE - 1);
+    decayedPeriod = period;
+    totalBytes >>= recentShift;
+    heavyBytes = 0;
+    for (Source source : sources.values()) {
+      source.recentBytes >>= recentShift;
+      source.historyBytes >>= historyShift;
+      heavyBytes += source.countHeavyBytes();
+    }
   }
 
   private static long getSource(InetAddress address) {

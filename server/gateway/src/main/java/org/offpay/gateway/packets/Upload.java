@@ -31,6 +31,9 @@ import org.offpay.protocol.upload.UploadResult.Undecided;
 final class Upload {
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Refused packets stay in memory only while the uploads use less than this of their share. */
+  private static final double MAX_REFUSED_BUDGET_RATIO = 0.25;
+
   /** What the sender knows of the packets without a verdict. */
   private enum SenderState {
     /** It waits for the answer, so it can still be refused. */
@@ -271,7 +274,12 @@ final class Upload {
     if (senderState == SenderState.WAITING && !isTimely) {
       return CompletableFuture.completedFuture(Storage.WRITE_FAILED);
     }
-    Storage failure = isRefused ? Storage.DISCARDED : Storage.WRITE_FAILED;
+    // Memory stands in for a failing disk, but not for a full partition, which means overload.
+    boolean isKeptInMemory =
+        !isRefused
+            || (pipeline.spool.hasRoom(partition, packets, Spool.Limit.DISK)
+                && pipeline.getBudget().getUsedRatio(WorkClass.UPLOAD) < MAX_REFUSED_BUDGET_RATIO);
+    Storage failure = isKeptInMemory ? Storage.WRITE_FAILED : Storage.DISCARDED;
     CompletableFuture<Storage> success =
         isTimely && senderState != SenderState.ACCEPTED
             ? pipeline
@@ -306,7 +314,9 @@ final class Upload {
         indexes.add(index);
       }
     }
-    if (isResubmitting || indexes.isEmpty()) {
+    if (isResubmitting
+        || indexes.isEmpty()
+        || (senderState == SenderState.REFUSED && !pipeline.isAvailable(Partition.REFUSED))) {
       return;
     }
     isResubmitting = true;

@@ -28,6 +28,18 @@ class DisconnectSourcesTest {
     assertThat(sources.getBacklogShare(createAddress(1))).isEqualTo(1);
   }
 
+  @Test
+  void getBacklogShare_floodAlternatesThousandAddresses_countsOnlyAgainstThem()
+      throws UnknownHostException {
+    for (int number = 0; number < 4_000; number++) {
+      sources.recordDisconnect(createAddress(1 + number % 1_000), 325_000);
+      clockNanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(50));
+    }
+
+    assertThat(sources.getBacklogShare(createAddress(1))).isEqualTo(1);
+    assertThat(sources.getBacklogShare(createAddress(0))).isLessThan(0.01);
+  }
+
   private static InetAddress createAddress(int number) throws UnknownHostException {
     return InetAddress.getByAddress(ByteBuffer.allocate(4).putInt(number).array());
   }

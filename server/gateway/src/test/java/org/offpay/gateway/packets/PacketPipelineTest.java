@@ -557,11 +557,15 @@ class PacketPipelineTest {
   }
 
   @Test
-  void uploadPackets_spoolCannotWrite_answersRetryNotPending() throws IOException {
+  void uploadPackets_spoolCannotWrite_answersRetryAndSettlesFromMemory() throws IOException {
     Files.move(directory.resolve("spool"), directory.resolve("moved"));
     Files.createFile(directory.resolve("spool"));
     cluster.downShards.add(1);
     assertThat(gateway.uploadPackets(cluster.createPackets(1, 5))).containsOnly(RETRY);
+
+    cluster.downShards.clear();
+
+    waitUntil(() -> cluster.decisions.size() == 5);
   }
 
   @Test

@@ -1,0 +1,63 @@
+"""Junk uploads that hang up, each from a new address, close a gateway to other new connections.
+
+ADDRESS_COUNT=N repeats N loopback addresses instead, which the gateway learns to tell from other
+clients. CONTROL=1 sends from one address.
+"""
+
+import contextlib
+import ipaddress
+import itertools
+import os
+import socket
+import threading
+import time
+
+from support.gateway_support import IS_CONTROL, encode_post, encode_upload, start_test_cluster
+from support.harness import log_message, report_violations
+
+ADDRESS_COUNT = 1 if IS_CONTROL else int(os.environ.get("ADDRESS_COUNT", "1000000"))
+FLOOD_SECONDS = int(os.environ.get("FLOOD_SECONDS", "20"))
+PROBE_COUNT = 40
+FIRST_ADDRESS = ipaddress.ip_address("127.1.0.1")
+
+cluster, client = start_test_cluster(
+    "hangups_from_many_addresses_close_gateway", node_count=1, gateway_count=1, shard_count=1
+)
+seller = client.register_wallet("seller")
+template = client.create_bulk_packets([seller], 1, use_tickets=False)[0]
+gateway_address = ("127.0.0.1", cluster.get_gateway_port(0))
+connection_numbers = itertools.count()
+is_finished = threading.Event()
+
+
+def send_hangups() -> None:
+    while not is_finished.wait(0.02):
+        source = str(FIRST_ADDRESS + next(connection_numbers) % ADDRESS_COUNT)
+        with (
+            contextlib.suppress(OSError),
+            socket.create_connection(gateway_address, 5, (source, 0)) as plain,
+            client.contexts[0].wrap_socket(plain, server_hostname="127.0.0.1") as connection,
+        ):
+            packets = [template[:-16] + os.urandom(16) for _ in range(1000)]
+            connection.sendall(encode_post("/v1/packets", encode_upload(packets)))
+
+
+def is_served() -> bool:
+    time.sleep(0.25)
+    with contextlib.suppress(OSError), client.connect_tls() as connection:
+        connection.sendall(b"GET /v1/keys HTTP/1.1\r\nHost: gateway\r\n\r\n")
+        return bool(connection.recv(12) == b"HTTP/1.1 200")
+    return False
+
+
+for _ in range(4):
+    threading.Thread(target=send_hangups, daemon=True).start()
+time.sleep(FLOOD_SECONDS)
+served_count = sum(is_served() for _ in range(PROBE_COUNT))
+is_finished.set()
+log_message(f"served_count={served_count}", cluster.select_metrics("gateway-0", "uploads_total"))
+report_violations(
+    [f"only {served_count} of {PROBE_COUNT} new connections of another client were served"]
+    if served_count < 0.75 * PROBE_COUNT
+    else []
+)
