@@ -6,7 +6,7 @@ Known bug 26. An independent model, reading the checkers, found that the benchma
 |---|---|
 | A hang-up whose gateway refused or delayed anything within 3 s. Under overload that was nearly every one. | It must be decided within 30 s. So must an upload that was answered as in progress. |
 | A hang-up was timed only if no other copy was read, and only by reads after the load | The time in each receipt is compared with every accepted attempt |
-| Any late settlement after an election, a retry or a fault, or with over 12 gateways. The history check had no such rule at all. | The history check excuses none. The benchmark excuses the report interval, and the time until earlier uploads are decided. |
+| Any late settlement after an election, a retry or a fault, or with over 12 gateways. The history check had no such rule at all. | None, except under a gateway of the old release in the upgrade check |
 | A `pending` packet's delay or loss with its gateway, or after one damaged bit of its spool | Only together with a node |
 | Any two faulted or catching-up nodes were an outage for all payments. In the benchmark each outage restarted the 30 s. | Only a majority of the payer's or payee's shard, and only for its length |
 
@@ -19,8 +19,12 @@ Known bug 26. An independent model, reading the checkers, found that the benchma
 - **`both_copies`.** `pending` is given while a shard has no majority, so it cannot wait for a majority of copies. A client cannot see which node has the copy, so any node counts.
 - **`refusal`.** No order of work settles more than 30 s of capacity within 30 s.
 
-The benchmark's **`report_interval`** and **`backlog`** are different: they are a documented limit of P3, which a time of arrival in each payment would end.
-They are bounded and counted, and the history check does not have them.
+## Corrections
+
+- The first version excused late settlements within a report interval or a backlog, which P3 then allowed. Gateways now judge each packet by its own time of receipt, so both excuses are gone.
+- It let any later fault of a gateway stop a hang-up's timeout, and a wipe within 30 s excuse its loss. An independent model, comparing both versions, showed that this was looser than 0.6.0. The fault must again begin within 3 s.
+- It took `retry` without a delay for an acceptance even after the upload deadline, where it means that the packet is withheld. About 400 payments of an overload run failed for that reason.
+- The Python client had taken bytes in the spool for `pending`. It now requires `pending` where a node is reachable, and forbids it where none is.
 
 ## Tests
 

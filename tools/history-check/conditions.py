@@ -130,6 +130,12 @@ class Conditions:
         """Returns when the packet must be decided, or infinity if it may be lost."""
         gateway = f"gateway-{custody.gateway}"
         downtimes = self.list_downtimes(shards, gateway, custody.has_second_copy)
+        if not custody.is_spooled and Excuse.REFUSAL not in self.excuses:
+            # Without overload, a gateway that has had SPOOL_DELAY_US has decided the packet.
+            outages = self.list_downtimes(shards, "", False)
+            decided_us = add_uptime(custody.time_us, SPOOL_DELAY_US, outages)
+            if add_uptime(custody.time_us, SPOOL_DELAY_US, downtimes) == decided_us:
+                downtimes = outages
         deadline_us = add_uptime(custody.time_us, SETTLEMENT_TIMEOUT_US, downtimes)
         faults = [f for f in self.faults if min(f.end_us, f.restart_us) >= custody.time_us]
         lost_disks = {

@@ -213,8 +213,10 @@ class ChecksTest(unittest.TestCase):
         self.drop_hangup()
         self.conditions = Conditions((create_fault("gateway-0", "kill", 7, 8),))
         self.assert_excused(Excuse.GATEWAY_LOSS)
-        self.conditions = Conditions((create_fault("gateway-0", "kill", 10, 20),))
+        self.conditions = Conditions((create_fault("gateway-0", "partition", 8, 20),))
         self.assert_excused(Excuse.GATEWAY_DOWN)
+        self.conditions = Conditions((create_fault("gateway-0", "kill", 10, 20),))
+        self.assert_violations("P2 hang-ups")
         for action, start_s in ("kill", 10), ("pause", 6), ("partition", 6), ("slow_disk", 6):
             self.conditions = Conditions((create_fault("gateway-0", action, start_s, start_s + 2),))
             self.assert_violations("P2 hang-ups")

@@ -80,8 +80,7 @@ public class SimulatedRun {
   }
 
   public LedgerModel createModel(RunConditions.Downtime... downtimes) {
-    return new LedgerModel(
-        history, new RunConditions(0, END_MICROS, getReportIntervalMicros(), List.of(downtimes)));
+    return new LedgerModel(history, new RunConditions(0, END_MICROS, List.of(downtimes)));
   }
 
   public List<String> findViolations(RunConditions.Downtime... downtimes) {
@@ -94,10 +93,6 @@ public class SimulatedRun {
         .checkHistory(verdict -> verdict.signature().equals(VALID_SIGNATURE), violations);
     HistoryChecker.checkSnapshots(history.snapshots(), history.sumDeposits(), violations);
     return violations;
-  }
-
-  protected long getReportIntervalMicros() {
-    return 1_000_000;
   }
 
   /** Returns how long after their upload deadline allowances still settle payments. */

@@ -15,13 +15,9 @@ import org.offpay.bench.workload.Fault.Action;
  *
  * @param bankClockOffsetMicros the shards' time minus the history's time
  * @param retentionMicros how long after an upload deadline the bank keeps decisions
- * @param reportIntervalMicros how often an idle gateway reports to a shard
  */
 public record RunConditions(
-    long bankClockOffsetMicros,
-    long retentionMicros,
-    long reportIntervalMicros,
-    List<Downtime> downtimes) {
+    long bankClockOffsetMicros, long retentionMicros, List<Downtime> downtimes) {
 
   /** A delivered payment must settle within this time. */
   public static final long SETTLEMENT_TIMEOUT_MICROS = 30 * MICROS_PER_SECOND;
@@ -63,13 +59,19 @@ public record RunConditions(
 
   /** Returns when {@code gateway} alone must have settled a payment, or NEVER if it may lose it. */
   long computeGatewayDeadline(long acceptanceMicros, int gateway, IntPredicate isShardInvolved) {
-    Predicate<Downtime> isOwnFault =
-        downtime -> downtime instanceof GatewayFault fault && fault.gateway() == gateway;
+    Predicate<Downtime> isOutage = downtime -> isOutage(downtime, isShardInvolved);
+    Predicate<Downtime> isOutageOrOwnFault =
+        isOutage.or(
+            downtime -> downtime instanceof GatewayFault fault && fault.gateway() == gateway);
+    // A fault that begins once the gateway has had time to decide the packet excuses nothing.
+    long decidedMicros = addUptime(acceptanceMicros, SPOOL_DELAY_MICROS, isOutageOrOwnFault);
+    boolean isInterrupted =
+        decidedMicros > addUptime(acceptanceMicros, SPOOL_DELAY_MICROS, isOutage);
     long deadlineMicros =
         addUptime(
             acceptanceMicros,
             SETTLEMENT_TIMEOUT_MICROS,
-            isOwnFault.or(downtime -> isOutage(downtime, isShardInvolved)));
+            isInterrupted ? isOutageOrOwnFault : isOutage);
     long spooledMicros = acceptanceMicros + SPOOL_DELAY_MICROS;
     for (Downtime downtime : downtimes) {
       if (downtime instanceof GatewayFault fault
@@ -81,7 +83,7 @@ public record RunConditions(
         boolean isLost =
             switch (fault.action()) {
               case KILL -> fault.startMicros() <= spooledMicros;
-              case WIPE, ROLLBACK -> fault.startMicros() <= deadlineMicros;
+              case WIPE, ROLLBACK -> fault.startMicros() <= decidedMicros;
               default -> false;
             };
         if (isLost) {

@@ -1,13 +1,8 @@
 package org.offpay.bench.check;
 
-import static java.util.Objects.requireNonNull;
 import static org.offpay.bench.check.RunConditions.DEADLINE_TOLERANCE_MICROS;
 import static org.offpay.bench.check.RunConditions.SETTLEMENT_TIMEOUT_MICROS;
-import static org.offpay.bench.history.HistoryClock.MICROS_PER_SECOND;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.offpay.bench.history.HistoryClock;
@@ -24,7 +19,6 @@ final class VerdictCheck {
   private final PaymentTable payments;
   private final Predicate<Verdict> signatureVerifier;
   private final ViolationCollector violations;
-  private final Map<Long, Long> backlogEndMicrosByCutoffSecond = new ConcurrentHashMap<>();
 
   VerdictCheck(
       LedgerModel model, Predicate<Verdict> signatureVerifier, ViolationCollector violations) {
@@ -143,51 +137,9 @@ final class VerdictCheck {
     };
   }
 
-  /** The tolerance includes a report interval of one second. */
   private boolean canSettle(int payment) {
-    long sendMicros = results.getFirstSendMicros(payment);
-    long cutoffMicros = model.getUploadDeadlineMicros(payment) + DEADLINE_TOLERANCE_MICROS;
-    if (sendMicros <= cutoffMicros) {
-      return true;
-    }
-    long extraIntervalMicros = model.conditions.reportIntervalMicros() - MICROS_PER_SECOND;
-    if (sendMicros <= cutoffMicros + extraIntervalMicros) {
-      violations.countExcuse(Excuse.REPORT_INTERVAL);
-      return true;
-    }
-    long backlogEndMicros =
-        backlogEndMicrosByCutoffSecond.computeIfAbsent(
-            model.getUploadDeadlineMicros(payment) / MICROS_PER_SECOND + 1,
-            second -> findBacklogEnd(second * MICROS_PER_SECOND));
-    boolean isHeld =
-        sendMicros - DEADLINE_TOLERANCE_MICROS - extraIntervalMicros <= backlogEndMicros;
-    if (isHeld) {
-      violations.countExcuse(Excuse.BACKLOG);
-    }
-    return isHeld;
-  }
-
-  /** Returns when all that was sent by {@code cutoffMicros} was decided. Junk is not recorded. */
-  private long findBacklogEnd(long cutoffMicros) {
-    if (model.history.plan().workload().junkConnections() > 0) {
-      return HistoryClock.NEVER;
-    }
-    LongAccumulator endMicros = new LongAccumulator(Math::max, 0);
-    for (UploadLog log : model.history.uploadLogs()) {
-      log.forEachUpload(
-          (request, upload) -> {
-            if (log.getStartMicros(request) <= cutoffMicros) {
-              int payment = log.getSchedule().getPayment(upload);
-              endMicros.accumulate(log.getEndMicros(upload));
-              if (!log.isAnswered(upload) && results.isSettled(payment)) {
-                byte[] receipt = requireNonNull(model.history.verdicts().findFirstVerdict(payment));
-                endMicros.accumulate(
-                    model.conditions.toHistoryMicros(Verdict.decode(receipt).decidedAtMillis()));
-              }
-            }
-          });
-    }
-    return endMicros.get();
+    return results.getFirstSendMicros(payment)
+        <= model.getUploadDeadlineMicros(payment) + DEADLINE_TOLERANCE_MICROS;
   }
 
   private boolean canExpire(int payment) {

@@ -33,7 +33,6 @@ import org.offpay.bench.setup.RunPreparation;
 import org.offpay.bench.workload.Fault;
 import org.offpay.bench.workload.Workload;
 import org.offpay.cluster.config.Topology;
-import org.offpay.ledger.api.ReportBacklog;
 import org.offpay.protocol.PacketHeader;
 
 /** Runs one plan on funded wallets: preparation, the timed load, then the audit. */
@@ -138,11 +137,9 @@ public final class PlanRunner {
   }
 
   private RunConditions determineConditions(LoadResult load, long retentionMillis) {
-    int gatewayCount = connection.getAdmin().getLedger().getTopology().gateways().size();
     return new RunConditions(
         context.wallets().getBankClockOffsetMicros(),
         retentionMillis * MICROS_PER_MILLI,
-        ReportBacklog.getIdleIntervalMillis(gatewayCount) * MICROS_PER_MILLI,
         load.downtimes());
   }
 

@@ -97,11 +97,12 @@ class HistoryCheckerTest {
   @CsvSource({
     "0, KILL, 2, 4, gateway_loss",
     "0, KILL, 4, 6,",
-    "0, KILL, 4, 30, gateway_down",
+    "0, KILL, 4, 30,",
+    "0, PARTITION, 2, 30, gateway_down",
     "0, PAUSE, 1, 6,",
     "0, PARTITION, 1, 6,",
-    "0, WIPE, 20, 22, gateway_loss",
-    "0, WIPE, 40, 42,",
+    "0, WIPE, 2, 4, gateway_loss",
+    "0, WIPE, 4, 6,",
     "0, WIPE, -5, -1,",
     "1, WIPE, 1, 40,",
   })
@@ -144,40 +145,18 @@ class HistoryCheckerTest {
     }
   }
 
-  /** The upload deadline is at second 1, and the bank settles for {@code delaySeconds} longer. */
-  @ParameterizedTest
-  @CsvSource({
-    "3, 3, 0, report_interval",
-    "8, 3, 0,",
-    "5, 1, 0,",
-    "5, 1, 4, backlog",
-    "8, 1, 4,",
-  })
-  void checkHistory_lateSettlement_failsCheck1BeyondTheReportIntervalAndTheBacklog(
-      long delaySeconds, long intervalSeconds, long latencySeconds, @Nullable String excuse) {
+  @Test
+  void checkHistory_settlement3SecondsAfterTheDeadline_failsCheck1DespiteAnOutage() {
     SimulatedRun run =
-        new SimulatedRun(createWorkload("'expiring_allowances': {'fraction': 0.2, 'at_s': 0.9}")) {
+        new SimulatedRun(WORKLOAD) {
           @Override
           protected long getExpiryDelayMicros() {
-            return delaySeconds * 1_000_000;
-          }
-
-          @Override
-          protected long getReportIntervalMicros() {
-            return intervalSeconds * 1_000_000;
-          }
-
-          @Override
-          protected long getLatencyMicros() {
-            return latencySeconds * 1_000_000 + super.getLatencyMicros();
+            return 3_000_000;
           }
         };
 
-    if (excuse == null) {
-      assertViolation(run, 1, "got SETTLED");
-    } else {
-      assertExcused(run.checkHistory(), excuse);
-    }
+    assertThat(run.findViolations(new Outage(0, START_MICROS, END_MICROS)))
+        .anyMatch(text -> text.startsWith("check 1: ") && text.endsWith("got SETTLED"));
   }
 
   @Test
