@@ -12,7 +12,8 @@ had shown the result.
 
 **Fix.** The wallet no longer guesses.
 
-- A caller can name a load with a reference. Its row is kept for ever, without the tickets.
+- A caller can name a load with a reference. Its row is kept for ever, without the tickets. The transaction that stores a new load checks
+  the reference again: an independent model, testing this fix, found that concurrent commands loaded twice (`concurrent_reference_loads_twice`).
 - A load or refund without a name lasts until a callback has presented its result. The command prints in that callback, and checks that
   the output was written. Every later match is reported as a repetition, with what the phone can spend now.
 - `loadAllowance(request)` cannot report one, because it returns only the allowance. It throws `ALREADY_LOADED` if the phone no longer has the

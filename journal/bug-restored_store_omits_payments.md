@@ -17,6 +17,10 @@ for her own payments. Only a payee's statement had the signed payment of a claim
 **Fix.** The wallet stores every payment on the statement that its key has signed or requested, with refunds that came before it, and reads the
 statement when the bank has seen payments that it has not. A payer's statement has the signed payment of a claim too.
 
+An independent model, testing this fix, found `restored_store_omits_released_payments`: a released allowance is in no status, so nothing made the wallet
+read. It now also reads when its signing counter is ahead, and the web wallet when the bank's sequence is. A Java store that has also lost its counter
+still misses such payments until money arrives.
+
 **Test.** `OnlineWalletTest.synchronize_restoredStores_listWhatTheyForgot`, and `RandomPhonesTest` with seed 2 and 6 histories.
 
 **Cost.** A payer's page with a claim needs one more read. A new Java wallet still omits the payments of an earlier key, which its statement shows.

@@ -9,6 +9,11 @@
 **Fix.** Both wallets store the sum of those remainders. When the answer arrives, they unload from the new allowance whatever the
 old ones no longer hold. Planning the load again was rejected: a delayed copy of the first attempt could still be applied.
 
+**A regression of the fix.** An independent model, testing it, found `restored_merge_signs_double_spend`. In a store restored on another machine, the
+old allowances cannot be unloaded, so all of them counted as spent. The wallet unloaded that sum from the new allowance, with a serial that the
+original had used, and was blocked. Now the allowance of a load that was unanswered when the counter was lost cannot be unloaded either.
+`UnloadingTest.synchronize_unansweredMergeInAStoreOnAnotherPhone_signsNothing` and `synchronizeWallet_sentMergeInABrowserWithoutItsCounters_signsNothing` show it.
+
 **Test.** The scenario "a resumed load does not reload what was spent in between". The reproduction took 40500 before, and takes 500.
 
 **Cost.** One serial of the new allowance. An allowance for a single payment keeps the excess, and so does a load that 0.6.0 sent.

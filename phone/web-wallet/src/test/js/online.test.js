@@ -181,6 +181,43 @@ test("synchronizeWallet_databaseRestoredWithASentLoad_reusesNoSerial", async () 
   assert.equal(await getSpendableAmount(payer), 0);
 });
 
+test("synchronizeWallet_sentMergeInABrowserWithoutItsCounters_signsNothing", async (context) => {
+  const { simulation, payer } = await startMarket();
+  simulation.network = LOST_WRITE_ANSWERS;
+  await assert.rejects(loadMoney(payer, 500));
+  simulation.network = RELIABLE_NETWORK;
+  const items = new Map();
+  context.mock.method(
+    localStorage,
+    "getItem",
+    (/** @type {string} */ key) => items.get(key) ?? null,
+  );
+  context.mock.method(localStorage, "setItem", items.set.bind(items));
+
+  await synchronizeWallet(payer);
+
+  assert.equal(await payer.database.count("payments"), 0);
+});
+
+test("synchronizeWallet_databaseRestoredAfterARelease_listsTheForgottenPurchase", async () => {
+  const simulation = await Simulation.start();
+  const [payer, payee] = [await simulation.enrolPhone(), await simulation.enrolPhone()];
+  await synchronizeWallet(payer);
+  const account = await payer.requireSetting("account");
+  await loadMoney(payer, 500);
+  await runSale(payer, payee, 100);
+  await synchronizeWallet(payee);
+  simulation.ledger.advanceTime(9 * 24 * HOUR_MILLIS);
+
+  await payer.commitChanges({ account }, (transaction) => [
+    transaction.objectStore("allowances").clear(),
+    transaction.objectStore("payments").clear(),
+  ]);
+  await synchronizeWallet(payer);
+
+  assert.equal((await computeTotals(payer, "sent")).settled, 100);
+});
+
 test("synchronizeWallet_databaseRestoredWithAQueuedLoad_doesNotRepeatIt", async () => {
   const { simulation, payer } = await startMarket();
   await queueLoad(payer, 500);

@@ -32,8 +32,11 @@ export function storeBalance(store, funds, settledCount) {
       account.requestSequence,
       account.load?.state === "queued" ? 0 : funds.requestSequence,
     );
+    // Only the statement has the payments of a forgotten load once its allowance is released.
+    const isBehind = funds.requestSequence > account.requestSequence;
+    const statementVersion = isBehind ? undefined : account.statementVersion;
     await store.commitChanges({
-      account: { ...account, balance, requestSequence, isLockedOut: false },
+      account: { ...account, balance, requestSequence, statementVersion, isLockedOut: false },
       bank: { ...bank, ...createClock(bankTimeMillis) },
     });
   });

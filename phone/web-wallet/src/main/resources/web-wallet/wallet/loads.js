@@ -5,7 +5,7 @@ import { countFreeSerials, isUsable, sumUnspentAmounts } from "./allowances.js";
 import { decodeFromBank } from "./bank.js";
 import { callWallet, GatewayError } from "./gateway.js";
 import { formatAmount, sumAmounts } from "./money.js";
-import { isBehindCounter, writeCounter } from "./serial-counter.js";
+import { hasSentLoad, isBehindCounter, recordSentLoad, writeCounter } from "./serial-counter.js";
 import { commitSpendings } from "./spending.js";
 import { replaceTicketBook } from "./ticket-books.js";
 import { canUnload, listPendingUnloads, signUnload, signUnloads } from "./unloading.js";
@@ -159,6 +159,7 @@ async function prepareLoad(store, funds, expectedState) {
       hasUnloaded: unloaded.length > 0,
     };
     const settings = { account: { ...account, requestSequence, load } };
+    recordSentLoad(account.walletId, requestSequence);
     return commitSpendings(store, await signUnloads(context, unloaded), settings);
   });
 }
@@ -187,7 +188,11 @@ async function storeAllowance(store, sentLoad, issued, isInBalance) {
       settings.account.balance = { ...balance, amount: Math.max(0, balance.amount - ceiling) };
     }
     // A counter that is ahead shows that this database has forgotten the answer and its payments.
-    if (!isBehindCounter(record)) writeCounter(record);
+    // Without the record of the load, which 0.6.0 did not write, no counter could show that.
+    const isGuarded =
+      sentLoad.mergedAmount === undefined ||
+      hasSentLoad(context.account.walletId, sentLoad.requestSequence);
+    if (isGuarded && !isBehindCounter(record)) writeCounter(record);
     const unloads = await signUnloads(context, merged);
     // The merged allowances have paid this since the load was sent, and the user did not ask for it.
     const excessAmount = mergedAmount - sumAmounts(unloads, ({ facts }) => facts.payment.amount);

@@ -34,3 +34,28 @@ export function writeCounter(record) {
 export function deleteCounter(record) {
   localStorage.removeItem(getKey(record));
 }
+
+/** @param {string} walletId */
+const getLoadKey = (walletId) => `offpay-wallet/sent-load/${walletId}`;
+
+/**
+ * Records that the counters are in place while a load is under way.
+ * @param {string} walletId
+ * @param {number} requestSequence
+ */
+export function recordSentLoad(walletId, requestSequence) {
+  try {
+    localStorage.setItem(getLoadKey(walletId), `${requestSequence}`);
+  } catch {
+    // The load's allowance then gets no counter, and cannot be unloaded.
+  }
+}
+
+/**
+ * Returns false if the database was moved or the counters were lost since the load was sent.
+ * @param {string} walletId
+ * @param {number} requestSequence
+ */
+export function hasSentLoad(walletId, requestSequence) {
+  return localStorage.getItem(getLoadKey(walletId)) === `${requestSequence}`;
+}

@@ -70,7 +70,12 @@ record BankWrite(long sequence, Operation<?> operation) {
     public void storeAnswer(Device device, StoreTransaction rows, IssuedAllowance answer) {
       new StoredAccount(device, rows).storeIssuedAllowance(answer.signedAllowance());
       new TicketBooks(device, rows).storeBook(answer);
-      new Unloader(device, rows).completeMerge(this, answer.signedAllowance().allowance().id());
+      AllowanceId id = answer.signedAllowance().allowance().id();
+      // A write is stored with the latest sequence, and no other is stored until it is answered.
+      if (Schema.UNGUARDED_LOAD_SEQUENCE.find(rows).equals(Schema.REQUEST_SEQUENCE.find(rows))) {
+        Schema.ALLOWANCES.put(rows, id, Schema.ALLOWANCES.get(rows, id).withoutUnloading());
+      }
+      new Unloader(device, rows).completeMerge(this, id);
     }
 
     @Override

@@ -262,6 +262,7 @@ public final class OnlineWallet {
 
   /** As {@link #synchronize()}, and also uploads the packets of {@code carrier}. */
   public SyncResult synchronize(PacketCarrier carrier) throws IOException {
+    device.updateStore(new RestoreGuard(device)::stopSpendingIfRestored);
     List<PaymentRecord> changed = new ArrayList<>();
     WalletSync sync = exchangeEverything(carrier, changed);
     // Before the refusal, because a claim needs no credential.

@@ -48,6 +48,8 @@ record RestoreGuard(Device device) {
   private static void stopSpendingIfBehind(StoreTransaction rows, long count) {
     if (count > getStoredCount(rows)) {
       Schema.SIGNED_COUNT.put(rows, count);
+      // Only the statement has the forgotten payments once their allowance is released.
+      Schema.STATEMENT_VERSION.delete(rows);
       // The forgotten payments may be under the allowance that this load would return as unused.
       WriteSender.discardSequencedWrite(rows);
       Schema.ALLOWANCES
@@ -59,6 +61,10 @@ record RestoreGuard(Device device) {
   }
 
   private static void disableUnloading(StoreTransaction rows) {
+    // Another copy of the store may have received this load's allowance, and used it.
+    Schema.UNANSWERED_WRITE
+        .find(rows)
+        .ifPresent(write -> Schema.UNGUARDED_LOAD_SEQUENCE.put(rows, write.sequence()));
     Schema.ALLOWANCES
         .scanAll(rows)
         .filter(AllowanceRecord::unloadable)

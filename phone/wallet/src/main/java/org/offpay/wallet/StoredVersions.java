@@ -83,6 +83,7 @@ record StoredVersions(Device device, StoreTransaction rows) {
   void recordHttpsStatus(WalletVersions bank) {
     Schema.HTTPS_STATUS_MILLIS.put(rows, device.clock().millis());
     if (bank.statement() == 0
+        && !Schema.SIGNED_COUNT.find(rows).isPresent()
         && !Schema.PAYMENT_COUNT.find(rows).isPresent()
         && !Schema.STATEMENT_CURSOR.find(rows).isPresent()) {
       Schema.STATEMENT_CURSOR.put(rows, STATEMENT_START);

@@ -144,6 +144,15 @@ record WriteSender(
       throw new WalletException(
           Code.WRITE_IN_PROGRESS, "another load or refund of this wallet is in progress");
     }
+    if (operation instanceof BankWrite.IssueAllowance load
+        && load.request().reference() != null
+        && new UnreportedAnswers(rows).findAnswer(load.request()).isPresent()) {
+      throw new WalletException(
+          Code.WRITE_IN_PROGRESS,
+          "a concurrent call has loaded reference '"
+              + load.request().reference()
+              + "'; repeat this call for its result");
+    }
     long sequence = Math.max(bankSequence, Schema.REQUEST_SEQUENCE.find(rows).orElse(0L)) + 1;
     BankWrite write = new BankWrite(sequence, reuseOpenRefund(rows, operation));
     Schema.REQUEST_SEQUENCE.put(rows, sequence);

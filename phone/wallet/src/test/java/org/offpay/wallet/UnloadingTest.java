@@ -1,6 +1,7 @@
 package org.offpay.wallet;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -42,6 +44,69 @@ class UnloadingTest {
     assertThat(bank.takeHttpCalls()).doesNotContain("POST allowances");
     assertThat(payer.wallet.getSummary().computeSpendableAmount()).isZero();
     TestPhone.assertRefused(WalletException.Code.LOAD_OUTCOME_UNKNOWN, () -> payer.loadAmount(500));
+  }
+
+  @Test
+  void synchronize_unansweredMergeInAStoreOnAnotherPhone_signsNothing() throws IOException {
+    payer.loadAmount(600);
+    bank.setDropsAnswers(true);
+    assertThatThrownBy(() -> payer.loadAmount(90)).isInstanceOf(IOException.class);
+    bank.setDropsAnswers(false);
+    TestPhone restored =
+        TestPhone.createWithCounter(
+            bank, "Payer", ((MemoryWalletStore) payer.device.store()).copyStore());
+
+    restored.online.synchronize();
+
+    assertThat(restored.online.unloadAllowances()).isEmpty();
+    assertThat(restored.wallet.listPayments(Long.MAX_VALUE, 1)).isEmpty();
+  }
+
+  @Test
+  void synchronize_storeRestoredAfterARelease_listsTheForgottenPayment() throws IOException {
+    payer.online.synchronize();
+    MemoryWalletStore backup = ((MemoryWalletStore) payer.device.store()).copyStore();
+    payer.loadAmount(600);
+    payer.payAmount(payee, 100);
+    payee.online.synchronize();
+    bank.advanceTime(9 * TestBank.DAY_MILLIS);
+    TestPhone restored =
+        new TestPhone(bank, "Payer", backup, payer.device.key(), payer.device.signingCounter());
+
+    restored.online.synchronize();
+
+    assertThat(restored.wallet.getSummary().sent().settled()).isEqualTo(100);
+  }
+
+  @Test
+  void loadAllowance_sameReferenceBetweenItsTransactions_loadsOnce() throws IOException {
+    AllowanceRequest request = AllowanceRequest.of(10);
+    for (int index = 0; index < 40; index++) {
+      String reference = "top-up-" + index;
+      AtomicInteger remainingCount = new AtomicInteger(Integer.MAX_VALUE);
+      WalletStore interleavingStore =
+          new WalletStore() {
+            @Override
+            public <T> T runTransaction(Function<StoreTransaction, T> work) {
+              if (remainingCount.getAndDecrement() == 0) {
+                assertThatCode(() -> payee.online.loadAllowance(request, reference))
+                    .doesNotThrowAnyException();
+              }
+              return payee.device.store().runTransaction(work);
+            }
+          };
+      OnlineWallet other = new TestPhone(bank, "Payee", interleavingStore).online;
+      long earlierChange = bank.getBalanceChange(payee.wallet.getId());
+      remainingCount.set(index);
+
+      try {
+        other.loadAllowance(request, reference);
+      } catch (WalletException e) {
+        assertThat(e.getCode()).isEqualTo(WalletException.Code.WRITE_IN_PROGRESS);
+      }
+
+      assertThat(bank.getBalanceChange(payee.wallet.getId())).isEqualTo(earlierChange - 10);
+    }
   }
 
   @Test
