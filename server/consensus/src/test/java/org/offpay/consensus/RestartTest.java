@@ -97,6 +97,21 @@ class RestartTest extends ClusterTestBase {
   }
 
   @Test
+  void start_answerOfTheWitnessIsLost_asksAgainAndResumes() throws IOException {
+    cluster.startNodes(3);
+    node3.kill();
+    node2.shutDown();
+    node2.deleteRecoveryRecord();
+    cluster.network.cutLink(1, 2);
+    node2.start();
+    cluster.waitUntil(() -> node2.getStatus().awaitedNodeIds().equals(List.of(1)));
+
+    cluster.network.healLinks();
+
+    cluster.commitValues(1);
+  }
+
+  @Test
   void start_copyOfACleanlyStoppedDiskThatHasResumed_waitsAndLosesNothing() throws IOException {
     cluster.startNodes(3);
     node3.kill();

@@ -26,7 +26,10 @@ public record StateQuery(
     long nonce, long lastIndex, Purpose purpose, long token, Incarnations incarnations) {
   public static final long TIMEOUT_MILLIS = 3_000;
 
-  /** Every query makes the receiver forget the sender's earlier token. The name is on the wire. */
+  /**
+   * The receiver forgets the sender's earlier token, except for repetitions of the first query that
+   * names it. The name is on the wire.
+   */
   public enum Purpose {
     /** The receiver flushes its log first. */
     REPORT,

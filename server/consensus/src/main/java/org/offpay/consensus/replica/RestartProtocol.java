@@ -44,9 +44,16 @@ final class RestartProtocol {
   private static final long RETRY_DELAY_MILLIS = 100;
   private static final long SHUTDOWN_TIMEOUT_MILLIS = 1_000;
 
+  /** {@code nonce} is null until the token has been confirmed to the start with that nonce. */
+  private record Token(long value, @Nullable Long nonce) {
+    boolean confirmsQuery(StateQuery query) {
+      return value == query.token() && (nonce == null || nonce == query.nonce());
+    }
+  }
+
   private final ReplicaContext context;
   private final IncarnationStore incarnations;
-  private final Map<Integer, Long> tokensByNodeId = new ConcurrentHashMap<>();
+  private final Map<Integer, Token> tokensByNodeId = new ConcurrentHashMap<>();
 
   /** The copy in tmpfs names the witness even if the disk was rolled back to before the stop. */
   private final List<Path> shutdownFiles = new ArrayList<>();
@@ -67,14 +74,19 @@ final class RestartProtocol {
 
   /** Records what {@code query} tells about its sender. Thread-safe. */
   Response answerQuery(int senderId, StateQuery query, Supplier<MemberReport> reportSource) {
-    Long token = tokensByNodeId.remove(senderId);
-    if (query.purpose() == Purpose.SHUT_DOWN) {
-      token = query.token();
-      tokensByNodeId.put(senderId, token);
-    }
+    Token token =
+        tokensByNodeId.compute(
+            senderId,
+            (nodeId, previous) -> {
+              if (query.purpose() == Purpose.SHUT_DOWN) {
+                return new Token(query.token(), null);
+              }
+              return previous != null && previous.confirmsQuery(query)
+                  ? new Token(query.token(), query.nonce())
+                  : null;
+            });
     context.failureHandler().runOrFail(() -> incarnations.mergeKnown(query.incarnations()));
-    return new Response(
-        reportSource.get(), token != null && token == query.token(), incarnations.getKnown());
+    return new Response(reportSource.get(), token != null, incarnations.getKnown());
   }
 
   /** Returns the responses by node id, or none if the replica is stopped meanwhile. */
@@ -109,11 +121,19 @@ final class RestartProtocol {
     MemberReport local = storage.createReport();
     MemberReport longest = local;
     Set<Integer> answeredIds = new HashSet<>(Set.of(context.host().nodeId()));
+    // One nonce for this start, so that the witness can repeat an answer that was lost.
+    long nonce = new SecureRandom().nextLong();
     while (cause.isEmpty()) {
       Set<Integer> nodeIds = new TreeSet<>(desired.get().nodeIds());
       nodeIds.addAll(longest.members().getAllIds());
       nodeIds.removeAll(answeredIds);
-      StateQuery query = createQuery(Purpose.RESUME, shutdown == null ? 0 : shutdown.token());
+      StateQuery query =
+          new StateQuery(
+              nonce,
+              Long.MAX_VALUE,
+              Purpose.RESUME,
+              shutdown == null ? 0 : shutdown.token(),
+              incarnations.getKnown());
       Map<Integer, Response> responses = askNodes(nodeIds, query, StateQuery.TIMEOUT_MILLIS);
       answeredIds.addAll(responses.keySet());
       for (Response response : responses.values()) {

@@ -1,11 +1,14 @@
 package org.offpay.node.replica;
 
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
@@ -14,40 +17,44 @@ import java.util.function.LongSupplier;
  * check sees it. Thread-safe and non-blocking.
  */
 final class ReadWatchdog {
-  /** Shorter than the 8 s after which a gateway considers the shard unavailable. */
-  static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-
   private final LongSupplier nowNanos;
   private final AtomicLong nextTaskId = new AtomicLong();
-  private final NavigableMap<Long, Long> submissionNanosByTaskId = new ConcurrentSkipListMap<>();
+
+  /** For each executor, the deadlines of its unfinished tasks in nanoseconds, by task id. */
+  private final List<NavigableMap<Long, Long>> deadlineMaps = new CopyOnWriteArrayList<>();
 
   ReadWatchdog(LongSupplier nowNanos) {
     this.nowNanos = nowNanos;
   }
 
   /** Times each task from its submission, since another shard's reads may block all threads. */
-  Executor watchExecutor(Executor executor) {
+  Executor watchExecutor(Executor executor, Duration timeout) {
+    NavigableMap<Long, Long> deadlines = new ConcurrentSkipListMap<>();
+    deadlineMaps.add(deadlines);
     return task -> {
       long taskId = nextTaskId.getAndIncrement();
-      submissionNanosByTaskId.put(taskId, nowNanos.getAsLong());
+      deadlines.put(taskId, nowNanos.getAsLong() + timeout.toNanos());
       try {
         executor.execute(
             () -> {
               try {
                 task.run();
               } finally {
-                submissionNanosByTaskId.remove(taskId);
+                deadlines.remove(taskId);
               }
             });
       } catch (RejectedExecutionException e) {
-        submissionNanosByTaskId.remove(taskId);
+        deadlines.remove(taskId);
         throw e;
       }
     };
   }
 
   boolean hasStalledRead() {
-    Map.Entry<Long, Long> oldest = submissionNanosByTaskId.firstEntry();
-    return oldest != null && nowNanos.getAsLong() - oldest.getValue() >= TIMEOUT_NANOS;
+    return deadlineMaps.stream()
+        .map(NavigableMap::firstEntry)
+        .filter(Objects::nonNull)
+        .map(Map.Entry::getValue)
+        .anyMatch(deadlineNanos -> nowNanos.getAsLong() - deadlineNanos >= 0);
   }
 }

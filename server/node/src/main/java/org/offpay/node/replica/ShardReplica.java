@@ -2,6 +2,7 @@ package org.offpay.node.replica;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -69,6 +70,11 @@ public final class ShardReplica implements AutoCloseable {
   private static final long CUT_POLL_INTERVAL_MILLIS = 20;
   private static final int MAX_CUT_POLLS = 150;
 
+  /** Shorter than the 8 s after which a gateway considers the shard unavailable. */
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(15);
+
   /** The approximate memory of one query of a batch, with its reply. */
   private static final int BATCHED_QUERY_BYTES = 512;
 
@@ -81,6 +87,8 @@ public final class ShardReplica implements AutoCloseable {
   private final int shard;
   private final ReplicaResources resources;
   private final Executor copyExecutor;
+  private final Executor queryExecutor;
+  private final Executor scanExecutor;
   private final ShardClient shardClient;
   private final AdmissionLimit paymentLimit;
   private final AdmissionLimit commandLimit;
@@ -116,10 +124,11 @@ public final class ShardReplica implements AutoCloseable {
     scanLimit = new AdmissionLimit("the unanswered scans of shard " + shard, 256 << 10);
     FileUtils.deleteDirectory(directory.getBackupDirectory().toFile());
     ReadWatchdog readWatchdog = new ReadWatchdog(System::nanoTime);
-    copyExecutor = readWatchdog.watchExecutor(resources.copyExecutor);
-    proposer =
-        new Proposer(
-            readWatchdog.watchExecutor(resources.queryExecutor), shardClient.getStageTimers());
+    copyExecutor = readWatchdog.watchExecutor(resources.copyExecutor, READ_TIMEOUT);
+    queryExecutor = readWatchdog.watchExecutor(resources.queryExecutor, READ_TIMEOUT);
+    scanExecutor =
+        readWatchdog.watchExecutor(ResponseBatch.groupTasks(resources.scanExecutor), SCAN_TIMEOUT);
+    proposer = new Proposer(queryExecutor, shardClient.getStageTimers());
     stateMachine =
         new LedgerStateMachine(
             shard,
@@ -245,8 +254,7 @@ public final class ShardReplica implements AutoCloseable {
   /** Reads a document as far as this replica has applied the log. It needs no leader. */
   public CompletableFuture<Document> readAppliedDocument(GetDocument query) {
     return readLedger(
-        ledger -> (Document) ((Reply.Success) ledger.query(query)).result(),
-        resources.queryExecutor);
+        ledger -> (Document) ((Reply.Success) ledger.query(query)).result(), queryExecutor);
   }
 
   public RepairCounters getRepairCounters() {
@@ -433,11 +441,7 @@ public final class ShardReplica implements AutoCloseable {
   private CompletableFuture<Reply> scanWhenCurrent(ScanQuery<?> query) {
     return proposer
         .submitRead(() -> query)
-        .thenCompose(
-            unused ->
-                readLedger(
-                    ledger -> ledger.query(query),
-                    ResponseBatch.groupTasks(resources.scanExecutor)));
+        .thenCompose(unused -> readLedger(ledger -> ledger.query(query), scanExecutor));
   }
 
   private <T> CompletableFuture<T> readLedger(Function<Ledger, T> reader, Executor executor) {

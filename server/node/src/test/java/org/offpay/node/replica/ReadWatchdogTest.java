@@ -2,6 +2,7 @@ package org.offpay.node.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -14,10 +15,11 @@ class ReadWatchdogTest {
   void hasStalledRead_oneReadBlocksWhileLaterOnesFinish_holdsFromTheTimeoutUntilItsEnd() {
     ReadWatchdog watchdog = new ReadWatchdog(() -> nowNanos);
     List<Runnable> tasks = new ArrayList<>();
-    Executor executor = watchdog.watchExecutor(tasks::add);
+    watchdog.watchExecutor(task -> {}, Duration.ofNanos(101)).execute(() -> {});
+    Executor executor = watchdog.watchExecutor(tasks::add, Duration.ofNanos(100));
     executor.execute(() -> {});
 
-    nowNanos = ReadWatchdog.TIMEOUT_NANOS - 1;
+    nowNanos = 99;
     executor.execute(() -> {});
     tasks.get(1).run();
     assertThat(watchdog.hasStalledRead()).isFalse();
@@ -25,5 +27,7 @@ class ReadWatchdogTest {
     assertThat(watchdog.hasStalledRead()).isTrue();
     tasks.get(0).run();
     assertThat(watchdog.hasStalledRead()).isFalse();
+    nowNanos++;
+    assertThat(watchdog.hasStalledRead()).as("the read with the longer timeout").isTrue();
   }
 }
