@@ -7,11 +7,10 @@
 **Cause.** [Only a replica of shard 0 could confirm the default](bug-empty_gateway_changes_phone_currency.md): another node might have missed the first
 update by less than one poll, and after a restart it could not tell "never set" from a lost cache.
 
-**Fix.** A node also caches that it has read version 0, and confirms any version that it has read. A gateway announces a policy update to the nodes,
+**Fix.** The running nodes of any shard confirm the default; [the first version](bug-stale_node_confirms_default_policy.md) trusted one node's cache. A gateway announces a policy update to the nodes,
 which poll at once, before it reports the update.
 
 **Test.** `DocumentWatcherTest.createService_restart*` and `announceVersion_*`. The reproduction failed before the fix and passes now, as do the three
 of the default policy.
 
-**Cost and limits.** A policy update waits up to 2 s for a node that hangs. A node that is cut off during an update keeps the previous policy,
-the default included, and a gateway that reaches only such nodes uses it.
+**Cost and limits.** A policy update waits up to 2 s for a node that hangs.

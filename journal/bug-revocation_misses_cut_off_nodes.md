@@ -9,7 +9,7 @@ command, and shard 0 then stopped. Or they lost their topology caches and restar
 **Cause.** The command reported the commit on shard 0, not its effect. A node without a cache presented the documents of `init` as current.
 
 **Fix.** `tls revoke`, `tls revoke-superseded`, `topology remove` and `keys revoke` fail unless a majority of every shard has the new document. A gateway
-that can use any shard then reaches a node that supplies it. A node [caches version 0 too](bug-default_policy_stops_restarted_gateway.md), and without a
+that can use any shard then reaches a node that supplies it. A node caches version 0 too, and without a
 cache it confirms nothing.
 
 **Other options.** A gateway that stops serving without shard 0 could not freeze wallets in that outage. Waiting for every gateway would fail whenever one is down.

@@ -27,6 +27,7 @@ import org.offpay.cluster.config.Topology;
 import org.offpay.cluster.monitoring.CertificateMetrics;
 import org.offpay.cluster.tls.Identity;
 import org.offpay.cluster.tls.Role;
+import org.offpay.cluster.tls.TlsCredentials;
 import org.offpay.crypto.keyring.KeyFiles;
 import org.offpay.crypto.keyring.KeyRingDocument;
 import org.offpay.transport.Futures;
@@ -126,19 +127,27 @@ public final class CertificateOperations {
    */
   public List<String> renewCertificates(List<String> names) throws IOException {
     List<IssuedCertificate> certificates;
+    Optional<Topology> current = tryFetchTopology();
     Topology topology;
     if (names.isEmpty()) {
-      topology = tryFetchTopology().orElseThrow(this::createUnknownRevocationsError);
+      topology = current.orElseThrow(this::createUnknownRevocationsError);
       certificates = selectCertificates(topology, State.CURRENT);
     } else {
       certificates = names.stream().map(this::getNewestCertificate).toList();
-      topology = readLatestTopology();
+      topology = current.orElseGet(directory::readTopology);
       requireNotRevoked(topology, names);
     }
     for (IssuedCertificate certificate : certificates) {
       Identity identity = certificate.identity();
-      authority.issueCertificate(
-          identity, topology.getGeneration(identity.name()), certificate.hostNames());
+      int generation = topology.getGeneration(identity.name());
+      if (current.isEmpty()) {
+        // cluster.json may lack the revocations that preceded the holder's certificates.
+        for (String serialNumber : authority.listSerialNumbers(identity.name())) {
+          generation =
+              Math.max(generation, TlsCredentials.getGeneration(new BigInteger(serialNumber, 16)));
+        }
+      }
+      authority.issueCertificate(identity, generation, certificate.hostNames());
     }
     return certificates.stream().map(certificate -> certificate.identity().name()).toList();
   }

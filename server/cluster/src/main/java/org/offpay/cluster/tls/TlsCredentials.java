@@ -167,11 +167,15 @@ public final class TlsCredentials {
    * its generation's.
    */
   public static Set<BigInteger> getRevocationNumbers(BigInteger serialNumber, Identity holder) {
-    int generation = serialNumber.shiftRight(GENERATION_SHIFT).intValue();
+    int generation = getGeneration(serialNumber);
     return Set.of(
         serialNumber,
         new BigInteger(Identity.encodeHolderRevocation(holder.name()), 16),
         new BigInteger(Identity.encodeGenerationRevocation(holder.name(), generation), 16));
+  }
+
+  public static int getGeneration(BigInteger serialNumber) {
+    return serialNumber.shiftRight(GENERATION_SHIFT).intValue();
   }
 
   private Contexts createContexts() {

@@ -4,7 +4,7 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.buffer.ByteBufUtil;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -115,7 +115,10 @@ public final class ClusterDocuments implements AutoCloseable {
             if (applied.version() > polled.version()) {
               return Cbor.encode(applied);
             }
-            if (!watcher.wasEverConfirmed()) {
+            // The node may have been down during the first update.
+            boolean isStaleDefault =
+                isPolicy(watcher) && polled.version() == 0 && watcher.findConfirmed().isEmpty();
+            if (!watcher.wasEverConfirmed() || isStaleDefault) {
               throw new IllegalArgumentException(
                   "this node cannot tell the version of document " + watcher.getName());
             }
@@ -161,7 +164,32 @@ public final class ClusterDocuments implements AutoCloseable {
   public void acceptProvisionalCopies(DocumentWatcher<?> watcher) {
     discoveries.add(
         new DocumentDiscovery(
-            watcher, /* minUnansweredPollCount= */ 1, watcher::offerProvisionalCopy));
+            watcher,
+            /* minUnansweredPollCount= */ 1,
+            watcher::offerProvisionalCopy,
+            versions -> isConfirmation(watcher, versions)));
+  }
+
+  /**
+   * A node that was paused or cut off cannot confirm the default policy without a shard's majority.
+   */
+  private boolean isConfirmation(DocumentWatcher<?> watcher, Map<Integer, Long> versionsByNodeId) {
+    return !isPolicy(watcher)
+        || watcher.getCurrent().version() > 0
+        || versionsByNodeId.values().stream().anyMatch(version -> version > 0)
+        || client.getTopology().shards().stream()
+            .map(Topology.Shard::replicas)
+            .anyMatch(
+                replicas ->
+                    replicas.stream().filter(versionsByNodeId::containsKey).count()
+                        > replicas.size() / 2);
+  }
+
+  /**
+   * Unlike the other initial documents, the default policy has values that the bank never chose.
+   */
+  private static boolean isPolicy(DocumentWatcher<?> watcher) {
+    return watcher.getName().equals(DocumentType.OPAQUE_POLICY.name());
   }
 
   /** Completes when the documents watched so far are confirmed, or their first poll has failed. */
@@ -172,18 +200,20 @@ public final class ClusterDocuments implements AutoCloseable {
         .completeOnTimeout(false, STARTUP_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  private List<CompletableFuture<byte[]>> callNodes(
+  private Map<Integer, CompletableFuture<byte[]>> callNodes(
       byte[] request, Transport transport, Map<Integer, Address> peerAddresses) {
     Topology topology = client.getTopology();
-    List<CompletableFuture<byte[]>> calls = new ArrayList<>();
+    Map<Integer, CompletableFuture<byte[]>> calls = new HashMap<>();
     for (Topology.Node node : topology.nodes()) {
-      calls.add(client.callNode(node.id(), Service.TOPOLOGY, request, POLL_INTERVAL_MILLIS));
+      calls.put(
+          node.id(), client.callNode(node.id(), Service.TOPOLOGY, request, POLL_INTERVAL_MILLIS));
     }
     peerAddresses.forEach(
         (nodeId, address) -> {
           if (topology.findNode(nodeId).isEmpty()) {
             NodeLink link = transport.createLink(nodeId, address);
-            calls.add(
+            calls.put(
+                nodeId,
                 link.call(Service.TOPOLOGY, request, POLL_INTERVAL_MILLIS)
                     .whenComplete((unused, error) -> link.close()));
           }

@@ -246,14 +246,17 @@ class DocumentWatcherTest {
     DocumentDiscovery discovery = new DocumentDiscovery(watcher, 1, watcher::offerProvisionalCopy);
 
     discovery.pollNodesIfDue(
-        request -> List.of(CompletableFuture.failedFuture(new IOException("unreachable"))));
+        request -> Map.of(0, CompletableFuture.failedFuture(new IOException("unreachable"))));
     assertThat(watcher.findConfirmed()).isEmpty();
 
     CompletableFuture<byte[]> slowNode = new CompletableFuture<>();
     discovery.pollNodesIfDue(
         request ->
-            List.of(
-                CompletableFuture.completedFuture(Cbor.encode(new Document(1, null))), slowNode));
+            Map.of(
+                0,
+                CompletableFuture.completedFuture(Cbor.encode(new Document(1, null))),
+                1,
+                slowNode));
     assertThat(watcher.findConfirmed()).isEmpty();
     slowNode.complete(Cbor.encode(new Document(9, "copy".getBytes(UTF_8))));
     assertThat(watcher.findConfirmed()).contains(new Versioned<>(9, "copy"));
@@ -288,7 +291,7 @@ class DocumentWatcherTest {
             documents.createService(
                 query -> Optional.of(CompletableFuture.completedFuture(applied))));
 
-    assertThat(awaitResult(requestCopy(0))).isEqualTo(Cbor.encode(applied));
+    assertThat(awaitResult(requestCopy(0, TYPE.name()))).isEqualTo(Cbor.encode(applied));
   }
 
   @Test
@@ -298,12 +301,65 @@ class DocumentWatcherTest {
     cluster.leaders.set(0, -1);
 
     assertThat(startDocumentService(1).getValue()).isEqualTo("initial");
-    assertThat(awaitResult(requestCopy(1))).isEqualTo(Cbor.encode(new Document(0, null)));
+    assertThat(awaitResult(requestCopy(1, TYPE.name())))
+        .isEqualTo(Cbor.encode(new Document(0, null)));
 
     Files.delete(getCacheFile());
     startDocumentService(2);
-    assertThat(awaitFailure(requestCopy(2), RuntimeException.class))
+    assertThat(awaitFailure(requestCopy(2, TYPE.name()), RuntimeException.class))
         .hasMessageContaining("cannot tell");
+  }
+
+  @Test
+  void createService_restartWithTheDefaultPolicyCached_refusesToConfirmIt() {
+    String name = DocumentType.OPAQUE_POLICY.name();
+    startDocumentService(0, DocumentType.OPAQUE_POLICY, new byte[0]);
+    waitUntil(() -> Files.exists(FileNames.getDocumentCacheFile(directory, name)));
+    cluster.leaders.set(0, -1);
+    startDocumentService(1, DocumentType.OPAQUE_POLICY, new byte[0]);
+
+    assertThat(awaitResult(requestCopy(0, name))).isEqualTo(Cbor.encode(new Document(0, null)));
+    assertThat(awaitFailure(requestCopy(1, name), RuntimeException.class))
+        .hasMessageContaining("cannot tell");
+  }
+
+  @Test
+  void findConfirmed_defaultPolicyFromNodes_needsTheMajorityOfAShard() {
+    cluster.leaders.set(0, -1);
+    AtomicInteger requestCount = new AtomicInteger();
+    CompletableFuture<byte[]> initial =
+        CompletableFuture.completedFuture(Cbor.encode(new Document(0, null)));
+    cluster
+        .nodes
+        .get(0)
+        .server
+        .register(
+            Service.TOPOLOGY,
+            (caller, request) -> {
+              requestCount.incrementAndGet();
+              return initial;
+            });
+    ClusterDocuments documents = network.closeAfterTest(new ClusterDocuments(client, directory));
+    documents.startDiscovery(
+        new DocumentWatcher<>(
+            client,
+            DocumentType.TOPOLOGY,
+            client.getTopology(),
+            directory,
+            Runnable::run,
+            Runnable::run),
+        cluster.nodes.get(0).transport,
+        Map.of());
+    DocumentWatcher<byte[]> policy =
+        documents.watchDocument(DocumentType.OPAQUE_POLICY, new byte[0]);
+    documents.acceptProvisionalCopies(policy);
+
+    // Each round asks for the topology and the policy, so the first has ended by the third request.
+    waitUntil(() -> requestCount.get() > 2);
+    assertThat(policy.findConfirmed()).isEmpty();
+
+    cluster.nodes.get(1).server.register(Service.TOPOLOGY, (caller, request) -> initial);
+    waitUntil(() -> policy.findConfirmed().isPresent());
   }
 
   @Test
@@ -320,8 +376,13 @@ class DocumentWatcherTest {
   }
 
   private DocumentWatcher<String> startDocumentService(int nodeId) {
+    return startDocumentService(nodeId, TYPE, "initial");
+  }
+
+  private <T> DocumentWatcher<T> startDocumentService(
+      int nodeId, DocumentType<T> type, T initialValue) {
     ClusterDocuments documents = network.closeAfterTest(new ClusterDocuments(client, directory));
-    DocumentWatcher<String> watcher = documents.watchDocument(TYPE, "initial");
+    DocumentWatcher<T> watcher = documents.watchDocument(type, initialValue);
     cluster
         .nodes
         .get(nodeId)
@@ -330,11 +391,11 @@ class DocumentWatcherTest {
     return watcher;
   }
 
-  private CompletableFuture<byte[]> requestCopy(int nodeId) {
+  private CompletableFuture<byte[]> requestCopy(int nodeId, String name) {
     return client.callNode(
         nodeId,
         Service.TOPOLOGY,
-        Cbor.encode(new DocumentDiscovery.Request(0, TYPE.name())),
+        Cbor.encode(new DocumentDiscovery.Request(0, name)),
         TestNetwork.TIMEOUT_MILLIS);
   }
 

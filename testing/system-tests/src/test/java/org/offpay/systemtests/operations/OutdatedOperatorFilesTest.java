@@ -74,6 +74,22 @@ class OutdatedOperatorFilesTest {
     }
   }
 
+  @Test
+  void renew_outdatedClusterConfigWhileShard0IsDown_keepsTheGeneration() throws IOException {
+    ClusterDirectory directory = test.getCluster().getDirectory();
+    byte[] outdatedConfig = Files.readAllBytes(directory.configFile());
+    runCommand("tls revoke gateway-0").requireSuccess();
+    runCommand("tls renew gateway-0").requireSuccess();
+    test.getCluster().killServer(ServerId.ofNode(0));
+    Files.write(directory.configFile(), outdatedConfig);
+
+    runCommand("tls renew gateway-0").requireSuccess();
+
+    TlsCredentials renewed =
+        TlsCredentials.load(directory.getServerDirectory(ServerId.ofGateway(0)));
+    assertThat(TlsCredentials.getGeneration(renewed.getCertificate().getSerialNumber())).isOne();
+  }
+
   /** Returns the completed result of a call with the credentials in gateway 0's directory. */
   private CompletableFuture<?> callNodeAsGateway() {
     ClusterDirectory directory = test.getCluster().getDirectory();
