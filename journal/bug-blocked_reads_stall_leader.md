@@ -4,8 +4,17 @@
 
 **Cause.** The lookup of a copy never finished. The gateway resent that call to the same leader, and spooled everything else until it had an answer. The leader still committed its ticks, so neither the fsync timer nor the progress watchdog fired.
 
-**Fix.** A replica times its lookups and queries from their submission. While one is older than 5 s, it is avoided with the cause `reads`: it hands over, and accepts no leadership. At first statements and the feed were not timed, and the same model found that they then failed without end while `status` was healthy (`blocked_statement_reads_keep_leader`). They now have 15 s. Audits are not timed, because they may rightly take minutes.
+**Fix.** A node times each single read of an archive or a table. While one has not returned after 5 s, its replicas are avoided with the cause `reads`: they hand over, and accept no leadership.
 
-**Tests.** `ReadWatchdogTest`, and `SlowMemberTest.leader_commitsButItsReadsStall_*`, which fails without the handover. Both reproductions pass now. No CI test blocks a real read.
+**Wrong attempts.** The first fix timed lookups and queries from their submission. The same model found two faults in it:
 
-**Cost.** A leader whose lookups queue for 5 s under overload also hands over, if another member accepts.
+- `blocked_statement_reads_keep_leader`: statements and the feed were not timed, and failed without end while `status` was healthy.
+- `slow_reads_rotate_leaders`: with reads of 10 ms on every node, a burst of 7,800 old copies made each leader in turn look stalled, and a new payment was `pending` after 40 s. A queue that advances is no stall.
+
+Timing the reads themselves ends both.
+
+**Tests.** `ReadWatchdogTest`, and `SlowMemberTest.leader_commitsButItsReadsStall_*`, which fails without the handover. The three reproductions pass now. No CI test blocks a real read.
+
+**Cost.** A clock reading and two map operations for each read, and for each row of a scan. Not measured.
+
+**Limit.** Replicas do not compare the latency of reads that return within 5 s.

@@ -10,6 +10,8 @@
 - The round trip counts only if both compared replicas know theirs. A node that has just started, or that no gateway reaches, would otherwise look fastest.
 - The cause is `network`, which `status` reports only for a preferred leader, because a distant follower is a choice of placement.
 
+At first the round trip also made a distant follower avoided. An independent model found that two such followers then refused the handover of a leader whose reads hung (`distant_followers_refuse_handover`). It now counts only against a leader or a preferred leader; `SlowMemberTest.leader_readsStallAndFollowersAreFarFromTheGateways_handsOver` tests that.
+
 Release 0.6.0 ignores the ping's payload and the report's last field.
 
 **Tests.** `SlowMemberTest.leader_slowOnlyTowardTheGateways_handsOver`, `AvoidancePolicyTest` and `RelayTest.findGatewayRoundTripMillis_*`; each fails without its part of the fix. The reproduction failed before and passes now.

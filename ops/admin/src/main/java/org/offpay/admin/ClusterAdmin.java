@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.admin.ClusterStatus.ServerStatus;
@@ -27,6 +28,9 @@ import org.offpay.transport.Futures;
 
 /** An operator's connection to the nodes: reads the cluster's state and waits for it. */
 public final class ClusterAdmin implements AutoCloseable {
+  /** Not resolved, because a host's own public name may resolve to loopback on that host alone. */
+  private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|::1|127(\\.\\d+){3}");
+
   private final ClusterDirectory directory;
   private final LedgerClient ledger;
   private final MonitoringClient monitoring;
@@ -122,8 +126,7 @@ public final class ClusterAdmin implements AutoCloseable {
   public void startLocalShards() {
     List<ShardStatus> shards = startWaitingShards();
     if (ledger.getTopology().nodes().stream()
-        .map(node -> node.address().resolve().getAddress())
-        .allMatch(address -> address != null && address.isLoopbackAddress())) {
+        .allMatch(node -> LOOPBACK_HOST.matcher(node.address().host()).matches())) {
       shards.forEach(new ShardStarter(this)::confirmSoleMember);
     }
   }

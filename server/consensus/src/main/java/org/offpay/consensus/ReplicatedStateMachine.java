@@ -77,7 +77,7 @@ public interface ReplicatedStateMachine<P extends Proposal> extends SnapshotForm
   default void scrubFiles(LongConsumer rateLimiter) {}
 
   /**
-   * Returns whether a read for a client is overdue, so that another member should lead. Called on
+   * Returns whether a disk read does not return, so that another member should lead. Called on
    * another thread, which it must not block.
    */
   default boolean hasStalledRead() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -102,6 +103,19 @@ class SlowMemberTest extends ClusterTestBase {
     commitValuesUntil(() -> node3.getGroup().isLeader());
 
     assertThat(node1.getStatus().slowness()).contains(Slowness.READS);
+  }
+
+  @Test
+  void leader_readsStallAndFollowersAreFarFromTheGateways_handsOver() {
+    node2.gatewayRoundTripMillis = 240;
+    node3.gatewayRoundTripMillis = 240;
+    // Longer than the start-up and the comparison, after which the followers could be avoided.
+    long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(5);
+    commitValuesUntil(() -> System.nanoTime() - endNanos > 0);
+
+    node1.process.stateMachine().hasStalledRead = true;
+
+    commitValuesUntil(() -> cluster.findLeader().filter(leader -> leader != node1).isPresent());
   }
 
   @Test

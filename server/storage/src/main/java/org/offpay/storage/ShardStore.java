@@ -49,7 +49,8 @@ public final class ShardStore implements AutoCloseable {
             manifest.archive(),
             limits.archiveChunkRecords(),
             limits.segmentBytes(),
-            health);
+            health,
+            environment.getReadWatchdog());
     database = new Database(environment, directory.resolve(DATABASE_DIRECTORY), health);
     writer = new BackgroundWriter("store-writer", health);
     sweeper =

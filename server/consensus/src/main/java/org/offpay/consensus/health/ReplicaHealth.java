@@ -58,8 +58,11 @@ public final class ReplicaHealth implements MeasuredDelays {
   /**
    * Probes the members, and returns those to which this replica should hand over if it leads. Call
    * it once per heartbeat interval.
+   *
+   * @param isLeaderOrPreferred if false, the gateways' round trip does not make this replica
+   *     avoided, so that it can still replace a faulty leader
    */
-  public Set<Integer> checkMembers(Members currentMembers) {
+  public Set<Integer> checkMembers(Members currentMembers, boolean isLeaderOrPreferred) {
     members = currentMembers;
     probeMembers();
     roundTripMillis = findMajorityValue(Observation::roundTripMillis).orElse(0);
@@ -72,7 +75,9 @@ public final class ReplicaHealth implements MeasuredDelays {
     Map<Integer, Delays> memberDelays = new HashMap<>();
     listObservations()
         .forEach((nodeId, member) -> memberDelays.put(nodeId, member.report().delays()));
-    return policy.compareDelays(measureDelays(syncs.getSustainedMillis()), memberDelays, nowMillis);
+    Delays own = measureDelays(syncs.getSustainedMillis());
+    return policy.compareDelays(
+        isLeaderOrPreferred ? own : own.withGatewayMillis(0), memberDelays, nowMillis);
   }
 
   /** Answers another member's probe. In doubt it reports the slower sync, so that nobody moves. */

@@ -122,7 +122,8 @@ final class ActiveReplica<P extends Proposal> {
   void runPeriodicChecks(Membership desired) {
     members = Members.from(node.getLatestConfiguration());
     isPreferredLeader = desired.getPreferredLeaderId() == context.host().nodeId();
-    Set<Integer> fasterMemberIds = health.checkMembers(members);
+    Set<Integer> fasterMemberIds =
+        health.checkMembers(members, isPreferredLeader || holdsLeadership());
     if (stateMachine.hasStalledRead()) {
       health.recordSlowness(Slowness.READS);
       fasterMemberIds = Set.copyOf(members.getAllIds());

@@ -41,7 +41,6 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
   private final Path storeDirectory;
   private final StoreLimits storeLimits;
   private final Proposer proposer;
-  private final ReadWatchdog readWatchdog;
   private final TimeLowerBound timeLowerBound;
   private volatile ShardStore store;
   private volatile Ledger ledger;
@@ -56,7 +55,6 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
       DatabaseEnvironment environment,
       Path storeDirectory,
       Proposer proposer,
-      ReadWatchdog readWatchdog,
       TimeLowerBound timeLowerBound,
       StoreLimits storeLimits)
       throws IOException {
@@ -67,7 +65,6 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
     this.environment = environment;
     this.storeDirectory = storeDirectory;
     this.proposer = proposer;
-    this.readWatchdog = readWatchdog;
     openLedger(ShardStore.createEmpty(environment, storeLimits, storeDirectory));
   }
 
@@ -181,7 +178,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
 
   @Override
   public boolean hasStalledRead() {
-    return readWatchdog.hasStalledRead();
+    return environment.getReadWatchdog().hasStalledRead();
   }
 
   @Override

@@ -2,7 +2,6 @@ package org.offpay.node.replica;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -70,11 +69,6 @@ public final class ShardReplica implements AutoCloseable {
   private static final long CUT_POLL_INTERVAL_MILLIS = 20;
   private static final int MAX_CUT_POLLS = 150;
 
-  /** Shorter than the 8 s after which a gateway considers the shard unavailable. */
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
-
-  private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(15);
-
   /** The approximate memory of one query of a batch, with its reply. */
   private static final int BATCHED_QUERY_BYTES = 512;
 
@@ -86,9 +80,6 @@ public final class ShardReplica implements AutoCloseable {
 
   private final int shard;
   private final ReplicaResources resources;
-  private final Executor copyExecutor;
-  private final Executor queryExecutor;
-  private final Executor scanExecutor;
   private final ShardClient shardClient;
   private final AdmissionLimit paymentLimit;
   private final AdmissionLimit commandLimit;
@@ -123,12 +114,7 @@ public final class ShardReplica implements AutoCloseable {
     queryLimit = new AdmissionLimit("the unanswered queries of shard " + shard, 16 << 20);
     scanLimit = new AdmissionLimit("the unanswered scans of shard " + shard, 256 << 10);
     FileUtils.deleteDirectory(directory.getBackupDirectory().toFile());
-    ReadWatchdog readWatchdog = new ReadWatchdog(System::nanoTime);
-    copyExecutor = readWatchdog.watchExecutor(resources.copyExecutor, READ_TIMEOUT);
-    queryExecutor = readWatchdog.watchExecutor(resources.queryExecutor, READ_TIMEOUT);
-    scanExecutor =
-        readWatchdog.watchExecutor(ResponseBatch.groupTasks(resources.scanExecutor), SCAN_TIMEOUT);
-    proposer = new Proposer(queryExecutor, shardClient.getStageTimers());
+    proposer = new Proposer(resources.queryExecutor, shardClient.getStageTimers());
     stateMachine =
         new LedgerStateMachine(
             shard,
@@ -136,7 +122,6 @@ public final class ShardReplica implements AutoCloseable {
             resources.databaseEnvironment,
             directory.getStoreDirectory(),
             proposer,
-            readWatchdog,
             timeLowerBound,
             storeLimits);
     try {
@@ -254,7 +239,8 @@ public final class ShardReplica implements AutoCloseable {
   /** Reads a document as far as this replica has applied the log. It needs no leader. */
   public CompletableFuture<Document> readAppliedDocument(GetDocument query) {
     return readLedger(
-        ledger -> (Document) ((Reply.Success) ledger.query(query)).result(), queryExecutor);
+        ledger -> (Document) ((Reply.Success) ledger.query(query)).result(),
+        resources.queryExecutor);
   }
 
   public RepairCounters getRepairCounters() {
@@ -325,7 +311,7 @@ public final class ShardReplica implements AutoCloseable {
         isSmall ? stateMachine.getLedger().tryScreenPayments(payments, nowMillis) : null;
     return screening != null
         ? CompletableFuture.completedFuture(screening)
-        : readLedger(ledger -> ledger.screenPayments(payments, nowMillis), copyExecutor);
+        : readLedger(ledger -> ledger.screenPayments(payments, nowMillis), resources.copyExecutor);
   }
 
   private CompletableFuture<long[]> decideScreenedPayments(
@@ -333,7 +319,8 @@ public final class ShardReplica implements AutoCloseable {
     CompletableFuture<long[]> storedDecisions =
         screening.possibleCopyIndexes().isEmpty()
             ? CompletableFuture.completedFuture(screening.decisions())
-            : readLedger(ledger -> ledger.findStoredDecisions(payments, screening), copyExecutor);
+            : readLedger(
+                ledger -> ledger.findStoredDecisions(payments, screening), resources.copyExecutor);
     return storedDecisions.thenCompose(
         decisions -> {
           shardClient.getStageTimers().recordStage(Stage.LOOKUP, System.nanoTime() - startNanos);
@@ -441,7 +428,11 @@ public final class ShardReplica implements AutoCloseable {
   private CompletableFuture<Reply> scanWhenCurrent(ScanQuery<?> query) {
     return proposer
         .submitRead(() -> query)
-        .thenCompose(unused -> readLedger(ledger -> ledger.query(query), scanExecutor));
+        .thenCompose(
+            unused ->
+                readLedger(
+                    ledger -> ledger.query(query),
+                    ResponseBatch.groupTasks(resources.scanExecutor)));
   }
 
   private <T> CompletableFuture<T> readLedger(Function<Ledger, T> reader, Executor executor) {

@@ -252,7 +252,6 @@ class TransferSenderTest {
           environment,
           directory.resolve("store-" + shard),
           new Proposer(Runnable::run, new StageTimers()),
-          new ReadWatchdog(System::nanoTime),
           new TimeLowerBound(),
           StoreLimits.DEFAULT);
     }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.io.CorruptStorageException;
 import org.offpay.io.FileAppender.CachePolicy;
 import org.offpay.storage.engine.BackgroundWriter;
+import org.offpay.storage.engine.ReadWatchdog;
 import org.offpay.storage.engine.StorageException;
 import org.offpay.storage.engine.StoreHealth;
 
@@ -29,6 +30,7 @@ public final class RecordLog implements AutoCloseable {
 
   private final Path directory;
   private final StoreHealth health;
+  private final ReadWatchdog watchdog;
   private final int chunkSlotCount;
   private final long wholeRecordCount;
   private final RecordFiles files;
@@ -52,10 +54,12 @@ public final class RecordLog implements AutoCloseable {
       ArchiveState state,
       int chunkSlotCount,
       long maxSegmentBytes,
-      StoreHealth health)
+      StoreHealth health,
+      ReadWatchdog watchdog)
       throws IOException {
     this.directory = directory;
     this.health = health;
+    this.watchdog = watchdog;
     this.chunkSlotCount = chunkSlotCount;
     endPosition = state.endPosition();
     wholeRecordCount = state.wholeRecordCount();
@@ -140,6 +144,7 @@ public final class RecordLog implements AutoCloseable {
     if (recent != null) {
       return recent;
     }
+    watchdog.startRead();
     try {
       byte[] record = files.readRecord(position);
       // After close, the directory may already belong to another store.
@@ -147,6 +152,8 @@ public final class RecordLog implements AutoCloseable {
       return record;
     } catch (IOException e) {
       throw health.recordFailure("read record " + position + " in " + directory, e);
+    } finally {
+      watchdog.finishRead();
     }
   }
 

@@ -247,6 +247,7 @@ public final class Database implements AutoCloseable {
     final ReadOptions readOptions;
     final @Nullable Snapshot snapshot;
     private final ColumnFamilyHandle handle;
+    private final ReadWatchdog watchdog = environment.getReadWatchdog();
 
     TableReader(ColumnFamily table, ReadOptions readOptions, @Nullable Snapshot snapshot) {
       this.handle = requireNonNull(handles.get(table));
@@ -256,9 +257,14 @@ public final class Database implements AutoCloseable {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-      return callNative(
-              "read a row", () -> Optional.ofNullable(database.get(handle, readOptions, key)))
-          .orElse(null);
+      watchdog.startRead();
+      try {
+        return callNative(
+                "read a row", () -> Optional.ofNullable(database.get(handle, readOptions, key)))
+            .orElse(null);
+      } finally {
+        watchdog.finishRead();
+      }
     }
 
     @Override
@@ -274,12 +280,18 @@ public final class Database implements AutoCloseable {
                         .setFillCache(snapshot == null && fromKey.length > 0)
                         .setIterateUpperBound(upperBound);
                 RocksIterator iterator = database.newIterator(handle, options)) {
+              watchdog.startRead();
               iterator.seek(fromKey);
+              watchdog.finishRead();
               while (iterator.isValid() && visitor.visit(iterator.key(), iterator.value())) {
                 health.requireHealthy();
+                watchdog.startRead();
                 iterator.next();
+                watchdog.finishRead();
               }
               iterator.status();
+            } finally {
+              watchdog.finishRead();
             }
           });
     }

@@ -40,6 +40,7 @@ public final class DatabaseEnvironment implements AutoCloseable {
     RocksDB.loadLibrary();
   }
 
+  private final ReadWatchdog readWatchdog = new ReadWatchdog(System::nanoTime);
   private final LRUCache blockCache = new LRUCache(BLOCK_CACHE_BYTES);
   private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
   private final DBOptions databaseOptions =
@@ -101,6 +102,11 @@ public final class DatabaseEnvironment implements AutoCloseable {
             table == ColumnFamily.ROWS
                 ? CompressionType.LZ4_COMPRESSION
                 : CompressionType.NO_COMPRESSION);
+  }
+
+  /** It spans all stores, because one store's reads can block the threads that serve the others. */
+  public ReadWatchdog getReadWatchdog() {
+    return readWatchdog;
   }
 
   @Override
