@@ -8,9 +8,11 @@
 
 This also ended `copies_replay_one_shard_at_a_time`, which another model found: each copy file had waited 3 s for its report, so 32 shards took 48 to 56 s. They now take 1 s.
 
+A spool file at first had only the time of its oldest packet, so a late payment settled if it shared a file with a timely one, as an independent model noted. The gateway now remembers the times within a file to about a second, and replays it in those segments (`SpoolReceiptTimeTest`). A damaged or partly replayed file has one time again.
+
 **Rejected on paper.** Reporting the copy's time would still admit the gateway's other late packets. A time in each payment needs a request that 0.6.0 nodes cannot parse. The gateway cannot judge alone, because a packet does not hold its deadline.
 
-**What remains.** A packet of unknown age counts as timely: one from the spool of an earlier process (`late_payment_settles_after_gateway_restart`), one received before the shard's first answer, and a copy of `unconfirmed`. A spool file has one time, that of its oldest packet. A time in each spool record would end the first and the last, but release 0.6.0 could not read such a spool. That was not attempted.
+**What remains.** A packet of unknown age counts as timely: one from the spool of an earlier process (`late_payment_settles_after_gateway_restart`), one received before the shard's first answer, and a copy of `unconfirmed`. A time in each spool record would end the first, but release 0.6.0 could not read such a spool. That was not attempted.
 
 **Tests.** `PacketPipelineTest.replayCopies_receivedBeforeAndAfterDeadline_settlesOnlyTheTimelyOne`, `SettlementTest.screenPayments_deadlinePassedSinceLatestEntry_withholdsOnlyNewPayments`. The script failed before with the outage and with the killed leader, and passes now with both and with a restarted gateway.
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.budget.WorkClass;
 import org.offpay.protocol.PacketDigest;
+import org.offpay.transport.Futures;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -196,6 +197,7 @@ final class PartitionSpool {
         file.receivedAtNanos = oldestNanos;
       }
       file.appendPackets(packets.subList(start, start + count));
+      file.recordReceiptTime(count, oldestNanos);
       records.subList(start, start + count).forEach(record -> record.file = file);
       if (openPacketCount == 0) {
         addFile(file);
@@ -267,9 +269,14 @@ final class PartitionSpool {
         reportError(
             file + " is damaged; replaying the " + content.packets().size() + " readable packets");
       }
-      spool
-          .replayer
-          .replayPackets(partition, content.packets(), file.receivedAtNanos)
+      Futures.collectResults(
+              file.splitContent(content).stream()
+                  .map(
+                      segment ->
+                          spool.replayer.replayPackets(
+                              partition, segment.packets(), segment.receivedAtNanos()))
+                  .toList())
+          .thenApply(parts -> parts.stream().flatMap(List::stream).toList())
           .exceptionally(error -> content.packets())
           .thenAcceptAsync(remaining -> finishReplay(file, content, remaining), spool.scheduler);
     } catch (IOException e) {

@@ -10,6 +10,10 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,6 +37,11 @@ class SpoolFile {
   private static final long BAD_BLOCK_HOLD_NANOS = TimeUnit.SECONDS.toNanos(20);
   private static final long UNREADABLE_HOLD_NANOS = TimeUnit.HOURS.toNanos(1);
 
+  private static final long TIME_RESOLUTION_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Consecutive packets, of which none was received before {@code receivedAtNanos}. */
+  record Segment(List<byte[]> packets, long receivedAtNanos) {}
+
   /** The reads since {@code startNanos} have failed. */
   private record ReadFailure(long startNanos, boolean isPartial) {}
 
@@ -54,6 +63,10 @@ class SpoolFile {
   /** Applies only after a failed replay. */
   long nextReplayNanos;
 
+  /** When the oldest packet from each index on was received, for what this process has appended. */
+  private final NavigableMap<Integer, Long> receivedAtNanosByIndex = new TreeMap<>();
+
+  private int timedPacketCount;
   private volatile @Nullable ReadFailure readFailure;
   private final CRC32C appendedChecksum = new CRC32C();
   private Path path;
@@ -109,6 +122,38 @@ class SpoolFile {
     }
     appendedChecksum.update(records);
     byteCount = Files.size(path);
+  }
+
+  /**
+   * Records that the next {@code packetCount} packets were received at {@code oldestNanos} or
+   * later.
+   */
+  void recordReceiptTime(int packetCount, long oldestNanos) {
+    Map.Entry<Integer, Long> last = receivedAtNanosByIndex.lastEntry();
+    if (last == null || oldestNanos - last.getValue() > TIME_RESOLUTION_NANOS) {
+      receivedAtNanosByIndex.put(timedPacketCount, oldestNanos);
+    } else if (oldestNanos - last.getValue() < 0) {
+      receivedAtNanosByIndex.put(last.getKey(), oldestNanos);
+    }
+    timedPacketCount += packetCount;
+  }
+
+  /**
+   * Splits {@code content} by time of receipt, so that a timely packet does not admit late ones.
+   */
+  List<Segment> splitContent(SpoolCodec.Content content) {
+    List<byte[]> packets = content.packets();
+    if (content.isDamaged() || packets.isEmpty() || packets.size() != timedPacketCount) {
+      return List.of(new Segment(packets, receivedAtNanos));
+    }
+    List<Segment> segments = new ArrayList<>();
+    receivedAtNanosByIndex.forEach(
+        (start, oldestNanos) -> {
+          int end =
+              Objects.requireNonNullElse(receivedAtNanosByIndex.higherKey(start), packets.size());
+          segments.add(new Segment(packets.subList(start, end), oldestNanos));
+        });
+    return segments;
   }
 
   /** Returns whether the file holds exactly what this process has appended to it. */

@@ -561,11 +561,12 @@ class PacketPipelineTest {
     Files.move(directory.resolve("spool"), directory.resolve("moved"));
     Files.createFile(directory.resolve("spool"));
     cluster.downShards.add(1);
-    assertThat(gateway.uploadPackets(cluster.createPackets(1, 5))).containsOnly(RETRY);
+    // The shard client resends the first upload by itself, but not the second.
+    assertThat(uploadRequests(2, 5)).containsOnly(RETRY);
 
     cluster.downShards.clear();
 
-    waitUntil(() -> cluster.decisions.size() == 5);
+    waitUntil(() -> cluster.decisions.size() == 10);
   }
 
   @Test

@@ -1,0 +1,51 @@
+package org.offpay.gateway.spool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.offpay.gateway.budget.ByteBudget;
+import org.offpay.gateway.simulation.VirtualScheduler;
+
+class SpoolReceiptTimeTest {
+  @Test
+  void replay_packetsOfOneFileWereReceivedSecondsApart_passesNoTimeLaterThanItsOwn(
+      @TempDir Path directory) throws IOException {
+    VirtualScheduler scheduler = new VirtualScheduler();
+    Spool spool = new Spool(directory, 0, new SimpleMeterRegistry(), scheduler, () -> {});
+    for (byte seconds : new byte[] {2, 3, 10, 8, 20}) {
+      spool.appendPackets(
+          new Partition(0),
+          List.of(new byte[] {seconds}),
+          TimeUnit.SECONDS.toNanos(seconds),
+          Spool.Limit.NONE);
+      scheduler.runForSeconds(1);
+    }
+    assertThat(directory.toFile().list()).hasSize(1);
+    Map<Integer, Long> replayedSecondsByReceiptSeconds = new HashMap<>();
+
+    spool.startReplay(
+        ByteBudget.createForHeap(),
+        partition -> true,
+        (partition, packets, receivedAtNanos) -> {
+          for (byte[] packet : packets) {
+            replayedSecondsByReceiptSeconds.put(
+                (int) packet[0], TimeUnit.NANOSECONDS.toSeconds(receivedAtNanos));
+          }
+          return CompletableFuture.completedFuture(List.of());
+        });
+    scheduler.runForSeconds(1);
+
+    assertThat(replayedSecondsByReceiptSeconds)
+        .isEqualTo(Map.of(2, 2L, 3, 2L, 10, 8L, 8, 8L, 20, 20L));
+    assertThat(spool.isEmpty()).isTrue();
+  }
+}
