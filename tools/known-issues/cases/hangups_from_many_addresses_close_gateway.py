@@ -12,8 +12,9 @@ import socket
 import threading
 import time
 
-from support.gateway_support import IS_CONTROL, encode_post, encode_upload, start_test_cluster
+from support.gateway_support import IS_CONTROL, start_test_cluster
 from support.harness import log_message, report_violations
+from support.history_support import encode_packets
 
 ADDRESS_COUNT = 1 if IS_CONTROL else int(os.environ.get("ADDRESS_COUNT", "1000000"))
 FLOOD_SECONDS = int(os.environ.get("FLOOD_SECONDS", "20"))
@@ -38,13 +39,18 @@ def send_hangups() -> None:
             socket.create_connection(gateway_address, 5, (source, 0)) as plain,
             client.contexts[0].wrap_socket(plain, server_hostname="127.0.0.1") as connection,
         ):
-            packets = [template[:-16] + os.urandom(16) for _ in range(1000)]
-            connection.sendall(encode_post("/v1/packets", encode_upload(packets)))
+            body = encode_packets([template[:-16] + os.urandom(16) for _ in range(1000)])
+            head = f"POST /v1/packets HTTP/1.1\r\nHost: a\r\nContent-Length: {len(body)}\r\n\r\n"
+            connection.sendall(head.encode() + body)
 
 
 def is_served() -> bool:
     time.sleep(0.25)
-    with contextlib.suppress(OSError), client.connect_tls() as connection:
+    with (
+        contextlib.suppress(OSError),
+        socket.create_connection(gateway_address, 5) as plain,
+        client.contexts[0].wrap_socket(plain, server_hostname="127.0.0.1") as connection,
+    ):
         connection.sendall(b"GET /v1/keys HTTP/1.1\r\nHost: gateway\r\n\r\n")
         return bool(connection.recv(12) == b"HTTP/1.1 200")
     return False
