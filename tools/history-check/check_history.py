@@ -2,6 +2,7 @@
 """Checks a history of `offpay bench` against the promises. Exits with 1 on a violation."""
 
 import argparse
+import gc
 import json
 import sys
 from collections import Counter
@@ -58,6 +59,8 @@ def main() -> int:
         help="the load exceeded the capacity: time only the decisions on accepted uploads",
     )
     arguments = parser.parse_args()
+    # Records have no cycles, and each collection would scan millions of them.
+    gc.disable()
     try:
         with arguments.history.open() as lines:
             history = parse_history(lines)
