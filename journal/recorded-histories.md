@@ -1,0 +1,42 @@
+# Recorded histories of power losses, overload and an upgrade
+
+All runs used development builds of 0.7.0, on four cores of a shared machine, mostly two or three runs at once. Servers therefore took 10 to 70 s to start, which lengthens
+the excused outages. The Python client ran with `--payments-per-s 100`.
+
+## Topology changes and power losses
+
+SIGKILL keeps the page cache, so no earlier check on one machine could show a missing fsync. A device that drops writes needs root. `host_library.c` instead copies, at each fsync, the changed
+range of the file or the listing of the directory, and a power loss rebuilds the data directory from those copies alone. It does not tear or reorder writes.
+
+| `run_recovery.py` | Faults | Result |
+|---|---|---|
+| Seed 1: 54,852 settlements, all nodes replaced, one shard added | 29 power losses, 10 empty and 6 old disks, 8 blocked disks, 6 kills, 3 reboots | Passed. 1,666 cases needed `outage` (207 s in all), and none another excuse. One `topology remove` failed, named the unreachable node, and succeeded when repeated. |
+| `Disk.SYSTEM` mutated to skip its `force` | The first power loss of all servers | **Failed**, as it must: the logs were empty, and no node became ready |
+
+## Overload
+
+`run_overload.py`, with 3 nodes and 2 gateways on two cores. They decided 8,943 payments/s on average, rising from 3,000 to 16,000 as the compiler caught up. The first definition of capacity,
+the best 5 s, could not tell whether the load had saturated them.
+
+| Load | Payments | Decided over 30 s after acceptance | Settled, though first sent over 2 s late | Excused by the benchmark |
+|---|--:|---|--:|---|
+| 10 times, before [unread refusals](bug-late_receipts_under_overload.md) counted as hang-ups | 928,000 | About 29,000 hang-ups to running gateways, after up to 277 s | 36 | `refusal` 718,246, `gateway_loss` 6,717, `outage` 888 |
+| 10 times | 928,000 | **36**, in four requests, after 34 to 35 s | 0 | `refusal` 690,169, `gateway_loss` 6,481, `outage` 1,769 |
+| 5 times | 928,000 | 0 | **233**, by 2 to 4 s | `refusal` 699,727, `gateway_loss` 7,276, `outage` 1,034 |
+
+So the last two runs fail. In both, no accepted payment was lost or wrongly expired, and all reads, snapshots and final balances were right. The counts of excuses are those of the checks'
+[first version](strict-checks.md#corrections).
+
+- The 36 were probably refused, and their client, on a starved core, disconnected without reading that, later than the 5 s for which a gateway watches. This was not traced.
+- The 233 settled five minutes after their deadline, when the refused packets were replayed. Both gateways had restarted. That fits P3's documented limit; it was not traced either.
+- The benchmark's own check 1 failed 40,000 to 49,000 times in each run. It times a receipt from an attempt that a killed gateway had lost, while the phone's later attempts are refused.
+
+## The fault campaign
+
+Seed 3 did not finish: seven minutes after the cluster was healthy again, 11 uploads still waited. A heap dump showed that each `DatagramExchange` had measured a round trip of 38 to 60 s,
+from which its timeouts double without a limit. That is the shipped client's class.
+
+## The upgrade check
+
+Known bug 28. It had left re-keyed wallets out of the restore, because its client registered them again with the new key. It now repeats the original registration and the replacement,
+re-keys more wallets after the backup's end, and tests both keys. It also keeps the gateways' roles, in the restored cluster too, and verifies a backup that 0.6.0 wrote.
