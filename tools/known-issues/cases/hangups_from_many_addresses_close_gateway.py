@@ -9,15 +9,16 @@ import ipaddress
 import itertools
 import os
 import socket
+import struct
 import threading
 import time
 
 from support.gateway_support import IS_CONTROL, start_test_cluster
 from support.harness import log_message, report_violations
-from support.history_support import encode_packets
 
 ADDRESS_COUNT = 1 if IS_CONTROL else int(os.environ.get("ADDRESS_COUNT", "1000000"))
 FLOOD_SECONDS = int(os.environ.get("FLOOD_SECONDS", "20"))
+PACKET_COUNT = 1000
 PROBE_COUNT = 40
 FIRST_ADDRESS = ipaddress.ip_address("127.1.0.1")
 
@@ -39,7 +40,10 @@ def send_hangups() -> None:
             socket.create_connection(gateway_address, 5, (source, 0)) as plain,
             client.contexts[0].wrap_socket(plain, server_hostname="127.0.0.1") as connection,
         ):
-            body = encode_packets([template[:-16] + os.urandom(16) for _ in range(1000)])
+            body = struct.pack(">BH", 1, PACKET_COUNT) + b"".join(
+                struct.pack(">H", len(template)) + template[:-16] + os.urandom(16)
+                for _ in range(PACKET_COUNT)
+            )
             head = f"POST /v1/packets HTTP/1.1\r\nHost: a\r\nContent-Length: {len(body)}\r\n\r\n"
             connection.sendall(head.encode() + body)
 
