@@ -7,7 +7,7 @@ from dataclasses import replace
 from functools import cache
 
 from conditions import SETTLEMENT_TIMEOUT_US, Conditions, Custody, Excuse
-from history import Decision, History, Payment
+from history import Decision, History, Payment, Upload
 from ledger_model import Bounds, LedgerModel, Movement, group_by_wallet
 from sync_checks import check_bank_time, check_datagrams, check_statuses, check_sync_balances
 from write_checks import check_final_answers, check_write_decisions
@@ -63,10 +63,21 @@ def check_settlement_time(model: LedgerModel) -> Iterator[str]:
     for upload in model.history.uploads:
         if upload.outcome and upload.end_us - upload.start_us > SETTLEMENT_TIMEOUT_US:
             shards = model.find_shards(upload.payment_id if upload.intact else None)
+            is_late = is_late_and_undecided(model, upload)
             if upload.end_us > model.conditions.compute_settlement_deadline(
-                upload.start_us, shards
+                upload.start_us, shards, is_late
             ):
                 yield f"the verdict took {upload.end_us - upload.start_us} us: {upload}"
+
+
+def is_late_and_undecided(model: LedgerModel, upload: Upload) -> bool:
+    if not upload.intact or upload.payment_id is None:
+        return False
+    allowance_id = model.history.payments_by_id[upload.payment_id].allowance_id
+    return upload.start_us >= model.conditions.compute_earliest_expiry(allowance_id) and not any(
+        copy.outcome and copy.end_us < upload.start_us
+        for copy in model.history.intact_copies[upload.payment_id]
+    )
 
 
 def list_hangups(history: History, payment_id: str) -> list[Custody]:

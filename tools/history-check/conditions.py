@@ -19,6 +19,7 @@ DISK_LOSS_ACTIONS = ("wipe", "rollback")
 CRASH_ACTIONS = ("kill", "reboot", "power_loss", *DISK_LOSS_ACTIONS)
 # A server that is only slow excuses no late payment.
 SLOWDOWN_ACTIONS = ("delay", "slow_disk", "stutter")
+ANY_GATEWAY = "*"
 
 Interval = tuple[float, float]
 
@@ -30,6 +31,7 @@ class Excuse(Enum):
     GATEWAY_DOWN = "gateway_down"
     GATEWAY_LOSS = "gateway_loss"
     BOTH_COPIES = "both_copies"
+    EXPIRY_HOLD = "expiry_hold"
     REFUSAL = "refusal"
     OLD_RELEASE = "old_release"
 
@@ -106,6 +108,8 @@ class Conditions:
             )
             if is_outage and Excuse.OUTAGE in self.excuses:
                 return True
+            if gateway == ANY_GATEWAY:
+                return gateway_count > 0 and Excuse.EXPIRY_HOLD in self.excuses
             if has_second_copy:
                 # A client cannot know which node has the copy.
                 is_node_down = len(servers) > gateway_count
@@ -122,9 +126,15 @@ class Conditions:
     def compute_latest_expiry(self, allowance_id: str) -> float:
         return self.upload_deadlines_us.get(allowance_id, math.inf) + DEADLINE_TOLERANCE_US
 
-    def compute_settlement_deadline(self, sent_us: float, shards: frozenset[int]) -> float:
-        """Returns when a client that can turn to any gateway must have its verdict."""
-        return add_uptime(sent_us, SETTLEMENT_TIMEOUT_US, self.list_downtimes(shards, "", False))
+    def compute_settlement_deadline(
+        self, sent_us: float, shards: frozenset[int], is_late: bool
+    ) -> float:
+        """Returns when a client that can turn to any gateway must have its verdict.
+
+        A late packet gets none while a gateway that may have a timely copy is down.
+        """
+        downtimes = self.list_downtimes(shards, ANY_GATEWAY if is_late else "", False)
+        return add_uptime(sent_us, SETTLEMENT_TIMEOUT_US, downtimes)
 
     def compute_custody_deadline(self, custody: Custody, shards: frozenset[int]) -> float:
         """Returns when the packet must be decided, or infinity if it may be lost."""

@@ -201,6 +201,17 @@ class ChecksTest(unittest.TestCase):
         self.conditions = Conditions(faults, gateway_count=3)
         self.assert_violations("P2 settlement time")
 
+    def test_p2_only_a_late_packet_may_wait_for_a_gateway_that_is_down(self) -> None:
+        self.release_escrow()
+        upload = self.add_payment("late", 1, 10, "expired", 20)
+        upload["end_us"] = convert_to_us(55)
+        self.assert_violations("P2 settlement time")
+        faults = (create_fault("gateway-1", "kill", 5, 50),)
+        self.conditions = replace(self.conditions, faults=faults)
+        self.assert_excused(Excuse.EXPIRY_HOLD)
+        upload["start_us"] = convert_to_us(7)
+        self.assert_violations("P2 settlement time")
+
     def test_p2_payment_without_verdict_fails(self) -> None:
         self.add_payment("second", 1, 10, "settled", 5).update(outcome=None, verdict_sha256=None)
         self.assert_violations("P2 settlement time")
