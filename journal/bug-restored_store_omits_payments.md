@@ -21,6 +21,10 @@ An independent model, testing this fix, found `restored_store_omits_released_pay
 read. It now also reads when its signing counter is ahead, and the web wallet when the bank's sequence is. A Java store that has also lost its counter
 still misses such payments until money arrives.
 
-**Test.** `OnlineWalletTest.synchronize_restoredStores_listWhatTheyForgot`, and `RandomPhonesTest` with seed 2 and 6 histories.
+Seeds 9 and 13 found `restored_store_understates_escrow`, once in each wallet. A restored store had taken an allowance's usage from the bank, and
+the bank's restore then lost a payment that no phone still had. The phone showed less unspent money than would return. A restore epoch now resets
+the usage of an unspendable allowance to the payments that the phone holds.
+
+**Test.** `OnlineWalletTest.synchronize_restoredStores_listWhatTheyForgot`, and `RandomPhonesTest` with seeds 2, 9 and 13 and 6 histories.
 
 **Cost.** A payer's page with a claim needs one more read. A new Java wallet still omits the payments of an earlier key, which its statement shows.

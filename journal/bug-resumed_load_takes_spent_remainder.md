@@ -13,6 +13,9 @@ old ones no longer hold. Planning the load again was rejected: a delayed copy of
 old allowances cannot be unloaded, so all of them counted as spent. The wallet unloaded that sum from the new allowance, with a serial that the
 original had used, and was blocked. Now the allowance of a load that was unanswered when the counter was lost cannot be unloaded either.
 `UnloadingTest.synchronize_unansweredMergeInAStoreOnAnotherPhone_signsNothing` and `synchronizeWallet_sentMergeInABrowserWithoutItsCounters_signsNothing` show it.
+That missed a browser profile, or a store, that is restored together with its counter. So the wallets also unload nothing from the new allowance if the
+bank has seen more under a replaced one than they have, and neither spend nor unload one under which the bank has seen any payment
+(`*RestoredWithItsCounter*_signsNothing`). The load then takes its whole ceiling, as it does if a replaced allowance is released or lost.
 
 **Test.** The scenario "a resumed load does not reload what was spent in between". The reproduction took 40500 before, and takes 500.
 

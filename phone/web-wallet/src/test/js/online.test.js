@@ -9,6 +9,7 @@ import { listPackets } from "#web-wallet/wallet/relay.js";
 import { cancelRequest, requestPayment } from "#web-wallet/wallet/requests.js";
 import { SyncScheduler } from "#web-wallet/wallet/sync-scheduler.js";
 import { HOUR_MILLIS, OPENING_BALANCE } from "./fake-ledger.js";
+import { requireValue } from "./fixtures.js";
 import {
   computeTotals,
   createModifyingNetwork,
@@ -198,6 +199,38 @@ test("synchronizeWallet_sentMergeInABrowserWithoutItsCounters_signsNothing", asy
 
   assert.equal(await payer.database.count("payments"), 0);
 });
+
+for (const spentAmount of [100, 1000]) {
+  test(`synchronizeWallet_sentMergeRestoredWithItsCounters_signsNothing: ${spentAmount}`, async (context) => {
+    const { simulation, payer, payee } = await startMarket();
+    simulation.network = LOST_WRITE_ANSWERS;
+    await assert.rejects(loadMoney(payer, 500));
+    simulation.network = RELIABLE_NETWORK;
+    await runSale(payer, payee, spentAmount);
+    const account = await payer.requireSetting("account");
+    const allowances = await payer.database.getAll("allowances");
+    const payments = await payer.database.getAll("payments");
+    // The counters stay as they are now.
+    const setItem = context.mock.method(localStorage, "setItem", () => {});
+    const getItem = localStorage.getItem;
+    const oldId = requireValue(allowances[0]).allowance.allowanceId;
+    const readCounter = context.mock.method(localStorage, "getItem", (/** @type {string} */ key) =>
+      key.includes("used-serials") && !key.endsWith(oldId) ? "0" : getItem(key),
+    );
+    await synchronizeWallet(payer);
+    [setItem, readCounter].forEach(({ mock }) => mock.restore());
+
+    await payer.commitChanges({ account }, (transaction) => [
+      transaction.objectStore("allowances").clear(),
+      transaction.objectStore("payments").clear(),
+      ...allowances.map((record) => transaction.objectStore("allowances").put(record)),
+      ...payments.map((record) => transaction.objectStore("payments").put(record)),
+    ]);
+    await synchronizeWallet(payer);
+
+    assert.equal(await payer.database.count("payments"), 1);
+  });
+}
 
 test("synchronizeWallet_databaseRestoredAfterARelease_listsTheForgottenPurchase", async () => {
   const simulation = await Simulation.start();

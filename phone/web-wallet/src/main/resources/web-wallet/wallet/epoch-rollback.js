@@ -9,7 +9,7 @@ import { listEpochs, mayHaveLost } from "../protocol/restore-epoch.js";
 import { sealPacket } from "../protocol/sealing.js";
 import { computeDigest } from "../protocol/signatures.js";
 import { estimateBankTime } from "./clock.js";
-import { sumAmounts } from "./money.js";
+import { sumAmounts, sumPayments } from "./money.js";
 import { deriveRecord, getClaimState, isDeclined } from "./payment-record.js";
 
 /** @import { PaymentRecord, RefundRecord, Settings } from "../../../types/schema.js" */
@@ -67,10 +67,19 @@ async function applyEpoch(store, bank, epoch, appliedEpochs) {
   );
   /** @type {PaymentRecord[]} */
   const records = [];
-  for (const stored of await database.getAll("payments")) {
+  const payments = await database.getAll("payments");
+  for (const stored of payments) {
     const record = await resealPacket(withdrawRefunds(reopenPayment(stored, epoch), refunds), bank);
     if (record !== stored) records.push(record);
   }
+  // Their figures may be the bank's, and include payments that no phone will repeat.
+  const allowances = (await database.getAll("allowances"))
+    .filter(({ isSpendable }) => !isSpendable)
+    .map((record) => {
+      const { allowanceId } = record.allowance;
+      const own = payments.filter(({ payment }) => payment.allowanceId === allowanceId);
+      return { ...record, usedSerialCount: own.length, spentAmount: sumPayments(own) };
+    });
   const account = await store.getSetting("account");
   // The cursor may have passed a lost entry, so the statement is read again from its start.
   const settings = {
@@ -82,6 +91,7 @@ async function applyEpoch(store, bank, epoch, appliedEpochs) {
       transaction.objectStore("verdicts").delete([verdict.subjectType, verdict.subject]),
     ),
     ...records.map((record) => transaction.objectStore("payments").put(record)),
+    ...allowances.map((record) => transaction.objectStore("allowances").put(record)),
     ...refunds.map((refund) =>
       refund.isOwn
         ? transaction.objectStore("refunds").put({ ...refund, state: "queued" })

@@ -5,7 +5,13 @@ import { countFreeSerials, isUsable, sumUnspentAmounts } from "./allowances.js";
 import { decodeFromBank } from "./bank.js";
 import { callWallet, GatewayError } from "./gateway.js";
 import { formatAmount, sumAmounts } from "./money.js";
-import { hasSentLoad, isBehindCounter, recordSentLoad, writeCounter } from "./serial-counter.js";
+import {
+  hasSentLoad,
+  isBehindCounter,
+  matchesCounter,
+  recordSentLoad,
+  writeCounter,
+} from "./serial-counter.js";
 import { commitSpendings } from "./spending.js";
 import { replaceTicketBook } from "./ticket-books.js";
 import { canUnload, listPendingUnloads, signUnload, signUnloads } from "./unloading.js";
@@ -92,7 +98,13 @@ async function sendLoad(store, session) {
   try {
     const body = JSON.stringify({ ceiling });
     const issued = await callWallet(store, "allowances", { body, requestSequence });
-    await storeAllowance(store, load, /** @type {api.IssuedAllowance} */ (issued), isInBalance);
+    await storeAllowance(
+      store,
+      session,
+      load,
+      /** @type {api.IssuedAllowance} */ (issued),
+      isInBalance,
+    );
   } catch (error) {
     if (!(error instanceof GatewayError && error.isDefinite)) throw error;
     const { code = "" } = error.problem;
@@ -166,14 +178,17 @@ async function prepareLoad(store, funds, expectedState) {
 
 /**
  * @param {Store} store
+ * @param {SyncSession} session
  * @param {Load & { state: "sent" }} sentLoad
  * @param {api.IssuedAllowance} issued
  * @param {boolean} isInBalance whether the stored balance was read after the bank applied the load
  */
-async function storeAllowance(store, sentLoad, issued, isInBalance) {
+async function storeAllowance(store, session, sentLoad, issued, isInBalance) {
   const { amount, ceiling, mergedIds, mergedAmount = 0 } = sentLoad;
   const allowance = await decodeFromBank(store, ALLOWANCE, issued.signed_allowance);
-  const unused = { allowance, usedSerialCount: 0, spentAmount: 0, isSpendable: true };
+  // If it has paid, a copy of this database has had the answer.
+  const isSpendable = !session.isAllowanceUsed(allowance.firstSerial);
+  const unused = { allowance, usedSerialCount: 0, spentAmount: 0, isSpendable };
   const record = await replaceTicketBook(store, unused, issued);
   await store.runExclusive(async () => {
     const context = await store.readContext();
@@ -196,8 +211,12 @@ async function storeAllowance(store, sentLoad, issued, isInBalance) {
     const unloads = await signUnloads(context, merged);
     // The merged allowances have paid this since the load was sent, and the user did not ask for it.
     const excessAmount = mergedAmount - sumAmounts(unloads, ({ facts }) => facts.payment.amount);
+    // Otherwise a copy of this database may have signed under the new allowance too.
+    const isCurrent =
+      merged.length === mergedIds.length &&
+      merged.every((held) => held.isSpendable && matchesCounter(held));
     const hasExcess =
-      excessAmount > 0 && canUnload(context, record) && countFreeSerials(record) > 1;
+      isCurrent && excessAmount > 0 && canUnload(context, record) && countFreeSerials(record) > 1;
     if (hasExcess) unloads.push(await signUnload(context, record, excessAmount));
     await commitSpendings(store, unloads, settings, (transaction) =>
       hasExcess ? [] : [transaction.objectStore("allowances").put(record)],

@@ -56,6 +56,8 @@ export class SyncSession {
   #funds;
   /** @type {GatewayError | undefined} the refusal of the latest section, or of its statement */
   #refusal;
+  /** @type {SyncStatus["usages"]} */
+  #usages = [];
   #hasRepeatedSection = false;
   #lacksStatement = false;
   #deferralCount = 0;
@@ -93,6 +95,16 @@ export class SyncSession {
   requireFunds() {
     if (this.#funds) return this.#funds;
     throw this.#refusal ?? new Error("the session has sent no section");
+  }
+
+  /**
+   * Returns whether the latest status had payments under an allowance.
+   * @param {number} firstSerial
+   */
+  isAllowanceUsed(firstSerial) {
+    return this.#usages.some(
+      (usage) => usage.firstSerial === firstSerial && usage.decidedCount > 0,
+    );
   }
 
   /** Returns whether the section must be signed and sent again. */
@@ -143,6 +155,7 @@ export class SyncSession {
     const store = this.#store;
     if (updates.allowances) await storeAllowanceList(store, updates.allowances);
     await storeUsages(store, usages);
+    this.#usages = usages;
     if (updates.identity) {
       await store.updateSetting("account", await decodeIdentity(store, updates.identity));
     }

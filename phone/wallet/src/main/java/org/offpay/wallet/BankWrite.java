@@ -68,9 +68,11 @@ record BankWrite(long sequence, Operation<?> operation) {
 
     @Override
     public void storeAnswer(Device device, StoreTransaction rows, IssuedAllowance answer) {
-      new StoredAccount(device, rows).storeIssuedAllowance(answer.signedAllowance());
-      new TicketBooks(device, rows).storeBook(answer);
       AllowanceId id = answer.signedAllowance().allowance().id();
+      if (!Schema.ALLOWANCES.find(rows, id).isPresent()) {
+        new StoredAccount(device, rows).storeIssuedAllowance(answer.signedAllowance());
+      }
+      new TicketBooks(device, rows).storeBook(answer);
       // A write is stored with the latest sequence, and no other is stored until it is answered.
       if (Schema.UNGUARDED_LOAD_SEQUENCE.find(rows).equals(Schema.REQUEST_SEQUENCE.find(rows))) {
         Schema.ALLOWANCES.put(rows, id, Schema.ALLOWANCES.get(rows, id).withoutUnloading());

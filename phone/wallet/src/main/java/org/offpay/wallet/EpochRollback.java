@@ -3,11 +3,13 @@ package org.offpay.wallet;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.offpay.api.wallet.RefundId;
 import org.offpay.api.wallet.RefundRequest;
 import org.offpay.protocol.AllowanceId;
+import org.offpay.protocol.Payment;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.SignedAllowance;
 import org.offpay.protocol.Verdict;
@@ -112,6 +114,24 @@ record EpochRollback(StoreTransaction rows) {
         .filter(refund -> refund.timeMillis() >= epoch.restoredToMillis())
         .forEach(this::withdrawRefund);
     Schema.PAYMENTS.scanAll(rows).forEach(record -> reopenPayment(record, epoch));
+    Schema.ALLOWANCES.scanAll(rows).filter(record -> !record.spendable()).forEach(this::resetUsage);
+  }
+
+  /** Its figures may be the bank's, and include payments that no phone will repeat. */
+  private void resetUsage(AllowanceRecord allowance) {
+    AllowanceId id = allowance.getTerms().id();
+    LongSummaryStatistics amounts =
+        Schema.PAYMENTS
+            .scanAll(rows)
+            .map(PaymentRecord::getPayment)
+            .filter(payment -> payment.allowanceId().equals(id))
+            .mapToLong(Payment::amount)
+            .summaryStatistics();
+    Schema.ALLOWANCES.put(
+        rows,
+        id,
+        new AllowanceRecord(
+            allowance.signedAllowance(), amounts.getSum(), (int) amounts.getCount(), false, false));
   }
 
   private void reopenPayment(PaymentRecord record, RestoreEpoch epoch) {

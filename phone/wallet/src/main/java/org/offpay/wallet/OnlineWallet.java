@@ -192,7 +192,7 @@ public final class OnlineWallet {
   public List<PaymentRecord> unloadAllowances() throws IOException {
     // First, because a resumed load signs unloads, and a revocation reopens settled ones.
     List<PaymentRecord> unloads = new ArrayList<>(uploader.listPendingUnloads());
-    writes.resumeUnansweredWrite();
+    writes.resumeAfterStatus();
     askBank(Goal.LOAD).requireAnswer();
     unloads.addAll(
         new RestoreGuard(device)
@@ -242,7 +242,7 @@ public final class OnlineWallet {
   }
 
   private RefundResult sendNewRefund(RefundRequest request) throws IOException {
-    writes.resumeUnansweredWrite();
+    writes.resumeAfterStatus();
     if (!wallet.findPayment(request.paymentId()).isPresent()) {
       // Without its record, a reply that arrives later would pay for a sale with refunded money.
       askBank(Goal.EVERYTHING).requireAnswer();

@@ -111,8 +111,11 @@ record StoredAccount(Device device, StoreTransaction rows) {
     }
     requireBankSignature(allowance);
     Optional<AllowanceRecord> stored = Schema.ALLOWANCES.find(rows, id);
-    // An unknown one may be the answer to this store's own load, which is then repeated.
-    if (!stored.isPresent() && Schema.UNANSWERED_WRITE.find(rows).isPresent()) {
+    // An unknown one may be the answer to this store's own load, which is then repeated. If it has
+    // paid, a copy of this store has had that answer.
+    if (!stored.isPresent()
+        && usage.decidedCount() == 0
+        && Schema.UNANSWERED_WRITE.find(rows).isPresent()) {
       return;
     }
     storeBankUsage(

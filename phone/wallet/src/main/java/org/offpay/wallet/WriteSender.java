@@ -55,7 +55,7 @@ record WriteSender(
             ? unreported.map(answer -> (BankWrite.Refund) answer.write().operation())
             : device.store().runTransaction(rows -> findOpenRefund(rows, request));
     if (open.isPresent()) {
-      resumeUnansweredWrite();
+      resumeAfterStatus();
       return Optional.of(answerType.cast(sendNew(rows -> open.get(), 0, RefundResult.class)));
     }
     return Optional.empty();
@@ -82,6 +82,16 @@ record WriteSender(
   /** Records that the caller of {@code request} has its answer, and so will not repeat it. */
   void markReported(Object request) {
     device.updateStore(rows -> new UnreportedAnswers(rows).markReported(request));
+  }
+
+  /** Before a load is finished, the bank must say whether a copy of this store has used it. */
+  void resumeAfterStatus() throws IOException {
+    if (findUnansweredWrite()
+        .filter(write -> write.operation() instanceof BankWrite.IssueAllowance)
+        .isPresent()) {
+      fundsReader.readFunds();
+    }
+    resumeUnansweredWrite();
   }
 
   SyncResult.ResumedWrite resumeUnansweredWrite() throws IOException {

@@ -15,6 +15,8 @@ import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.protocol.crypto.SigningKey;
 import org.offpay.protocol.peer.AcceptanceStatus;
@@ -60,6 +62,29 @@ class UnloadingTest {
 
     assertThat(restored.online.unloadAllowances()).isEmpty();
     assertThat(restored.wallet.listPayments(Long.MAX_VALUE, 1)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100, 600})
+  void synchronize_unansweredMergeRestoredWithItsCounter_signsNothing(long spentAmount)
+      throws IOException {
+    payer.loadAmount(600);
+    bank.setDropsAnswers(true);
+    assertThatThrownBy(() -> payer.loadAmount(90)).isInstanceOf(IOException.class);
+    bank.setDropsAnswers(false);
+    payer.payAmount(payee, spentAmount);
+    TestPhone restored =
+        TestPhone.createWithCounter(
+            bank, "Payer", ((MemoryWalletStore) payer.device.store()).copyStore());
+    restored.device.signingCounter().writeCount(1);
+    payer.online.synchronize();
+
+    assertThat(restored.online.unloadAllowances()).isEmpty();
+    restored.online.synchronize();
+
+    assertThat(restored.wallet.listPayments(Long.MAX_VALUE, 9))
+        .extracting(PaymentRecord::state)
+        .containsOnly(PaymentState.SETTLED);
   }
 
   @Test
