@@ -11,10 +11,10 @@
 - `blocked_statement_reads_keep_leader`: statements and the feed were not timed, and failed without end while `status` was healthy.
 - `slow_reads_rotate_leaders`: with reads of 10 ms on every node, a burst of 7,800 old copies made each leader in turn look stalled, and a new payment was `pending` after 40 s. A queue that advances is no stall.
 
-Timing the reads themselves ends both.
+Timing the reads themselves ends both, but an independent model then found `slow_reads_keep_leader`: a leader whose reads took 0.3 to 1 s stayed, and new payments waited for over 40 s. So a node also counts as stalled once reads of at least 0.2 s have filled 5 s without a gap. That lasts a minute, so that equally slow members each lead once and the last one stays. Comparing the members would be more exact, but a follower reads no archive, and would need probe reads.
 
-**Tests.** `ReadWatchdogTest`, and `SlowMemberTest.leader_commitsButItsReadsStall_*`, which fails without the handover. The three reproductions pass now. No CI test blocks a real read.
+**Tests.** `ReadWatchdogTest`, and `SlowMemberTest.leader_commitsButItsReadsStall_*`, which fails without the handover. The four reproductions pass now. No CI test blocks a real read.
 
-**Cost.** A clock reading and two map operations for each read, and for each row of a scan. Not measured.
+**Cost.** Two clock readings and two map operations for each read, and for each row of a scan. Not measured.
 
-**Limit.** Replicas do not compare the latency of reads that return within 5 s.
+**Limit.** A leader whose reads take less than 0.2 s stays, even if the others are faster.

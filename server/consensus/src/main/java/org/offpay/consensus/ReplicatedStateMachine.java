@@ -77,8 +77,8 @@ public interface ReplicatedStateMachine<P extends Proposal> extends SnapshotForm
   default void scrubFiles(LongConsumer rateLimiter) {}
 
   /**
-   * Returns whether a disk read does not return, so that another member should lead. Called on
-   * another thread, which it must not block.
+   * Returns whether disk reads are blocked or very slow, so that another member should lead. Called
+   * on another thread, which it must not block.
    */
   default boolean hasStalledRead() {
     return false;

@@ -7,7 +7,7 @@ public enum Slowness {
   NETWORK("its links to the other replicas or to the gateways are slow or cut"),
   GATEWAYS("most gateways reach it only through another node, or not at all"),
   STATE_MACHINE("its ledger has stalled"),
-  READS("its disk reads are blocked"),
+  READS("its disk reads are slow or blocked"),
   NO_PROGRESS("it could not commit entries");
 
   private final String description;

@@ -29,11 +29,36 @@ class ReadWatchdogTest {
   }
 
   @Test
-  void hasStalledRead_longRunOfSlowReads_neverHolds() {
-    for (int count = 1; count <= 10; count++) {
+  void hasStalledRead_longRunOfOrdinaryReadsOrIsolatedSlowOnes_neverHolds() {
+    runReads(1_000, ReadWatchdog.SLOW_READ_NANOS - 1);
+    for (int count = 0; count < 100; count++) {
+      runReads(1, ReadWatchdog.SLOW_READ_NANOS);
+      runReads(1, ReadWatchdog.SLOW_READ_NANOS - 1);
+    }
+
+    assertThat(watchdog.hasStalledRead()).isFalse();
+  }
+
+  @Test
+  void hasStalledRead_slowReadsFillTheTimeout_holdsForAMinute() {
+    runReads(
+        ReadWatchdog.TIMEOUT_NANOS / ReadWatchdog.SLOW_READ_NANOS - 1,
+        ReadWatchdog.SLOW_READ_NANOS);
+    assertThat(watchdog.hasStalledRead()).isFalse();
+    runReads(1, ReadWatchdog.SLOW_READ_NANOS);
+
+    long holdEndNanos = nowNanos + ReadWatchdog.SLOW_RUN_HOLD_NANOS;
+    nowNanos = holdEndNanos - 1;
+    assertThat(watchdog.hasStalledRead()).isTrue();
+    nowNanos = holdEndNanos;
+    assertThat(watchdog.hasStalledRead()).isFalse();
+  }
+
+  private void runReads(long readCount, long durationNanos) {
+    for (long count = 0; count < readCount; count++) {
+      long endNanos = nowNanos + durationNanos;
       watchdog.startRead();
-      nowNanos = count * (ReadWatchdog.TIMEOUT_NANOS - 1);
-      assertThat(watchdog.hasStalledRead()).isFalse();
+      nowNanos = endNanos;
       watchdog.finishRead();
     }
   }
