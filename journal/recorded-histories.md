@@ -12,6 +12,10 @@ range of the file or the listing of the directory, and a power loss rebuilds the
 |---|---|---|
 | Seed 1: 54,852 settlements, all nodes replaced, one shard added | 29 power losses, 10 empty and 6 old disks, 8 blocked disks, 6 kills, 3 reboots | Passed. 1,666 cases needed `outage` (207 s in all), and none another excuse. One `topology remove` failed, named the unreachable node, and succeeded when repeated. |
 | `Disk.SYSTEM` mutated to skip its `force` | The first power loss of all servers | **Failed**, as it must: the logs were empty, and no node became ready |
+| Mutated to call `force` only one time in ten | The same | **Failed**, as it must: a snapshot did not balance, and a repeated request issued a second allowance |
+| Seed 2 | | Stopped for lack of time after one node's replacement, without a check of its history |
+
+Only one seed has therefore been completed.
 
 ## Overload
 
@@ -23,20 +27,38 @@ the best 5 s, could not tell whether the load had saturated them.
 | 10 times, before [unread refusals](bug-late_receipts_under_overload.md) counted as hang-ups | 928,000 | About 29,000 hang-ups to running gateways, after up to 277 s | 36 | `refusal` 718,246, `gateway_loss` 6,717, `outage` 888 |
 | 10 times | 928,000 | **36**, in four requests, after 34 to 35 s | 0 | `refusal` 690,169, `gateway_loss` 6,481, `outage` 1,769 |
 | 5 times | 928,000 | 0 | **233**, by 2 to 4 s | `refusal` 699,727, `gateway_loss` 7,276, `outage` 1,034 |
+| 2 times | 570,000 | **3**, after 31.7 s | 0 | `refusal` 371,227, `gateway_loss` 1,707 |
 
-So the last two runs fail. In both, no accepted payment was lost or wrongly expired, and all reads, snapshots and final balances were right. The counts of excuses are those of the checks'
+So all three later runs fail. In each, no accepted payment was lost without an excuse or wrongly expired, and all reads, snapshots and final balances were right. The counts of excuses are those of the checks'
 [first version](strict-checks.md#corrections).
 
 - The 36 were probably refused, and their client, on a starved core, disconnected without reading that, later than the 5 s for which a gateway watches. This was not traced.
+- The 3 were accepted in one request by a gateway that had restarted with an empty disk. They were not traced.
 - The 233 settled five minutes after their deadline, when the refused packets were replayed. Both gateways had restarted. That fits P3's documented limit; it was not traced either.
-- The benchmark's own check 1 failed 40,000 to 49,000 times in each run. It times a receipt from an attempt that a killed gateway had lost, while the phone's later attempts are refused.
+- The benchmark's own check 1 failed 28,000 to 49,000 times in each run, and its check 3 up to 4 times, for an `expired` on a fraudulent payment. Check 1 times a receipt from an attempt that a killed gateway may have lost, while the phone's later attempts are refused.
 
 ## The fault campaign
 
 Seed 3 did not finish: seven minutes after the cluster was healthy again, 11 uploads still waited. A heap dump showed that each `DatagramExchange` had measured a round trip of 38 to 60 s,
-from which its timeouts double without a limit. That is the shipped client's class.
+from which its timeouts double without a limit. That is the shipped client's class, which has since been fixed. The campaign was not run again.
+
+## Features under faults
+
+Seed 1 **failed**: 120 payments settled that were first sent 2 to 7 s after their deadline. Each had been withheld while a gateway was down, and settled when that gateway returned, 80 of them through it.
+That fits P3's limit for a gateway that has not yet heard from the shard; it was not traced. Another 629 uploads waited over 30 s for a verdict, all of them late packets during such a hold, which led to the excuse
+`expiry_hold`. Every other check passed, also for 480 `pending` packets whose gateway was wiped, and so did the restore. 16 cases needed `gateway_down`.
+
+## The slow-node workload
+
+Known bug 27. The runs that had missed the target of 2 s were repeated under their own conditions: `workloads/slow-node.json` with its 0.5% datagram loss and first fault at 5 s, 60,000 wallets and 60,000 uploads/s.
+These runs had 50,000 payers, lasted 50 s, and had a fault of 7 s every 12 s. Unlike then, the generator shared the servers' four cores, and during the first two runs another, lightly loaded cluster did too.
+
+All checks passed, but the target was missed again: the longest uploads took 13.5, 35.5 and 14.4 s, and the longest reads 4.7, 5.0 and 4.1 s. The worst seconds are those of the first fault, on cold servers
+([table](../docs/operation/performance.md#faults-and-overload)). The cause was not traced, and the build preceded the limit on datagram timeouts.
 
 ## The upgrade check
 
 Known bug 28. It had left re-keyed wallets out of the restore, because its client registered them again with the new key. It now repeats the original registration and the replacement,
 re-keys more wallets after the backup's end, and tests both keys. It also keeps the gateways' roles, in the restored cluster too, and verifies a backup that 0.6.0 wrote.
+
+It passed from 0.6.0, with 71,548 settlements and 30 replaced keys. 200 late settlements under gateways of 0.6.0 needed `old_release`, and nothing needed another excuse.
