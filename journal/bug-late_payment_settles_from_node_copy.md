@@ -10,9 +10,11 @@ This also ended `copies_replay_one_shard_at_a_time`, which another model found: 
 
 A spool file at first had only the time of its oldest packet, so a late payment settled if it shared a file with a timely one, as an independent model noted. The gateway now remembers the times within a file to about a second, and replays it in those segments (`SpoolReceiptTimeTest`). A damaged or partly replayed file has one time again.
 
+A feature check then saw late payments settle at a gateway that had just started, while their phones kept retrying. They arrived before the shard's first answer to a report, and so had no time. That answer now dates the 5 s before it, unless the wall clock shows a suspension, and a withheld payment is repeated until it arrives (`PacketPipelineTest.uploadPackets_latePacketPrecedesFirstAnswerToAReport_isWithheld`). A pause of the machine in those seconds that no clock shows would make a timely packet look late.
+
 **Rejected on paper.** Reporting the copy's time would still admit the gateway's other late packets. A time in each payment needs a request that 0.6.0 nodes cannot parse. The gateway cannot judge alone, because a packet does not hold its deadline.
 
-**What remains.** A packet of unknown age counts as timely: one from the spool of an earlier process (`late_payment_settles_after_gateway_restart`), one received before the shard's first answer, and a copy of `unconfirmed`. A time in each spool record would end the first, but release 0.6.0 could not read such a spool. That was not attempted. In an independent overload run, 233 refused payments that were 2 to 4 s late settled after their gateways had been restarted, which fits this cause.
+**What remains.** A packet of unknown age counts as timely: one from the spool of an earlier process (`late_payment_settles_after_gateway_restart`), one received over 5 s before the shard's first answer, and a copy of `unconfirmed`. A time in each spool record would end the first, but release 0.6.0 could not read such a spool. That was not attempted. In an independent overload run, 233 refused payments that were 2 to 4 s late settled after their gateways had been restarted, which fits this cause.
 
 **Tests.** `PacketPipelineTest.replayCopies_receivedBeforeAndAfterDeadline_settlesOnlyTheTimelyOne`, `SettlementTest.screenPayments_deadlinePassedSinceLatestEntry_withholdsOnlyNewPayments`. The script failed before with the outage and with the killed leader, and passes now with both and with a restarted gateway.
 

@@ -31,6 +31,7 @@ final class BacklogReporter {
   private final ShardTimes shardTimes;
   private final Map<Integer, Long> nextIdleReportMillisByShard = new HashMap<>();
   private final Set<Integer> answeringShards = ConcurrentHashMap.newKeySet();
+  private final long initialWallOffsetMillis;
   private volatile boolean isStopped;
 
   BacklogReporter(
@@ -43,6 +44,7 @@ final class BacklogReporter {
     this.shardTimes = shardTimes;
     this.oldestReceivedAtNanos = oldestReceivedAtNanos;
     scheduler = client.getScheduler();
+    initialWallOffsetMillis = computeWallOffsetMillis();
     scheduler.execute(this::sendReports);
   }
 
@@ -79,6 +81,11 @@ final class BacklogReporter {
             >= nextIdleReportMillisByShard.getOrDefault(shard, Long.MIN_VALUE);
   }
 
+  /** It grows while this machine is suspended. */
+  private long computeWallOffsetMillis() {
+    return scheduler.getWallClockTime().toEpochMilli() - scheduler.getNowMillis();
+  }
+
   private boolean hasBacklog(int shard) {
     return scheduler.getNowNanos() - oldestReceivedAtNanos.applyAsLong(shard)
         > TimeUnit.MILLISECONDS.toNanos(INTERVAL_MILLIS);
@@ -112,7 +119,10 @@ final class BacklogReporter {
               reportingShards.remove(shard);
               if (error == null) {
                 answeringShards.add(shard);
-                converter.recordResponse(result.timeMillis(), scheduler.getNowMillis());
+                converter.recordResponse(
+                    result.timeMillis(),
+                    scheduler.getNowMillis(),
+                    computeWallOffsetMillis() - initialWallOffsetMillis > INTERVAL_MILLIS);
                 if (!hasBacklog && oldestMillis > 0) {
                   nextIdleReportMillisByShard.put(shard, nextIdleReportMillis);
                 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.offpay.cluster.monitoring.StageTimers.Stage;
 import org.offpay.crypto.keyring.OnlineKeys;
@@ -49,6 +50,9 @@ record PacketProcessor(
   private static final int MAX_CALL_PAYMENTS = 128;
 
   private static final int SIGNATURE_MICROS = 10;
+
+  /** A gateway that has just started repeats withheld payments until it knows the shard's time. */
+  private static final long REPORT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /**
    * Verified payments for one call.
@@ -178,6 +182,16 @@ record PacketProcessor(
   }
 
   private void signDecisions(ShardBatch batch, long[] decisions, long responseNanos) {
+    for (int index = 0; index < decisions.length; index++) {
+      if (Decision.isWithheld(decisions[index])
+          && shardTimes.awaitsResponse(batch.tasks().get(index), batch.shard(), responseNanos)) {
+        cluster
+            .getShardClient()
+            .getScheduler()
+            .scheduleTask(() -> decidePayments(batch), REPORT_WAIT_NANOS);
+        return;
+      }
+    }
     if (!cluster.hasConfirmedKeys()) {
       deferTasks(batch.tasks(), new Partition(batch.shard()));
       return;

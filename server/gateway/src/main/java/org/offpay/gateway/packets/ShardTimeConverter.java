@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class ShardTimeConverter {
+  /** A packet that was received up to this long before the first response is dated by that. */
+  static final long MAX_BACKDATING_MILLIS = 5_000;
+
   private record Sample(long monotonicMillis, long offsetMillis) {}
 
   private @Nullable Sample first;
@@ -18,13 +21,18 @@ final class ShardTimeConverter {
   /** Lower than an earlier offset if the shard's clocks have been set back. */
   private long latestOffsetMillis;
 
-  synchronized void recordResponse(long shardTimeMillis, long monotonicMillis) {
+  /** {@code mayHaveBeenSuspended} covers the time since the start of this process. */
+  synchronized void recordResponse(
+      long shardTimeMillis, long monotonicMillis, boolean mayHaveBeenSuspended) {
     latestOffsetMillis = shardTimeMillis - monotonicMillis;
     if (next == null) {
       next = new Sample(monotonicMillis, latestOffsetMillis);
     }
     if (first == null) {
-      first = next;
+      first =
+          new Sample(
+              monotonicMillis - (mayHaveBeenSuspended ? 0 : MAX_BACKDATING_MILLIS),
+              latestOffsetMillis);
     }
   }
 
@@ -40,7 +48,7 @@ final class ShardTimeConverter {
     return applied == null ? 0 : applySample(applied, monotonicMillis);
   }
 
-  /** Converts the time of any packet. Returns 0 for a time before the first response. */
+  /** Converts the time of any packet. Returns 0 for a time that no response covers. */
   synchronized long findLowerBoundMillis(long monotonicMillis) {
     for (Sample sample : Arrays.asList(next, applied, first)) {
       if (sample != null && monotonicMillis >= sample.monotonicMillis()) {
@@ -48,6 +56,10 @@ final class ShardTimeConverter {
       }
     }
     return 0;
+  }
+
+  synchronized boolean hasResponse() {
+    return first != null;
   }
 
   private long applySample(Sample sample, long monotonicMillis) {

@@ -20,6 +20,16 @@ final class ShardTimes {
         : converter.findLowerBoundMillis(TimeUnit.NANOSECONDS.toMillis(monotonicNanos));
   }
 
+  /**
+   * Returns whether the shard's first response to a report can still date the packet of {@code
+   * task}.
+   */
+  boolean awaitsResponse(PacketTask task, int shard, long nowNanos) {
+    return !getConverter(shard).hasResponse()
+        && TimeUnit.NANOSECONDS.toMillis(nowNanos - task.submission.receivedAtNanos)
+            < ShardTimeConverter.MAX_BACKDATING_MILLIS;
+  }
+
   /** Returns whether the packet of {@code task} was certainly received after the deadline. */
   boolean isLate(PacketTask task, int shard, long uploadDeadlineMillis) {
     long[] copiedMillis = task.submission.minReceivedAtMillis;

@@ -58,6 +58,10 @@ public final class FakeCluster implements Cluster, NodeCaller {
   public volatile CompletableFuture<Void> commitGate = CompletableFuture.completedFuture(null);
 
   volatile boolean hasConfirmedKeys = true;
+
+  /** The same for the answers to reports. */
+  volatile CompletableFuture<Void> reportGate = CompletableFuture.completedFuture(null);
+
   volatile long clockOffsetMillis;
   volatile int shardCount = 2;
 
@@ -164,8 +168,8 @@ public final class FakeCluster implements Cluster, NodeCaller {
         return new CompletableFuture<>(); // Like a request that waits for another shard.
       }
       reportedMillisByShard.put(shard, report.oldestReceivedAtMillis());
-      return CompletableFuture.completedFuture(
-          ShardFrames.encodeReportResult(System.currentTimeMillis() + clockOffsetMillis));
+      return reportGate.thenApply(
+          unused -> ShardFrames.encodeReportResult(System.currentTimeMillis() + clockOffsetMillis));
     }
     if (saturatedShards.contains(shard)) {
       throw new RpcException(RpcException.Reason.OVERLOADED, "the queue is full");

@@ -99,6 +99,21 @@ class PacketPipelineTest {
   }
 
   @Test
+  void uploadPackets_latePacketPrecedesFirstAnswerToAReport_isWithheld() throws IOException {
+    List<byte[]> packets = cluster.createPackets(1, 1);
+    passDeadline(packets.get(0));
+    cluster.reportGate = new CompletableFuture<>();
+    restartGateway();
+
+    CompletableFuture<List<UploadResult>> results = gateway.startUpload(packets);
+    waitUntil(() -> cluster.submittedPaymentCount.get() >= 2);
+    cluster.reportGate.complete(null);
+
+    assertThat(results.join()).containsExactly(RETRY);
+    assertThat(cluster.decisions).isEmpty();
+  }
+
+  @Test
   void replay_shardWithholdsAPacketOfUnknownAge_settlesIt() throws IOException {
     List<byte[]> packets = cluster.createPackets(1, 1);
     cluster.downShards.add(1);
