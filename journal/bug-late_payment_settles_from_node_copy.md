@@ -10,7 +10,7 @@ This also ended `copies_replay_one_shard_at_a_time`, which another model found: 
 
 A spool file at first had only the time of its oldest packet, so a late payment settled if it shared a file with a timely one, as an independent model noted. The gateway now remembers the times within a file to about a second, and replays it in those segments (`SpoolReceiptTimeTest`). A damaged or partly replayed file has one time again.
 
-A feature check then saw late payments settle at a gateway that had just started, while their phones kept retrying. They arrived before the shard's first answer to a report, and so had no time. That answer now dates the 5 s before it, unless the wall clock shows a suspension, and a withheld payment is repeated until it arrives (`PacketPipelineTest.uploadPackets_latePacketPrecedesFirstAnswerToAReport_isWithheld`). A pause of the machine in those seconds that no clock shows would make a timely packet look late.
+A feature check then saw late payments settle at a gateway that had just started, while their phones kept retrying. They arrived before the shard's first answer to a report, and so had no time. That answer now dates the 5 s before it, unless the wall clock shows a suspension, and a withheld payment is repeated until it arrives (`PacketPipelineTest.uploadPackets_latePacketPrecedesFirstAnswerToAReport_isWithheld`). That check (`run_features.py --seed 1`) had 120 late settlements before and none in one run after; a small script with one shard did not show the race. A pause of the machine in those seconds that no clock shows would make a timely packet look late.
 
 **Rejected on paper.** Reporting the copy's time would still admit the gateway's other late packets. A time in each payment needs a request that 0.6.0 nodes cannot parse. The gateway cannot judge alone, because a packet does not hold its deadline.
 

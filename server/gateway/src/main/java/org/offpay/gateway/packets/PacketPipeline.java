@@ -45,7 +45,7 @@ public final class PacketPipeline implements AutoCloseable {
   private static final double MAX_IDLE_BACKLOG_SECONDS = 0.02;
 
   /** Refused packets wait for as long as an overload lasts, which must not hold expiry. */
-  private static final long MAX_REFUSED_HOLD_NANOS = TimeUnit.MINUTES.toNanos(4);
+  static final long MAX_REFUSED_HOLD_NANOS = TimeUnit.MINUTES.toNanos(4);
 
   private static final long DISCARD_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long TYPICAL_UPLOAD_BYTES = 32 << 10;

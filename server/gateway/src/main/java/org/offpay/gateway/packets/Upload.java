@@ -278,6 +278,8 @@ final class Upload {
     boolean isKeptInMemory =
         !isRefused
             || (pipeline.spool.hasRoom(partition, packets, Spool.Limit.DISK)
+                && pipeline.scheduler.getNowNanos() - submission.receivedAtNanos
+                    < PacketPipeline.MAX_REFUSED_HOLD_NANOS
                 && pipeline.getBudget().getUsedRatio(WorkClass.UPLOAD) < MAX_REFUSED_BUDGET_RATIO);
     Storage failure = isKeptInMemory ? Storage.WRITE_FAILED : Storage.DISCARDED;
     CompletableFuture<Storage> success =
