@@ -287,6 +287,10 @@ final class PartitionSpool {
   }
 
   private void finishReplay(SpoolFile file, SpoolCodec.Content content, List<byte[]> remaining) {
+    if (content.isDamaged() && !file.isDamageCounted) {
+      file.isDamageCounted = true;
+      spool.damagedFileCount.incrementAndGet();
+    }
     boolean isUnchanged =
         !remaining.isEmpty()
             && remaining.size() == content.packets().size()
@@ -308,9 +312,6 @@ final class PartitionSpool {
       synchronized (this) {
         files.add(files.indexOf(file), rest);
       }
-    }
-    if (content.isDamaged()) {
-      spool.damagedFileCount.incrementAndGet();
     }
     deleteFile(file);
     writtenDigests.clear();

@@ -60,6 +60,9 @@ class SpoolFile {
   /** The replays that have left this file in place. */
   volatile int failedReplayCount;
 
+  /** A file with a bad block is replayed repeatedly, but starts only one check of the copies. */
+  boolean isDamageCounted;
+
   /** Applies only after a failed replay. */
   long nextReplayNanos;
 

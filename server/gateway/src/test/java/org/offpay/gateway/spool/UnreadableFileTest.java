@@ -66,6 +66,7 @@ class UnreadableFileTest {
       waitUntil(() -> file.failedReplayCount > 0);
       assertThat(decidedNumbers).hasSize(24).noneMatch(number -> number / 8 == 1);
       assertThat(partition.getBacklogBytes()).isZero();
+      assertThat(spool.damagedFileCount).hasValue(1);
       assertThat(file.holdsExpiry(System.nanoTime() + TimeUnit.SECONDS.toNanos(20))).isFalse();
 
       errorEndOffset = 0;
