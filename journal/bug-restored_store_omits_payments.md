@@ -28,3 +28,6 @@ the usage of an unspendable allowance to the payments that the phone holds.
 **Test.** `OnlineWalletTest.synchronize_restoredStores_listWhatTheyForgot`, and `RandomPhonesTest` with seeds 2, 9 and 13 and 6 histories.
 
 **Cost.** A payer's page with a claim needs one more read. A new Java wallet still omits the payments of an earlier key, which its statement shows.
+
+The fix broke the crowd simulator's audit, which CI showed: both copies of a cloned wallet now list a settled payment, one without a receipt. The audit
+counts each payment once, and still requires its receipt.
