@@ -11,3 +11,16 @@ killed at 3 s, paused at 16 s and cut off at 26 s, each for 5 s. Runs alternated
 | Longest upload, ms | 3,658, 3,545, 3,643 | 3,666, 3,578, 3,713 |
 
 The medians rose by 10% for gateway CPU and 8% for p99, but the ranges overlap. First copies and `phones.json` were not timed.
+
+## With the strict checks
+
+The same faults and rates, with 50,000 payers and 5,000 payees. All runs passed, those of 21aba791 under the [strict checks](strict-checks.md) and with no excuse used.
+
+| | 0.6.0 | 21aba791 |
+|---|--:|--:|
+| Gateway CPU, s | 50.3, 45.0, 45.1 | 46.9, 46.6, 44.5 |
+| Node CPU, s | 60.0, 52.5, 51.8 | 61.3, 56.9, 57.2 |
+| Upload p99, ms | 818, 796, 825 | 837, 838, 825 |
+| Longest upload, ms | 6,091, 6,078, 3,781 | 3,721, 3,635, 3,777 |
+
+The medians rose by 3% for gateway CPU, 9% for node CPU and 2% for p99. The host withheld 84 CPU seconds from the first run of 0.6.0.
