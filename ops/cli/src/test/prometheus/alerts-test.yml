@@ -59,6 +59,8 @@ tests:
       - { series: 'offpay_gateway_batch_verifier_state{instance="a",state="failed"}', values: 1+0x10 }
       - { series: 'offpay_gateway_batch_verifier_state{instance="b",state="failed"}', values: 0+0x10 }
       - { series: 'offpay_gateway_batch_verifier_state{instance="b",state="active"}', values: 1+0x10 }
+      - { series: 'offpay_gateway_awaited_node_id{instance="a"}', values: 0+0x10 }
+      - { series: 'offpay_gateway_awaited_node_id{instance="b"}', values: -1+0x10 }
       - { series: 'offpay_shard_clock_gap_seconds{shard="0"}', values: 900+0x10 }
       - { series: 'offpay_shard_clock_gap_seconds{shard="1"}', values: -900+0x10 }
       - { series: 'offpay_shard_clock_gap_seconds{shard="2"}', values: 500+0x10 }
@@ -76,6 +78,7 @@ tests:
           - { labels: '{alertname="OffpaySpoolErrors"}', value: 1 }
           - { labels: '{alertname="OffpayExpiryHeld"}', value: 1 }
           - { labels: '{alertname="OffpayGatewayHoldsExpiry"}', value: 1 }
+          - { labels: '{alertname="OffpayNodeHoldsExpiry"}', value: 1 }
           - { labels: '{alertname="OffpayTimeUnconfirmed"}', value: 1 }
           - { labels: '{alertname="OffpayClockGap"}', value: 2 }
           - { labels: '{alertname="OffpayOutboxAgeHigh"}', value: 1 }

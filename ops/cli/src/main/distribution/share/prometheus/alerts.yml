@@ -59,6 +59,13 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} releases no escrow because of gateway-{{ $value }}. Start or reconnect it, or run 'offpay topology remove' for it."
 
+      - alert: OffpayNodeHoldsExpiry
+        expr: offpay_gateway_awaited_node_id >= 0
+        for: 4m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} holds expiry for packet copies on node-{{ $value }}. Start that node, or run 'offpay topology remove' for it."
+
       - alert: OffpayTimeUnconfirmed
         expr: offpay_shard_clock_gap_seconds > 60 <= 600
         for: 5m

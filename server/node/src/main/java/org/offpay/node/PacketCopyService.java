@@ -61,7 +61,7 @@ final class PacketCopyService implements ServiceHandler, AutoCloseable {
   /** A fetched file is offered again after this time. */
   private static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(8);
 
-  /** An unreadable file holds expiry for this long, as a silent node does. */
+  /** An unreadable file holds expiry for this long. */
   private static final long UNREADABLE_HOLD_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private static final class StoredFile {

@@ -1,6 +1,8 @@
 package org.offpay.gateway.spool;
 
+import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -35,11 +37,12 @@ public final class CopyReplayer implements AutoCloseable {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long TIMEOUT_MILLIS = 5_000;
 
-  /** How long a check holds expiry for a silent node after another's answer. */
+  // How long a check waits for a node that has listed copies, and for one that has not answered,
+  // after a restart with a used disk. That disk lacks packets only if it is an old image.
   private static final long SILENT_NODE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
-
-  /** The same after a restart with a used disk, which lacks packets only if it is an old image. */
   private static final long RESTART_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final int NO_NODE = -1;
 
   private final ShardClient client;
   private final Scheduler scheduler;
@@ -55,7 +58,10 @@ public final class CopyReplayer implements AutoCloseable {
   /** Whether the nodes may hold copies of packets for which no gateway's spool holds expiry. */
   private boolean isCheckingCopies = true;
 
-  /** Whether packets are known to be lost, with a disk, a record or a removed gateway. */
+  /**
+   * Whether packets may be lost, with a disk, a record or a removed gateway. The check then has no
+   * timeout, because a silent node may hold their only copies.
+   */
   private boolean areCopiesNeeded;
 
   private long knownDamageCount;
@@ -63,19 +69,27 @@ public final class CopyReplayer implements AutoCloseable {
 
   private long firstAnswerNanos;
   private long pollCount;
+  private volatile int awaitedNodeId = NO_NODE;
   private volatile Function<List<CopiedPacket>, CompletableFuture<Boolean>> replayer =
       copies -> CompletableFuture.completedFuture(false);
   private volatile boolean isClosed;
 
-  /** {@code markerFile} is created once the nodes hold no copy from before the first start. */
+  /**
+   * {@code markerFile} exists while no check is due that needs the copies, and lists the gateways
+   * for which that holds.
+   */
   public CopyReplayer(int gatewayId, ShardClient client, Spool spool, Path markerFile) {
     this.client = client;
     this.spool = spool;
     this.markerFile = markerFile;
     scheduler = client.getScheduler();
-    areCopiesNeeded = !Files.exists(markerFile);
     Topology topology = client.getTopology();
     knownGateways = topology.gateways();
+    areCopiesNeeded = !isMarkerCurrent();
+    spool.damageListener = this::deleteMarkerFile;
+    Gauge.builder("offpay.gateway.awaited.node.id", () -> awaitedNodeId)
+        .description("A silent node whose packet copies hold expiry, or -1")
+        .register(spool.registry);
     pollCount =
         (long) gatewayId * topology.nodes().size() / Math.max(1, topology.gateways().size());
   }
@@ -123,6 +137,9 @@ public final class CopyReplayer implements AutoCloseable {
       startCheck();
     }
     knownGateways = gateways;
+    if (!isCheckingCopies) {
+      scheduleMarkerWrite();
+    }
   }
 
   private void startCheck() {
@@ -132,26 +149,34 @@ public final class CopyReplayer implements AutoCloseable {
   }
 
   /** The copies that a node listed before it fell silent hold expiry only if they are needed. */
-  private void checkSilence(int nodeId, Set<Integer> partitions) {
+  private void checkSilentNodes(List<Integer> nodeIds) {
     long nowNanos = scheduler.getNowNanos();
-    if (partitions.isEmpty()
-        || nowNanos - answerNanosByNodeId.getOrDefault(nodeId, nowNanos)
-            < SILENT_NODE_TIMEOUT_NANOS) {
-      return;
+    int silentNodeId = NO_NODE;
+    for (int nodeId : nodeIds) {
+      Set<Integer> partitions = initialPartitionsByNodeId.get(nodeId);
+      long lastHeardNanos = answerNanosByNodeId.computeIfAbsent(nodeId, unused -> nowNanos);
+      if (Set.of().equals(partitions) || nowNanos - lastHeardNanos < SILENT_NODE_TIMEOUT_NANOS) {
+        continue;
+      }
+      if (areCopiesNeeded) {
+        silentNodeId = nodeId;
+      } else if (partitions != null) {
+        partitions.clear();
+      }
     }
-    if (areCopiesNeeded) {
-      logger.warn("Expiry waits for packet copies on node-{}; start or remove that node", nodeId);
-      answerNanosByNodeId.put(nodeId, nowNanos);
-    } else {
-      partitions.clear();
+    if (silentNodeId != NO_NODE && silentNodeId != awaitedNodeId) {
+      logger.warn(
+          "Expiry waits for packet copies on node-{}; start or remove that node", silentNodeId);
     }
+    awaitedNodeId = silentNodeId;
   }
 
   private boolean awaitsNode() {
     return initialPartitionsByNodeId.isEmpty()
-        || (initialPartitionsByNodeId.size() < client.getTopology().nodes().size()
-            && scheduler.getNowNanos() - firstAnswerNanos
-                < (areCopiesNeeded ? SILENT_NODE_TIMEOUT_NANOS : RESTART_TIMEOUT_NANOS));
+        || (!client.getTopology().nodes().stream()
+                .allMatch(node -> initialPartitionsByNodeId.containsKey(node.id()))
+            && (areCopiesNeeded
+                || scheduler.getNowNanos() - firstAnswerNanos < RESTART_TIMEOUT_NANOS));
   }
 
   private void pollNodes() {
@@ -162,13 +187,13 @@ public final class CopyReplayer implements AutoCloseable {
     pollNode(nodeIds.get((int) (pollCount++ % nodeIds.size())), null);
     if (isCheckingCopies) {
       initialPartitionsByNodeId.keySet().retainAll(nodeIds);
-      initialPartitionsByNodeId.forEach(this::checkSilence);
+      checkSilentNodes(nodeIds);
       nodeIds.stream()
           .filter(nodeId -> !Set.of().equals(initialPartitionsByNodeId.get(nodeId)))
           .forEach(nodeId -> pollNode(nodeId, null));
       if (!awaitsNode() && initialPartitionsByNodeId.values().stream().allMatch(Set::isEmpty)) {
         isCheckingCopies = false;
-        spool.scheduler.execute(this::createMarkerFile);
+        scheduleMarkerWrite();
       }
     }
     scheduler.scheduleTask(this::pollNodes, POLL_INTERVAL_NANOS);
@@ -235,11 +260,41 @@ public final class CopyReplayer implements AutoCloseable {
         .<@Nullable Long>thenApply(isFinished -> isFinished ? file.id() : null);
   }
 
-  private void createMarkerFile() {
+  private String formatGatewayIds() {
+    return knownGateways.stream().map(Topology.Gateway::id).toList().toString();
+  }
+
+  /** Another list of gateways means that one may have been removed while this one was down. */
+  private boolean isMarkerCurrent() {
     try {
-      DurableFiles.write(markerFile, new byte[0]);
+      return Files.readString(markerFile).equals(formatGatewayIds());
+    } catch (IOException missingOrUnreadable) {
+      return false;
+    }
+  }
+
+  private void scheduleMarkerWrite() {
+    byte[] content = formatGatewayIds().getBytes(StandardCharsets.UTF_8);
+    long checkedDamageCount = knownDamageCount;
+    spool.scheduler.execute(
+        () -> {
+          try {
+            if (spool.damagedFileCount.get() == checkedDamageCount) {
+              DurableFiles.write(markerFile, content);
+            }
+          } catch (IOException e) {
+            logger.warn("Cannot create {}: {}", markerFile, e.toString());
+          }
+        });
+  }
+
+  /** Runs before the damaged file is deleted, so that a restart cannot forget the damage. */
+  private void deleteMarkerFile() {
+    try {
+      Files.deleteIfExists(markerFile);
+      DurableFiles.sync(markerFile.resolveSibling("."));
     } catch (IOException e) {
-      logger.warn("Cannot create {}: {}", markerFile, e.toString());
+      logger.warn("Cannot delete {}: {}", markerFile, e.toString());
     }
   }
 }

@@ -51,6 +51,9 @@ public final class Spool implements AutoCloseable {
   /** The replayed files that have lost records, whose second copies must then hold expiry. */
   final AtomicLong damagedFileCount = new AtomicLong();
 
+  /** Runs on the spool's thread whenever {@link #damagedFileCount} grows. */
+  volatile Runnable damageListener = () -> {};
+
   final Scheduler scheduler;
   final Counter errorCounter;
   volatile ByteBudget budget = new ByteBudget(0, () -> 0);
@@ -60,7 +63,7 @@ public final class Spool implements AutoCloseable {
 
   private final Path directory;
   private final long capacityBytes;
-  private final MeterRegistry registry;
+  final MeterRegistry registry;
   private final Map<Partition, PartitionSpool> partitions = new ConcurrentHashMap<>();
   private final Closeable resources;
   private long nextSequence;

@@ -26,11 +26,14 @@ import org.offpay.transport.NodeCaller;
 import org.offpay.transport.RpcException;
 import org.offpay.transport.Service;
 
-/** The test is the only node, and lists copies that it never hands out. */
+/** The test acts as every node, and lists copies that it never hands out. */
 class CopyReplayerTest implements NodeCaller {
   private volatile List<Integer> copiedPartitions = List.of(0);
   private final VirtualScheduler virtualScheduler = new VirtualScheduler();
   private boolean isNodeDown;
+  private int nodeCount = 1;
+  private int silentNodeId = -1;
+  private SimpleMeterRegistry registry;
   private ShardClient client;
   private CopyReplayer replayer;
 
@@ -40,7 +43,7 @@ class CopyReplayerTest implements NodeCaller {
       boolean isDiskUsed, @TempDir Path directory) throws IOException {
     Path markerFile = directory.resolve("marker");
     if (isDiskUsed) {
-      Files.createFile(markerFile);
+      Files.writeString(markerFile, "[0, 1]");
     }
     try (Spool spool = Spool.open(directory, 0, new SimpleMeterRegistry())) {
       spool.budget = ByteBudget.createForHeap();
@@ -63,7 +66,7 @@ class CopyReplayerTest implements NodeCaller {
   void holdsExpiry_nodeWithCopiesFallsSilent_holdsBeyond30SecondsOnlyWithNewDisk(
       boolean isDiskUsed, @TempDir Path directory) throws IOException {
     if (isDiskUsed) {
-      Files.createFile(directory.resolve("marker"));
+      Files.writeString(directory.resolve("marker"), "[0]");
     }
     startInVirtualTime(directory);
     isNodeDown = true;
@@ -83,15 +86,7 @@ class CopyReplayerTest implements NodeCaller {
     copiedPartitions = List.of(0);
     virtualScheduler.runForSeconds(1);
     assertThat(replayer.holdsExpiry(0)).isFalse();
-    try (var files = Files.newDirectoryStream(directory, "*.spool")) {
-      Files.writeString(files.iterator().next(), "damaged");
-    }
-
-    spool.startReplay(
-        spool.budget,
-        partition -> true,
-        (partition, packets, receivedAtNanos) -> CompletableFuture.completedFuture(List.of()));
-    virtualScheduler.runForSeconds(1);
+    replayDamagedFile(spool, directory);
 
     assertThat(spool.isEmpty()).isTrue();
     assertThat(replayer.holdsExpiry(0)).isTrue();
@@ -100,10 +95,71 @@ class CopyReplayerTest implements NodeCaller {
     assertThat(replayer.holdsExpiry(0)).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void holdsExpiry_newDiskAndSilentNode_holdsUntilThatNodeAnswersOrIsRemoved(
+      boolean isRemoved, @TempDir Path directory) throws IOException {
+    copiedPartitions = List.of();
+    nodeCount = 2;
+    silentNodeId = 1;
+    startInVirtualTime(directory);
+
+    virtualScheduler.runForSeconds(3600);
+    assertThat(replayer.holdsExpiry(0)).isTrue();
+    assertThat(registry.get("offpay.gateway.awaited.node.id").gauge().value()).isEqualTo(1);
+
+    if (isRemoved) {
+      nodeCount = 1;
+      client.updateTopology(createTopology(1));
+    } else {
+      silentNodeId = -1;
+    }
+    virtualScheduler.runForSeconds(2);
+    assertThat(replayer.holdsExpiry(0)).isFalse();
+    assertThat(registry.get("offpay.gateway.awaited.node.id").gauge().value()).isEqualTo(-1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "damage", "gateway removal"})
+  void holdsExpiry_restartWithSilentNode_holdsOnlyIfPacketsWereLost(
+      String event, @TempDir Path directory) throws IOException {
+    copiedPartitions = List.of();
+    nodeCount = 2;
+    Spool spool = startInVirtualTime(directory);
+    if (event.equals("damage")) {
+      spool.appendPackets(new Partition(0), List.of(new byte[300]), 0, Spool.Limit.NONE);
+      virtualScheduler.runForSeconds(1);
+      replayDamagedFile(spool, directory);
+    } else if (event.equals("gateway removal")) {
+      client.updateTopology(createTopology(2));
+      virtualScheduler.runForSeconds(1);
+      assertThat(replayer.holdsExpiry(0)).isFalse();
+      virtualScheduler.runForSeconds(1);
+    }
+    replayer.close();
+    silentNodeId = 1;
+
+    startInVirtualTime(directory);
+    virtualScheduler.runForSeconds(60);
+
+    assertThat(replayer.holdsExpiry(0)).isEqualTo(!event.equals("nothing"));
+  }
+
+  private void replayDamagedFile(Spool spool, Path directory) throws IOException {
+    try (var files = Files.newDirectoryStream(directory, "*.spool")) {
+      Files.writeString(files.iterator().next(), "damaged");
+    }
+    spool.startReplay(
+        spool.budget,
+        partition -> true,
+        (partition, packets, receivedAtNanos) -> CompletableFuture.completedFuture(List.of()));
+    virtualScheduler.runForSeconds(1);
+  }
+
   @Override
   public CompletableFuture<byte[]> call(
       int nodeId, Service service, ByteBuf request, long timeoutMillis) {
-    if (isNodeDown) {
+    if (isNodeDown || nodeId == silentNodeId) {
       return CompletableFuture.failedFuture(
           new RpcException(RpcException.Reason.UNREACHABLE, "the node is down"));
     }
@@ -118,7 +174,8 @@ class CopyReplayerTest implements NodeCaller {
   public void close() {}
 
   private Spool startInVirtualTime(Path directory) throws IOException {
-    Spool spool = new Spool(directory, 0, new SimpleMeterRegistry(), virtualScheduler, () -> {});
+    registry = new SimpleMeterRegistry();
+    Spool spool = new Spool(directory, 0, registry, virtualScheduler, () -> {});
     spool.budget = ByteBudget.createForHeap();
     client = new ShardClient(this, virtualScheduler, createTopology(1));
     replayer = new CopyReplayer(0, client, spool, directory.resolve("marker"));
@@ -139,11 +196,13 @@ class CopyReplayerTest implements NodeCaller {
         .join();
   }
 
-  private static Topology createTopology(int gatewayCount) {
+  private Topology createTopology(int gatewayCount) {
     Address address = new Address("host", 1);
     return new Topology(
         1,
-        List.of(new Topology.Node(0, address, "zone", 2)),
+        IntStream.range(0, nodeCount)
+            .mapToObj(id -> new Topology.Node(id, address, "zone", 2))
+            .toList(),
         IntStream.range(0, gatewayCount)
             .mapToObj(id -> new Topology.Gateway(id, address, address, 3))
             .toList(),
