@@ -67,7 +67,8 @@ def main() -> None:
     parser.add_argument(
         "--executable", type=Path, default=ROOT / "ops/cli/target/offpay/bin/offpay"
     )
-    parser.add_argument("--base-port", type=int, default=10_000)
+    # The Java tests use ports from 12,000.
+    parser.add_argument("--base-port", type=int, default=7_400)
     arguments = parser.parse_args()
     case_names = {path.stem for path in DIRECTORY.glob("cases/*.py")}
     listed_names = set(re.findall(r"cases/(\w+)\.py\)", (ROOT / "README.md").read_text()))
