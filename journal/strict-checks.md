@@ -26,6 +26,8 @@ Known bug 26. An independent model, reading the checkers, found that the benchma
 - It let any later fault of a gateway stop a hang-up's timeout, and a wipe within 30 s excuse its loss. An independent model, comparing both versions, showed that this was looser than 0.6.0. The fault must again begin within 3 s.
 - It took `retry` without a delay for an acceptance even after the upload deadline, where it means that the packet is withheld. About 400 payments of an overload run failed for that reason.
 - The Python client had taken bytes in the spool for `pending`. It now requires `pending` where a node is reachable, and forbids it where none is.
+- An independent model, reading the diffs, found four more. `run_overload.py` ignored the benchmark's exit status; it now tolerates only the late arrival of a receipt. It took the mean rate for the capacity, and now takes the best 5 s.
+  Attempts in the last 2 s before a deadline started no timeout, and `expiry_hold` covered them with any outcome; both now go by the deadline itself. The Python clusters had been limited to the C1 compiler and restored with the old spools, and are as in 0.6.0 again.
 
 ## Tests
 

@@ -6,8 +6,8 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
 from functools import cache
 
-from conditions import SETTLEMENT_TIMEOUT_US, Conditions, Custody, Excuse
-from history import Decision, History, Payment, Upload
+from conditions import SETTLEMENT_TIMEOUT_US, Conditions, Delivery, Excuse
+from history import Decision, History, Payment, Pending, Upload
 from ledger_model import Bounds, LedgerModel, Movement, group_by_wallet
 from sync_checks import check_bank_time, check_datagrams, check_statuses, check_sync_balances
 from write_checks import check_final_answers, check_write_decisions
@@ -71,30 +71,39 @@ def check_settlement_time(model: LedgerModel) -> Iterator[str]:
 
 
 def is_late_and_undecided(model: LedgerModel, upload: Upload) -> bool:
+    """A late copy either expires, or gets the verdict of one that was sent before it."""
     if not upload.intact or upload.payment_id is None:
         return False
     allowance_id = model.history.payments_by_id[upload.payment_id].allowance_id
-    return upload.start_us >= model.conditions.compute_earliest_expiry(allowance_id) and not any(
-        copy.outcome and copy.end_us < upload.start_us
-        for copy in model.history.intact_copies[upload.payment_id]
+    copies = model.history.intact_copies[upload.payment_id]
+    if any(copy.outcome and copy.end_us < upload.start_us for copy in copies):
+        return False
+    if upload.outcome == "expired":
+        return upload.start_us >= model.conditions.compute_earliest_expiry(allowance_id)
+    all_copies: list[Upload | Pending] = [
+        *copies,
+        *model.history.spooled_copies.get(upload.payment_id, []),
+    ]
+    return upload.start_us >= model.conditions.get_upload_deadline(allowance_id) and any(
+        copy.start_us < upload.start_us for copy in all_copies
     )
 
 
-def list_hangups(history: History, payment_id: str) -> list[Custody]:
+def list_hangups(history: History, payment_id: str) -> list[Delivery]:
     copies = history.intact_copies[payment_id]
-    return [Custody(copy.gateway, copy.end_us) for copy in copies if copy.outcome is None]
+    return [Delivery(copy.gateway, copy.end_us) for copy in copies if copy.outcome is None]
 
 
-def list_spooled_copies(history: History, payment_id: str) -> list[Custody]:
+def list_spooled_copies(history: History, payment_id: str) -> list[Delivery]:
     return [
-        Custody(copy.gateway, copy.end_us, True, copy.has_second_copy)
+        Delivery(copy.gateway, copy.end_us, True, copy.has_second_copy)
         for copy in history.spooled_copies.get(payment_id, [])
     ]
 
 
-def list_accepted_copies(history: History, payment_id: str) -> list[Custody]:
+def list_accepted_copies(history: History, payment_id: str) -> list[Delivery]:
     return [
-        Custody(copy.accepting_gateway, copy.accepted_us)
+        Delivery(copy.accepting_gateway, copy.accepted_us)
         for copy in history.intact_copies[payment_id]
         if copy.accepting_gateway is not None and copy.accepted_us is not None
     ]
@@ -102,23 +111,23 @@ def list_accepted_copies(history: History, payment_id: str) -> list[Custody]:
 
 def check_hangups(model: LedgerModel) -> Iterator[str]:
     """A payment that a hang-up delivered settles with no further upload."""
-    return check_custody(model, list_hangups)
+    return check_deliveries(model, list_hangups)
 
 
 def check_spools(model: LedgerModel) -> Iterator[str]:
     """A pending payment settles with no further upload."""
-    return check_custody(model, list_spooled_copies)
+    return check_deliveries(model, list_spooled_copies)
 
 
-def check_custody(
-    model: LedgerModel, list_copies: Callable[[History, str], list[Custody]]
+def check_deliveries(
+    model: LedgerModel, list_copies: Callable[[History, str], list[Delivery]]
 ) -> Iterator[str]:
     """Reads reflect a payment 30 s after a gateway took it, and expiry waits for it."""
     deadlines_us = {}
     for payment, outcome, first_sent_us, first_verdict_us in model.history.decisions:
         copies = list_copies(model.history, payment.payment_id)
         if outcome == "settled" and first_verdict_us - first_sent_us > SETTLEMENT_TIMEOUT_US:
-            deadline_us = model.compute_custody_deadline(payment.payment_id, copies)
+            deadline_us = model.compute_decision_deadline(payment.payment_id, copies)
             if deadline_us < first_verdict_us:
                 deadlines_us[payment.payment_id] = deadline_us
         elif outcome == "expired":
@@ -129,9 +138,10 @@ def check_custody(
         )
 
 
-def check_expiry(model: LedgerModel, payment: Payment, copies: list[Custody]) -> Iterator[str]:
+def check_expiry(model: LedgerModel, payment: Payment, copies: list[Delivery]) -> Iterator[str]:
     expiry_us = model.conditions.compute_earliest_expiry(payment.allowance_id)
-    deadline_us = model.compute_custody_deadline(payment.payment_id, copies)
+    copies = [copy for copy in copies if copy.time_us < expiry_us]
+    deadline_us = model.compute_decision_deadline(payment.payment_id, copies)
     if payment.kind == "valid" and deadline_us < math.inf:
         yield f"{payment} expired, although it was delivered before {expiry_us}: {copies}"
 
@@ -147,7 +157,7 @@ def check_decision_times(model: LedgerModel) -> Iterator[str]:
         elif decided_us - first_sent_us > SETTLEMENT_TIMEOUT_US:
             copies = list_accepted_copies(history, payment_id)
             copies += list_spooled_copies(history, payment_id)
-            if decided_us > model.compute_custody_deadline(payment_id, copies):
+            if decided_us > model.compute_decision_deadline(payment_id, copies):
                 delay_us = decided_us - min(copy.time_us for copy in copies)
                 yield f"{payment} was decided {delay_us} us after its delivery: {copies}"
 

@@ -20,11 +20,7 @@ NODES = ("node-0", "node-1", "node-2")
 GATEWAYS = ("gateway-0", "gateway-1", "gateway-2")
 SERVERS = NODES + GATEWAYS
 FOLLOWER = "follower"
-# At this load, the optimizing compiler would only delay each restart.
-JAVA_OPTIONS = (
-    "-Xms384m -Xmx768m -XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1"
-    " -Doffpay.warmUp.maxSeconds=0"
-)
+JAVA_OPTIONS = "-Xms384m -Xmx768m -XX:ActiveProcessorCount=2 -Doffpay.warmUp.maxSeconds=0"
 BASE_PORT = int(os.environ.get("BASE_PORT", "7400"))
 COMMAND_TIMEOUT_S = 300
 FAKETIME_PATTERN = "*/faketime/libfaketimeMT.so.1"
@@ -120,10 +116,6 @@ class Cluster:
         keys_option = f"--offline-keys={source.directory / 'offline'}"
         command = "backup", "restore", backup_directory, keys_option
         output = self.write_directories(*command, bank_gateways=bank_gateways)
-        spool_directory = self.directory / GATEWAYS[0] / "data/spool"
-        spool_directory.mkdir(parents=True, exist_ok=True)
-        for spool_file in source.directory.glob("gateway-*/data/spool/*.spool"):
-            shutil.copy(spool_file, spool_directory)
         self.start_servers()
         return str(re.findall(r"cursor ([\d-]+)", output)[0])
 

@@ -55,7 +55,7 @@ class Placement(NamedTuple):
     end_us: float = math.inf
 
 
-class Custody(NamedTuple):
+class Delivery(NamedTuple):
     """A gateway had a packet at time_us: in memory, in its spool, or also on a node."""
 
     gateway: int
@@ -120,11 +120,14 @@ class Conditions:
         times.update(time for item in placements for time in (item.start_us, item.end_us))
         return [interval for interval in pairwise(sorted(times)) if is_downtime(interval[0])]
 
+    def get_upload_deadline(self, allowance_id: str) -> float:
+        return self.upload_deadlines_us.get(allowance_id, math.inf)
+
     def compute_earliest_expiry(self, allowance_id: str) -> float:
-        return self.upload_deadlines_us.get(allowance_id, math.inf) - DEADLINE_TOLERANCE_US
+        return self.get_upload_deadline(allowance_id) - DEADLINE_TOLERANCE_US
 
     def compute_latest_expiry(self, allowance_id: str) -> float:
-        return self.upload_deadlines_us.get(allowance_id, math.inf) + DEADLINE_TOLERANCE_US
+        return self.get_upload_deadline(allowance_id) + DEADLINE_TOLERANCE_US
 
     def compute_settlement_deadline(
         self, sent_us: float, shards: frozenset[int], is_late: bool
@@ -136,29 +139,29 @@ class Conditions:
         downtimes = self.list_downtimes(shards, ANY_GATEWAY if is_late else "", False)
         return add_uptime(sent_us, SETTLEMENT_TIMEOUT_US, downtimes)
 
-    def compute_custody_deadline(self, custody: Custody, shards: frozenset[int]) -> float:
+    def compute_decision_deadline(self, delivery: Delivery, shards: frozenset[int]) -> float:
         """Returns when the packet must be decided, or infinity if it may be lost."""
-        gateway = f"gateway-{custody.gateway}"
-        downtimes = self.list_downtimes(shards, gateway, custody.has_second_copy)
-        if not custody.is_spooled and Excuse.REFUSAL not in self.excuses:
+        gateway = f"gateway-{delivery.gateway}"
+        downtimes = self.list_downtimes(shards, gateway, delivery.has_second_copy)
+        if not delivery.is_spooled and Excuse.REFUSAL not in self.excuses:
             # Without overload, a gateway that has had SPOOL_DELAY_US has decided the packet.
             outages = self.list_downtimes(shards, "", False)
-            decided_us = add_uptime(custody.time_us, SPOOL_DELAY_US, outages)
-            if add_uptime(custody.time_us, SPOOL_DELAY_US, downtimes) == decided_us:
+            decided_us = add_uptime(delivery.time_us, SPOOL_DELAY_US, outages)
+            if add_uptime(delivery.time_us, SPOOL_DELAY_US, downtimes) == decided_us:
                 downtimes = outages
-        deadline_us = add_uptime(custody.time_us, SETTLEMENT_TIMEOUT_US, downtimes)
-        faults = [f for f in self.faults if min(f.end_us, f.restart_us) >= custody.time_us]
+        deadline_us = add_uptime(delivery.time_us, SETTLEMENT_TIMEOUT_US, downtimes)
+        faults = [f for f in self.faults if min(f.end_us, f.restart_us) >= delivery.time_us]
         lost_disks = {
             f.server for f in faults if f.action in DISK_LOSS_ACTIONS and f.start_us <= deadline_us
         }
-        if custody.has_second_copy:
+        if delivery.has_second_copy:
             is_lost = gateway in lost_disks and any(s.startswith("node-") for s in lost_disks)
             return math.inf if is_lost and Excuse.BOTH_COPIES in self.excuses else deadline_us
         faults = [fault for fault in faults if fault.server == gateway]
         pauses = sorted((f.start_us, f.end_us) for f in faults if f.action == "pause")
-        spooled_us = add_uptime(custody.time_us, SPOOL_DELAY_US, pauses)
+        spooled_us = add_uptime(delivery.time_us, SPOOL_DELAY_US, pauses)
         is_lost = gateway in lost_disks or (
-            not custody.is_spooled
+            not delivery.is_spooled
             and any(f.action in CRASH_ACTIONS and f.start_us <= spooled_us for f in faults)
         )
         return math.inf if is_lost and Excuse.GATEWAY_LOSS in self.excuses else deadline_us

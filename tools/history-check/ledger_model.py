@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable, Iterator
 from itertools import accumulate
 from typing import NamedTuple
 
-from conditions import Conditions, Custody
+from conditions import Conditions, Delivery
 from history import Decision, History
 
 
@@ -76,13 +76,13 @@ class LedgerModel:
         payment = self.history.payments_by_id[payment_id]
         return self.conditions.find_shards(payment.payer, payment.payee)
 
-    def compute_custody_deadline(self, payment_id: str, copies: list[Custody]) -> float:
+    def compute_decision_deadline(self, payment_id: str, copies: list[Delivery]) -> float:
         """Returns infinity if each copy may be lost, or came too late for P2 to apply."""
         allowance_id = self.history.payments_by_id[payment_id].allowance_id
-        expiry_us = self.conditions.compute_earliest_expiry(allowance_id)
-        copies = [copy for copy in copies if copy.time_us < expiry_us]
+        upload_deadline_us = self.conditions.get_upload_deadline(allowance_id)
+        copies = [copy for copy in copies if copy.time_us < upload_deadline_us]
         shards = self.find_shards(payment_id)
-        deadlines = (self.conditions.compute_custody_deadline(copy, shards) for copy in copies)
+        deadlines = (self.conditions.compute_decision_deadline(copy, shards) for copy in copies)
         return min(deadlines, default=math.inf)
 
     def generate_movements(

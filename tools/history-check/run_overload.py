@@ -2,9 +2,12 @@
 """Offers small, pinned servers multiples of their capacity, and checks the decision times."""
 
 import argparse
+import json
 import os
 import random
+import re
 import sys
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
@@ -16,11 +19,16 @@ from workloads import Scenario
 
 CALIBRATION_UPLOADS_PER_CORE_S = 8000
 CALIBRATION_DURATION_S = 15
+CAPACITY_WINDOW_S = 5
 OVERLOAD_START_S = 5
 MAX_OVERLOAD_DURATION_S = 30
 # Limits the size of a history, in seconds of the capacity.
 MAX_WORK_S = 100
 TAIL_DURATION_S = 10
+# Refusals delay the return of a phone. The history check times the decisions themselves.
+LATE_ARRIVAL_PATTERN = re.compile(
+    r"check 1: (.* got its receipt [\d.]+ s after delivery|\d+ violations in total)"
+)
 GATEWAY_ACTIONS = ("kill", "pause", "wipe")
 
 
@@ -41,7 +49,7 @@ def create_scenario(server_cpus: list[int], **fields: Any) -> Scenario:
 
 
 def measure_capacity(distribution: Path, directory: Path, server_cpus: list[int]) -> int:
-    """Returns the mean rate of decisions under a saturating load."""
+    """Returns the peak rate of decisions under a saturating load."""
     directory.mkdir()
     uploads_per_s = CALIBRATION_UPLOADS_PER_CORE_S * len(server_cpus)
     phases = [{"duration_s": CALIBRATION_DURATION_S, "uploads_per_s": uploads_per_s}]
@@ -49,8 +57,14 @@ def measure_capacity(distribution: Path, directory: Path, server_cpus: list[int]
     record_history(scenario, distribution, directory)
     with (directory / "history.jsonl").open() as lines:
         uploads = parse_history(lines).uploads
-    times_us = [upload.decided_us for upload in uploads if upload.decided_us]
-    capacity = len(times_us) * SECOND_US // (max(times_us) - min(times_us))
+    counts = Counter(upload.decided_us // SECOND_US for upload in uploads if upload.decided_us)
+    capacity = (
+        max(
+            sum(counts[start_s + offset_s] for offset_s in range(CAPACITY_WINDOW_S))
+            for start_s in counts
+        )
+        // CAPACITY_WINDOW_S
+    )
     if capacity > 0.9 * uploads_per_s:
         sys.exit(f"{uploads_per_s} uploads/s did not saturate the servers: pass --capacity")
     return capacity
@@ -83,6 +97,20 @@ def create_overload(server_cpus: list[int], capacity: int, factor: int, seed: in
     )
 
 
+def has_only_late_arrivals(report: dict[str, Any]) -> bool:
+    violations = report["violations"]
+    return bool(violations) and all(map(LATE_ARRIVAL_PATTERN.fullmatch, violations))
+
+
+def run_overload(scenario: Scenario, distribution: Path, directory: Path) -> bool:
+    """Returns whether both checkers passed, apart from the late arrival of receipts."""
+    bench_status, check_status = record_and_check(scenario, distribution, directory, "--overload")
+    return check_status == 0 and (
+        bench_status == 0
+        or has_only_late_arrivals(json.loads((directory / "report.json").read_text()))
+    )
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path, help="must not exist; needs 1 GB")
@@ -105,17 +133,14 @@ def main() -> int:
         arguments.distribution, directory / "capacity", server_cpus
     )
     print(f"capacity of cores {server_cpus}: {capacity} payments/s", flush=True)
-    statuses = [
-        record_and_check(
+    results = [
+        run_overload(
             create_overload(server_cpus, capacity, factor, arguments.seed),
             arguments.distribution,
             directory / f"factor-{factor}",
-            "--overload",
         )
         for factor in arguments.factors
     ]
-    # The benchmark also times the arrival of receipts, which refusals of a phone's return delay.
-    results = [check_status == 0 for _, check_status in statuses]
     print(f"{sum(results)} of {len(results)} runs passed")
     return 0 if all(results) else 1
 

@@ -172,7 +172,7 @@ class ChecksTest(unittest.TestCase):
         self.conditions = replace(self.conditions, excuses=frozenset(Excuse))
         self.upload.update(accepted_us=convert_to_us(11), accepting_gateway=0)
         self.assert_violations()
-        self.upload["accepted_us"] = convert_to_us(7)
+        self.upload["accepted_us"] = convert_to_us(9)
         self.assert_violations("P2 decision times")
 
     def test_p2_expiry_of_accepted_copy_fails_unless_its_gateway_crashed(self) -> None:
@@ -210,6 +210,14 @@ class ChecksTest(unittest.TestCase):
         self.conditions = replace(self.conditions, faults=faults)
         self.assert_excused(Excuse.EXPIRY_HOLD)
         upload["start_us"] = convert_to_us(7)
+        self.assert_violations("P2 settlement time")
+
+    def test_p2_a_payment_that_its_first_copy_settles_waits_for_no_gateway(self) -> None:
+        self.release_escrow()
+        self.upload.update(start_us=convert_to_us(9), end_us=convert_to_us(55))
+        self.snapshot.update(balance_total=500, escrow_total=500)
+        faults = (create_fault("gateway-1", "kill", 5, 50),)
+        self.conditions = replace(self.conditions, faults=faults)
         self.assert_violations("P2 settlement time")
 
     def test_p2_payment_without_verdict_fails(self) -> None:

@@ -1,6 +1,5 @@
 package org.offpay.bench.check;
 
-import static org.offpay.bench.check.RunConditions.DEADLINE_TOLERANCE_MICROS;
 import static org.offpay.bench.history.HistoryClock.NEVER;
 
 import java.util.Arrays;
@@ -125,7 +124,7 @@ public final class PaymentResults {
   /** A gateway withholds a later packet while expiry is held, and promises nothing for it. */
   private boolean isBeforeDeadline(int payment, long micros) {
     int allowance = history.plan().payments().getAllowance(payment);
-    return micros < allowanceDeadlineMicros[allowance] - DEADLINE_TOLERANCE_MICROS;
+    return micros < allowanceDeadlineMicros[allowance];
   }
 
   private static void keepMinimum(long[] values, int index, long candidate) {
