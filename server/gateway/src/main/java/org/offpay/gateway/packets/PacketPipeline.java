@@ -243,7 +243,12 @@ public final class PacketPipeline implements AutoCloseable {
     ByteBudget.Lease lease = budget.createLease(WorkClass.UPLOAD);
     lease.forceResize((long) refusedPackets.size() * PacketHeader.PACKET_LENGTH);
     spool
-        .appendPackets(Partition.UNOPENED, refusedPackets, receivedAtNanos, Spool.Limit.DISK)
+        .appendPackets(
+            Partition.UNOPENED,
+            refusedPackets,
+            receivedAtNanos,
+            shardTimes.findLowerBoundMillis(Partition.UNOPENED, receivedAtNanos),
+            Spool.Limit.DISK)
         .thenRun(lease::release);
   }
 
@@ -261,11 +266,14 @@ public final class PacketPipeline implements AutoCloseable {
   }
 
   /** Submits at least one packet that must not be shed, and completes when each has a result. */
-  CompletableFuture<Submission> submitReplay(List<byte[]> replayedPackets, long receivedAtNanos) {
+  CompletableFuture<Submission> submitReplay(
+      List<byte[]> replayedPackets, long receivedAtNanos, long minReceivedAtMillis) {
     CompletableFuture<Submission> completion = new CompletableFuture<>();
-    packets.submitPackets(
+    Submission replay =
         new Submission(
-            replayedPackets, receivedAtNanos, Submission.NO_TIMEOUT, completion::complete));
+            replayedPackets, receivedAtNanos, Submission.NO_TIMEOUT, completion::complete);
+    replay.spooledMinReceivedAtMillis = minReceivedAtMillis;
+    packets.submitPackets(replay);
     return completion;
   }
 
@@ -304,11 +312,11 @@ public final class PacketPipeline implements AutoCloseable {
   }
 
   private CompletableFuture<List<byte[]>> replayPackets(
-      Partition partition, List<byte[]> spooledPackets, long receivedAtNanos) {
-    if (spooledPackets.isEmpty()) {
-      return CompletableFuture.completedFuture(spooledPackets);
-    }
-    return submitReplay(spooledPackets, receivedAtNanos)
+      Partition partition,
+      List<byte[]> spooledPackets,
+      long receivedAtNanos,
+      long minReceivedAtMillis) {
+    return submitReplay(spooledPackets, receivedAtNanos, minReceivedAtMillis)
         .thenCompose(replay -> moveUndecided(replay, partition));
   }
 
@@ -324,11 +332,16 @@ public final class PacketPipeline implements AutoCloseable {
         .forEach(
             (awaited, indexes) -> {
               List<byte[]> group = replay.selectPackets(indexes);
+              long minReceivedAtMillis =
+                  Math.max(
+                      replay.spooledMinReceivedAtMillis,
+                      shardTimes.findLowerBoundMillis(awaited, replay.receivedAtNanos));
               remainders.add(
                   awaited.equals(source) || awaited.equals(Partition.UNOPENED)
                       ? CompletableFuture.completedFuture(group)
                       : spool
-                          .appendPackets(awaited, group, replay.receivedAtNanos, limit)
+                          .appendPackets(
+                              awaited, group, replay.receivedAtNanos, minReceivedAtMillis, limit)
                           .thenApply(isDurable -> isDurable ? List.of() : group));
             });
     return Futures.collectResults(remainders)

@@ -3,6 +3,7 @@ package org.offpay.gateway.packets;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.offpay.gateway.spool.Partition;
 
 /** Tells when packets were received, in the confirmed time of each shard. Thread-safe. */
 final class ShardTimes {
@@ -13,11 +14,21 @@ final class ShardTimes {
   }
 
   /** Returns a lower bound of {@code monotonicNanos} in the time of {@code shard}, or 0. */
-  long findLowerBoundMillis(int shard, long monotonicNanos) {
+  private long findLowerBoundMillis(int shard, long monotonicNanos) {
     ShardTimeConverter converter = convertersByShard.get(shard);
     return converter == null
         ? 0
         : converter.findLowerBoundMillis(TimeUnit.NANOSECONDS.toMillis(monotonicNanos));
+  }
+
+  /** The same for a packet of {@code partition}. Without a shard, the bound holds for each. */
+  long findLowerBoundMillis(Partition partition, long monotonicNanos) {
+    return partition.id() >= 0
+        ? findLowerBoundMillis(partition.id(), monotonicNanos)
+        : convertersByShard.keySet().stream()
+            .mapToLong(shard -> findLowerBoundMillis(shard, monotonicNanos))
+            .min()
+            .orElse(0);
   }
 
   /**
@@ -35,7 +46,9 @@ final class ShardTimes {
     long[] copiedMillis = task.submission.minReceivedAtMillis;
     long minReceivedAtMillis =
         copiedMillis == null
-            ? findLowerBoundMillis(shard, task.submission.receivedAtNanos)
+            ? Math.max(
+                task.submission.spooledMinReceivedAtMillis,
+                findLowerBoundMillis(shard, task.submission.receivedAtNanos))
             : copiedMillis[task.index];
     return minReceivedAtMillis > uploadDeadlineMillis;
   }

@@ -29,6 +29,9 @@ final class Submission {
    */
   long @Nullable [] minReceivedAtMillis;
 
+  /** The same bound for all packets of a spool's replay, or 0. Set before they are submitted. */
+  long spooledMinReceivedAtMillis;
+
   /** Whether some of the packets are also in the spool. */
   volatile boolean isSpooled;
 

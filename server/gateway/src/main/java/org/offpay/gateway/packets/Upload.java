@@ -282,20 +282,19 @@ final class Upload {
                     < PacketPipeline.MAX_REFUSED_HOLD_NANOS
                 && pipeline.getBudget().getUsedRatio(WorkClass.UPLOAD) < MAX_REFUSED_BUDGET_RATIO);
     Storage failure = isKeptInMemory ? Storage.WRITE_FAILED : Storage.DISCARDED;
+    long minReceivedAtMillis =
+        pipeline.shardTimes.findLowerBoundMillis(partition, submission.receivedAtNanos);
     CompletableFuture<Storage> success =
         isTimely && senderState != SenderState.ACCEPTED
             ? pipeline
                 .copies
-                .storePackets(
-                    partition,
-                    packets,
-                    pipeline.shardTimes.findLowerBoundMillis(
-                        partition.id(), submission.receivedAtNanos))
+                .storePackets(partition, packets, minReceivedAtMillis)
                 .thenApply(isCopied -> isCopied ? Storage.PENDING : Storage.DURABLE)
             : CompletableFuture.completedFuture(Storage.DURABLE);
     return pipeline
         .spool
-        .appendPackets(partition, packets, submission.receivedAtNanos, Spool.Limit.DISK)
+        .appendPackets(
+            partition, packets, submission.receivedAtNanos, minReceivedAtMillis, Spool.Limit.DISK)
         .thenCombine(success, (isDurable, storage) -> isDurable ? storage : failure);
   }
 
@@ -323,7 +322,7 @@ final class Upload {
     }
     isResubmitting = true;
     pipeline
-        .submitReplay(submission.selectPackets(indexes), submission.receivedAtNanos)
+        .submitReplay(submission.selectPackets(indexes), submission.receivedAtNanos, 0)
         .thenAcceptAsync(
             replay -> {
               long nowNanos = pipeline.scheduler.getNowNanos();

@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * A second copy. Its record in a node's file holds {@code min_received_at_millis:i64 packet}.
+ * A packet in a spool or on a node. Its record holds {@code min_received_at_millis:i64 packet}.
  *
  * @param minReceivedAtMillis a lower bound of when its gateway received the packet, in its shard's
  *     confirmed time, or 0

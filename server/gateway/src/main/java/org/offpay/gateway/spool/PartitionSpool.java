@@ -43,16 +43,18 @@ final class PartitionSpool {
   private static final long WRITE_TIMEOUT_SECONDS = 5;
   private static final int MAX_REMEMBERED_DIGESTS = 1 << 16;
 
-  private record Append(List<byte[]> packets, long receivedAtNanos) {}
+  private record Append(List<byte[]> packets, long receivedAtNanos, long minReceivedAtMillis) {}
 
   private static final class WrittenPacket {
     final long receivedAtNanos;
+    final long minReceivedAtMillis;
 
     /** Null during the commit that writes it. */
     @Nullable SpoolFile file;
 
-    WrittenPacket(long receivedAtNanos) {
-      this.receivedAtNanos = receivedAtNanos;
+    WrittenPacket(Append append) {
+      receivedAtNanos = append.receivedAtNanos();
+      minReceivedAtMillis = append.minReceivedAtMillis();
     }
   }
 
@@ -84,7 +86,7 @@ final class PartitionSpool {
 
   /** The caller accounts for the memory of {@code packets} until the result. */
   synchronized CompletableFuture<Boolean> appendPackets(
-      List<byte[]> packets, long receivedAtNanos) {
+      List<byte[]> packets, long receivedAtNanos, long minReceivedAtMillis) {
     // Nobody accounts for a group that has timed out, so none may queue behind it.
     if ((runningCommit != null && runningCommit.isDone())
         || (!group.isEmpty() && groupResult.isDone())) {
@@ -96,7 +98,7 @@ final class PartitionSpool {
               .completeOnTimeout(false, WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
       spool.scheduler.scheduleTask(this::commitGroup, GROUP_COMMIT_NANOS);
     }
-    group.add(new Append(packets, receivedAtNanos));
+    group.add(new Append(packets, receivedAtNanos, minReceivedAtMillis));
     unwrittenBytes += SpoolCodec.countBytes(packets);
     return groupResult;
   }
@@ -158,7 +160,7 @@ final class PartitionSpool {
     if (writtenDigests.size() > MAX_REMEMBERED_DIGESTS) {
       writtenDigests.clear();
     }
-    List<byte[]> packets = new ArrayList<>();
+    List<CopiedPacket> packets = new ArrayList<>();
     List<WrittenPacket> records = new ArrayList<>();
     Map<SpoolFile, Boolean> isIntactByFile = new HashMap<>();
     long oldestNanos = appends.get(0).receivedAtNanos();
@@ -169,12 +171,13 @@ final class PartitionSpool {
         WrittenPacket written = writtenDigests.get(digest);
         if (written == null
             || written.receivedAtNanos - append.receivedAtNanos() > 0
+            || written.minReceivedAtMillis > append.minReceivedAtMillis()
             || (written.file != null
                 && !isIntactByFile.computeIfAbsent(written.file, this::isIntact))) {
-          WrittenPacket record = new WrittenPacket(append.receivedAtNanos());
+          WrittenPacket record = new WrittenPacket(append);
           writtenDigests.put(digest, record);
           records.add(record);
-          packets.add(packet);
+          packets.add(new CopiedPacket(append.minReceivedAtMillis(), packet));
         }
       }
     }
@@ -191,7 +194,7 @@ final class PartitionSpool {
       int maxCount = Math.min(packets.size() - start, MAX_FILE_PACKETS - openPacketCount);
       int count = 0;
       for (long size = file.byteCount; count < maxCount && size < MAX_FILE_BYTES; count++) {
-        size += SpoolCodec.RECORD_HEADER_BYTES + packets.get(start + count).length;
+        size += SpoolCodec.RECORD_HEADER_BYTES + packets.get(start + count).packet().length;
       }
       if (file.receivedAtNanos - oldestNanos > 0) {
         file.receivedAtNanos = oldestNanos;
@@ -263,18 +266,15 @@ final class PartitionSpool {
       openFile = null;
     }
     try {
-      SpoolCodec.Content content = file.readContent(spool.scheduler.getNowNanos());
+      SpoolCodec.DatedContent content = file.readContent(spool.scheduler.getNowNanos());
       if (content.isDamaged()) {
         writtenDigests.clear();
         reportError(
             file + " is damaged; replaying the " + content.packets().size() + " readable packets");
       }
       Futures.collectResults(
-              file.splitContent(content).stream()
-                  .map(
-                      segment ->
-                          spool.replayer.replayPackets(
-                              partition, segment.packets(), segment.receivedAtNanos()))
+              file.splitContent(content).entrySet().stream()
+                  .map(segment -> replaySegment(segment.getKey(), segment.getValue()))
                   .toList())
           .thenApply(parts -> parts.stream().flatMap(List::stream).toList())
           .exceptionally(error -> content.packets())
@@ -286,7 +286,21 @@ final class PartitionSpool {
     }
   }
 
-  private void finishReplay(SpoolFile file, SpoolCodec.Content content, List<byte[]> remaining) {
+  /** Returns the packets that must stay, with their time of receipt. */
+  private CompletableFuture<List<CopiedPacket>> replaySegment(
+      SpoolFile.ReceiptTime time, List<byte[]> packets) {
+    return spool
+        .replayer
+        .replayPackets(partition, packets, time.nanos(), time.shardMillis())
+        .thenApply(
+            remaining ->
+                remaining.stream()
+                    .map(packet -> new CopiedPacket(time.shardMillis(), packet))
+                    .toList());
+  }
+
+  private void finishReplay(
+      SpoolFile file, SpoolCodec.DatedContent content, List<CopiedPacket> remaining) {
     if (content.isDamaged() && !file.isDamageCounted) {
       file.isDamageCounted = true;
       spool.damagedFileCount.incrementAndGet();

@@ -6,7 +6,10 @@ import java.util.concurrent.CompletableFuture;
 /** Submits spooled packets again. */
 @FunctionalInterface
 public interface Replayer {
-  /** Returns those of {@code packets} that must stay in {@code partition}. Must not block. */
+  /**
+   * Returns those of {@code packets} that must stay in {@code partition}. Must not block. For
+   * {@code minReceivedAtMillis}, see {@link CopiedPacket}.
+   */
   CompletableFuture<List<byte[]>> replayPackets(
-      Partition partition, List<byte[]> packets, long receivedAtNanos);
+      Partition partition, List<byte[]> packets, long receivedAtNanos, long minReceivedAtMillis);
 }

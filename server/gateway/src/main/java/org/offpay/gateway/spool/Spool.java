@@ -59,7 +59,8 @@ public final class Spool implements AutoCloseable {
   volatile ByteBudget budget = new ByteBudget(0, () -> 0);
   volatile Predicate<Partition> availability = partition -> false;
   volatile Replayer replayer =
-      (partition, packets, receivedAtNanos) -> CompletableFuture.completedFuture(packets);
+      (partition, packets, receivedAtNanos, minReceivedAtMillis) ->
+          CompletableFuture.completedFuture(packets);
 
   private final Path directory;
   private final long capacityBytes;
@@ -119,11 +120,19 @@ public final class Spool implements AutoCloseable {
     scheduler.execute(() -> partitions.values().forEach(PartitionSpool::startReplays));
   }
 
-  /** Completes with true after fsync, or with false at {@code limit} or if the disk fails. */
+  /**
+   * Completes with true after fsync, or with false at {@code limit} or if the disk fails. Of the
+   * two times of receipt, only {@code minReceivedAtMillis} (see {@link CopiedPacket}) survives a
+   * restart.
+   */
   public CompletableFuture<Boolean> appendPackets(
-      Partition partition, List<byte[]> packets, long receivedAtNanos, Limit limit) {
+      Partition partition,
+      List<byte[]> packets,
+      long receivedAtNanos,
+      long minReceivedAtMillis,
+      Limit limit) {
     return hasRoom(partition, packets, limit)
-        ? getPartition(partition).appendPackets(packets, receivedAtNanos)
+        ? getPartition(partition).appendPackets(packets, receivedAtNanos, minReceivedAtMillis)
         : CompletableFuture.completedFuture(false);
   }
 

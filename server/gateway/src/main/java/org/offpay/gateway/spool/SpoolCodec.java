@@ -11,48 +11,84 @@ import org.offpay.protocol.encoding.ByteReader;
 import org.offpay.protocol.encoding.MalformedMessageException;
 
 /**
- * The content of spool files. Format 2 is {@code (crc32c:u32 length:u16 packet)*}, each checksum
- * covering its length and packet. Format 1 is {@code 1 count:u16 (length:u16 packet)* crc32c:u32}.
+ * The content of spool files. Format 3 is {@code (crc32c:u32 length:u16 min_received_at_millis:i64
+ * packet)*}, each checksum covering the rest of its record. Format 2, which the nodes' files use
+ * too, lacks the time. Format 1 is {@code 1 count:u16 (length:u16 packet)* crc32c:u32}.
  */
 final class SpoolCodec {
-  static final int RECORD_HEADER_BYTES = Integer.BYTES + Short.BYTES;
+  private static final int FRAME_BYTES = Integer.BYTES + Short.BYTES;
+  static final int RECORD_HEADER_BYTES = FRAME_BYTES + Long.BYTES;
   private static final int FORMAT_1_HEADER_BYTES = 3;
 
   /** The readable packets of a file. */
   record Content(List<byte[]> packets, boolean isDamaged) {}
 
+  /** The same with their times of receipt. */
+  record DatedContent(List<CopiedPacket> packets, boolean isDamaged) {
+    /** For the formats that store no time. */
+    DatedContent(Content content) {
+      this(
+          content.packets().stream().map(packet -> new CopiedPacket(0, packet)).toList(),
+          content.isDamaged());
+    }
+  }
+
   private SpoolCodec() {}
 
+  /** Returns the size of {@code packets} in format 3. */
   static int countBytes(List<byte[]> packets) {
     return packets.stream().mapToInt(packet -> RECORD_HEADER_BYTES + packet.length).sum();
   }
 
+  static byte[] encodeFormat3(List<CopiedPacket> packets) {
+    return encodeFrames(packets.stream().map(CopiedPacket::encode).toList(), Long.BYTES);
+  }
+
+  static DatedContent decodeFormat3(byte[] content) {
+    Content frames = decodeFrames(content, Long.BYTES);
+    return new DatedContent(
+        frames.packets().stream().map(CopiedPacket::decode).toList(), frames.isDamaged());
+  }
+
   static byte[] encodeRecords(List<byte[]> packets) {
-    ByteBuffer records = ByteBuffer.allocate(countBytes(packets));
-    for (byte[] packet : packets) {
+    return encodeFrames(packets, 0);
+  }
+
+  static Content decodeRecords(byte[] content) {
+    return decodeFrames(content, 0);
+  }
+
+  /** The length field omits the first {@code prefixBytes} of each payload. */
+  private static byte[] encodeFrames(List<byte[]> payloads, int prefixBytes) {
+    ByteBuffer records = ByteBuffer.allocate(countFrameBytes(payloads));
+    for (byte[] payload : payloads) {
       int offset = records.position();
-      records.putInt(0).putShort((short) packet.length).put(packet);
-      records.putInt(offset, computeChecksum(records.array(), offset, packet.length));
+      records.putInt(0).putShort((short) (payload.length - prefixBytes)).put(payload);
+      records.putInt(offset, computeChecksum(records.array(), offset, payload.length));
     }
     return records.array();
   }
 
   /** After damage, continues at the next offset that holds a valid record. */
-  static Content decodeRecords(byte[] content) {
+  private static Content decodeFrames(byte[] content, int prefixBytes) {
     ByteBuffer fields = ByteBuffer.wrap(content);
-    List<byte[]> packets = new ArrayList<>();
-    for (int offset = 0; offset + RECORD_HEADER_BYTES <= content.length; ) {
-      int length = fields.getChar(offset + Integer.BYTES);
-      int end = offset + RECORD_HEADER_BYTES + length;
+    List<byte[]> payloads = new ArrayList<>();
+    for (int offset = 0; offset + FRAME_BYTES <= content.length; ) {
+      int length = prefixBytes + fields.getChar(offset + Integer.BYTES);
+      int end = offset + FRAME_BYTES + length;
       if (end <= content.length
           && fields.getInt(offset) == computeChecksum(content, offset, length)) {
-        packets.add(Arrays.copyOfRange(content, end - length, end));
+        payloads.add(Arrays.copyOfRange(content, end - length, end));
         offset = end;
       } else {
         offset++;
       }
     }
-    return new Content(packets, countBytes(packets) != content.length);
+    return new Content(payloads, countFrameBytes(payloads) != content.length);
+  }
+
+  private static int countFrameBytes(List<byte[]> payloads) {
+    return payloads.stream().mapToInt(payload -> FRAME_BYTES + payload.length).sum();
   }
 
   /**

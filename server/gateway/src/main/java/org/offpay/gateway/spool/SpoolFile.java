@@ -1,5 +1,7 @@
 package org.offpay.gateway.spool;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
@@ -9,10 +11,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
@@ -24,13 +26,13 @@ import org.offpay.io.Checksums;
 import org.offpay.io.DurableFiles;
 
 /**
- * A file of sealed packets, named {@code partition_sequence_spooledAtMillis_v2.spool}. A name of
+ * A file of sealed packets, named {@code partition_sequence_spooledAtMillis_v3.spool}. A name of
  * format 1 lacks the version. Only the spool's thread changes it.
  */
 class SpoolFile {
   private static final Pattern NAME =
       Pattern.compile(
-          "(shard-\\d{1,5}|unconfirmed|unopened|refused)_(\\d{1,18})_(\\d{1,18})(_v2)?\\.spool");
+          "(shard-\\d{1,5}|unconfirmed|unopened|refused)_(\\d{1,18})_(\\d{1,18})(_v[23])?\\.spool");
 
   // How long a file holds expiry while a part of it is unreadable, and while all of it is. The
   // former is a bad sector, but the latter can be a device that returns.
@@ -39,8 +41,10 @@ class SpoolFile {
 
   private static final long TIME_RESOLUTION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Consecutive packets, of which none was received before {@code receivedAtNanos}. */
-  record Segment(List<byte[]> packets, long receivedAtNanos) {}
+  private static final long SHARD_TIME_RESOLUTION_MILLIS = 250;
+
+  /** Lower bounds of when packets were received, in this process and in their shard's time. */
+  record ReceiptTime(long nanos, long shardMillis) {}
 
   /** The reads since {@code startNanos} have failed. */
   private record ReadFailure(long startNanos, boolean isPartial) {}
@@ -115,8 +119,8 @@ class SpoolFile {
   }
 
   /** Appends with fsync, and creates the file if it is new. */
-  void appendPackets(List<byte[]> packets) throws IOException {
-    byte[] records = SpoolCodec.encodeRecords(packets);
+  void appendPackets(List<CopiedPacket> packets) throws IOException {
+    byte[] records = SpoolCodec.encodeFormat3(packets);
     if (byteCount == 0) {
       DurableFiles.write(path, records);
     } else {
@@ -144,18 +148,20 @@ class SpoolFile {
   /**
    * Splits {@code content} by time of receipt, so that a timely packet does not admit late ones.
    */
-  List<Segment> splitContent(SpoolCodec.Content content) {
-    List<byte[]> packets = content.packets();
-    if (content.isDamaged() || packets.isEmpty() || packets.size() != timedPacketCount) {
-      return List.of(new Segment(packets, receivedAtNanos));
+  Map<ReceiptTime, List<byte[]>> splitContent(SpoolCodec.DatedContent content) {
+    List<CopiedPacket> packets = content.packets();
+    boolean isTimed = !content.isDamaged() && packets.size() == timedPacketCount;
+    Map<ReceiptTime, List<byte[]>> segments = new LinkedHashMap<>();
+    for (int index = 0; index < packets.size(); index++) {
+      long millis = packets.get(index).minReceivedAtMillis();
+      ReceiptTime time =
+          new ReceiptTime(
+              isTimed
+                  ? requireNonNull(receivedAtNanosByIndex.floorEntry(index)).getValue()
+                  : receivedAtNanos,
+              millis - Math.floorMod(millis, SHARD_TIME_RESOLUTION_MILLIS));
+      segments.computeIfAbsent(time, unused -> new ArrayList<>()).add(packets.get(index).packet());
     }
-    List<Segment> segments = new ArrayList<>();
-    receivedAtNanosByIndex.forEach(
-        (start, oldestNanos) -> {
-          int end =
-              Objects.requireNonNullElse(receivedAtNanosByIndex.higherKey(start), packets.size());
-          segments.add(new Segment(packets.subList(start, end), oldestNanos));
-        });
     return segments;
   }
 
@@ -171,14 +177,14 @@ class SpoolFile {
   }
 
   /** Skips unreadable blocks, and throws only if no block is readable. */
-  SpoolCodec.Content readContent(long nowNanos) throws IOException {
+  SpoolCodec.DatedContent readContent(long nowNanos) throws IOException {
     byte[] content;
     try (SeekableByteChannel channel = openChannel()) {
       content = Channels.newInputStream(channel).readAllBytes();
       readFailure = null;
     } catch (NoSuchFileException e) {
       readFailure = null;
-      return new SpoolCodec.Content(List.of(), true);
+      return new SpoolCodec.DatedContent(List.of(), true);
     } catch (IOException e) {
       ReadFailure previous = readFailure;
       long startNanos = previous == null ? nowNanos : previous.startNanos();
@@ -188,9 +194,13 @@ class SpoolFile {
       }
       readFailure = new ReadFailure(startNanos, true);
     }
-    return path.endsWith(getName())
-        ? SpoolCodec.decodeRecords(content)
-        : SpoolCodec.decodeFormat1(content);
+    if (path.endsWith(getName())) {
+      return SpoolCodec.decodeFormat3(content);
+    }
+    return new SpoolCodec.DatedContent(
+        path.toString().endsWith("_v2.spool")
+            ? SpoolCodec.decodeRecords(content)
+            : SpoolCodec.decodeFormat1(content));
   }
 
   SeekableByteChannel openChannel() throws IOException {
@@ -215,7 +225,7 @@ class SpoolFile {
   }
 
   private String getName() {
-    return partition + "_" + sequence + "_" + spooledAtMillis + "_v2.spool";
+    return partition + "_" + sequence + "_" + spooledAtMillis + "_v3.spool";
   }
 
   @Override

@@ -117,6 +117,7 @@ class PacketPipelineTest {
   void replay_shardWithholdsAPacketOfUnknownAge_settlesIt() throws IOException {
     List<byte[]> packets = cluster.createPackets(1, 1);
     cluster.downShards.add(1);
+    restartGateway();
     assertThat(gateway.uploadPackets(packets)).containsOnly(PENDING);
     restartGateway();
     cluster.heldDeadlinesByPayment.put(PacketHeader.tryParse(packets.get(0)).paymentId(), 1L);
@@ -125,6 +126,23 @@ class PacketPipelineTest {
 
     waitUntil(gateway.spool::isEmpty);
     assertThat(cluster.decisions).hasSize(1);
+  }
+
+  @Test
+  void replay_restartAfterUploadsBeforeAndAfterDeadline_settlesOnlyTheTimelyOne()
+      throws IOException {
+    List<byte[]> packets = cluster.createPackets(1, 2);
+    PaymentId timelyId = PacketHeader.tryParse(packets.get(0)).paymentId();
+    passDeadline(packets.get(1));
+    cluster.downShards.add(1);
+    assertThat(gateway.uploadPackets(packets)).containsOnly(PENDING);
+    cluster.heldDeadlinesByPayment.put(timelyId, System.currentTimeMillis());
+    restartGateway();
+
+    cluster.downShards.clear();
+
+    waitUntil(gateway.spool::isEmpty);
+    assertThat(cluster.decisions).containsOnlyKeys(timelyId);
   }
 
   @Test
@@ -330,7 +348,7 @@ class PacketPipelineTest {
 
     gateway
         .spool
-        .appendPackets(new Partition(1), packets, System.nanoTime(), Spool.Limit.CAPACITY)
+        .appendPackets(new Partition(1), packets, System.nanoTime(), 0, Spool.Limit.CAPACITY)
         .join();
 
     waitUntil(() -> cluster.decisions.size() == 19);
@@ -644,7 +662,7 @@ class PacketPipelineTest {
 
     double spooledBytes = gateway.getSpoolBytes("unopened");
     overload.complete(null);
-    assertThat(spooledBytes).isEqualTo(Integer.BYTES + Short.BYTES + packet.length);
+    assertThat(spooledBytes).isEqualTo(Integer.BYTES + Short.BYTES + Long.BYTES + packet.length);
   }
 
   @Test

@@ -82,7 +82,7 @@ class CopyReplayerTest implements NodeCaller {
       throws IOException {
     copiedPartitions = List.of();
     Spool spool = startInVirtualTime(directory);
-    spool.appendPackets(new Partition(0), List.of(new byte[300]), 0, Spool.Limit.NONE);
+    spool.appendPackets(new Partition(0), List.of(new byte[300]), 0, 0, Spool.Limit.NONE);
     copiedPartitions = List.of(0);
     virtualScheduler.runForSeconds(1);
     assertThat(replayer.holdsExpiry(0)).isFalse();
@@ -127,7 +127,7 @@ class CopyReplayerTest implements NodeCaller {
     nodeCount = 2;
     Spool spool = startInVirtualTime(directory);
     if (event.equals("damage")) {
-      spool.appendPackets(new Partition(0), List.of(new byte[300]), 0, Spool.Limit.NONE);
+      spool.appendPackets(new Partition(0), List.of(new byte[300]), 0, 0, Spool.Limit.NONE);
       virtualScheduler.runForSeconds(1);
       replayDamagedFile(spool, directory);
     } else if (event.equals("gateway removal")) {
@@ -152,7 +152,8 @@ class CopyReplayerTest implements NodeCaller {
     spool.startReplay(
         spool.budget,
         partition -> true,
-        (partition, packets, receivedAtNanos) -> CompletableFuture.completedFuture(List.of()));
+        (partition, packets, receivedAtNanos, minReceivedAtMillis) ->
+            CompletableFuture.completedFuture(List.of()));
     virtualScheduler.runForSeconds(1);
   }
 

@@ -31,6 +31,21 @@ class SpoolCodecTest {
   }
 
   @Test
+  void decodeFormat3_anyBitFlipped_losesOnePacketAndChangesNoTime() {
+    byte[] content =
+        SpoolCodec.encodeFormat3(
+            packets.stream().map(packet -> new CopiedPacket(packet[0], packet)).toList());
+
+    for (int bit = 0; bit < content.length * Byte.SIZE; bit++) {
+      SpoolCodec.DatedContent decoded = SpoolCodec.decodeFormat3(flipBit(content, bit));
+      assertThat(decoded.packets())
+          .hasSize(3)
+          .allMatch(record -> record.minReceivedAtMillis() == record.packet()[0]);
+      assertThat(decoded.isDamaged()).isTrue();
+    }
+  }
+
+  @Test
   void decodeRecords_truncatedOrPaddedWithZeros_keepsCompleteRecords() {
     byte[] content = SpoolCodec.encodeRecords(packets);
 

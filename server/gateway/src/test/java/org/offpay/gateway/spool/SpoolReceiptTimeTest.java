@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,7 @@ class SpoolReceiptTimeTest {
           new Partition(0),
           List.of(new byte[] {seconds}),
           TimeUnit.SECONDS.toNanos(seconds),
+          0,
           Spool.Limit.NONE);
       scheduler.runForSeconds(1);
     }
@@ -35,7 +38,7 @@ class SpoolReceiptTimeTest {
     spool.startReplay(
         ByteBudget.createForHeap(),
         partition -> true,
-        (partition, packets, receivedAtNanos) -> {
+        (partition, packets, receivedAtNanos, minReceivedAtMillis) -> {
           for (byte[] packet : packets) {
             replayedSecondsByReceiptSeconds.put(
                 (int) packet[0], TimeUnit.NANOSECONDS.toSeconds(receivedAtNanos));
@@ -47,5 +50,39 @@ class SpoolReceiptTimeTest {
     assertThat(replayedSecondsByReceiptSeconds)
         .isEqualTo(Map.of(2, 2L, 3, 2L, 10, 8L, 8, 8L, 20, 20L));
     assertThat(spool.isEmpty()).isTrue();
+  }
+
+  @Test
+  void replay_afterRestartAndPartialReplay_passesTheShardTimeOfEachPacket(@TempDir Path directory)
+      throws IOException {
+    VirtualScheduler scheduler = new VirtualScheduler();
+    Spool stopped = new Spool(directory, 0, new SimpleMeterRegistry(), scheduler, () -> {});
+    for (byte seconds : new byte[] {9, 2, 0, 5}) {
+      stopped.appendPackets(
+          Partition.REFUSED, List.of(new byte[] {seconds}), 0, seconds * 1000L, Spool.Limit.NONE);
+    }
+    stopped.appendPackets(Partition.REFUSED, List.of(new byte[] {5}), 0, 4000, Spool.Limit.NONE);
+    scheduler.runForSeconds(1);
+    Files.write(
+        directory.resolve("shard-0_7_1_v2.spool"),
+        SpoolCodec.encodeRecords(List.of(new byte[] {7})));
+    scheduler = new VirtualScheduler();
+    Spool spool = new Spool(directory, 0, new SimpleMeterRegistry(), scheduler, () -> {});
+    List<String> replays = new ArrayList<>();
+
+    spool.startReplay(
+        ByteBudget.createForHeap(),
+        partition -> true,
+        (partition, packets, receivedAtNanos, minReceivedAtMillis) -> {
+          String replay = packets.get(0)[0] + " at " + minReceivedAtMillis;
+          boolean mustStay = packets.get(0)[0] == 9 && !replays.contains(replay);
+          replays.add(replay);
+          return CompletableFuture.completedFuture(mustStay ? packets : List.of());
+        });
+    scheduler.runForSeconds(2);
+
+    assertThat(replays)
+        .containsExactlyInAnyOrder(
+            "9 at 9000", "9 at 9000", "2 at 2000", "0 at 0", "5 at 5000", "5 at 4000", "7 at 0");
   }
 }

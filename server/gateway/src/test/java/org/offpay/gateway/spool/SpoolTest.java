@@ -54,6 +54,7 @@ class SpoolTest {
                           partition,
                           createPackets(packetCount, count),
                           System.nanoTime(),
+                          0,
                           Spool.Limit.CAPACITY)
                       .join())
               .isTrue();
@@ -71,7 +72,7 @@ class SpoolTest {
     try (Spool spool = openSpool()) {
       for (int number = 0; number < 4; number++) {
         spool
-            .appendPackets(SHARD, createPackets(number, 2), 100 + number, Spool.Limit.CAPACITY)
+            .appendPackets(SHARD, createPackets(number, 2), 100 + number, 0, Spool.Limit.CAPACITY)
             .join();
       }
       assertThat(spool.findOldestReceivedAtNanos(List.of(SHARD), 500)).isEqualTo(100);
@@ -89,7 +90,8 @@ class SpoolTest {
     try (Spool spool = openSpool()) {
       int number = 0;
       while (spool
-          .appendPackets(Partition.UNOPENED, createPackets(number, 20_000), 0, Spool.Limit.CAPACITY)
+          .appendPackets(
+              Partition.UNOPENED, createPackets(number, 20_000), 0, 0, Spool.Limit.CAPACITY)
           .join()) {
         number += 20_000;
       }
@@ -100,6 +102,7 @@ class SpoolTest {
                       spool.appendPackets(
                           Partition.UNOPENED,
                           createPackets(-30 * index, 30),
+                          0,
                           0,
                           Spool.Limit.CAPACITY))
               .toList();
@@ -113,18 +116,18 @@ class SpoolTest {
     long spooledAtMillis = System.currentTimeMillis() - 61_000;
     for (int sequence = 0; sequence < 50; sequence++) {
       new SpoolFile(directory, SHARD, sequence, spooledAtMillis + sequence, 0)
-          .appendPackets(createPackets(sequence, 1));
+          .appendPackets(addUnknownTime(createPackets(sequence, 1)));
     }
     try (Spool spool = openSpool()) {
       spool.startReplay(
           ByteBudget.createForHeap(),
           partition -> true,
-          (partition, packets, receivedAtNanos) ->
+          (partition, packets, receivedAtNanos, minReceivedAtMillis) ->
               createReplayer(number -> true)
-                  .replayPackets(partition, packets, receivedAtNanos)
+                  .replayPackets(partition, packets, receivedAtNanos, minReceivedAtMillis)
                   .newIncompleteFuture());
       // The spool's thread runs the append after it has started the replays.
-      spool.appendPackets(SHARD, createPackets(99, 1), 0, Spool.Limit.CAPACITY).join();
+      spool.appendPackets(SHARD, createPackets(99, 1), 0, 0, Spool.Limit.CAPACITY).join();
 
       assertThat(decidedNumbers)
           .containsExactlyElementsOf(
@@ -136,7 +139,7 @@ class SpoolTest {
   @Test
   void replay_damagedFile_losesOnePacketAndCountsError() throws IOException {
     SpoolFile file = new SpoolFile(directory, SHARD, 1, 1, 0);
-    file.appendPackets(createPackets(0, 1_500));
+    file.appendPackets(addUnknownTime(createPackets(0, 1_500)));
     byte[] content = Files.readAllBytes(Path.of(file.toString()));
     content[4] ^= 2;
     Files.write(Path.of(file.toString()), content);
@@ -151,11 +154,11 @@ class SpoolTest {
   @Test
   void appendPackets_repeatedAfterItsRecordWasDamaged_isWrittenAgain() throws IOException {
     try (Spool spool = openSpool()) {
-      spool.appendPackets(SHARD, createPackets(7, 1), 0, Spool.Limit.CAPACITY).join();
+      spool.appendPackets(SHARD, createPackets(7, 1), 0, 0, Spool.Limit.CAPACITY).join();
       Path path = Path.of(SpoolFile.recoverFiles(directory, 0).get(0).toString());
       Files.write(path, new byte[(int) Files.size(path)]);
 
-      spool.appendPackets(SHARD, createPackets(7, 1), 0, Spool.Limit.CAPACITY).join();
+      spool.appendPackets(SHARD, createPackets(7, 1), 0, 0, Spool.Limit.CAPACITY).join();
     }
     drainSpool();
 
@@ -165,18 +168,18 @@ class SpoolTest {
   @Test
   void replay_failsAndThenDecidesPart_keepsRestWithItsAge() throws IOException {
     new SpoolFile(directory, SHARD, 1, System.currentTimeMillis() - 61_000, 0)
-        .appendPackets(createPackets(0, 5));
+        .appendPackets(addUnknownTime(createPackets(0, 5)));
     AtomicInteger attemptCount = new AtomicInteger();
     try (Spool spool = openSpool()) {
       long oldestNanos = spool.findOldestReceivedAtNanos(List.of(SHARD), System.nanoTime());
       spool.startReplay(
           ByteBudget.createForHeap(),
           partition -> true,
-          (partition, packets, receivedAtNanos) ->
+          (partition, packets, receivedAtNanos, minReceivedAtMillis) ->
               attemptCount.incrementAndGet() == 1
                   ? CompletableFuture.failedFuture(new IOException("the shard is down"))
                   : createReplayer(number -> number == 0)
-                      .replayPackets(partition, packets, receivedAtNanos));
+                      .replayPackets(partition, packets, receivedAtNanos, minReceivedAtMillis));
       waitUntil(() -> attemptCount.get() > 2);
 
       assertThat(registry.get("offpay.gateway.spool.age").gauge().value()).isGreaterThan(60);
@@ -192,7 +195,7 @@ class SpoolTest {
   void appendPackets_burstOfLongPackets_isDurableInBoundedFiles() throws IOException {
     try (Spool spool = Spool.open(directory, 64 << 20, new SimpleMeterRegistry())) {
       CompletableFuture<Boolean> append =
-          spool.appendPackets(SHARD, createLongPackets(270), 0, Spool.Limit.CAPACITY);
+          spool.appendPackets(SHARD, createLongPackets(270), 0, 0, Spool.Limit.CAPACITY);
 
       assertThat(append.getNow(true)).isTrue();
       assertThat(spool.isEmpty()).isFalse();
@@ -205,8 +208,8 @@ class SpoolTest {
 
   @Test
   void replay_fileExceedsReplayShare_decidesItAndLaterFiles() throws IOException {
-    new SpoolFile(directory, SHARD, 1, 1, 0).appendPackets(createLongPackets(50));
-    new SpoolFile(directory, SHARD, 2, 1, 0).appendPackets(createPackets(50, 1));
+    new SpoolFile(directory, SHARD, 1, 1, 0).appendPackets(addUnknownTime(createLongPackets(50)));
+    new SpoolFile(directory, SHARD, 2, 1, 0).appendPackets(addUnknownTime(createPackets(50, 1)));
 
     try (Spool spool = openSpool()) {
       spool.startReplay(
@@ -225,15 +228,15 @@ class SpoolTest {
         durableCount +=
             spool
                     .appendPackets(
-                        new Partition(shard), createLongPackets(3), 0, Spool.Limit.CAPACITY)
+                        new Partition(shard), createLongPackets(3), 0, 0, Spool.Limit.CAPACITY)
                     .join()
                 ? 1
                 : 0;
       }
       assertThat(durableCount).isEqualTo(2);
 
-      spool.appendPackets(new Partition(0), createLongPackets(20), 0, Spool.Limit.NONE).join();
-      assertThat(spool.appendPackets(SHARD, createPackets(0, 9), 0, Spool.Limit.CAPACITY).join())
+      spool.appendPackets(new Partition(0), createLongPackets(20), 0, 0, Spool.Limit.NONE).join();
+      assertThat(spool.appendPackets(SHARD, createPackets(0, 9), 0, 0, Spool.Limit.CAPACITY).join())
           .isTrue();
     }
   }
@@ -244,7 +247,7 @@ class SpoolTest {
     List<Path> paths = new ArrayList<>();
     while (paths.size() < fileCount) {
       SpoolFile file = new SpoolFile(directory, SHARD, paths.size(), 1, 0);
-      file.appendPackets(createPackets(paths.size(), 1));
+      file.appendPackets(addUnknownTime(createPackets(paths.size(), 1)));
       paths.add(Path.of(file.toString()));
     }
     // A directory with an entry takes each file's name, so that its deletion fails.
@@ -267,7 +270,8 @@ class SpoolTest {
   void replay_oldestFilesAlwaysFail_decidesLaterFile() throws IOException {
     int lastNumber = 3 * PartitionSpool.MAX_REPLAYING_FILES;
     for (int number = 0; number <= lastNumber; number++) {
-      new SpoolFile(directory, SHARD, number, 1, 0).appendPackets(createPackets(number, 1));
+      new SpoolFile(directory, SHARD, number, 1, 0)
+          .appendPackets(addUnknownTime(createPackets(number, 1)));
     }
 
     try (Spool spool = openSpool()) {
@@ -285,11 +289,11 @@ class SpoolTest {
   void findOldestReceivedAtNanos_packetMovesToPartitionAlreadyRead_findsIt() throws IOException {
     try (Spool spool = openSpool()) {
       CompletableFuture<List<byte[]>> replay = new CompletableFuture<>();
-      spool.appendPackets(SHARD, createPackets(0, 1), 100, Spool.Limit.CAPACITY).join();
+      spool.appendPackets(SHARD, createPackets(0, 1), 100, 0, Spool.Limit.CAPACITY).join();
       spool.startReplay(
           ByteBudget.createForHeap(),
           SHARD::equals,
-          (partition, packets, receivedAtNanos) -> replay);
+          (partition, packets, receivedAtNanos, minReceivedAtMillis) -> replay);
       List<Partition> movingBetweenReads =
           new AbstractList<>() {
             @Override
@@ -303,7 +307,8 @@ class SpoolTest {
                 return Partition.UNCONFIRMED;
               }
               spool
-                  .appendPackets(Partition.UNCONFIRMED, createPackets(0, 1), 100, Spool.Limit.NONE)
+                  .appendPackets(
+                      Partition.UNCONFIRMED, createPackets(0, 1), 100, 0, Spool.Limit.NONE)
                   .join();
               replay.complete(List.of());
               // The spool's thread must not remove the source file in this time.
@@ -314,6 +319,10 @@ class SpoolTest {
 
       assertThat(spool.findOldestReceivedAtNanos(movingBetweenReads, 500)).isEqualTo(100);
     }
+  }
+
+  private static List<CopiedPacket> addUnknownTime(List<byte[]> packets) {
+    return packets.stream().map(packet -> new CopiedPacket(0, packet)).toList();
   }
 
   private static List<byte[]> createLongPackets(int count) {
@@ -334,7 +343,7 @@ class SpoolTest {
   }
 
   private Replayer createReplayer(IntPredicate isDecided) {
-    return (partition, packets, receivedAtNanos) ->
+    return (partition, packets, receivedAtNanos, minReceivedAtMillis) ->
         CompletableFuture.completedFuture(
             packets.stream()
                 .filter(

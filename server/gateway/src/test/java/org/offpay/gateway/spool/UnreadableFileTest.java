@@ -44,6 +44,7 @@ class UnreadableFileTest {
     file.appendPackets(
         IntStream.range(0, 32)
             .mapToObj(number -> ByteBuffer.allocate(PACKET_BYTES).putInt(number).array())
+            .map(packet -> new CopiedPacket(0, packet))
             .toList());
   }
 
@@ -55,7 +56,7 @@ class UnreadableFileTest {
       spool.startReplay(
           ByteBudget.createForHeap(),
           partition -> true,
-          (partition, packets, receivedAtNanos) -> {
+          (partition, packets, receivedAtNanos, minReceivedAtMillis) -> {
             packets.forEach(packet -> decidedNumbers.add(ByteBuffer.wrap(packet).getInt()));
             return CompletableFuture.completedFuture(List.of());
           });
