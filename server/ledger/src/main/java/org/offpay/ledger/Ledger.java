@@ -6,9 +6,11 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.Reply;
@@ -165,17 +167,21 @@ public final class Ledger {
   /**
    * Returns the packed decision for each payment that is a copy of a recorded one, and {@link
    * Decision#NONE} for those that must go through the log. Recorded decisions are immutable, so
-   * this needs no read index.
+   * this needs no read index. Once {@code isOverdue}, the remaining lookups give {@link
+   * Decision#DEFERRED}.
    */
-  public long[] findStoredDecisions(byte[] payments, PaymentScreening screening) {
+  public long[] findStoredDecisions(
+      byte[] payments, PaymentScreening screening, BooleanSupplier isOverdue) {
     PaymentView payment = new PaymentView(payments);
     long[] decisions = screening.decisions();
 
     int[] candidates =
         callLocked(() -> shard.settlement.excludeRetired(payment, screening.possibleCopyIndexes()));
     for (int index : candidates) {
-      byte[] record = ArchiveQueries.findDecision(archive, payment.moveTo(index));
-      decisions[index] = payment.matchDecision(record);
+      decisions[index] =
+          isOverdue.getAsBoolean()
+              ? Decision.DEFERRED
+              : payment.matchDecision(ArchiveQueries.findDecision(archive, payment.moveTo(index)));
     }
     return decisions;
   }

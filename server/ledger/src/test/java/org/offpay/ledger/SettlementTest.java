@@ -187,9 +187,15 @@ class SettlementTest {
             .put(createNext(first, 1, 1).bytes())
             .array();
 
-    assertThat(shard.ledger.findStoredDecisions(batch, shard.ledger.screenPayments(batch)))
+    assertThat(
+            shard.ledger.findStoredDecisions(
+                batch, shard.ledger.screenPayments(batch), () -> false))
         .containsExactly(
             Decision.pack(SETTLED, TestPayment.SIGNING_KEY_ID, NOW), Decision.NONE, Decision.NONE);
+    assertThat(
+            shard.ledger.findStoredDecisions(batch, shard.ledger.screenPayments(batch), () -> true))
+        .as("when overdue")
+        .containsExactly(Decision.DEFERRED, Decision.DEFERRED, Decision.NONE);
   }
 
   @Test

@@ -83,7 +83,7 @@ final class SimulatedCluster {
         () -> {
           Ledger replica = groups.get(shard).pickReplica();
           PaymentScreening screening = payment.screenOn(replica);
-          long stored = replica.findStoredDecisions(payment.bytes(), screening)[0];
+          long stored = replica.findStoredDecisions(payment.bytes(), screening, () -> false)[0];
           if (stored == Decision.NONE) {
             proposedPayments
                 .get(shard)

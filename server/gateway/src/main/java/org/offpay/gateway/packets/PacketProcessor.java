@@ -200,9 +200,14 @@ record PacketProcessor(
     OnlineKeys keys = known.keys();
     List<PacketTask> signed = new ArrayList<>(decisions.length);
     List<PacketTask> unconfirmed = new ArrayList<>();
+    List<PacketTask> deferred = new ArrayList<>();
     ShardBatch timely = new ShardBatch(batch.shard(), batch.source(), /* acceptsWithheld= */ false);
     for (int index = 0; index < decisions.length; index++) {
       PacketTask task = batch.tasks().get(index);
+      if (decisions[index] == Decision.DEFERRED) {
+        deferred.add(task);
+        continue;
+      }
       if (Decision.isWithheld(decisions[index])) {
         task.uploadDeadlineMillis = Decision.getUploadDeadlineMillis(decisions[index]);
         if (shardTimes.isLate(task, batch.shard(), task.uploadDeadlineMillis)) {
@@ -232,6 +237,9 @@ record PacketProcessor(
     recordStage(Stage.SIGN, getNowNanos() - responseNanos);
     resultHandler.accept(signed, keys);
     confirmDocuments(unconfirmed, known);
+    if (!deferred.isEmpty()) {
+      deferTasks(deferred, new Partition(batch.shard()));
+    }
     if (!timely.tasks().isEmpty()) {
       decidePayments(timely);
     }

@@ -54,6 +54,9 @@ public final class FakeCluster implements Cluster, NodeCaller {
   /** The upload deadlines that have passed while expiry is held. */
   final Map<PaymentId, Long> heldDeadlinesByPayment = new ConcurrentHashMap<>();
 
+  /** Old copies for whose lookup the shard has no time. */
+  final Set<PaymentId> deferredPayments = ConcurrentHashMap.newKeySet();
+
   /** Decisions are returned only once this has completed. */
   public volatile CompletableFuture<Void> commitGate = CompletableFuture.completedFuture(null);
 
@@ -182,6 +185,9 @@ public final class FakeCluster implements Cluster, NodeCaller {
 
   private long decidePayment(byte[] payments, int offset, boolean acceptsWithheld) {
     submittedPaymentCount.incrementAndGet();
+    if (deferredPayments.contains(PaymentId.compute(payments, offset))) {
+      return Decision.DEFERRED;
+    }
     Long deadlineMillis = heldDeadlinesByPayment.get(PaymentId.compute(payments, offset));
     if (acceptsWithheld && deadlineMillis != null) {
       return Decision.packWithheld(deadlineMillis);

@@ -99,6 +99,20 @@ class PacketPipelineTest {
   }
 
   @Test
+  void uploadPackets_shardDefersALookup_answersTheOthersAndRepeatsIt() {
+    List<byte[]> packets = cluster.createPackets(0, 2);
+    cluster.deferredPayments.add(PacketHeader.tryParse(packets.get(0)).paymentId());
+
+    List<UploadResult> results = gateway.uploadPackets(packets);
+
+    assertThat(results.get(0)).isEqualTo(PENDING);
+    assertThat(decodeVerdicts(results.subList(1, 2))).allMatch(Verdict::isReceipt);
+    cluster.deferredPayments.clear();
+    waitUntil(gateway.spool::isEmpty);
+    assertThat(cluster.decisions).hasSize(2);
+  }
+
+  @Test
   void uploadPackets_latePacketPrecedesFirstAnswerToAReport_isWithheld() throws IOException {
     List<byte[]> packets = cluster.createPackets(1, 1);
     passDeadline(packets.get(0));

@@ -27,7 +27,8 @@ public interface ShardHandler {
 
   /**
    * Like {@link #decidePayments}, but answers {@code Decision.packWithheld} for a new payment whose
-   * upload deadline has passed while expiry is held.
+   * upload deadline has passed while expiry is held, and {@code Decision.DEFERRED} for a possible
+   * copy if the archive is too slow.
    */
   default CompletableFuture<long[]> decideOrWithholdPayments(int shard, ByteBuffer payments) {
     return decidePayments(shard, payments);

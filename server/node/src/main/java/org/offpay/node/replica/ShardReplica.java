@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -74,6 +75,9 @@ public final class ShardReplica implements AutoCloseable {
 
   /** Bounds how long screening a frame can occupy the network thread. */
   private static final int MAX_INLINE_CHECK_PAYMENTS = 1024;
+
+  /** Bounds how long the new payments of a call wait for the archive reads of its old copies. */
+  private static final long LOOKUP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final String EXPORT_ONLY_DETAIL =
       "the shard is export-only after a recovery override: create a backup, and restore it";
@@ -160,15 +164,16 @@ public final class ShardReplica implements AutoCloseable {
 
   /** See {@link ShardHandler#decidePayments}. Copies of recorded payments do not reach the log. */
   public CompletableFuture<long[]> decidePayments(ByteBuffer payments) {
-    return decidePayments(payments, 0);
+    return decidePayments(payments, 0, Long.MAX_VALUE);
   }
 
   /** See {@link ShardHandler#decideOrWithholdPayments}. */
   public CompletableFuture<long[]> decideOrWithholdPayments(ByteBuffer payments) {
-    return decidePayments(payments, System.currentTimeMillis());
+    return decidePayments(payments, System.currentTimeMillis(), LOOKUP_TIMEOUT_NANOS);
   }
 
-  private CompletableFuture<long[]> decidePayments(ByteBuffer payments, long nowMillis) {
+  private CompletableFuture<long[]> decidePayments(
+      ByteBuffer payments, long nowMillis, long lookupTimeoutNanos) {
     requireCompleteHistory();
     return serveCall(
         paymentLimit,
@@ -179,7 +184,9 @@ public final class ShardReplica implements AutoCloseable {
           byte[] copy = new byte[payments.remaining()];
           payments.get(copy);
           return screenPayments(copy, nowMillis)
-              .thenCompose(screening -> decideScreenedPayments(copy, screening, startNanos));
+              .thenCompose(
+                  screening ->
+                      decideScreenedPayments(copy, screening, startNanos, lookupTimeoutNanos));
         });
   }
 
@@ -315,12 +322,14 @@ public final class ShardReplica implements AutoCloseable {
   }
 
   private CompletableFuture<long[]> decideScreenedPayments(
-      byte[] payments, PaymentScreening screening, long startNanos) {
+      byte[] payments, PaymentScreening screening, long startNanos, long lookupTimeoutNanos) {
+    BooleanSupplier isOverdue = () -> System.nanoTime() - startNanos > lookupTimeoutNanos;
     CompletableFuture<long[]> storedDecisions =
         screening.possibleCopyIndexes().isEmpty()
             ? CompletableFuture.completedFuture(screening.decisions())
             : readLedger(
-                ledger -> ledger.findStoredDecisions(payments, screening), resources.copyExecutor);
+                ledger -> ledger.findStoredDecisions(payments, screening, isOverdue),
+                resources.copyExecutor);
     return storedDecisions.thenCompose(
         decisions -> {
           shardClient.getStageTimers().recordStage(Stage.LOOKUP, System.nanoTime() - startNanos);
