@@ -172,7 +172,10 @@ public final class GatewayServer implements AutoCloseable {
     DiskMetrics.registerGauges(registry, dataDirectory);
     ledger.getDocuments().registerMetrics(registry);
     ledger.getShardClient().getStageTimers().registerMetrics(registry);
-    Listeners listeners = addResource(new Listeners(credentials, EVENT_LOOP_COUNT, budget));
+    Listeners listeners =
+        addResource(
+            new Listeners(
+                credentials, EVENT_LOOP_COUNT, budget, () -> ledger.getTopology().shards().size()));
 
     // Opens the links to the nodes that are up, so that no upload waits for a handshake.
     ledger.getTopology().nodes().forEach(node -> ledger.getShardClient().getNodeStatus(node.id()));

@@ -10,12 +10,27 @@ record ConnectionLimits(int publicCount, int bankCount) {
 
   private static final int MAX_BANK_COUNT = 4096;
 
-  static ConnectionLimits detect() {
+  /** A position has 16 digits after a restore, and a separator. */
+  private static final int CURSOR_BYTES_PER_SHARD = 17;
+
+  /** Returns the longest request line, which can hold {@code cursor} and {@code until}. */
+  static int computeRequestLineBytes(int shardCount) {
+    return Math.max(
+        SerialRequestDecoder.MAX_REQUEST_LINE_BYTES,
+        1024 + 2 * CURSOR_BYTES_PER_SHARD * shardCount);
+  }
+
+  /** Longer request lines take more heap, so they allow fewer connections. */
+  static ConnectionLimits detect(int shardCount) {
     long freeDescriptorCount =
         ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
             ? system.getMaxFileDescriptorCount() - system.getOpenFileDescriptorCount()
             : Integer.MAX_VALUE;
-    return compute(freeDescriptorCount, Runtime.getRuntime().maxMemory());
+    return compute(
+        freeDescriptorCount,
+        Runtime.getRuntime().maxMemory()
+            / computeRequestLineBytes(shardCount)
+            * SerialRequestDecoder.MAX_REQUEST_LINE_BYTES);
   }
 
   /** Leaves a quarter of the descriptors to the spool, the node links and monitoring. */

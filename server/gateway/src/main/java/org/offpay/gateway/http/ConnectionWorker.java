@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.offpay.gateway.budget.ByteBudget;
 
@@ -38,7 +39,7 @@ final class ConnectionWorker {
   private final ByteBudget budget;
   private final ConnectionTable table;
   private final Executor largeRequests;
-  private final int maxRequestLineBytes;
+  private final IntSupplier maxRequestLineBytes;
   private final int maxQueuedCount;
   private final int targetOpenCount;
   private final Future<?> sweepTimer;
@@ -52,7 +53,7 @@ final class ConnectionWorker {
       Optional<Supplier<SslContext>> tls,
       Router router,
       ByteBudget budget,
-      int maxRequestLineBytes,
+      IntSupplier maxRequestLineBytes,
       int maxConnectionCount,
       ConnectionMetrics metrics) {
     this.maxRequestLineBytes = maxRequestLineBytes;
@@ -119,7 +120,7 @@ final class ConnectionWorker {
     // Registration is synchronous on the event loop, and closes the channel if it fails.
     eventLoop.register(channel);
     try {
-      SerialRequestDecoder decoder = new SerialRequestDecoder(maxRequestLineBytes);
+      SerialRequestDecoder decoder = new SerialRequestDecoder(maxRequestLineBytes.getAsInt());
       AcceptedConnection connection =
           new AcceptedConnection(channel, decoder, router, table, budget, largeRequests);
       tls.ifPresent(context -> addTlsHandlers(context.get(), channel, decoder));

@@ -2,6 +2,7 @@ package org.offpay.gateway.http;
 
 import io.netty.handler.ssl.SslContext;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.offpay.cluster.config.Address;
 import org.offpay.gateway.budget.ByteBudget;
@@ -18,7 +19,7 @@ record ListenerOptions(
     Optional<Supplier<SslContext>> tls,
     int maxConnectionCount,
     ByteBudget budget,
-    int maxRequestLineBytes) {
+    IntSupplier maxRequestLineBytes) {
   ListenerOptions(
       String name,
       Address address,
@@ -31,6 +32,6 @@ record ListenerOptions(
         tls,
         maxConnectionCount,
         budget,
-        SerialRequestDecoder.MAX_REQUEST_LINE_BYTES);
+        () -> SerialRequestDecoder.MAX_REQUEST_LINE_BYTES);
   }
 }

@@ -12,6 +12,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import org.offpay.cluster.config.Address;
 import org.offpay.cluster.tls.TlsCredentials;
 import org.offpay.gateway.budget.ByteBudget;
@@ -42,16 +43,28 @@ public final class Listeners implements AutoCloseable {
   private final EventLoops bankLoops;
   private final ConnectionLimits limits;
   private final ByteBudget budget;
+  private final IntSupplier shardCount;
   private final List<HttpListener> listeners = new CopyOnWriteArrayList<>();
   private final ScheduledExecutorService reloadThread =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("tls-reload", true));
 
-  public Listeners(TlsCredentials credentials, int eventLoopCount, ByteBudget budget) {
-    this(credentials, eventLoopCount, budget, ConnectionLimits.detect());
+  public Listeners(
+      TlsCredentials credentials, int eventLoopCount, ByteBudget budget, IntSupplier shardCount) {
+    this(
+        credentials,
+        eventLoopCount,
+        budget,
+        shardCount,
+        ConnectionLimits.detect(shardCount.getAsInt()));
   }
 
   Listeners(
-      TlsCredentials credentials, int eventLoopCount, ByteBudget budget, ConnectionLimits limits) {
+      TlsCredentials credentials,
+      int eventLoopCount,
+      ByteBudget budget,
+      IntSupplier shardCount,
+      ConnectionLimits limits) {
+    this.shardCount = shardCount;
     this.budget = budget;
     this.limits = limits;
     Path publicIdentity = credentials.getIdentityFile().resolveSibling(PUBLIC_IDENTITY);
@@ -76,7 +89,12 @@ public final class Listeners implements AutoCloseable {
       Address address, List<Route> routes, MeterRegistry registry) throws IOException {
     ListenerOptions options =
         new ListenerOptions(
-            "public", address, Optional.of(publicTls::getContext), limits.publicCount(), budget);
+            "public",
+            address,
+            Optional.of(publicTls::getContext),
+            limits.publicCount(),
+            budget,
+            () -> ConnectionLimits.computeRequestLineBytes(shardCount.getAsInt()));
     return addListener(new HttpListener(options, routes, publicLoops, registry));
   }
 
@@ -90,7 +108,7 @@ public final class Listeners implements AutoCloseable {
             Optional.of(bankTls::getContext),
             limits.bankCount(),
             budget,
-            MAX_BANK_REQUEST_LINE_BYTES);
+            () -> MAX_BANK_REQUEST_LINE_BYTES);
     return addListener(new HttpListener(options, routes, bankLoops, registry));
   }
 

@@ -64,6 +64,7 @@ class ListenersTest {
   @TempDir Path directory;
   @TempDir Path otherDirectory;
   private Listeners listeners;
+  private volatile int shardCount = 1;
 
   @BeforeEach
   void startListeners() {
@@ -71,7 +72,11 @@ class ListenersTest {
     new TestAuthority().writeCredentials(otherDirectory, Identity.ofGateway(0).toSubject());
     listeners =
         new Listeners(
-            TlsCredentials.load(directory), EVENT_LOOP_COUNT, ByteBudget.createForHeap(), LIMITS);
+            TlsCredentials.load(directory),
+            EVENT_LOOP_COUNT,
+            ByteBudget.createForHeap(),
+            () -> shardCount,
+            LIMITS);
   }
 
   @AfterEach
@@ -105,6 +110,22 @@ class ListenersTest {
 
     assertThat(client.writeGet("/?cursor=" + cursor + "&until=" + cursor).readResponse().status())
         .isEqualTo(200);
+  }
+
+  @Test
+  void publicListener_twoCursorsOfTheLargestRestoredCluster_acceptsThemOnlyInThatCluster()
+      throws IOException {
+    int port = startPublicListener(FREE_PORT);
+    String cursor =
+        String.join("-", Collections.nCopies(Limits.MAX_SHARD_COUNT, "1800000000000000"));
+    String target = "/?cursor=" + cursor + "&until=" + cursor;
+    RawClient client = connect(port, createSocketFactory(directory, null));
+    assertThat(client.writeGet("/?" + "0".repeat(8 << 10)).readResponse().status()).isEqualTo(414);
+
+    shardCount = Limits.MAX_SHARD_COUNT;
+
+    client = connect(port, createSocketFactory(directory, null));
+    assertThat(client.writeGet(target).readResponse().status()).isEqualTo(200);
   }
 
   @Test

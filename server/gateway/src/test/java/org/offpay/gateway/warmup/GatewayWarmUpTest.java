@@ -26,7 +26,7 @@ class GatewayWarmUpTest {
     try (CryptoWorkers workers = new CryptoWorkers(2);
         BatchVerifier batchVerifier = BatchVerifier.start(NativeCryptoProvider.INSTANCE);
         Listeners listeners =
-            new Listeners(TlsCredentials.load(directory), 2, ByteBudget.createForHeap())) {
+            new Listeners(TlsCredentials.load(directory), 2, ByteBudget.createForHeap(), () -> 1)) {
       GatewayWarmUp warmUp =
           new GatewayWarmUp(
               listeners,
