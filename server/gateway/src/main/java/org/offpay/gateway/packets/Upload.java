@@ -34,6 +34,9 @@ final class Upload {
   /** Refused packets stay in memory only while the uploads use less than this of their share. */
   private static final double MAX_REFUSED_BUDGET_RATIO = 0.25;
 
+  /** Prompt repetitions of withheld packets would sustain the overload, and with it the hold. */
+  private static final long WITHHELD_RETRY_AFTER_SECONDS = 20;
+
   /** What the sender knows of the packets without a verdict. */
   private enum SenderState {
     /** It waits for the answer, so it can still be refused. */
@@ -159,7 +162,16 @@ final class Upload {
     }
     pipeline.recordVerdicts(results.size());
     pipeline.removeUpload(this);
-    sender.handleResults(results, 0);
+    sender.handleResults(results, computeWithheldDelaySeconds());
+  }
+
+  /** Without overload there is none, because a refusal stops all of its sender's other requests. */
+  private long computeWithheldDelaySeconds() {
+    boolean isDelayed =
+        pipeline.isOverloaded()
+            && IntStream.range(0, storages.length)
+                .anyMatch(index -> submission.getVerdict(index) == PacketTask.WITHHELD);
+    return isDelayed ? WITHHELD_RETRY_AFTER_SECONDS : 0;
   }
 
   private UploadResult getResult(int index) {
@@ -215,7 +227,6 @@ final class Upload {
     }
   }
 
-  /** A withheld packet does not count: a refusal would stop all of its sender's other requests. */
   private boolean hasPacketInProgress() {
     return IntStream.range(0, storages.length)
         .anyMatch(

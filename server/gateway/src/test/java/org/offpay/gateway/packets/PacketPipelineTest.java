@@ -99,6 +99,17 @@ class PacketPipelineTest {
   }
 
   @Test
+  void uploadPackets_shardWithholdsOneDuringOverload_delaysItsRepetition() {
+    List<byte[]> packets = cluster.createPackets(0, 1);
+    passDeadline(packets.get(0));
+    cluster.saturatedShards.add(1);
+    assertThat(gateway.uploadPackets(cluster.createPackets(1, 1))).containsOnly(RETRY);
+
+    assertThat(gateway.startUpload(packets, true, 60_000).join())
+        .isEqualTo(new Answer(List.of(RETRY), 20));
+  }
+
+  @Test
   void uploadPackets_shardDefersALookup_answersTheOthersAndRepeatsIt() {
     List<byte[]> packets = cluster.createPackets(0, 2);
     cluster.deferredPayments.add(PacketHeader.tryParse(packets.get(0)).paymentId());
