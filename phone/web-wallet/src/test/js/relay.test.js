@@ -68,7 +68,7 @@ test("importBundle_receipt_deletesThePacketAndRefusesItsCopies", async () => {
   assert.deepEqual(await listVerdicts(carrier), [receipt]);
 });
 
-test("importBundle_fastClock_carriesPacketsUntilTheStoreIsFull", async () => {
+test("importBundle_bankTimePastTheDropDay_carriesPacketsUntilTheStoreIsFull", async () => {
   const carrier = await createCarrier();
   await carrier.updateSetting("bank", createClock(2 * NOW_MILLIS));
   await importItems(carrier, { packets: [packet] });
@@ -77,6 +77,17 @@ test("importBundle_fastClock_carriesPacketsUntilTheStoreIsFull", async () => {
   const packets = Array.from({ length: MAX_CARRIED_COUNT }, createDamagedCopy);
   assert.equal((await importItems(carrier, { packets })).packetCount, MAX_CARRIED_COUNT);
   assert.equal((await listPackets(carrier)).length, MAX_CARRIED_COUNT);
+});
+
+test("importBundle_fullStoreAndFastClock_replacesNoPacket", async (context) => {
+  const carrier = await createCarrier();
+  const packets = Array.from({ length: MAX_CARRIED_COUNT }, createDamagedCopy);
+  await importItems(carrier, { packets });
+  context.mock.method(Date, "now", () => 2 * NOW_MILLIS);
+
+  const counts = await importItems(carrier, { packets: [packet] });
+
+  assert.equal(counts.refusedPacketCount, 1);
 });
 
 test("importBundle_fullStore_refusesPacketsAndEvictsVerdicts", async () => {

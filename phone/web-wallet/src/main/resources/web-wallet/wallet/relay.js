@@ -8,7 +8,6 @@ import { DAY_MILLIS, decodePacketHeader } from "../protocol/sealing.js";
 import { computeDigest } from "../protocol/signatures.js";
 import { computeBalanceChanges } from "./balance.js";
 import { keepDoubtfulReceipts } from "./claims.js";
-import { estimateBankTime } from "./clock.js";
 import { applyNewEpochs, stopSpendingLostAllowances } from "./epoch-rollback.js";
 import { applyVerdict, isFinal } from "./payment-record.js";
 import { discardRevokedVerdicts, replaceRefusedTicket } from "./payments.js";
@@ -58,7 +57,7 @@ export function importBundle(store, bundle, { isFromGateway = false, isInBalance
         verdicts.filter((verdict) => !doubtful.includes(verdict)),
         isInBalance,
       )),
-      ...(await storePackets(store, bundle.packets, estimateBankTime(bank))),
+      ...(await storePackets(store, bundle.packets, latestBankTimeMillis)),
     };
   });
 }
@@ -181,13 +180,13 @@ async function decidePayments(store, verdicts) {
 }
 
 /**
- * A full store refuses new packets, so that no sender can evict another's. The phone's clock may be
- * wrong, so a packet past its drop day is deleted only to make space.
+ * A full store refuses new packets, so that no sender can evict another's. A packet is deleted to
+ * make space only once the bank has stated a time past its drop day.
  * @param {Store} store
  * @param {Bytes[]} packets
- * @param {number} nowMillis
+ * @param {number} latestBankTimeMillis
  */
-async function storePackets(store, packets, nowMillis) {
+async function storePackets(store, packets, latestBankTimeMillis) {
   if (packets.length === 0) return { packetCount: 0, refusedPacketCount: 0 };
   /** @type {Map<string, PacketRecord>} */
   const unknown = new Map();
@@ -198,7 +197,9 @@ async function storePackets(store, packets, nowMillis) {
   }
   const carried = await store.database.getAll("packets");
   const expired = carried
-    .filter((record) => decodePacketHeader(record.packet).dropDay * DAY_MILLIS <= nowMillis)
+    .filter(
+      (record) => decodePacketHeader(record.packet).dropDay * DAY_MILLIS <= latestBankTimeMillis,
+    )
     .slice(0, Math.max(0, carried.length + unknown.size - MAX_CARRIED_COUNT));
   const added = [...unknown.values()].slice(0, MAX_CARRIED_COUNT - carried.length + expired.length);
   await store.commitChanges({}, (transaction) => [

@@ -4,10 +4,10 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Decides how many packets a peer may add. No packet within its retention is evicted for another,
- * because under any eviction rule a peer with enough identities displaces the rest. Such a peer
- * could still fill the store, so its second half is admitted no faster than packets expire, and has
- * capacity again as soon as the flood ends.
+ * Decides how many packets a peer may add. No packet is evicted for another, because under any
+ * eviction rule a peer with enough identities displaces the rest. Such a peer could still fill the
+ * store, so its second half is admitted at a fixed rate, and has capacity again as soon as the
+ * flood ends.
  */
 final class PacketQuota {
   private final RelayLimits limits;
@@ -28,10 +28,6 @@ final class PacketQuota {
         Math.min(limits.maxPacketCount() - totalCount, unreservedCount + (int) reserveTokens);
     int peerCount = limits.maxPacketCountPerPeer() - countsByPeer.getOrDefault(peerId, 0);
     return Math.max(0, Math.min(storeCount, peerCount));
-  }
-
-  int getTotalCount() {
-    return totalCount;
   }
 
   void addPacket(String peerId) {

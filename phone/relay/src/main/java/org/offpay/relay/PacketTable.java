@@ -7,11 +7,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.offpay.protocol.PacketDigest;
@@ -25,9 +23,6 @@ final class PacketTable {
   private final Map<PacketDigest, Row> rows = new LinkedHashMap<>();
   private final Map<PaymentId, List<PacketDigest>> digestsByPaymentId = new HashMap<>();
   private final PacketQuota quota;
-
-  /** The carried packets that are past their retention, and count toward no quota. */
-  private final Set<PacketDigest> evictableDigests = new LinkedHashSet<>();
 
   /** The prefixes are cached because every contact hashes them. */
   record Row(StoredPacket packet, long paymentIdPrefix, long digestPrefix) {
@@ -99,22 +94,8 @@ final class PacketTable {
     return removed;
   }
 
-  void markEvictable(StoredPacket packet) {
-    if (packet.peerId() != null && evictableDigests.add(packet.digest())) {
-      quota.removePacket(packet.peerId());
-    }
-  }
-
-  /** Removes evictable packets, oldest first, until at most {@code maxCount} are carried. */
-  void evictPackets(int maxCount) {
-    while (!evictableDigests.isEmpty()
-        && quota.getTotalCount() + evictableDigests.size() > maxCount) {
-      removePacket(requireNonNull(findPacket(evictableDigests.iterator().next())));
-    }
-  }
-
   private void releaseQuota(StoredPacket packet) {
-    if (packet.peerId() != null && !evictableDigests.remove(packet.digest())) {
+    if (packet.peerId() != null) {
       quota.removePacket(packet.peerId());
     }
   }

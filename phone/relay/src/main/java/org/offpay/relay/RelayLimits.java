@@ -6,7 +6,8 @@ import org.offpay.protocol.Protocol;
 /**
  * The bounds of what a relay holds for other phones. The wallet's own packets do not count.
  *
- * @param packetRetention how long a packet without a verdict keeps its space in a full store
+ * @param packetRetention the least time in which peers can fill the second half of the store. A
+ *     packet is not removed by its age.
  */
 public record RelayLimits(
     int maxPacketCount,

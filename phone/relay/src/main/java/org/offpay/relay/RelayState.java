@@ -24,8 +24,8 @@ import org.offpay.relay.store.StoredVerdict.Relevance;
 
 /**
  * What a relay holds, and the rules by which that changes. A carried packet leaves only by a
- * verified verdict or drop day, or from a full store after its retention; never by the relay's
- * clock alone or on a peer's word. Callers hold this object's monitor.
+ * verified verdict: one on that packet, or one that is dated at or after its drop day. Neither the
+ * relay's clock nor a peer's word removes it. Callers hold this object's monitor.
  */
 final class RelayState {
   private static final long MAINTENANCE_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(30);
@@ -124,7 +124,6 @@ final class RelayState {
       return false;
     }
     commitRecord(packet);
-    packets.evictPackets(options.limits().maxPacketCount());
     return true;
   }
 
@@ -199,19 +198,7 @@ final class RelayState {
   /** Its removals and renewals follow from the clock, so they need no records. */
   private void runMaintenance() {
     maintainedAtMillis = getTimeMillis();
-    // A clock that was fast has been corrected: the packet's retention starts again.
-    packets
-        .listPackets(packet -> !packet.isOwn() && packet.storedAtMillis() > maintainedAtMillis)
-        .forEach(
-            packet -> commitRecord(packet.withCopyBudget(packet.copyBudget(), maintainedAtMillis)));
     packets.listPackets(this::isExpired).forEach(packets::removePacket);
-    // A corrected clock looks like elapsed time, so the age only ends a packet's right to its
-    // space.
-    long packetRetentionMillis = options.limits().packetRetention().toMillis();
-    packets
-        .listPackets(packet -> computeAgeMillis(packet.storedAtMillis()) >= packetRetentionMillis)
-        .forEach(packets::markEvictable);
-    packets.evictPackets(options.limits().maxPacketCount());
     long renewalMillis = options.routing().renewalInterval().toMillis();
     for (StoredPacket packet : packets.listPackets(StoredPacket::isOwn)) {
       if (computeAgeMillis(packet.storedAtMillis()) >= renewalMillis) {

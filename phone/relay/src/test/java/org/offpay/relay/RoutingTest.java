@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PaymentId;
 import org.offpay.relay.routing.Forwarding;
@@ -101,18 +102,29 @@ class RoutingTest {
     assertThat(relays).extracting(relay -> relay.listVerdicts().size()).containsExactly(1, 1, 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {-400, 3, 400})
+  void addBundle_fullStoreAndMovedClock_replacesNoPacket(int dayCount) {
+    Relay relay = fixture.createRelay(ONE_PACKET);
+    offerPackets(relay, "honest", List.of(packet));
+
+    fixture.advanceClock(Duration.ofDays(dayCount));
+
+    assertThat(offerPackets(relay, "other", fixture.createPackets(1))).isZero();
+    assertThat(relay.listPackets()).containsExactly(packet);
+  }
+
   @Test
-  void maintenance_clockMovedPastRetention_replacesOnlyCarriedPackets() throws IOException {
+  void maintenance_verdictDatedAtTheDropDay_removesOnlyCarriedPackets() {
     Relay relay = fixture.createRelay(ONE_PACKET);
     relay.addOwnPacket(packet);
     offerPackets(relay, "peer", fixture.createPackets(1));
-    List<byte[]> later = fixture.createPackets(1);
-    assertThat(offerPackets(relay, "peer", later)).isZero();
+    addVerdictAtDropDay(relay);
 
-    fixture.advanceClock(ONE_PACKET.packetRetention());
-    offerPackets(relay, "peer", later);
+    fixture.advanceClock(Duration.ofDays(RelayFixture.DROP_DAY - RelayFixture.START_DAY));
+    offerPackets(relay, "peer", List.of());
 
-    assertThat(relay.listPackets()).containsExactly(packet, later.get(0));
+    assertThat(relay.listPackets()).containsExactly(packet);
   }
 
   @Test
@@ -134,28 +146,16 @@ class RoutingTest {
     Relay relay = fixture.createRelay(SPRAY);
     assertThat(offerPackets(relay, "peer", List.of(packet))).isOne();
 
+    addVerdictAtDropDay(relay);
+    assertThat(offerPackets(relay, "peer", fixture.createPackets(1))).isZero();
+  }
+
+  private void addVerdictAtDropDay(Relay relay) {
     long dropAtMillis = Duration.ofDays(RelayFixture.DROP_DAY).toMillis();
     relay.addVerdicts(
         List.of(
             fixture.signer.signVerdict(
                 new PaymentId(new byte[PaymentId.LENGTH]), Outcome.SETTLED, dropAtMillis)));
-    assertThat(offerPackets(relay, "peer", fixture.createPackets(1))).isZero();
-  }
-
-  @Test
-  void maintenance_fastClockCorrected_keepsPacketsForOneMoreRetention() throws IOException {
-    fixture.advanceClock(Duration.ofDays(30));
-    Relay relay = fixture.createRelay(ONE_PACKET);
-    offerPackets(relay, "peer", List.of(packet));
-    List<byte[]> later = fixture.createPackets(1);
-
-    fixture.advanceClock(Duration.ofDays(-30));
-    offerPackets(relay, "peer", later);
-    assertThat(relay.listPackets()).containsExactly(packet);
-
-    fixture.advanceClock(ONE_PACKET.packetRetention());
-    offerPackets(relay, "peer", later);
-    assertThat(relay.listPackets()).containsExactly(later.get(0));
   }
 
   private Relay createOwner(Routing routing) {
