@@ -18,14 +18,15 @@ for her own payments. Only a payee's statement had the signed payment of a claim
 statement when the bank has seen payments that it has not. A payer's statement has the signed payment of a claim too.
 
 An independent model, testing this fix, found `restored_store_omits_released_payments`: a released allowance is in no status, so nothing made the wallet
-read. It now also reads when its signing counter is ahead, and the web wallet when the bank's sequence is. A Java store that has also lost its counter
-still misses such payments until money arrives.
+read. It now also reads when its signing counter is ahead, and the web wallet when the bank's sequence is. For a store that has also lost its counter,
+[the bank's version follows releases](bug-moved_store_omits_released_payments.md).
 
 Seeds 9 and 13 found `restored_store_understates_escrow`, once in each wallet. A restored store had taken an allowance's usage from the bank, and
 the bank's restore then lost a payment that no phone still had. The phone showed less unspent money than would return. A restore epoch now resets
 the usage of an unspendable allowance to the payments that the phone holds.
 
-**Test.** `OnlineWalletTest.synchronize_restoredStores_listWhatTheyForgot`, and `RandomPhonesTest` with seeds 2, 9 and 13 and 6 histories.
+**Test.** `OnlineWalletTest.synchronize_restoredStores_listWhatTheyForgot`, and `RandomPhonesTest` with seeds 2, 9 and 13 and 6 histories. The escrow has
+`EpochRecoveryTest.synchronize_restoresOfStoreAndBankLoseAPayment_*` and its counterpart in `online.test.js`, which both fail without the reset.
 
 **Cost.** A payer's page with a claim needs one more read. A new Java wallet still omits the payments of an earlier key, which its statement shows.
 

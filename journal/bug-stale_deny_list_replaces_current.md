@@ -17,5 +17,4 @@ is unsigned, so it lapses when the signing key that was current is revoked. The 
 **Test.** `DenyListStoreTest`, with a current and an outdated gateway. The reproduction failed before and passes, and
 `stale_gateway_confirms_old_deny_list` still passes.
 
-**Cost.** About 45 bytes in each response with a status over HTTPS. A datagram has no room for the date, so a phone that has never sold
-relies on its last HTTPS status until it synchronizes as a seller.
+**Cost.** About 45 bytes in each response with a status over HTTPS. Datagrams [carry the date too](bug-new_seller_takes_stale_deny_list.md).

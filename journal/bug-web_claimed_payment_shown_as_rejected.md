@@ -11,7 +11,8 @@ paid from his balance.
 
 **Fix.** `isClaimable` also covers a payer whose own payment is `forged` or `unknown_payee`, and a seller who knew the payment
 only from the statement. They read "May be claimed", and the home screen shows the amount. "Claimed" was rejected for them,
-because they cannot know whether the other phone has filed it.
+because they cannot know whether the other phone has filed it. For the same reason the label has no end: a claim with a receipt
+can be filed at any time, so "Rejected" could again become false. The text says that the bank may pay, not that it will.
 
 **Test.** `WebWalletRestoreTest.restore_losesTheAllowance_salesBecomeClaimsThatTheBankPays`.
 

@@ -251,6 +251,24 @@ test("synchronizeWallet_databaseRestoredAfterARelease_listsTheForgottenPurchase"
   assert.equal((await computeTotals(payer, "sent")).settled, 100);
 });
 
+test("synchronizeWallet_restoresOfDatabaseAndBankLoseAPayment_showsTheBanksEscrow", async () => {
+  const { simulation, payer, payee } = await startMarket();
+  const restoreBank = simulation.gateway.createBackup();
+  await runSale(payer, payee, 100);
+  await synchronizeWallet(payee);
+  await forgetSpending(payer);
+  await synchronizeWallet(payer);
+  // As if the phone had stored the status, but not the statement.
+  await payer.commitChanges({}, (transaction) => [transaction.objectStore("payments").clear()]);
+  const readSpentAmount = async () => (await payer.database.getAll("allowances"))[0]?.spentAmount;
+  assert.equal(await readSpentAmount(), 100);
+
+  await restoreBank();
+  await synchronizeWallet(payer);
+
+  assert.equal(await readSpentAmount(), 0);
+});
+
 test("synchronizeWallet_databaseRestoredWithAQueuedLoad_doesNotRepeatIt", async () => {
   const { simulation, payer } = await startMarket();
   await queueLoad(payer, 500);

@@ -66,7 +66,7 @@ const DESCRIPTIONS = {
   claimable: {
     label: "May be claimed",
     severity: "pending",
-    text: "The bank lost its records in a failure. It still pays this from the customer's bank balance once the other phone sends it the proof.",
+    text: "The bank lost its records in a failure. It may still pay this from the customer's bank balance, if the other phone sends it a proof.",
   },
   claimPaid: {
     label: "Claim paid",

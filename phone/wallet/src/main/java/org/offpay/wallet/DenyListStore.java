@@ -5,25 +5,33 @@ import org.offpay.protocol.AllowanceId;
 import org.offpay.protocol.DenyList;
 import org.offpay.protocol.encoding.ByteReader;
 import org.offpay.protocol.encoding.ByteWriter;
+import org.offpay.protocol.keys.BankKeys;
 import org.offpay.protocol.keys.KeyPurpose;
 import org.offpay.wallet.store.StoreTransaction;
 
 /** The latest deny list that the wallet has seen, within one store transaction. */
 record DenyListStore(Device device, StoreTransaction rows) {
   /**
-   * The latest date at which the bank's list had the stored one's entries, with its signing key.
+   * The latest date at which the bank's list had the stored one's entries. It lapses when the
+   * signing or sealing key that vouched for it is revoked.
    */
-  record Confirmation(long issuedAtMillis, long checksum, int signingKeyId) {
+  record Confirmation(long issuedAtMillis, long checksum, boolean isSealingKey, int keyId) {
     static Confirmation readFrom(ByteReader reader) {
-      return new Confirmation(reader.readInt64(), reader.readInt64(), reader.readUint16());
+      return new Confirmation(
+          reader.readInt64(), reader.readInt64(), reader.readBoolean(), reader.readUint16());
     }
 
     byte[] encode() {
       return new ByteWriter()
           .writeInt64(issuedAtMillis)
           .writeInt64(checksum)
-          .writeUint16(signingKeyId)
+          .writeBoolean(isSealingKey)
+          .writeUint16(keyId)
           .toBytes();
+    }
+
+    boolean isRevoked(BankKeys keys) {
+      return keys.isRevoked(isSealingKey ? KeyPurpose.SEALING : KeyPurpose.SIGNING, keyId);
     }
   }
 
@@ -44,7 +52,11 @@ record DenyListStore(Device device, StoreTransaction rows) {
       Schema.DENY_LIST.put(rows, list);
     }
     confirmList(
-        new Confirmation(list.getIssuedAtMillis(), list.getChecksum(), list.signingKeyId()));
+        new Confirmation(
+            list.getIssuedAtMillis(),
+            list.getChecksum(),
+            /* isSealingKey= */ false,
+            list.signingKeyId()));
   }
 
   /** Records the date of a gateway's list, which it does not send if the phone has an equal one. */
@@ -54,7 +66,18 @@ record DenyListStore(Device device, StoreTransaction rows) {
         .get(rows)
         .findCurrentKey(
             KeyPurpose.SIGNING, new BankClock(device.clock(), rows).estimateTimeMillis())
-        .ifPresent(key -> confirmList(new Confirmation(issuedAtMillis, checksum, key.keyId())));
+        .ifPresent(
+            key ->
+                confirmList(
+                    new Confirmation(
+                        issuedAtMillis, checksum, /* isSealingKey= */ false, key.keyId())));
+  }
+
+  /**
+   * Records the date in the answer to a datagram, whose token is from the key {@code sealingKeyId}.
+   */
+  void confirmDatagramList(long issuedAtMillis, long checksum, int sealingKeyId) {
+    confirmList(new Confirmation(issuedAtMillis, checksum, /* isSealingKey= */ true, sealingKeyId));
   }
 
   private void confirmList(Confirmation confirmation) {
@@ -69,9 +92,7 @@ record DenyListStore(Device device, StoreTransaction rows) {
     return Schema.DENY_LIST_CONFIRMATION
         .find(rows)
         .filter(found -> found.checksum() == getChecksum())
-        .filter(
-            found ->
-                !Schema.BANK_KEYS.get(rows).isRevoked(KeyPurpose.SIGNING, found.signingKeyId()))
+        .filter(found -> !found.isRevoked(Schema.BANK_KEYS.get(rows)))
         .map(found -> Math.max(found.issuedAtMillis(), issuedAtMillis))
         .orElse(issuedAtMillis);
   }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.api.ApiException;
 import org.offpay.api.Currency;
 import org.offpay.api.Problem;
+import org.offpay.api.bank.EnrolmentCode;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.wallet.AllowanceRequest;
@@ -100,6 +101,14 @@ public final class OnlineWallet {
    */
   public static Wallet enrol(Device device, ApiClient gateways, BankId bankId, String code)
       throws IOException {
+    // The bank would use the code up, and give that wallet a key whose store cannot hold it.
+    if (Wallet.isEnrolled(device)) {
+      EnrolmentCode.findWallet(code)
+          .ifPresent(
+              named ->
+                  device.updateStore(
+                      rows -> new StoredAccount(device, rows).requireSameWallet(bankId, named)));
+    }
     BankInfo bank = gateways.execute(PublicCalls.getKeys());
     BankKeys keys = bank.verifyKeys(device.crypto(), bankId);
     PayeeIdentity identity =

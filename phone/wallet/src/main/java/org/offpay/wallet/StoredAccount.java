@@ -199,7 +199,7 @@ record StoredAccount(Device device, StoreTransaction rows) {
     }
   }
 
-  private void requireSameWallet(BankId bankId, WalletId wallet) {
+  void requireSameWallet(BankId bankId, WalletId wallet) {
     WalletId storedWallet = Schema.CERTIFICATE.get(rows).address().wallet();
     BankId storedBankId = Schema.BANK_KEYS.get(rows).getBankId();
     if (!storedWallet.equals(wallet) || !storedBankId.equals(bankId)) {

@@ -97,8 +97,9 @@ record StoredVersions(Device device, StoreTransaction rows) {
   }
 
   /**
-   * The bank's version follows only money from other wallets that has reached the home shard. A
-   * device that sells, or whose own payment may have settled unknown to it, needs more.
+   * The bank's version follows only releases, and money from other wallets that has reached the
+   * home shard. A device that sells, or whose own payment may have settled unknown to it, needs
+   * more.
    */
   private long getStatementVersion() {
     boolean isSufficient =

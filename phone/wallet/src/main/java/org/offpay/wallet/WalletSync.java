@@ -71,6 +71,7 @@ final class WalletSync implements SyncHandler {
   private boolean lacksBankInfo;
 
   private int expiryCount;
+  private int tokenKeyId;
   private @Nullable SyncStatus latestStatus;
   private StoredVersions.@Nullable StatementPosition requestedPosition;
   private @Nullable Balance balance;
@@ -148,6 +149,9 @@ final class WalletSync implements SyncHandler {
     if (need == Need.NONE) {
       return null;
     }
+    if (token != null) {
+      tokenKeyId = token.getKeyId();
+    }
     long bankTimeMillis =
         device
             .store()
@@ -191,7 +195,9 @@ final class WalletSync implements SyncHandler {
     }
     if (response.status() != null) {
       boolean isCurrent =
-          isDatagram ? compareStatus(response.status()) : storeUpdates(response.status(), updates);
+          isDatagram
+              ? compareStatus(response.status(), updates.denyListIssuedAtMillis())
+              : storeUpdates(response.status(), updates);
       nextNeed = isCurrent ? Need.NONE : Need.UPDATES;
     }
     if (response.refusal() != null) {
@@ -219,12 +225,16 @@ final class WalletSync implements SyncHandler {
   }
 
   /** Returns whether the phone has all that the bank has. */
-  private boolean compareStatus(SyncStatus status) {
+  private boolean compareStatus(SyncStatus status, @Nullable Long denyListMillis) {
     return readVersions(
         stored -> {
           storeStatus(stored.rows(), status);
           WalletVersions held = stored.getVersions();
           WalletVersions bank = status.versions();
+          if (denyListMillis != null) {
+            new DenyListStore(device, stored.rows())
+                .confirmDatagramList(denyListMillis, bank.denyList(), tokenKeyId);
+          }
           return !(held.lacksDenyList(bank) && stored.drawDenyListRefresh())
               && !held.lacksIdentity(bank)
               && !held.lacksAllowances(bank)

@@ -11,6 +11,7 @@ import org.offpay.protocol.AllowanceId;
 import org.offpay.protocol.BankSigner;
 import org.offpay.protocol.DenyList;
 import org.offpay.protocol.crypto.SecretBytes;
+import org.offpay.protocol.keys.KeyPurpose;
 import org.offpay.protocol.peer.AcceptanceStatus;
 
 class DenyListStoreTest extends TwoPhoneFixture {
@@ -37,6 +38,28 @@ class DenyListStoreTest extends TwoPhoneFixture {
     bank.advanceTime(1_000);
     bank.denyListAgeMillis = gatewayListAgeMillis;
     payee.online.synchronize();
+
+    payee.wallet.addDenyList(carried);
+
+    assertThat(payAndGetStatus()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false, ACCEPTED", "2000, false, ALLOWANCE_DENIED", "0, true, ALLOWANCE_DENIED"})
+  void addDenyList_afterAStatusInADatagram_appliesOnlyIfNewerOrTheTokenKeyIsRevoked(
+      long gatewayListAgeMillis, boolean isTokenKeyRevoked, AcceptanceStatus expected)
+      throws IOException {
+    payee.online.synchronize();
+    DenyList carried = bank.signer.signDenyList(bank.timeMillis + 1_000, List.of(allowance.id()));
+    bank.advanceTime(2_000);
+    bank.denyListAgeMillis = gatewayListAgeMillis;
+    bank.takeHttpCalls();
+    payee.online.synchronize();
+    assertThat(bank.takeHttpCalls()).isEmpty();
+    if (isTokenKeyRevoked) {
+      bank.revokeKey(KeyPurpose.SEALING);
+      payee.wallet.addKeys(List.of(), bank.keys.getRevocations());
+    }
 
     payee.wallet.addDenyList(carried);
 

@@ -32,6 +32,28 @@ class EpochRecoveryTest {
   }
 
   @Test
+  void synchronize_restoresOfStoreAndBankLoseAPayment_showsTheBanksEscrow() throws IOException {
+    TestPhone payer = new TestPhone(bank, "ann");
+    TestPhone seller = new TestPhone(bank, "shop");
+    payer.loadAmount(1_000);
+    MemoryWalletStore backup = ((MemoryWalletStore) payer.device.store()).copyStore();
+    bank.createBackup();
+    payer.payAmount(seller, 100);
+    seller.online.synchronize();
+    TestPhone restored = new TestPhone(bank, "ann", backup);
+    // This reads the allowance's usage, but not the statement.
+    restored.online.unloadAllowances();
+    assertThat(restored.wallet.getSummary().allowances().get(0).spentAmount()).isEqualTo(100);
+
+    bank.restoreBackup();
+    restored.online.synchronize();
+
+    assertThat(restored.wallet.getSummary().allowances())
+        .extracting(AllowanceRecord::getRemainingAmount)
+        .containsExactly(1_000L);
+  }
+
+  @Test
   void refundPayment_openThenCompletedBySynchronization_isNotPaidAgain() throws IOException {
     TestPhone payer = TestPhone.createWithCounter(bank, "ann", new MemoryWalletStore());
     TestPhone seller = TestPhone.createWithCounter(bank, "shop", new MemoryWalletStore());

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.offpay.protocol.encoding.ByteText;
+import org.offpay.protocol.encoding.ByteWriter;
 import org.offpay.protocol.peer.AcceptanceStatus;
 import org.offpay.protocol.peer.PaymentReply;
 import org.offpay.protocol.peer.PaymentRequest;
@@ -72,6 +74,25 @@ class MerchantScenarioTest extends TwoPhoneFixture {
         Code.ALREADY_ENROLLED, () -> OnlineWallet.enrol(device, bank.client, bank.bankId, "Other"));
     assertThat(OnlineWallet.enrol(device, bank.client, bank.bankId, "Payee").listPendingPayments())
         .hasSize(1);
+  }
+
+  @Test
+  void enrol_storeOfAnotherWallet_doesNotUseTheCode() {
+    byte[] grant =
+        new ByteWriter()
+            .writeUint8(1)
+            .writeInt64(payer.wallet.getId().value())
+            .writeBytes(new byte[28])
+            .toBytes();
+    bank.takeHttpCalls();
+
+    assertRefused(
+        Code.ALREADY_ENROLLED,
+        () ->
+            OnlineWallet.enrol(
+                payee.device, bank.client, bank.bankId, ByteText.encodeBase64Url(grant)));
+
+    assertThat(bank.takeHttpCalls()).doesNotContain("POST enrolments");
   }
 
   @Test

@@ -75,7 +75,9 @@ final class TestSyncEndpoint {
             ? null
             : readBalance(claims.wallet()),
         request.holdings() == null
-            ? new byte[0]
+            ? SyncUpdates.ofDenyListDate(
+                    status == null ? null : bank.signDenyList().getIssuedAtMillis())
+                .encode()
             : readUpdates(request.holdings(), claims, status).encode());
   }
 

@@ -154,6 +154,10 @@ final class Allowances {
     return listLive(wallet).mapToLong(AllowanceRow::getUnspent).sum();
   }
 
+  long countLiveSerials(WalletId wallet) {
+    return listLive(wallet).mapToLong(row -> row.getLastSerial() + 1 - row.firstSerial).sum();
+  }
+
   List<ReadSyncState.Usage> listUsages(WalletId wallet) {
     return listLive(wallet)
         .map(

@@ -29,17 +29,22 @@ record SyncStates(
         profile,
         device,
         device == null ? allowances.listUsages(wallet) : List.of(),
-        format.isAtLeast(EntryFormat.V4) ? computeTransferTotal(wallet) : -1,
+        format.isAtLeast(EntryFormat.V4) ? computeStatementVersion(wallet) : -1,
         transfers.getShardCount(),
         clock.getTimeMillis());
   }
 
-  /** The shard's own outbox counts, so an unload never shows, not even while it is in transit. */
-  private long computeTransferTotal(WalletId wallet) {
+  /**
+   * The shard's own outbox counts, so an unload never shows, not even while it is in transit. A
+   * release counts, because a restored phone may never have held that allowance.
+   */
+  private long computeStatementVersion(WalletId wallet) {
     Account account = wallets.getAccount(wallet);
     for (PendingCredits.Credit credit : transfers.readPendingCredits(wallet).credits()) {
       account = account.countTransfer(credit.amount());
     }
-    return account.transferTotal();
+    long releasedSerialCount = account.nextSerial() - allowances.countLiveSerials(wallet);
+    // The shift keeps the result apart from the plain totals that nodes of release 0.6.0 answer.
+    return (account.transferTotal() + (releasedSerialCount << Integer.SIZE)) & Long.MAX_VALUE;
   }
 }

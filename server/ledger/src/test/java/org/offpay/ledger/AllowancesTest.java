@@ -19,6 +19,7 @@ import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.query.AllowanceState;
 import org.offpay.ledger.api.query.ListAllowances;
+import org.offpay.ledger.api.query.ReadSyncState;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.WalletId;
 
@@ -42,6 +43,22 @@ class AllowancesTest {
     assertThat(shard.readWallet(payer).homeBalance()).isEqualTo(9_970);
     AllowanceState state = shard.call(new ListAllowances(payer, 0, 10)).allowances().get(0);
     assertThat(state).isEqualTo(new AllowanceState(state.terms(), 30, 1, true));
+  }
+
+  @Test
+  void readSyncState_allowanceIssuedSpentAndReleased_changesTheStatementVersionAtTheRelease() {
+    ReadSyncState query = new ReadSyncState(payer, new byte[Limits.PUBLIC_KEY_LENGTH]);
+    long initialVersion = shard.call(query).transferTotal();
+    AllowanceTerms allowance = shard.issueAllowance(payer, 100);
+    shard.settle(TestPayment.create(allowance, 0, payee, 100));
+    assertThat(shard.call(query).transferTotal()).isEqualTo(initialVersion);
+
+    shard.advanceTo(allowance.uploadDeadlineMillis() + 1);
+    long releasedVersion = shard.call(query).transferTotal();
+    assertThat(releasedVersion).isNotNegative().isNotEqualTo(initialVersion);
+
+    shard.advanceTo(allowance.retireAtMillis() + 1);
+    assertThat(shard.call(query).transferTotal()).isEqualTo(releasedVersion);
   }
 
   @Test

@@ -24,6 +24,11 @@ public record SyncUpdates(
     @Nullable Problem problem) {
   private static final SyncUpdates NONE = new SyncUpdates(null, null, null, null, null, null, null);
 
+  /** Returns the updates of a datagram, which has no forward secrecy and gets only public data. */
+  public static SyncUpdates ofDenyListDate(@Nullable Long issuedAtMillis) {
+    return new SyncUpdates(null, null, issuedAtMillis, null, null, null, null);
+  }
+
   public static SyncUpdates decode(byte[] encoded) throws IOException {
     return encoded.length == 0 ? NONE : ApiJson.readResponse(encoded, SyncUpdates.class);
   }

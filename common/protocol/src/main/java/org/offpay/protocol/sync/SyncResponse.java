@@ -14,7 +14,7 @@ import org.offpay.protocol.upload.UploadResult;
  * @param bankVersion the version of the bank's keys and terms
  * @param retryAfterSeconds 0 unless the gateway lacked capacity for a packet or the section
  * @param results one for each packet, in order
- * @param updates JSON, or empty; always empty in a datagram
+ * @param updates JSON, or empty; in a datagram, at most the deny list's date
  */
 public record SyncResponse(
     long bankVersion,
@@ -29,6 +29,12 @@ public record SyncResponse(
   /** The version, two list counts, three presence bytes and the fixed-size fields. */
   private static final int BASE_LENGTH = 1 + 2 * Short.BYTES + 3 + Long.BYTES + 1 + Integer.BYTES;
 
+  /** Fits the JSON object with the deny list's date. */
+  private static final int MAX_DATAGRAM_UPDATES_LENGTH = 48;
+
+  /** With two tokens for the one that it has used, a phone's supply grows. */
+  private static final int MIN_TOKEN_COUNT_BESIDE_UPDATES = 2;
+
   /** Returns the length with a verdict on each packet, a refusal of any section, and no token. */
   public static int computeMinLength(SyncRequest request) {
     return BASE_LENGTH
@@ -41,7 +47,10 @@ public record SyncResponse(
     int length = computeMinLength(request) + request.tokenCount() * DatagramToken.LENGTH;
     if (request.section() != null) {
       SyncSection.Claims claims = request.section().claims();
-      length += claims.readsStatus() ? SyncStatus.computeLength(allowanceCount) : 0;
+      length +=
+          claims.readsStatus()
+              ? SyncStatus.computeLength(allowanceCount) + MAX_DATAGRAM_UPDATES_LENGTH
+              : 0;
       length += claims.balanceRead() == SyncSection.BalanceRead.NONE ? 0 : SyncBalance.LENGTH;
     }
     return length;
@@ -73,7 +82,8 @@ public record SyncResponse(
 
   /**
    * Returns a response of at most {@code maxLength} bytes, which must be at least {@link
-   * #computeMinLength}. It omits tokens first, then the answer to the section.
+   * #computeMinLength}. It omits all but two tokens first, then the updates, for which a phone of
+   * release 0.6.0 does not pad, then the other tokens, then the answer to the section.
    */
   public SyncResponse shortenTo(int maxLength) {
     int excessLength = computeLength() - maxLength;
@@ -81,6 +91,18 @@ public record SyncResponse(
       return this;
     }
     int tokenCount = tokens.size() + Math.floorDiv(-excessLength, DatagramToken.LENGTH);
+    if (updates.length > 0 && tokenCount < MIN_TOKEN_COUNT_BESIDE_UPDATES) {
+      return new SyncResponse(
+              bankVersion,
+              retryAfterSeconds,
+              results,
+              tokens,
+              refusal,
+              status,
+              balance,
+              new byte[0])
+          .shortenTo(maxLength);
+    }
     return tokenCount >= 0
         ? new SyncResponse(
             bankVersion,

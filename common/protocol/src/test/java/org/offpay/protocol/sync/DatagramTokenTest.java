@@ -81,6 +81,23 @@ class DatagramTokenTest {
     }
   }
 
+  @Test
+  void shortenTo_requestNotPaddedForUpdates_keepsTheTokenAndTheStatus() {
+    SyncResponse withUpdates =
+        new SyncResponse(
+            RESPONSE.bankVersion(),
+            0,
+            RESPONSE.results(),
+            RESPONSE.tokens(),
+            null,
+            RESPONSE.status(),
+            RESPONSE.balance(),
+            new byte[44]);
+
+    assertThat(withUpdates.shortenTo(RESPONSE.encode().length).encode())
+        .isEqualTo(RESPONSE.encode());
+  }
+
   private byte[] openDatagram(byte[] datagram) {
     return DatagramToken.findKeyId(datagram) < 0
         ? null

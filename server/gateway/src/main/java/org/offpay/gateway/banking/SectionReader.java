@@ -51,6 +51,10 @@ public final class SectionReader {
     public @Nullable DenyList findDenyListUpdate(SyncHoldings holdings) {
       return holdings.versions().lacksDenyList(status.versions()) ? denyList : null;
     }
+
+    public @Nullable Long findDenyListDate() {
+      return denyList == null ? null : denyList.getIssuedAtMillis();
+    }
   }
 
   public SectionReader(

@@ -53,8 +53,10 @@ record SectionTask(
       @Nullable StatusRead read, @Nullable SyncBalance balance) {
     if (read == null || holdings == null) {
       return completedFuture(
-          new SectionAnswer(
-              read == null ? null : read.status(), balance, null, null, null, null, null, null));
+          read == null
+              ? new SectionAnswer(null, balance, null, null, null, null, null, null)
+              : new SectionAnswer(
+                  read.status(), balance, null, read.findDenyListDate(), null, null, null, null));
     }
     SyncHoldings held = holdings;
     CompletableFuture<@Nullable StatementPage> statement =
@@ -71,7 +73,7 @@ record SectionTask(
                         read.status(),
                         balance,
                         read.findDenyListUpdate(held),
-                        read.denyList() == null ? null : read.denyList().getIssuedAtMillis(),
+                        read.findDenyListDate(),
                         reader.findIdentityUpdate(read, held),
                         page,
                         entries,

@@ -173,7 +173,7 @@ public final class SyncService {
     boolean isOverloaded = refusal != null && refusal.reason() == SyncRefusal.Reason.OVERLOADED;
     byte[] updates =
         token != null
-            ? new byte[0]
+            ? SyncUpdates.ofDenyListDate(section.denyListIssuedAtMillis()).encode()
             : new SyncUpdates(
                     info.filter(known -> lacksBankInfo(request, known)).orElse(null),
                     section.denyList(),

@@ -204,6 +204,26 @@ class SyncMessageTest {
   }
 
   @Test
+  void datagram_paddedForAStatus_hasTheDateOfTheDenyList() throws IOException {
+    SampleWallet wallet = cluster.test.createPayer(0).wallet();
+    DatagramToken token = fetchToken();
+    SyncRequest request =
+        new SyncRequest(
+            List.of(),
+            1,
+            null,
+            createClaims(wallet.id(), wallet.key()).sign(getBankId(), wallet.key(), token, null));
+    int length = SyncResponse.computeMaxLength(request, 1);
+
+    TestCluster.waitUntilAsserted(
+        () -> {
+          SyncResponse response = sendInDatagram(token, request, length);
+          assertThat(response.tokens()).hasSize(1);
+          assertThat(SyncUpdates.decode(response.updates()).denyListIssuedAtMillis()).isPositive();
+        });
+  }
+
+  @Test
   void datagram_nodesArePaused_isAnsweredWithoutThem() throws IOException {
     SamplePayer payer = cluster.test.createPayer(0);
     SampleWallet wallet = payer.wallet();

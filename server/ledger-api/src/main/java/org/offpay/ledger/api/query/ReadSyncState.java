@@ -22,8 +22,9 @@ public record ReadSyncState(WalletId wallet, byte[] publicKey)
    * The wallet as the holder of {@code publicKey} needs it.
    *
    * @param device the added device with that key, possibly revoked
-   * @param transferTotal changes with each credit from another wallet that reaches this shard, and
-   *     with each refund or claim that the wallet pays; -1 until the shard has log entry format 4
+   * @param transferTotal changes with each credit from another wallet that reaches this shard, each
+   *     refund or claim that the wallet pays, and each release of an allowance; -1 until the shard
+   *     has log entry format 4
    */
   public record Result(
       WalletProfile profile,
