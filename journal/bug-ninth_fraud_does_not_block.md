@@ -12,4 +12,4 @@
 
 **Test.** `SettlementTest.decide_fraudBeyondTheProofLimit*`. Reproduction with real processes: it failed on 0.6.0 and passes now.
 
-**Cost and limits.** Up to 4,096 small rows for an allowance. Beyond them, copies block too.
+**Cost and limits.** Up to 4,096 rows for an allowance, which [also hold the proofs](bug-ninth_fraud_leaves_no_proof.md). Beyond them, copies block too.

@@ -2,6 +2,7 @@ package org.offpay.ledger;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.AllowanceTerms;
@@ -17,10 +18,18 @@ import org.offpay.protocol.PaymentLayout;
 
 /** Keeps a bounded number of proofs for each misused allowance, and blocks its wallet. */
 final class FraudEvidence {
+  /** These share the allowance's row. From entry format 5 on, each further one has its own. */
   static final int MAX_PROOFS_PER_ALLOWANCE = 8;
 
-  /** Beyond these, a copy counts as new fraud. */
-  private static final int MAX_DIGESTS_PER_ALLOWANCE = Limits.MAX_SERIAL_COUNT;
+  /** Beyond these, a payment leaves no proof, and its copy counts as new fraud. */
+  private static final int MAX_FURTHER_PROOFS_PER_ALLOWANCE = Limits.MAX_SERIAL_COUNT;
+
+  /**
+   * A list ends with the allowance that reaches this. It exceeds every limit on allowances, because
+   * a gateway takes a list with fewer proofs than that limit for the last.
+   */
+  private static final int MAX_LISTED_PROOFS =
+      MAX_PROOFS_PER_ALLOWANCE * ListEvidence.MAX_ALLOWANCE_LIMIT;
 
   private final RowStore rows;
   private final ShardFormat format;
@@ -61,30 +70,34 @@ final class FraudEvidence {
                 Arrays.equals(proof.rejectedPayment(), 0, length, rejectedPayment, 0, length))) {
       return;
     }
+    Evidence added =
+        new Evidence(outcome, clock.getTimeMillis(), terms, rejectedPayment, recordedPayment);
     if (proofs.size() < MAX_PROOFS_PER_ALLOWANCE) {
-      proofs.add(
-          new Evidence(outcome, clock.getTimeMillis(), terms, rejectedPayment, recordedPayment));
+      proofs.add(added);
       rows.put(key, Cbor.encode(proofs));
-    } else if (!format.isAtLeast(EntryFormat.V5) || !addDigest(terms, rejectedPayment)) {
+    } else if (!format.isAtLeast(EntryFormat.V5) || !addFurtherProof(added)) {
       return;
     }
     new PaymentCounts(rows, format).countFraud(outcome);
     wallets.blockForFraud(terms.wallet(), outcome, clock.getTimeMillis());
   }
 
-  /** Remembers a rejected payment that gets no proof, and returns whether it is new. */
-  private boolean addDigest(AllowanceTerms terms, byte[] rejectedPayment) {
+  /** Stores a proof that the allowance's row has no room for, and returns whether it is new. */
+  private boolean addFurtherProof(Evidence proof) {
+    AllowanceTerms terms = proof.allowance();
     long[] fields = {terms.wallet().value(), terms.getLastSerial()};
     byte[] key =
-        Table.FURTHER_FRAUD.createKey(PaymentId.compute(rejectedPayment, 0).toBytes(), fields);
+        Table.FURTHER_FRAUD.createKey(
+            PaymentId.compute(proof.rejectedPayment(), 0).toBytes(), fields);
     if (rows.get(key) != null) {
       return false;
     }
     CappedTotal count =
-        CappedTotal.read(rows, Table.FURTHER_FRAUD.createKey(fields), MAX_DIGESTS_PER_ALLOWANCE);
+        CappedTotal.read(
+            rows, Table.FURTHER_FRAUD.createKey(fields), MAX_FURTHER_PROOFS_PER_ALLOWANCE);
     if (count.getRemaining() > 0) {
       count.add(1);
-      rows.put(key, Table.NO_VALUE);
+      rows.put(key, Cbor.encode(proof));
     }
     return true;
   }
@@ -98,6 +111,29 @@ final class FraudEvidence {
             Table.EVIDENCE.createEndKey(),
             query.allowanceLimit(),
             (key, value) -> Cbor.decode(value, Evidence[].class));
-    return new ListEvidence.Result(byAllowance.stream().flatMap(Arrays::stream).toList());
+    List<Evidence> proofs = new ArrayList<>();
+    for (Evidence[] first : byAllowance) {
+      if (proofs.size() >= MAX_LISTED_PROOFS) {
+        break;
+      }
+      proofs.addAll(Arrays.asList(first));
+      if (first.length == MAX_PROOFS_PER_ALLOWANCE) {
+        proofs.addAll(listFurtherProofs(first[0].allowance()));
+      }
+    }
+    return new ListEvidence.Result(proofs);
+  }
+
+  private List<Evidence> listFurtherProofs(AllowanceTerms terms) {
+    long wallet = terms.wallet().value();
+    List<Evidence> proofs = new ArrayList<>();
+    // The key without a suffix holds their count.
+    Rows.forEach(
+        rows,
+        Table.FURTHER_FRAUD.createKey(new byte[1], wallet, terms.getLastSerial()),
+        Table.FURTHER_FRAUD.createKey(wallet, terms.getLastSerial() + 1),
+        (key, value) -> proofs.add(Cbor.decode(value, Evidence.class)));
+    proofs.sort(Comparator.comparingLong(Evidence::timeMillis));
+    return proofs;
   }
 }

@@ -132,7 +132,9 @@ enum Table {
   FIRST_POSTED_SERIAL(70),
   /** Archive index: the start of one of the {@link TimeRuns}, with the shard's time before it. */
   TIME_RUN(71),
-  /** Wallet, last serial: the number of frauds beyond its evidence. With a digest: one of them. */
+  /**
+   * Wallet, last serial: the number of frauds beyond its evidence. With a payment id: its proof.
+   */
   FURTHER_FRAUD(72),
   /** No fields: the state of the {@link ExpiryHold}. */
   EXPIRY_HOLD(21);

@@ -245,16 +245,30 @@ class SettlementTest {
   }
 
   @Test
-  void decide_manyConflicts_keepsBoundedEvidenceAndBlocksTheWallet() {
+  void decide_manyConflicts_keepsEachProofOnceAndBlocksTheWallet() {
     for (int nonce = 1; nonce <= 20; nonce++) {
+      shard.settle(first.withField(NONCE_OFFSET, nonce));
       shard.settle(first.withField(NONCE_OFFSET, nonce));
     }
 
     List<Evidence> evidence = shard.call(new ListEvidence(payer, 0, 10)).evidence();
-    assertThat(evidence).hasSize(FraudEvidence.MAX_PROOFS_PER_ALLOWANCE);
+    assertThat(evidence).hasSize(20);
+    assertThat(first.bytes()).startsWith(evidence.get(19).recordedPayment());
     assertThat(first.bytes()).startsWith(evidence.get(0).recordedPayment());
     shard.assertRefused(shard.createIssue(payer, 1), RefusalCode.WALLET_BLOCKED);
     assertThat(shard.settle(createNext(first, 1, 1)).outcome()).isEqualTo(SETTLED);
+  }
+
+  @Test
+  void listEvidence_endlessConflicts_isBoundedAndEndsThePageAfterThatAllowance() {
+    AllowanceTerms later = shard.issueAllowance(payer, 1);
+    shard.settle(TestPayment.create(later, 0, payee, 2));
+    for (int nonce = 1; nonce <= 4_200; nonce++) {
+      shard.settle(first.withField(NONCE_OFFSET, nonce));
+    }
+
+    assertThat(shard.call(new ListEvidence(payer, 0, 10)).evidence()).hasSize(4_104);
+    assertThat(shard.call(new ListEvidence(payer, later.firstSerial(), 10)).evidence()).hasSize(1);
   }
 
   @Test

@@ -1,10 +1,16 @@
 package org.offpay.gateway.banking;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.offpay.api.fraud.FraudProof;
 import org.offpay.api.fraud.FraudProofPage;
@@ -19,6 +25,7 @@ import org.offpay.ledger.api.query.ListPayments;
 import org.offpay.ledger.api.query.ListRestoreClaims;
 import org.offpay.protocol.Allowance;
 import org.offpay.protocol.Outcome;
+import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.WalletId;
 import org.offpay.transport.Futures;
@@ -30,7 +37,13 @@ public final class FraudProofs {
   /** A page ends before its proofs could hold more payments, but has at least one allowance. */
   private static final int MAX_PAYMENTS_PER_PAGE = 16_384;
 
+  /** A page ends within its only allowance before that could hold more payments. */
+  private static final int MAX_PAYMENTS_PER_ALLOWANCE_PAGE = 32_768;
+
   private final BankContext bank;
+
+  /** The evidence of one page, and where the next page starts. */
+  record EvidencePage(List<Evidence> evidence, WalletId nextWallet, long nextSerial) {}
 
   FraudProofs(BankContext bank) {
     this.bank = bank;
@@ -44,12 +57,61 @@ public final class FraudProofs {
         .thenCompose(
             shardCount ->
                 findEvidence(new ListEvidence(fromWallet, fromSerial, allowanceLimit), shardCount))
-        .thenApply(evidence -> hasOtherPayments ? limitPayments(evidence) : evidence)
         .thenCompose(
-            evidence ->
-                Futures.collectResults(
-                    evidence.stream().map(item -> completeProof(item, hasOtherPayments)).toList()))
-        .thenApply(FraudProofs::createPage);
+            evidence -> {
+              if (evidence.isEmpty()) {
+                return completedFuture(new FraudProofPage(List.of(), null, 0));
+              }
+              WalletId firstWallet = evidence.get(0).allowance().wallet();
+              EvidencePage page =
+                  hasOtherPayments
+                      ? selectPage(evidence, firstWallet.equals(fromWallet) ? fromSerial : 0)
+                      : createWholePage(evidence);
+              return Futures.collectResults(
+                      page.evidence().stream()
+                          .map(item -> completeProof(item, hasOtherPayments))
+                          .toList())
+                  .thenApply(
+                      proofs -> new FraudProofPage(proofs, page.nextWallet(), page.nextSerial()));
+            });
+  }
+
+  /** Divides by serial an allowance whose overspends repeat too many payments for one page. */
+  static EvidencePage selectPage(List<Evidence> evidence, long fromSerial) {
+    EvidencePage whole = createWholePage(limitPayments(evidence));
+    if (whole.evidence().stream().mapToInt(FraudProofs::countOtherPayments).sum()
+        <= MAX_PAYMENTS_PER_ALLOWANCE_PAGE) {
+      return whole;
+    }
+    SortedMap<Long, List<Evidence>> bySerial =
+        whole.evidence().stream()
+            .collect(
+                groupingBy(
+                    item ->
+                        ByteBuffer.wrap(item.rejectedPayment())
+                            .getLong(PaymentLayout.SERIAL_OFFSET),
+                    TreeMap::new,
+                    toList()));
+    List<Evidence> selected = new ArrayList<>();
+    int paymentCount = 0;
+    for (Map.Entry<Long, List<Evidence>> serial : bySerial.tailMap(fromSerial).entrySet()) {
+      paymentCount += serial.getValue().stream().mapToInt(FraudProofs::countOtherPayments).sum();
+      if (paymentCount > MAX_PAYMENTS_PER_ALLOWANCE_PAGE && !selected.isEmpty()) {
+        return new EvidencePage(selected, whole.nextWallet(), serial.getKey());
+      }
+      selected.addAll(serial.getValue());
+    }
+    return new EvidencePage(selected, whole.nextWallet(), whole.nextSerial());
+  }
+
+  private static EvidencePage createWholePage(List<Evidence> evidence) {
+    AllowanceTerms last = evidence.get(evidence.size() - 1).allowance();
+    return new EvidencePage(evidence, last.wallet(), last.getLastSerial() + 1);
+  }
+
+  /** Returns an upper bound. */
+  private static int countOtherPayments(Evidence evidence) {
+    return evidence.recordedPayment() == null ? evidence.allowance().serialCount() : 1;
   }
 
   static List<Evidence> limitPayments(List<Evidence> evidence) {
@@ -61,7 +123,7 @@ public final class FraudProofs {
           terms.allowanceId(), evidence.get(allowanceStart).allowance().allowanceId())) {
         allowanceStart = index;
       }
-      paymentCount += evidence.get(index).recordedPayment() == null ? terms.serialCount() : 1;
+      paymentCount += countOtherPayments(evidence.get(index));
       if (paymentCount > MAX_PAYMENTS_PER_PAGE && allowanceStart > 0) {
         return evidence.subList(0, allowanceStart);
       }
@@ -155,13 +217,5 @@ public final class FraudProofs {
                       claims.get(claims.size() - 1).decodePayment().serial() + 1,
                       payments);
             });
-  }
-
-  private static FraudProofPage createPage(List<FraudProof> proofs) {
-    if (proofs.isEmpty()) {
-      return new FraudProofPage(proofs, null, 0);
-    }
-    Allowance last = proofs.get(proofs.size() - 1).allowance().allowance();
-    return new FraudProofPage(proofs, last.wallet(), last.firstSerial() + last.serialCount());
   }
 }

@@ -2,14 +2,17 @@ package org.offpay.gateway.banking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.Evidence;
 import org.offpay.protocol.Outcome;
+import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.WalletId;
 
 class FraudProofsTest {
@@ -37,5 +40,27 @@ class FraudProofsTest {
     }
 
     assertThat(FraudProofs.limitPayments(evidence)).hasSize(8 * expectedAllowanceCount);
+  }
+
+  @Test
+  void selectPage_hundredOverspendsOfOneLargeAllowance_listsEachOnceInBoundedPages() {
+    AllowanceTerms terms =
+        new AllowanceTerms(new WalletId(1), new byte[1], new byte[0], 1, 1, 500, 4_096, 0, 0, 0, 1);
+    List<Evidence> evidence = new ArrayList<>();
+    for (long serial = 600; serial > 500; serial--) {
+      byte[] payment = new byte[PaymentLayout.BODY_LENGTH];
+      ByteBuffer.wrap(payment).putLong(PaymentLayout.SERIAL_OFFSET, serial);
+      evidence.add(new Evidence(Outcome.OVERSPEND, 0, terms, payment, null));
+    }
+
+    List<Evidence> listed = new ArrayList<>();
+    for (long fromSerial = 0; fromSerial <= terms.getLastSerial(); ) {
+      FraudProofs.EvidencePage page = FraudProofs.selectPage(evidence, fromSerial);
+      assertThat(page.evidence()).hasSizeBetween(1, 8);
+      listed.addAll(page.evidence());
+      fromSerial = page.nextSerial();
+    }
+
+    assertThat(listed).containsExactlyInAnyOrderElementsOf(evidence);
   }
 }

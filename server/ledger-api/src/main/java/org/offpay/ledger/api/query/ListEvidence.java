@@ -8,7 +8,8 @@ import org.offpay.protocol.WalletId;
 /**
  * Lists a shard's fraud evidence in order of wallet and serial, for up to {@code allowanceLimit}
  * allowances. It starts at the allowance of {@code fromWallet} whose range ends at or after {@code
- * fromSerial}, and continues into later wallets.
+ * fromSerial}, and continues into later wallets. It may end earlier, after a whole allowance, once
+ * it has more proofs than {@link #MAX_ALLOWANCE_LIMIT}.
  */
 public record ListEvidence(WalletId fromWallet, long fromSerial, int allowanceLimit)
     implements Query<ListEvidence.Result> {
