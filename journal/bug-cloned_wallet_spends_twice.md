@@ -1,14 +1,29 @@
-# A cloned or wholly restored wallet spends twice
+# A cloned or wholly restored wallet spends twice (open)
 
 `cloned_wallet_spends_twice`. Found by an independent model, reading the manual and journal of 0.6.0.
 
 **Symptom.** Two offline sellers accept one serial. The second is rejected at the bank, and the payer is blocked.
 
-**Why it stays open.** Each seller sees exactly the messages of an execution in which the other sale never happened, so any seller who
-accepts honest payments accepts this one. Likewise a store that is restored with its counter equals one that never paid. Only
-tamper-resistant hardware separates these cases. A store without its counter could refuse to pay, but that would lock the money of every
-wallet that moved to another machine or has no counter. The bank's highest decided serial would catch a few more restores after a
-synchronization; it needs a new sync message, and was not attempted. [A counter that is ahead](bug-declined_payment_hides_store_restore.md)
-is handled.
+**Proof that no fix exists.** Take a wallet in state S, and sellers A and B with no link to each other or to the bank. In one execution, the wallet pays only B from S, and B must accept,
+or no offline payment works. In another, S is copied, the original pays A everything, and the copy pays B. The copy and B have the same states and messages as in the first
+execution, so B accepts, whatever the protocol. The same holds for A. So the copy cannot tell that it is one, and neither can a seller. Only hardware that
+prevents the copy breaks the premise. A store that arrives without its counter knows that it was moved, but not whether its original paid. Refusing to pay would lock the money of every
+honest move until the upload deadline, and would not stop a clone, which copies the counter too. That store does refuse to unload.
 
-**Test.** The expected failure `cloned_wallet_spends_twice` in `tools/known-issues`.
+**What is fixed.** A wallet stops spending whenever anything that it can reach shows a forgotten payment:
+
+| Evidence | Since |
+|---|---|
+| The bank's count or sum for the allowance exceeds the store's | 0.6.0 |
+| [The signing counter is ahead](bug-declined_payment_hides_store_restore.md) | 0.7.0 |
+| The statement has a serial that the store has not used | 0.7.0 |
+
+The last row closes `declined_payment_hides_whole_restore`, which a model found while checking this proof. With one declined payment in the backup, the bank's count and sum were no larger than
+the store's. Both wallets listed the forgotten purchase from the statement, and still reused its serial. We had believed that this needs the bank's highest serial in a new sync message, but a wallet with a declined
+payment reads the statement in every synchronization anyway. The Java wallet now also reads it before a load or an unload, which sign payments. If a shard is down, these go on without it.
+For the sellers, the bank keeps [each proof](bug-ninth_fraud_leaves_no_proof.md), puts the allowance on the deny list, and can compensate them.
+
+**Test.** The expected failure `cloned_wallet_spends_twice` in `tools/known-issues`. `UnloadingTest.onlineCall_restoredWithItsCounterAndADeclinedPayment_*` and
+`synchronizeWallet_restoredWithItsCounterAndADeclinedPayment_*` in `online.test.js` failed without the last row.
+
+**Cost.** While a declined payment can still settle, a Java wallet's load or unload makes one more request. If any shard is down, that request lasts for the client's retry timeout.

@@ -8,7 +8,7 @@
 The web wallet even deleted such a counter.
 
 **Fix.** In both wallets, a counter that is ahead ends spending from the allowances then held. A store that is restored without its counter,
-or with it, is still [a clone](bug-cloned_wallet_spends_twice.md).
+or with it, is [a clone](bug-cloned_wallet_spends_twice.md) until the bank has one of the forgotten payments.
 
 **Test.** `UnloadingTest.payRequest_counterAheadOfStore_reusesNoSerial`, and `unloadAllowances_restoredDatabase_throwsAndCannotCatchUp` in
 `online.test.js`, which formerly required the reuse. Both failed before the fix. The cheating wallet of the JavaScript tests now deletes its

@@ -3,10 +3,12 @@ import { test } from "node:test";
 import { enrolWallet, removeWallet } from "#web-wallet/wallet/enrolment.js";
 import { queueLoad } from "#web-wallet/wallet/loads.js";
 import { synchronizeWallet, unloadAllowances } from "#web-wallet/wallet/online.js";
-import { payRequest } from "#web-wallet/wallet/payer.js";
+import { acceptPayment } from "#web-wallet/wallet/payee.js";
+import { confirmPayment, payRequest } from "#web-wallet/wallet/payer.js";
 import { listRefunds, queueRefund } from "#web-wallet/wallet/refunds.js";
 import { listPackets } from "#web-wallet/wallet/relay.js";
 import { cancelRequest, requestPayment } from "#web-wallet/wallet/requests.js";
+import { writeCounter } from "#web-wallet/wallet/serial-counter.js";
 import { SyncScheduler } from "#web-wallet/wallet/sync-scheduler.js";
 import { HOUR_MILLIS, OPENING_BALANCE } from "./fake-ledger.js";
 import { requireValue } from "./fixtures.js";
@@ -267,6 +269,27 @@ test("synchronizeWallet_restoresOfDatabaseAndBankLoseAPayment_showsTheBanksEscro
   await synchronizeWallet(payer);
 
   assert.equal(await readSpentAmount(), 0);
+});
+
+test("synchronizeWallet_restoredWithItsCounterAndADeclinedPayment_stopsSpending", async () => {
+  const { payer, payee } = await startMarket();
+  const request = await requestPayment(payee, 100);
+  const { reply } = await payRequest(payer, request);
+  await cancelRequest(payee, request.requestId);
+  await confirmPayment(payer, (await acceptPayment(payee, requireValue(reply))).acknowledgement);
+  const allowance = requireValue((await payer.database.getAll("allowances"))[0]);
+  const { paymentId } = await payRequest(payer, await requestPayment(payee, 40));
+  await synchronizeWallet(payer);
+  const account = { ...(await payer.requireSetting("account")), statementCursor: undefined };
+
+  await payer.commitChanges({ account }, (transaction) => [
+    transaction.objectStore("allowances").put(allowance),
+    transaction.objectStore("payments").delete(paymentId),
+  ]);
+  writeCounter(allowance);
+  await synchronizeWallet(payer);
+
+  assert.equal(await getSpendableAmount(payer), 0);
 });
 
 test("synchronizeWallet_databaseRestoredWithAQueuedLoad_doesNotRepeatIt", async () => {

@@ -164,10 +164,32 @@ async function applyPage(
     });
     records.set(record.paymentId, await applyRefunds(store, record, refunds));
   }
+  const outdated = await listOutdatedAllowances(store, entries);
   await store.commitChanges({ account }, (transaction) => [
+    ...outdated.map((record) =>
+      transaction.objectStore("allowances").put({ ...record, isSpendable: false }),
+    ),
     ...refunds.map((refund) => transaction.objectStore("refunds").put(refund)),
     ...[...records.values()].map((record) => transaction.objectStore("payments").put(record)),
   ]);
+}
+
+/**
+ * Returns the allowances of which `entries` have a serial that this database has not used. The status
+ * shows only sums, in which a declined payment can hide a forgotten one.
+ * @param {Store} store
+ * @param {StatementEntry[]} entries
+ */
+async function listOutdatedAllowances(store, entries) {
+  const payments = entries.flatMap(({ signed_payment }) =>
+    signed_payment ? [decodeValue(PAYMENT, decodeHex(signed_payment))] : [],
+  );
+  return (await store.database.getAll("allowances")).filter(({ allowance, usedSerialCount }) =>
+    payments.some(
+      ({ allowanceId, serial }) =>
+        allowanceId === allowance.allowanceId && serial >= allowance.firstSerial + usedSerialCount,
+    ),
+  );
 }
 
 /**

@@ -202,6 +202,7 @@ public final class OnlineWallet {
     // First, because a resumed load signs unloads, and a revocation reopens settled ones.
     List<PaymentRecord> unloads = new ArrayList<>(uploader.listPendingUnloads());
     writes.resumeAfterStatus();
+    readForgottenPayments();
     askBank(Goal.LOAD).requireAnswer();
     unloads.addAll(
         new RestoreGuard(device)
@@ -378,7 +379,22 @@ public final class OnlineWallet {
   }
 
   private Balance readFunds() throws IOException {
+    readForgottenPayments();
     return askBank(Goal.LOAD).requireBalance();
+  }
+
+  /** Beside a declined payment, only the statement shows that an unload would reuse a serial. */
+  private void readForgottenPayments() throws IOException {
+    if (device.hasSigningCounter()
+        && device
+            .store()
+            .runTransaction(rows -> new StoredVersions(device, rows).hasPaymentWithoutOutcome())) {
+      try {
+        askBank(Goal.EVERYTHING);
+      } catch (ApiException ignored) {
+        // The statement needs every shard, and a load only the wallet's own.
+      }
+    }
   }
 
   private IssuedAllowance sendLoad(LoadRequest request, Balance earlierFunds) throws IOException {

@@ -51,6 +51,7 @@ record StatementReconciler(Device device, StoreTransaction rows) {
     PaymentHistory history = new PaymentHistory(rows);
     Optional<PaymentRecord> stored = history.findBySubject(payment.payment().computeId());
     if (!stored.isPresent()) {
+      stopSpendingIfSerialIsUnused(payment.payment());
       Optional<PaymentRecord> sale = new Payee(device, rows).storeStatementPayment(payment);
       // Each shard has its own order, so a refund can precede its payment.
       long refundedTotal =
@@ -60,6 +61,15 @@ record StatementReconciler(Device device, StoreTransaction rows) {
     }
     PaymentRecord updated = history.putPayment(stored.get().withStatementEntry());
     return updated.state() == stored.get().state() ? Optional.empty() : Optional.of(updated);
+  }
+
+  /** The status shows only sums, in which a declined payment can hide a forgotten one. */
+  private void stopSpendingIfSerialIsUnused(Payment payment) {
+    Schema.ALLOWANCES
+        .find(rows, payment.allowanceId())
+        .filter(record -> payment.serial() >= record.getNextSerial())
+        .ifPresent(
+            record -> Schema.ALLOWANCES.put(rows, payment.allowanceId(), record.withoutSpending()));
   }
 
   /** A store that was restored or reset lacks some of what its key has signed or requested. */

@@ -112,7 +112,7 @@ record StoredVersions(Device device, StoreTransaction rows) {
   }
 
   /** Looks for one that the phone does not upload, and that can still settle. */
-  private boolean hasPaymentWithoutOutcome() {
+  boolean hasPaymentWithoutOutcome() {
     Set<PaymentState> states = Set.of(PaymentState.DECLINED, PaymentState.UNRESOLVED);
     if (states.stream().noneMatch(state -> Schema.SENT_TOTALS.find(rows, state).isPresent())) {
       return false;

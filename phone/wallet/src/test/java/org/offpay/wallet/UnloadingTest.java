@@ -103,6 +103,34 @@ class UnloadingTest {
     assertThat(restored.wallet.getSummary().sent().settled()).isEqualTo(100);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"synchronize", "unload", "load"})
+  void onlineCall_restoredWithItsCounterAndADeclinedPayment_reusesNoSerial(String call)
+      throws IOException {
+    payer.loadAmount(600);
+    payee.wallet.setPayerLimit(50);
+    assertThat(payer.payAmount(payee, 100).getStatus())
+        .isEqualTo(AcceptanceStatus.PAYER_LIMIT_EXCEEDED);
+    TestPhone restored =
+        TestPhone.createWithCounter(
+            bank, "Payer", ((MemoryWalletStore) payer.device.store()).copyStore());
+    restored.device.signingCounter().writeCount(1);
+    payer.payAmount(payee, 40);
+    payee.online.synchronize();
+
+    switch (call) {
+      case "synchronize" -> restored.online.synchronize();
+      case "unload" -> restored.online.unloadAllowances();
+      default -> restored.loadAmount(70);
+    }
+
+    assertThat(restored.wallet.getSummary().computeSpendableAmount())
+        .isEqualTo(call.equals("load") ? 70 : 0);
+    assertThat(restored.wallet.listPayments(Long.MAX_VALUE, 9))
+        .extracting(PaymentRecord::direction)
+        .containsOnly(Direction.SENT);
+  }
+
   @Test
   void loadAllowance_sameReferenceBetweenItsTransactions_loadsOnce() throws IOException {
     AllowanceRequest request = AllowanceRequest.of(10);
