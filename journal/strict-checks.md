@@ -28,6 +28,8 @@ Known bug 26. An independent model, reading the checkers, found that the benchma
 - The Python client had taken bytes in the spool for `pending`. It now requires `pending` where a node is reachable, and forbids it where none is.
 - An independent model, reading the diffs, found four more. `run_overload.py` ignored the benchmark's exit status; it now tolerates only the late arrival of a receipt. It took the mean rate for the capacity, and now takes the best 5 s.
   Attempts in the last 2 s before a deadline started no timeout, and `expiry_hold` covered them with any outcome; both now go by the deadline itself. The Python clusters had been limited to the C1 compiler and restored with the old spools, and are as in 0.6.0 again.
+- A second reading found that the late arrivals still hid the benchmark's other violations of check 1: they shared its 20 messages and its total, and a late receipt's decision time was not checked. Both are separate now.
+  `expiry_hold` still covered a gateway's fault at any time after the deadline; the fault must now begin within 30 s of uptime. A client cannot see the hold itself.
 
 ## Tests
 

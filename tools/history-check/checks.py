@@ -63,9 +63,11 @@ def check_settlement_time(model: LedgerModel) -> Iterator[str]:
     for upload in model.history.uploads:
         if upload.outcome and upload.end_us - upload.start_us > SETTLEMENT_TIMEOUT_US:
             shards = model.find_shards(upload.payment_id if upload.intact else None)
-            is_late = is_late_and_undecided(model, upload)
+            expired_allowance_id = None
+            if upload.payment_id and is_late_and_undecided(model, upload):
+                expired_allowance_id = model.history.payments_by_id[upload.payment_id].allowance_id
             if upload.end_us > model.conditions.compute_settlement_deadline(
-                upload.start_us, shards, is_late
+                upload.start_us, shards, expired_allowance_id
             ):
                 yield f"the verdict took {upload.end_us - upload.start_us} us: {upload}"
 

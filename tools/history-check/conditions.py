@@ -130,13 +130,19 @@ class Conditions:
         return self.get_upload_deadline(allowance_id) + DEADLINE_TOLERANCE_US
 
     def compute_settlement_deadline(
-        self, sent_us: float, shards: frozenset[int], is_late: bool
+        self, sent_us: float, shards: frozenset[int], expired_allowance_id: str | None
     ) -> float:
         """Returns when a client that can turn to any gateway must have its verdict.
 
-        A late packet gets none while a gateway that may have a timely copy is down.
+        A late packet, which has expired_allowance_id, gets none while a gateway that may have a
+        timely copy is down. After 30 s without a fault, every timely copy has been decided.
         """
-        downtimes = self.list_downtimes(shards, ANY_GATEWAY if is_late else "", False)
+        downtimes = self.list_downtimes(shards, "", False)
+        if expired_allowance_id:
+            holds = self.list_downtimes(shards, ANY_GATEWAY, False)
+            expiry_us = self.compute_latest_expiry(expired_allowance_id)
+            hold_end_us = add_uptime(expiry_us, SETTLEMENT_TIMEOUT_US, holds)
+            downtimes = [item for item in holds if item[0] < hold_end_us or item in downtimes]
         return add_uptime(sent_us, SETTLEMENT_TIMEOUT_US, downtimes)
 
     def compute_decision_deadline(self, delivery: Delivery, shards: frozenset[int]) -> float:

@@ -27,7 +27,7 @@ MAX_WORK_S = 100
 TAIL_DURATION_S = 10
 # Refusals delay the return of a phone. The history check times the decisions themselves.
 LATE_ARRIVAL_PATTERN = re.compile(
-    r"check 1: (.* got its receipt [\d.]+ s after delivery|\d+ violations in total)"
+    r"check 1: (.* got its receipt [\d.]+ s after delivery|\d+ late receipts in total)"
 )
 GATEWAY_ACTIONS = ("kill", "pause", "wipe")
 
@@ -105,10 +105,14 @@ def has_only_late_arrivals(report: dict[str, Any]) -> bool:
 def run_overload(scenario: Scenario, distribution: Path, directory: Path) -> bool:
     """Returns whether both checkers passed, apart from the late arrival of receipts."""
     bench_status, check_status = record_and_check(scenario, distribution, directory, "--overload")
-    return check_status == 0 and (
-        bench_status == 0
-        or has_only_late_arrivals(json.loads((directory / "report.json").read_text()))
-    )
+    if check_status or not bench_status:
+        return check_status == 0
+    report = json.loads((directory / "report.json").read_text())
+    if is_tolerated := has_only_late_arrivals(report):
+        violations = report["violations"]
+        has_total = violations[-1].endswith("in total")
+        print("tolerated:", violations[-1] if has_total else f"{len(violations)} late receipts")
+    return is_tolerated
 
 
 def main() -> int:

@@ -212,6 +212,16 @@ class ChecksTest(unittest.TestCase):
         upload["start_us"] = convert_to_us(7)
         self.assert_violations("P2 settlement time")
 
+    def test_p2_a_gateway_that_stops_long_after_the_deadline_holds_no_expiry(self) -> None:
+        self.release_escrow()
+        self.add_payment("late", 1, 10, "expired", 45)["end_us"] = convert_to_us(80)
+        faults = (create_fault("gateway-1", "kill", 41, 75),)
+        self.conditions = replace(self.conditions, faults=faults)
+        self.assert_excused(Excuse.EXPIRY_HOLD)
+        faults = (create_fault("gateway-1", "kill", 43, 75),)
+        self.conditions = replace(self.conditions, faults=faults)
+        self.assert_violations("P2 settlement time")
+
     def test_p2_a_payment_that_its_first_copy_settles_waits_for_no_gateway(self) -> None:
         self.release_escrow()
         self.upload.update(start_us=convert_to_us(9), end_us=convert_to_us(55))

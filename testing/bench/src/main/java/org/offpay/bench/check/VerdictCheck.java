@@ -65,17 +65,21 @@ final class VerdictCheck {
   private void checkSettlementTime(int payment, long decisionMicros) {
     long deliveryMicros = results.getFirstAwaitedDeliveryMicros(payment);
     long verdictMicros = results.getFirstVerdictMicros(payment);
-    if (verdictMicros > computeSettlementDeadline(payment, deliveryMicros)) {
+    boolean isReceiptLate = verdictMicros > computeSettlementDeadline(payment, deliveryMicros);
+    if (isReceiptLate) {
       double seconds = HistoryClock.toSeconds(verdictMicros - deliveryMicros);
-      report(Check.SETTLEMENT, payment, "got its receipt " + seconds + " s after delivery");
-    } else if (decisionMicros > results.getDecisionDeadlineMicros(payment)) {
+      report(Check.RECEIPT_ARRIVAL, payment, "got its receipt " + seconds + " s after delivery");
+    }
+    if (decisionMicros > results.getDecisionDeadlineMicros(payment)) {
       double seconds =
           HistoryClock.toSeconds(decisionMicros - results.getFirstRetentionMicros(payment));
       report(Check.SETTLEMENT, payment, "was decided " + seconds + " s after delivery");
-    } else if (verdictMicros - deliveryMicros > SETTLEMENT_TIMEOUT_MICROS) {
-      violations.countExcuse(Excuse.OUTAGE);
-    } else if (decisionMicros - results.getFirstSendMicros(payment) > SETTLEMENT_TIMEOUT_MICROS) {
-      violations.countExcuse(classifyDelay(payment, decisionMicros));
+    } else if (!isReceiptLate) {
+      if (verdictMicros - deliveryMicros > SETTLEMENT_TIMEOUT_MICROS) {
+        violations.countExcuse(Excuse.OUTAGE);
+      } else if (decisionMicros - results.getFirstSendMicros(payment) > SETTLEMENT_TIMEOUT_MICROS) {
+        violations.countExcuse(classifyDelay(payment, decisionMicros));
+      }
     }
   }
 

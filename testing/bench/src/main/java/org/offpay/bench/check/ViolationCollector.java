@@ -44,7 +44,8 @@ public final class ViolationCollector {
     counts.forEach(
         (check, count) -> {
           if (count > MAX_MESSAGES_PER_CHECK) {
-            allMessages.add(formatMessage(check, count + " violations in total"));
+            String noun = check == Check.RECEIPT_ARRIVAL ? "late receipts" : "violations";
+            allMessages.add(formatMessage(check, count + " " + noun + " in total"));
           }
         });
     return allMessages;

@@ -92,6 +92,32 @@ class HistoryCheckerTest {
         .isNotEmpty();
   }
 
+  /** An overload run tolerates late arrivals, so they must hide no other violation of check 1. */
+  @Test
+  void checkHistory_lateReceiptsOfLateDecisions_areReportedAndCountedSeparately() {
+    SimulatedRun run =
+        new SimulatedRun(WORKLOAD) {
+          @Override
+          protected long getLatencyMicros() {
+            return 31_000_000;
+          }
+
+          @Override
+          protected Verdict answerUpload(int payment, int upload) {
+            Verdict verdict = super.answerUpload(payment, upload);
+            long decisionMillis = END_MICROS / 1000 + 31_000;
+            return new Verdict(
+                verdict.subject(), verdict.outcome(), decisionMillis, 1, VALID_SIGNATURE);
+          }
+        };
+
+    assertThat(run.findViolations())
+        .anyMatch(text -> text.contains("got its receipt"))
+        .anyMatch(text -> text.matches("check 1: \\d+ late receipts in total"))
+        .anyMatch(text -> text.contains("was decided"))
+        .anyMatch(text -> text.matches("check 1: \\d+ violations in total"));
+  }
+
   /** A hang-up reaches gateway 0 at second 0, and its payment is decided at second 50. */
   @ParameterizedTest
   @CsvSource({
