@@ -15,7 +15,15 @@ original had used, and was blocked. Now the allowance of a load that was unanswe
 `UnloadingTest.synchronize_unansweredMergeInAStoreOnAnotherPhone_signsNothing` and `synchronizeWallet_sentMergeInABrowserWithoutItsCounters_signsNothing` show it.
 That missed a browser profile, or a store, that is restored together with its counter. So the wallets also unload nothing from the new allowance if the
 bank has seen more under a replaced one than they have, and neither spend nor unload one under which the bank has seen any payment
-(`*RestoredWithItsCounter*_signsNothing`). The load then takes its whole ceiling, as it does if a replaced allowance is released or lost.
+(`*RestoredWithItsCounter*_signsNothing`). The load then takes its whole ceiling.
+
+**Two gaps of that repair.** Another independent model, testing it, found both.
+
+- `resumed_load_takes_claimed_money`, `resumed_load_takes_released_remainder`: a replaced allowance that was released, or lost in a restore of the bank, also passed for
+  the sign of a copy. `load 5` took 405.00 again, and a seller's claim then lacked funds. The wallets now mark the unanswered load when the bank shows a payment that they have
+  forgotten, and infer nothing from a missing row. The scenario "a load that is resumed after the release of what it replaces" failed in both before.
+- `restored_merge_unloads_twice_after_decline`: a restored store unloaded the replaced allowances although the new one had paid, which proves that its original had unloaded them. It now stops
+  spending them and signs nothing (`*_restoredMergeWhoseAllowanceHasPaid_*`, which failed in both wallets before). The declined payment that hid the restore is [another fix](bug-cloned_wallet_spends_twice.md).
 
 **Test.** The scenario "a resumed load does not reload what was spent in between". The reproduction took 40500 before, and takes 500.
 

@@ -234,6 +234,38 @@ for (const spentAmount of [100, 1000]) {
   });
 }
 
+test("synchronizeWallet_restoredMergeWhoseAllowanceHasPaid_doesNotUnloadTheReplacedOne", async () => {
+  const { simulation, payer, payee } = await startMarket();
+  simulation.network = LOST_WRITE_ANSWERS;
+  await assert.rejects(loadMoney(payer, 500));
+  const account = await payer.requireSetting("account");
+  const replaced = requireValue((await payer.database.getAll("allowances"))[0]);
+  // The original takes the answer and pays, but its unload does not reach the bank.
+  simulation.network = async (_target, _options, forward) => {
+    if ((await payer.database.count("payments")) > 0) throw new TypeError("connection reset");
+    return forward();
+  };
+  await assert.rejects(synchronizeWallet(payer));
+  simulation.network = RELIABLE_NETWORK;
+  await runSale(payer, payee, 100);
+  await synchronizeWallet(payee);
+
+  await payer.commitChanges({ account }, (transaction) => [
+    transaction.objectStore("allowances").clear(),
+    transaction.objectStore("payments").clear(),
+    transaction.objectStore("allowances").put(replaced),
+  ]);
+  writeCounter(replaced);
+  await synchronizeWallet(payer);
+
+  const records = await payer.database.getAll("payments");
+  assert.deepEqual(
+    records.map(({ direction }) => direction),
+    ["sent"],
+  );
+  assert.equal(await getSpendableAmount(payer), 0);
+});
+
 test("synchronizeWallet_databaseRestoredAfterARelease_listsTheForgottenPurchase", async () => {
   const simulation = await Simulation.start();
   const [payer, payee] = [await simulation.enrolPhone(), await simulation.enrolPhone()];

@@ -6,7 +6,7 @@ import { callWallet } from "./gateway.js";
 import { deleteCounter } from "./serial-counter.js";
 
 /** @import * as api from "../../../types/api.js" */
-/** @import { AllowanceRecord } from "../../../types/schema.js" */
+/** @import { AllowanceRecord, Settings } from "../../../types/schema.js" */
 /** @import { Store } from "./store.js" */
 
 /**
@@ -48,11 +48,13 @@ export function storeUsages(store, usages) {
   return store.runExclusive(async () => {
     /** @type {AllowanceRecord[]} */
     const outdated = [];
+    let isCopy = false;
     for (const { allowance, ...held } of await store.database.getAll("allowances")) {
       const usage = usages.find(({ firstSerial }) => firstSerial === allowance.firstSerial);
       if (!usage) continue;
       const spentAmount = allowance.ceiling - usage.unspentAmount;
       if (usage.decidedCount <= held.usedSerialCount && spentAmount <= held.spentAmount) continue;
+      isCopy ||= held.isSpendable;
       outdated.push({
         allowance,
         usedSerialCount: usage.decidedCount,
@@ -63,10 +65,21 @@ export function storeUsages(store, usages) {
     if (outdated.length === 0) return;
     // The statement has the payments, but its version does not follow the wallet's own.
     const account = { ...(await store.requireSetting("account")), statementVersion: undefined };
-    await store.commitChanges({ account }, (transaction) =>
-      outdated.map((record) => transaction.objectStore("allowances").put(record)),
+    await store.commitChanges(
+      { account: isCopy ? guardSentLoad(account) : account },
+      (transaction) => outdated.map((record) => transaction.objectStore("allowances").put(record)),
     );
   });
+}
+
+/**
+ * Returns the account of a database that has proved to be a copy.
+ * @param {Settings["account"]} account
+ * @returns {Settings["account"]}
+ */
+export function guardSentLoad(account) {
+  const { load } = account;
+  return load?.state === "sent" ? { ...account, load: { ...load, isDatabaseCopy: true } } : account;
 }
 
 /**

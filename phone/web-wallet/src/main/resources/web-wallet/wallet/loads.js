@@ -207,19 +207,23 @@ async function storeAllowance(store, session, sentLoad, issued, isInBalance) {
     const isGuarded =
       sentLoad.mergedAmount === undefined ||
       hasSentLoad(context.account.walletId, sentLoad.requestSequence);
-    if (isGuarded && !isBehindCounter(record)) writeCounter(record);
-    const unloads = await signUnloads(context, merged);
+    const { load } = context.account;
+    // A copy that has had the answer has also unloaded the merged allowances.
+    const isCopy = !isSpendable || (load?.state === "sent" && load.isDatabaseCopy === true);
+    if (isGuarded && !isCopy && !isBehindCounter(record)) writeCounter(record);
+    const unloads = isCopy ? [] : await signUnloads(context, merged);
     // The merged allowances have paid this since the load was sent, and the user did not ask for it.
     const excessAmount = mergedAmount - sumAmounts(unloads, ({ facts }) => facts.payment.amount);
     // Otherwise a copy of this database may have signed under the new allowance too.
-    const isCurrent =
-      merged.length === mergedIds.length &&
-      merged.every((held) => held.isSpendable && matchesCounter(held));
+    const isCurrent = !isCopy && merged.every(matchesCounter);
     const hasExcess =
       isCurrent && excessAmount > 0 && canUnload(context, record) && countFreeSerials(record) > 1;
     if (hasExcess) unloads.push(await signUnload(context, record, excessAmount));
+    const stopped = isCopy ? merged.map((held) => ({ ...held, isSpendable: false })) : [];
     await commitSpendings(store, unloads, settings, (transaction) =>
-      hasExcess ? [] : [transaction.objectStore("allowances").put(record)],
+      (hasExcess ? [] : [record, ...stopped]).map((held) =>
+        transaction.objectStore("allowances").put(held),
+      ),
     );
   });
 }

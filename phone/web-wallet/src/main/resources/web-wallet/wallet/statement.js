@@ -5,6 +5,7 @@ import { decodeValue } from "../protocol/codec.js";
 import { PAYMENT } from "../protocol/messages.js";
 import { computeDeviceId, getDeviceId } from "../protocol/request-id.js";
 import { UNKNOWN_VERSION } from "../protocol/sync.js";
+import { guardSentLoad } from "./allowance-refresh.js";
 import { callWallet } from "./gateway.js";
 import { deriveRecord } from "./payment-record.js";
 import { createPaymentFacts } from "./payments.js";
@@ -165,7 +166,8 @@ async function applyPage(
     records.set(record.paymentId, await applyRefunds(store, record, refunds));
   }
   const outdated = await listOutdatedAllowances(store, entries);
-  await store.commitChanges({ account }, (transaction) => [
+  const settings = { account: outdated.length > 0 ? guardSentLoad(account) : account };
+  await store.commitChanges(settings, (transaction) => [
     ...outdated.map((record) =>
       transaction.objectStore("allowances").put({ ...record, isSpendable: false }),
     ),
@@ -184,11 +186,14 @@ async function listOutdatedAllowances(store, entries) {
   const payments = entries.flatMap(({ signed_payment }) =>
     signed_payment ? [decodeValue(PAYMENT, decodeHex(signed_payment))] : [],
   );
-  return (await store.database.getAll("allowances")).filter(({ allowance, usedSerialCount }) =>
-    payments.some(
-      ({ allowanceId, serial }) =>
-        allowanceId === allowance.allowanceId && serial >= allowance.firstSerial + usedSerialCount,
-    ),
+  return (await store.database.getAll("allowances")).filter(
+    ({ allowance, usedSerialCount, isSpendable }) =>
+      isSpendable &&
+      payments.some(
+        ({ allowanceId, serial }) =>
+          allowanceId === allowance.allowanceId &&
+          serial >= allowance.firstSerial + usedSerialCount,
+      ),
   );
 }
 

@@ -36,6 +36,19 @@ record RestoreGuard(Device device) {
     stopSpendingIfBehind(rows, device.signingCounter().readCount().orElse(0));
   }
 
+  /**
+   * Takes the bank's evidence that this store has forgotten payments. Its original may then have
+   * had the answer to an unanswered load, and signed the same unloads.
+   */
+  static void guardUnansweredLoad(StoreTransaction rows) {
+    if (Schema.UNANSWERED_WRITE
+        .find(rows)
+        .filter(write -> write.operation() instanceof BankWrite.IssueAllowance)
+        .isPresent()) {
+      disableUnloading(rows);
+    }
+  }
+
   private void disableUnloadingIfRestored(StoreTransaction rows) {
     OptionalLong count = device.signingCounter().readCount();
     if (count.isPresent()) {

@@ -67,9 +67,12 @@ record StatementReconciler(Device device, StoreTransaction rows) {
   private void stopSpendingIfSerialIsUnused(Payment payment) {
     Schema.ALLOWANCES
         .find(rows, payment.allowanceId())
-        .filter(record -> payment.serial() >= record.getNextSerial())
+        .filter(record -> record.spendable() && payment.serial() >= record.getNextSerial())
         .ifPresent(
-            record -> Schema.ALLOWANCES.put(rows, payment.allowanceId(), record.withoutSpending()));
+            record -> {
+              Schema.ALLOWANCES.put(rows, payment.allowanceId(), record.withoutSpending());
+              RestoreGuard.guardUnansweredLoad(rows);
+            });
   }
 
   /** A store that was restored or reset lacks some of what its key has signed or requested. */

@@ -229,6 +229,9 @@ record StoredAccount(Device device, StoreTransaction rows) {
       AllowanceRecord record, SignedAllowance resigned, long spentAmount, int decidedCount) {
     AllowanceRecord updated = record.withBankUsage(resigned, spentAmount, decidedCount);
     putAllowance(updated);
+    if (record.spendable() && !updated.spendable()) {
+      RestoreGuard.guardUnansweredLoad(rows);
+    }
     if (!updated.spendable() && decidedCount > 0) {
       // The statement has the forgotten payments, but its version does not follow the wallet's own.
       Schema.STATEMENT_VERSION.delete(rows);

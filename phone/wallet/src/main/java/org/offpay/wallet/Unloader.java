@@ -70,22 +70,17 @@ record Unloader(Device device, StoreTransaction rows) {
    * unloaded from the new allowance, so that the balance falls by the requested amount alone.
    */
   void completeMerge(BankWrite.IssueAllowance load, AllowanceId issuedId) {
-    // Otherwise a copy of this store may have signed under the new allowance too.
-    boolean isStoreCurrent =
-        load.replacedIds().stream()
-            .allMatch(
-                id ->
-                    Schema.ALLOWANCES
-                        .find(rows, id)
-                        .filter(AllowanceRecord::unloadable)
-                        .isPresent());
+    AllowanceRecord issued = Schema.ALLOWANCES.get(rows, issuedId);
+    if (!issued.spendable()) {
+      // It has paid, so a copy of this store has had the answer, and has unloaded these.
+      load.replacedIds().forEach(new EpochRollback(rows)::stopSpending);
+      return;
+    }
     long excessAmount = load.replacedAmount();
     for (PaymentRecord unload : unloadAllowances(load.replacedIds()::contains)) {
       excessAmount -= unload.getPayment().amount();
     }
-    AllowanceRecord issued = Schema.ALLOWANCES.get(rows, issuedId);
-    if (isStoreCurrent
-        && excessAmount > 0
+    if (excessAmount > 0
         && issued.canUnloadAt(estimateTimeMillis())
         && issued.getRemainingPaymentCount() > 1) {
       new Payer(device, rows).payOwnAddress(issued, excessAmount);

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.api.wallet.AllowanceRequest;
+import org.offpay.api.wallet.IssuedAllowance;
 import org.offpay.protocol.crypto.SigningKey;
 import org.offpay.protocol.peer.AcceptanceStatus;
 import org.offpay.wallet.store.FileSigningCounter;
@@ -85,6 +86,35 @@ class UnloadingTest {
     assertThat(restored.wallet.listPayments(Long.MAX_VALUE, 9))
         .extracting(PaymentRecord::state)
         .containsOnly(PaymentState.SETTLED);
+  }
+
+  @Test
+  void synchronize_restoredMergeWhoseAllowanceHasPaid_doesNotUnloadTheReplacedOne()
+      throws IOException {
+    payer.loadAmount(600);
+    bank.setDropsAnswers(true);
+    assertThatThrownBy(() -> payer.loadAmount(90)).isInstanceOf(IOException.class);
+    bank.setDropsAnswers(false);
+    TestPhone restored =
+        TestPhone.createWithCounter(
+            bank, "Payer", ((MemoryWalletStore) payer.device.store()).copyStore());
+    restored.device.signingCounter().writeCount(0);
+    // The original takes the answer and pays, but its unload does not reach the bank.
+    IssuedAllowance issued =
+        bank.listAllowances(payer.wallet.getId()).allowances().get(1).allowance();
+    payer.device.updateStore(
+        rows ->
+            ((BankWrite.IssueAllowance) Schema.UNANSWERED_WRITE.get(rows).operation())
+                .storeAnswer(payer.device, rows, issued));
+    payer.payAmount(payee, 100);
+    payee.online.synchronize();
+
+    restored.online.synchronize();
+
+    assertThat(restored.wallet.listPayments(Long.MAX_VALUE, 9))
+        .extracting(PaymentRecord::direction)
+        .containsExactly(Direction.SENT);
+    assertThat(restored.wallet.getSummary().computeSpendableAmount()).isZero();
   }
 
   @Test
