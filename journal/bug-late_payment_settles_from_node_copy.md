@@ -14,7 +14,7 @@ A feature check then saw late payments settle at a gateway that had just started
 
 **Rejected on paper.** Reporting the copy's time would still admit the gateway's other late packets. A time in each payment needs a request that 0.6.0 nodes cannot parse. The gateway cannot judge alone, because a packet does not hold its deadline.
 
-**What remains.** A packet of unknown age counts as timely: one from the spool of an earlier process (`late_payment_settles_after_gateway_restart`), one received over 5 s before the shard's first answer, and a copy of `unconfirmed`. A time in each spool record would end the first, but release 0.6.0 could not read such a spool. That was not attempted. In an independent overload run, 233 refused payments that were 2 to 4 s late settled after their gateways had been restarted, which fits this cause.
+**What remained.** A packet from the spool of an earlier process had no time, and counted as timely. That was [fixed later](bug-late_payment_settles_after_gateway_restart.md). In an independent overload run, 233 refused payments that were 2 to 4 s late had settled after their gateways were restarted.
 
 **Tests.** `PacketPipelineTest.replayCopies_receivedBeforeAndAfterDeadline_settlesOnlyTheTimelyOne`, `SettlementTest.screenPayments_deadlinePassedSinceLatestEntry_withholdsOnlyNewPayments`. The script failed before with the outage and with the killed leader, and passes now with both and with a restarted gateway.
 

@@ -8,7 +8,7 @@
 | A lost shard that was added again reused feed positions | Only the restore skipped positions | `add-shards` on a restored cluster sends `SetFeedStart` (entry format 5) | `RestoreTest.setFeedStart_*` |
 | Beyond about 235 shards, `cursor` and `until` got 414 | A position has 16 digits after a restore | The bank listener accepts a request line of 40 KiB | `ListenersTest.bankListener_twoCursors*` |
 
-**Open: `long_cursor_exceeds_request_line`.** The public listener keeps 8 KiB, so in a restored cluster of more than about 475 shards, a phone's
-`GET .../statement` gets 414. One run with a cursor of 512 shards showed that. A sync message has its cursor in the body. The limit was not raised, because
-each anonymous connection could then hold more heap than the connection limit allows for. A shorter cursor format, which stored cursors and released
-phones would have to read, was not tried.
+**`long_cursor_exceeds_request_line`.** The public listener had kept 8 KiB, so in a restored cluster of more than about 475 shards, a phone's
+`GET .../statement` got 414. Raising the limit for all would have halved every gateway's connections, because each anonymous one can hold its request line.
+It now grows with the cluster's shards, from 211 on, and the connection limit falls in proportion at the gateway's start; that is the cost. The test is
+`ListenersTest.publicListener_twoCursors*`, whose first request shows the former limit.

@@ -1,7 +1,12 @@
-# Open: very slow reads on every replica delay new payments
+# Very slow reads on every replica delayed new payments
 
 `slow_reads_on_all_replicas`. A model found it while checking the fix of [slow reads on a leader](bug-blocked_reads_stall_leader.md). With 0.3 s for each archive read on all three nodes, a relay uploaded 640 copies of older payments. A new payment was still `pending` after 40 s. That was so with the handover for slow reads, which changed the leader twice, and without it. With 10 ms, a burst of 7,800 copies delayed new payments by at most 9.8 s.
 
 **Cause,** from the code. A call is answered only when all of its copies have been looked up. After 8 s the gateway considers the shard unavailable, and spools every payment until that call has an answer.
 
-**Not attempted.** A leader would have to answer the new payments of a call before its cold copies, which changes the protocol. No member is healthier than another, so no handover helps. The delayed payments stay in the spool.
+**Fix.** A leader starts no further lookup of a call after 1 s, and answers `Decision.DEFERRED` for the rest. The call's new payments are then decided, and the shard stays available. The gateway spools a deferred copy and repeats it,
+so each call makes progress. Only a serial that is already decided needs a lookup, so no payment that could settle is deferred. Calls of 0.6.0 gateways have no such limit.
+
+**Test.** `SettlementTest.findStoredDecisions_*` and `PacketPipelineTest.uploadPackets_shardDefersALookup_*`; neither compiles without the fix. On real servers, the script had a payment `pending` after 35 s before, and passed after.
+
+**Cost.** On such disks an old copy gets `pending` first. Over 8,192 deferred copies fill a shard's replay slots, and then delay the payments that an outage spools behind them.
