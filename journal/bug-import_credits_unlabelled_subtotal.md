@@ -17,4 +17,4 @@ subtotals (`single_row_group_hides_subtotals`). Such a row now counts as a sum, 
 **Test.** `RowAmountsTest.findLinesWithTotals_sumAmongOtherRows_*`.
 
 **Cost and limits.** A few more real files need `--expected-total`. A subtotal of round amounts whose reference looks like the others has the same bytes as a real row,
-so only a control total can find it.
+so only a control total can find it. `import_credits_round_subtotal` shows that.

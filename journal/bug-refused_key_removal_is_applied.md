@@ -17,7 +17,7 @@ on shard 0 would make every write to an added shard depend on it.
 **Test.** `FinalAnswersTest.replaceKey_futureVersion*` and `OperatorCommandsTest.addShards_depositWasRefused*`. The reproduction of the removal failed before the fix and passes now.
 
 **Cost.** One row for each refusal, and two new commands. An API client that named a version before the wallet had it must add `external_reference` to remove that version's key.
-A restore that loses an exclusion and the later registration assigns the excluded id.
+A restore that loses an exclusion and the later registration assigns the excluded id (`restore_assigns_excluded_wallet_id`: 4 of 8 ids changed in one run). It gets the same files and repeated requests with or without the refused write, unless the bank repeats that write first, so no restore is right in both cases.
 
 A new key's first refund without an id can still be taken for the old key's retry. The two are equal in every signed field but the key, and paying twice
 is worse. A `refund_id` separates them.

@@ -46,6 +46,8 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
   private volatile Ledger ledger;
   private volatile ShardState state;
 
+  private volatile long lastAppliedNanos = System.nanoTime();
+
   private boolean isLeader;
   private long currentIndex;
 
@@ -87,6 +89,13 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
     return state;
   }
 
+  /**
+   * Returns how long the shard's time has stood still, at most since this replica began to lead.
+   */
+  long getIdleNanos() {
+    return System.nanoTime() - lastAppliedNanos;
+  }
+
   @Override
   public int getLatestEntryFormat() {
     return LogEntryEncoder.LATEST_FORMAT;
@@ -97,6 +106,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
 
     currentIndex = index;
     long startNanos = System.nanoTime();
+    lastAppliedNanos = startNanos;
     EntryResult result;
     try {
       store.requireHealthy();
@@ -172,6 +182,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
   @Override
   public void onLeaderStart(long term) {
     isLeader = true;
+    lastAppliedNanos = System.nanoTime();
     store.setArchiveCached(true);
     proposer.requestTick();
   }

@@ -79,6 +79,9 @@ public final class ShardReplica implements AutoCloseable {
   /** Bounds how long the new payments of a call wait for the archive reads of its old copies. */
   private static final long LOOKUP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A leader commits an entry every second, and a slow disk delays that by a few. */
+  private static final long MAX_TIME_AGE_NANOS = TimeUnit.SECONDS.toNanos(15);
+
   private static final String EXPORT_ONLY_DETAIL =
       "the shard is export-only after a recovery override: create a backup, and restore it";
 
@@ -212,9 +215,7 @@ public final class ShardReplica implements AutoCloseable {
     }
     if (request instanceof Query<?> query) {
       return serveCall(
-          queryLimit,
-          encoded.length,
-          () -> proposer.submitRead(() -> stateMachine.getLedger().query(query)));
+          queryLimit, encoded.length, () -> proposer.submitRead(() -> executeQuery(query)));
     }
     return serveCall(commandLimit, encoded.length, () -> flushOutbox((FlushOutbox) request));
   }
@@ -225,9 +226,7 @@ public final class ShardReplica implements AutoCloseable {
     return serveCall(
         queryLimit,
         queries.size() * BATCHED_QUERY_BYTES,
-        () ->
-            proposer.submitRead(
-                () -> queries.stream().map(stateMachine.getLedger()::query).toList()));
+        () -> proposer.submitRead(() -> queries.stream().map(this::executeQuery).toList()));
   }
 
   /** Makes the group converge to the replicas and the preferred leader in {@code topology}. */
@@ -350,6 +349,14 @@ public final class ShardReplica implements AutoCloseable {
     return group.isExportOnly()
         ? new EntryTiming(stateMachine.getLedger().getClockState().timeMillis(), List.of())
         : timekeeper.createTiming(majorityTimeMillis);
+  }
+
+  /** Replies carry the shard's time, which stops with the commits, and phones adopt that time. */
+  private Reply executeQuery(Query<?> query) {
+    if (stateMachine.getIdleNanos() > MAX_TIME_AGE_NANOS && !isNeededForBackup(query)) {
+      throw new NotLeaderException(OptionalInt.empty());
+    }
+    return stateMachine.getLedger().query(query);
   }
 
   private static boolean isNeededForBackup(ShardRequest<?> request) {

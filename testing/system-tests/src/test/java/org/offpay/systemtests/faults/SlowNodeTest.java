@@ -11,9 +11,13 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.offpay.admin.ServerId;
+import org.offpay.ledger.api.Limits;
+import org.offpay.ledger.api.query.ReadSyncState;
+import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.localcluster.network.DirectedLink;
 import org.offpay.localcluster.network.NetworkPartition;
+import org.offpay.systemtests.support.TestCluster;
 
 /** Nodes that run, but are slow or can be reached only in part. */
 class SlowNodeTest extends ShardFaultFixture {
@@ -78,6 +82,24 @@ class SlowNodeTest extends ShardFaultFixture {
     cluster.killServer(leader);
 
     test.settlePayment(payer.createPayment(1, payee, 20));
+  }
+
+  /** Phones set their clocks by the time in a read, which stops with the commits. */
+  @Test
+  void allDisksBlocked_walletRead_failsInsteadOfGivingAnOldTime() throws Exception {
+    LedgerClient ledger = cluster.getAdmin().getLedger();
+    ReadSyncState query =
+        new ReadSyncState(payer.wallet().id(), new byte[Limits.PUBLIC_KEY_LENGTH]);
+    assertThat(ledger.callHomeShard(query.wallet(), query).join().timeMillis()).isPositive();
+    for (ServerId node : replicas) {
+      cluster.setSyncDelay(node, Duration.ofMinutes(2));
+    }
+    Thread.sleep(Duration.ofSeconds(20).toMillis());
+
+    assertThat(ledger.callHomeShard(query.wallet(), query))
+        .failsWithin(TestCluster.TIMEOUT)
+        .withThrowableThat()
+        .withMessageContaining("shard " + SHARD);
   }
 
   private void waitUntilAvoided(String cause, String description) {
