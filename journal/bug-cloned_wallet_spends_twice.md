@@ -24,6 +24,6 @@ payment reads the statement in every synchronization anyway. The Java wallet now
 For the sellers, the bank keeps [each proof](bug-ninth_fraud_leaves_no_proof.md), puts the allowance on the deny list, and can compensate them.
 
 **Test.** The expected failure `cloned_wallet_spends_twice` in `tools/known-issues`. `UnloadingTest.onlineCall_restoredWithItsCounterAndADeclinedPayment_*` and
-`synchronizeWallet_restoredWithItsCounterAndADeclinedPayment_*` in `online.test.js` failed without the last row.
+`synchronizeWallet_restoredWithItsCounterAndADeclinedPayment_*` in `restored-database.test.js` failed without the last row.
 
 **Cost.** While a declined payment can still settle, a Java wallet's load or unload makes one more request. If any shard is down, that request lasts for the client's retry timeout.

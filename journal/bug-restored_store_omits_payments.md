@@ -26,7 +26,7 @@ the bank's restore then lost a payment that no phone still had. The phone showed
 the usage of an unspendable allowance to the payments that the phone holds.
 
 **Test.** `OnlineWalletTest.synchronize_restoredStores_listWhatTheyForgot`, and `RandomPhonesTest` with seeds 2, 9 and 13 and 6 histories. The escrow has
-`EpochRecoveryTest.synchronize_restoresOfStoreAndBankLoseAPayment_*` and its counterpart in `online.test.js`, which both fail without the reset.
+`EpochRecoveryTest.synchronize_restoresOfStoreAndBankLoseAPayment_*` and its counterpart in `restored-database.test.js`, which both fail without the reset.
 
 **Cost.** A payer's page with a claim needs one more read. A new Java wallet still omits the payments of an earlier key, which its statement shows.
 

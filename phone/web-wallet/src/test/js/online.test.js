@@ -3,12 +3,10 @@ import { test } from "node:test";
 import { enrolWallet, removeWallet } from "#web-wallet/wallet/enrolment.js";
 import { queueLoad } from "#web-wallet/wallet/loads.js";
 import { synchronizeWallet, unloadAllowances } from "#web-wallet/wallet/online.js";
-import { acceptPayment } from "#web-wallet/wallet/payee.js";
-import { confirmPayment, payRequest } from "#web-wallet/wallet/payer.js";
+import { payRequest } from "#web-wallet/wallet/payer.js";
 import { listRefunds, queueRefund } from "#web-wallet/wallet/refunds.js";
 import { listPackets } from "#web-wallet/wallet/relay.js";
 import { cancelRequest, requestPayment } from "#web-wallet/wallet/requests.js";
-import { writeCounter } from "#web-wallet/wallet/serial-counter.js";
 import { SyncScheduler } from "#web-wallet/wallet/sync-scheduler.js";
 import { HOUR_MILLIS, OPENING_BALANCE } from "./fake-ledger.js";
 import { requireValue } from "./fixtures.js";
@@ -234,38 +232,6 @@ for (const spentAmount of [100, 1000]) {
   });
 }
 
-test("synchronizeWallet_restoredMergeWhoseAllowanceHasPaid_doesNotUnloadTheReplacedOne", async () => {
-  const { simulation, payer, payee } = await startMarket();
-  simulation.network = LOST_WRITE_ANSWERS;
-  await assert.rejects(loadMoney(payer, 500));
-  const account = await payer.requireSetting("account");
-  const replaced = requireValue((await payer.database.getAll("allowances"))[0]);
-  // The original takes the answer and pays, but its unload does not reach the bank.
-  simulation.network = async (_target, _options, forward) => {
-    if ((await payer.database.count("payments")) > 0) throw new TypeError("connection reset");
-    return forward();
-  };
-  await assert.rejects(synchronizeWallet(payer));
-  simulation.network = RELIABLE_NETWORK;
-  await runSale(payer, payee, 100);
-  await synchronizeWallet(payee);
-
-  await payer.commitChanges({ account }, (transaction) => [
-    transaction.objectStore("allowances").clear(),
-    transaction.objectStore("payments").clear(),
-    transaction.objectStore("allowances").put(replaced),
-  ]);
-  writeCounter(replaced);
-  await synchronizeWallet(payer);
-
-  const records = await payer.database.getAll("payments");
-  assert.deepEqual(
-    records.map(({ direction }) => direction),
-    ["sent"],
-  );
-  assert.equal(await getSpendableAmount(payer), 0);
-});
-
 test("synchronizeWallet_databaseRestoredAfterARelease_listsTheForgottenPurchase", async () => {
   const simulation = await Simulation.start();
   const [payer, payee] = [await simulation.enrolPhone(), await simulation.enrolPhone()];
@@ -283,45 +249,6 @@ test("synchronizeWallet_databaseRestoredAfterARelease_listsTheForgottenPurchase"
   await synchronizeWallet(payer);
 
   assert.equal((await computeTotals(payer, "sent")).settled, 100);
-});
-
-test("synchronizeWallet_restoresOfDatabaseAndBankLoseAPayment_showsTheBanksEscrow", async () => {
-  const { simulation, payer, payee } = await startMarket();
-  const restoreBank = simulation.gateway.createBackup();
-  await runSale(payer, payee, 100);
-  await synchronizeWallet(payee);
-  await forgetSpending(payer);
-  await synchronizeWallet(payer);
-  // As if the phone had stored the status, but not the statement.
-  await payer.commitChanges({}, (transaction) => [transaction.objectStore("payments").clear()]);
-  const readSpentAmount = async () => (await payer.database.getAll("allowances"))[0]?.spentAmount;
-  assert.equal(await readSpentAmount(), 100);
-
-  await restoreBank();
-  await synchronizeWallet(payer);
-
-  assert.equal(await readSpentAmount(), 0);
-});
-
-test("synchronizeWallet_restoredWithItsCounterAndADeclinedPayment_stopsSpending", async () => {
-  const { payer, payee } = await startMarket();
-  const request = await requestPayment(payee, 100);
-  const { reply } = await payRequest(payer, request);
-  await cancelRequest(payee, request.requestId);
-  await confirmPayment(payer, (await acceptPayment(payee, requireValue(reply))).acknowledgement);
-  const allowance = requireValue((await payer.database.getAll("allowances"))[0]);
-  const { paymentId } = await payRequest(payer, await requestPayment(payee, 40));
-  await synchronizeWallet(payer);
-  const account = { ...(await payer.requireSetting("account")), statementCursor: undefined };
-
-  await payer.commitChanges({ account }, (transaction) => [
-    transaction.objectStore("allowances").put(allowance),
-    transaction.objectStore("payments").delete(paymentId),
-  ]);
-  writeCounter(allowance);
-  await synchronizeWallet(payer);
-
-  assert.equal(await getSpendableAmount(payer), 0);
 });
 
 test("synchronizeWallet_databaseRestoredWithAQueuedLoad_doesNotRepeatIt", async () => {
