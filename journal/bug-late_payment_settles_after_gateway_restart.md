@@ -15,6 +15,9 @@ each time.
 **Other options.** A time record among the packets would be smaller, but after damage a packet would inherit another's later time, and a
 short packet of format 2 could imitate one. A time in the file's name needs a file for each second.
 
+**A wrong first version** replayed a file in segments of 250 ms. The smaller calls got less of a shard's credit, and the flow-control
+simulation had 297 spooled payments undecided after 25 s. A replay now has a time for each packet.
+
 **Test.** `PacketPipelineTest.replay_restartAfterUploadsBeforeAndAfterDeadline_*` failed with the stored time ignored.
 `SpoolReceiptTimeTest` and `SpoolCodecTest` cover the format, and a file of format 2. The script got `settled` before and `expired` after.
 `replay_shardWithholdsAPacketOfUnknownAge_settlesIt` now restarts the gateway before the upload too, since its packet would otherwise have a

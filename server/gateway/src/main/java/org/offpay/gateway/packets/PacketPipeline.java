@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.budget.WorkClass;
 import org.offpay.gateway.spool.CopiedPacket;
@@ -267,7 +269,9 @@ public final class PacketPipeline implements AutoCloseable {
 
   /** Submits at least one packet that must not be shed, and completes when each has a result. */
   CompletableFuture<Submission> submitReplay(
-      List<byte[]> replayedPackets, long receivedAtNanos, long minReceivedAtMillis) {
+      List<byte[]> replayedPackets,
+      long receivedAtNanos,
+      ToLongFunction<byte[]> minReceivedAtMillis) {
     CompletableFuture<Submission> completion = new CompletableFuture<>();
     Submission replay =
         new Submission(
@@ -315,7 +319,10 @@ public final class PacketPipeline implements AutoCloseable {
       Partition partition,
       List<byte[]> spooledPackets,
       long receivedAtNanos,
-      long minReceivedAtMillis) {
+      ToLongFunction<byte[]> minReceivedAtMillis) {
+    if (spooledPackets.isEmpty()) {
+      return CompletableFuture.completedFuture(spooledPackets);
+    }
     return submitReplay(spooledPackets, receivedAtNanos, minReceivedAtMillis)
         .thenCompose(replay -> moveUndecided(replay, partition));
   }
@@ -332,17 +339,30 @@ public final class PacketPipeline implements AutoCloseable {
         .forEach(
             (awaited, indexes) -> {
               List<byte[]> group = replay.selectPackets(indexes);
-              long minReceivedAtMillis =
-                  Math.max(
-                      replay.spooledMinReceivedAtMillis,
-                      shardTimes.findLowerBoundMillis(awaited, replay.receivedAtNanos));
-              remainders.add(
-                  awaited.equals(source) || awaited.equals(Partition.UNOPENED)
-                      ? CompletableFuture.completedFuture(group)
-                      : spool
-                          .appendPackets(
-                              awaited, group, replay.receivedAtNanos, minReceivedAtMillis, limit)
-                          .thenApply(isDurable -> isDurable ? List.of() : group));
+              if (awaited.equals(source) || awaited.equals(Partition.UNOPENED)) {
+                remainders.add(CompletableFuture.completedFuture(group));
+                return;
+              }
+              long lowerBoundMillis =
+                  shardTimes.findLowerBoundMillis(awaited, replay.receivedAtNanos);
+              group.stream()
+                  .collect(
+                      Collectors.groupingBy(
+                          packet ->
+                              Math.max(
+                                  lowerBoundMillis,
+                                  replay.spooledMinReceivedAtMillis.applyAsLong(packet))))
+                  .forEach(
+                      (minReceivedAtMillis, moved) ->
+                          remainders.add(
+                              spool
+                                  .appendPackets(
+                                      awaited,
+                                      moved,
+                                      replay.receivedAtNanos,
+                                      minReceivedAtMillis,
+                                      limit)
+                                  .thenApply(isDurable -> isDurable ? List.of() : moved)));
             });
     return Futures.collectResults(remainders)
         .thenApply(parts -> parts.stream().flatMap(List::stream).toList());

@@ -47,7 +47,7 @@ final class ShardTimes {
     long minReceivedAtMillis =
         copiedMillis == null
             ? Math.max(
-                task.submission.spooledMinReceivedAtMillis,
+                task.submission.spooledMinReceivedAtMillis.applyAsLong(task.packet),
                 findLowerBoundMillis(shard, task.submission.receivedAtNanos))
             : copiedMillis[task.index];
     return minReceivedAtMillis > uploadDeadlineMillis;

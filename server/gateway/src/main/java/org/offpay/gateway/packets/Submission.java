@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.offpay.gateway.spool.Partition;
 
@@ -29,8 +30,8 @@ final class Submission {
    */
   long @Nullable [] minReceivedAtMillis;
 
-  /** The same bound for all packets of a spool's replay, or 0. Set before they are submitted. */
-  long spooledMinReceivedAtMillis;
+  /** The same bound for each packet of a spool's replay, or 0. Set before they are submitted. */
+  ToLongFunction<byte[]> spooledMinReceivedAtMillis = packet -> 0;
 
   /** Whether some of the packets are also in the spool. */
   volatile boolean isSpooled;

@@ -333,7 +333,7 @@ final class Upload {
     }
     isResubmitting = true;
     pipeline
-        .submitReplay(submission.selectPackets(indexes), submission.receivedAtNanos, 0)
+        .submitReplay(submission.selectPackets(indexes), submission.receivedAtNanos, packet -> 0)
         .thenAcceptAsync(
             replay -> {
               long nowNanos = pipeline.scheduler.getNowNanos();

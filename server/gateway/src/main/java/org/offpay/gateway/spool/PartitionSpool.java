@@ -6,10 +6,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.offpay.gateway.budget.ByteBudget;
 import org.offpay.gateway.budget.WorkClass;
@@ -272,10 +274,7 @@ final class PartitionSpool {
         reportError(
             file + " is damaged; replaying the " + content.packets().size() + " readable packets");
       }
-      Futures.collectResults(
-              file.splitContent(content).entrySet().stream()
-                  .map(segment -> replaySegment(segment.getKey(), segment.getValue()))
-                  .toList())
+      Futures.collectResults(file.splitContent(content).stream().map(this::replaySegment).toList())
           .thenApply(parts -> parts.stream().flatMap(List::stream).toList())
           .exceptionally(error -> content.packets())
           .thenAcceptAsync(remaining -> finishReplay(file, content, remaining), spool.scheduler);
@@ -287,16 +286,18 @@ final class PartitionSpool {
   }
 
   /** Returns the packets that must stay, with their time of receipt. */
-  private CompletableFuture<List<CopiedPacket>> replaySegment(
-      SpoolFile.ReceiptTime time, List<byte[]> packets) {
+  private CompletableFuture<List<CopiedPacket>> replaySegment(SpoolFile.Segment segment) {
+    IdentityHashMap<byte[], CopiedPacket> records = new IdentityHashMap<>();
+    segment.packets().forEach(record -> records.put(record.packet(), record));
+    Function<byte[], CopiedPacket> findRecord = packet -> requireNonNull(records.get(packet));
     return spool
         .replayer
-        .replayPackets(partition, packets, time.nanos(), time.shardMillis())
-        .thenApply(
-            remaining ->
-                remaining.stream()
-                    .map(packet -> new CopiedPacket(time.shardMillis(), packet))
-                    .toList());
+        .replayPackets(
+            partition,
+            segment.packets().stream().map(CopiedPacket::packet).toList(),
+            segment.receivedAtNanos(),
+            packet -> findRecord.apply(packet).minReceivedAtMillis())
+        .thenApply(remaining -> remaining.stream().map(findRecord).toList());
   }
 
   private void finishReplay(

@@ -2,6 +2,7 @@ package org.offpay.gateway.spool;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 
 /** Submits spooled packets again. */
 @FunctionalInterface
@@ -11,5 +12,8 @@ public interface Replayer {
    * {@code minReceivedAtMillis}, see {@link CopiedPacket}.
    */
   CompletableFuture<List<byte[]>> replayPackets(
-      Partition partition, List<byte[]> packets, long receivedAtNanos, long minReceivedAtMillis);
+      Partition partition,
+      List<byte[]> packets,
+      long receivedAtNanos,
+      ToLongFunction<byte[]> minReceivedAtMillis);
 }

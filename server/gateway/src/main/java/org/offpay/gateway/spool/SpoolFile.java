@@ -1,7 +1,5 @@
 package org.offpay.gateway.spool;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
@@ -11,10 +9,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
@@ -41,10 +39,8 @@ class SpoolFile {
 
   private static final long TIME_RESOLUTION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final long SHARD_TIME_RESOLUTION_MILLIS = 250;
-
-  /** Lower bounds of when packets were received, in this process and in their shard's time. */
-  record ReceiptTime(long nanos, long shardMillis) {}
+  /** Consecutive packets, of which none was received before {@code receivedAtNanos}. */
+  record Segment(List<CopiedPacket> packets, long receivedAtNanos) {}
 
   /** The reads since {@code startNanos} have failed. */
   private record ReadFailure(long startNanos, boolean isPartial) {}
@@ -148,20 +144,18 @@ class SpoolFile {
   /**
    * Splits {@code content} by time of receipt, so that a timely packet does not admit late ones.
    */
-  Map<ReceiptTime, List<byte[]>> splitContent(SpoolCodec.DatedContent content) {
+  List<Segment> splitContent(SpoolCodec.DatedContent content) {
     List<CopiedPacket> packets = content.packets();
-    boolean isTimed = !content.isDamaged() && packets.size() == timedPacketCount;
-    Map<ReceiptTime, List<byte[]>> segments = new LinkedHashMap<>();
-    for (int index = 0; index < packets.size(); index++) {
-      long millis = packets.get(index).minReceivedAtMillis();
-      ReceiptTime time =
-          new ReceiptTime(
-              isTimed
-                  ? requireNonNull(receivedAtNanosByIndex.floorEntry(index)).getValue()
-                  : receivedAtNanos,
-              millis - Math.floorMod(millis, SHARD_TIME_RESOLUTION_MILLIS));
-      segments.computeIfAbsent(time, unused -> new ArrayList<>()).add(packets.get(index).packet());
+    if (content.isDamaged() || packets.isEmpty() || packets.size() != timedPacketCount) {
+      return List.of(new Segment(packets, receivedAtNanos));
     }
+    List<Segment> segments = new ArrayList<>();
+    receivedAtNanosByIndex.forEach(
+        (start, oldestNanos) -> {
+          int end =
+              Objects.requireNonNullElse(receivedAtNanosByIndex.higherKey(start), packets.size());
+          segments.add(new Segment(packets.subList(start, end), oldestNanos));
+        });
     return segments;
   }
 

@@ -74,10 +74,11 @@ class SpoolReceiptTimeTest {
         ByteBudget.createForHeap(),
         partition -> true,
         (partition, packets, receivedAtNanos, minReceivedAtMillis) -> {
-          String replay = packets.get(0)[0] + " at " + minReceivedAtMillis;
-          boolean mustStay = packets.get(0)[0] == 9 && !replays.contains(replay);
-          replays.add(replay);
-          return CompletableFuture.completedFuture(mustStay ? packets : List.of());
+          boolean isRepeated = replays.contains("9 at 9000");
+          packets.forEach(
+              packet -> replays.add(packet[0] + " at " + minReceivedAtMillis.applyAsLong(packet)));
+          return CompletableFuture.completedFuture(
+              packets.stream().filter(packet -> packet[0] == 9 && !isRepeated).toList());
         });
     scheduler.runForSeconds(2);
 
