@@ -23,7 +23,7 @@ simulation had 297 spooled payments undecided after 25 s. A replay now has a tim
 `replay_shardWithholdsAPacketOfUnknownAge_settlesIt` now restarts the gateway before the upload too, since its packet would otherwise have a
 time.
 
-**What has no fix.** `late_payment_settles_at_undated_gateway`. A gateway that has not heard from a shard since its start has no trusted
+**What has no fix.** `late_payment_settles_at_undated_gateway`. A gateway that has not heard from any node since its start has no trusted
 time. Take one history in which it receives a packet just before the deadline and its machine is then frozen with all of its clocks, and one
 in which it starts that much later and receives the packet late. It sees the same in both once the shard answers, and the first must not
 expire. Its wall clock would tell them apart only if it were right, which P2 does not assume.

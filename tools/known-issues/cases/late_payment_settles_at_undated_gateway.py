@@ -1,5 +1,5 @@
 """A payment that is first uploaded after its upload deadline, during an outage of its shard,
-settles if its gateway has started during that outage.
+settles if its gateway has reached no node since its start.
 
 CONTROL=1 leaves the restart out.
 """
@@ -14,13 +14,13 @@ cluster, client, create_payments = start_scenario(
     "late_payment_settles_at_undated_gateway", 1, FaultCluster
 )
 payment = create_payments(lifetime_millis=5000, grace_millis=0)[0]
-cluster.kill_servers("node-1", "node-2")
+cluster.kill_servers(*cluster.nodes)
 if not IS_CONTROL:
     cluster.kill_servers("gateway-0")
     cluster.start_servers("gateway-0")
 time.sleep(max(0, payment.allowance["upload_deadline_millis"] / 1000 + 5 - time.time()))
-if not wait_until(lambda: client.upload_payments(0, [payment]) == ["pending"], 60):
-    raise RuntimeError("the payment was not answered pending within 60 s")
+if not wait_until(lambda: client.upload_payments(0, [payment]) == ["retry"], 60):
+    raise RuntimeError("the payment was not answered retry within 60 s")
 time.sleep(6)
 cluster.start_cluster()
 wait_until(lambda: not list(cluster.directory.glob("gateway-0/data/spool/*.spool")), 30)

@@ -34,6 +34,7 @@ import org.offpay.gateway.packets.BatchPacketCrypto;
 import org.offpay.gateway.packets.Cluster;
 import org.offpay.gateway.packets.CryptoWorkers;
 import org.offpay.gateway.packets.LedgerCluster;
+import org.offpay.gateway.packets.NodeTimeReader;
 import org.offpay.gateway.packets.PacketCrypto;
 import org.offpay.gateway.packets.PacketPipeline;
 import org.offpay.gateway.packets.RequestVerifier;
@@ -159,6 +160,7 @@ public final class GatewayServer implements AutoCloseable {
                 CACHE_CAPACITY,
                 registry));
     copyReplayer.startPolling(pipeline::replayCopies);
+    NodeTimeReader.startPolling(ledger.getShardClient(), pipeline);
 
     JsonApi api =
         addResource(

@@ -32,6 +32,9 @@ public record PacketCopyCall(
   /** A file to replay, and to delete once all of its packets are decided. */
   public record CopyFile(long id, int partition, byte[] records) {}
 
-  /** After a fetch, {@code partitions} are those of which the node holds a file. */
-  public record Result(List<Integer> partitions, @Nullable CopyFile file) {}
+  /**
+   * After a fetch, {@code partitions} are those of which the node holds a file. {@code
+   * minTimeMillis} is a confirmed time that has certainly passed, or 0.
+   */
+  public record Result(List<Integer> partitions, @Nullable CopyFile file, long minTimeMillis) {}
 }

@@ -147,7 +147,8 @@ public final class NodeServer implements AutoCloseable {
     Path copyDirectory = dataPath.resolve(FileNames.PACKET_COPY_DIRECTORY);
     server.register(
         Service.PACKET_COPIES,
-        addComponent(new PacketCopyService(copyDirectory, System::nanoTime)));
+        addComponent(
+            new PacketCopyService(copyDirectory, System::nanoTime, clock::getMinTimeMillis)));
     server.register(Service.VERDICT_CACHE, new EmptyVerdictCache());
     client.getDocuments().watchDocument(DocumentType.OPAQUE_KEY_RING, new byte[0]);
     client.getDocuments().watchDocument(DocumentType.OPAQUE_POLICY, new byte[0]);

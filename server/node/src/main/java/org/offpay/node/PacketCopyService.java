@@ -84,6 +84,7 @@ final class PacketCopyService implements ServiceHandler, AutoCloseable {
 
   private final Path directory;
   private final LongSupplier clockNanos;
+  private final LongSupplier minTimeMillis;
   private final AdmissionLimit limit = new AdmissionLimit("the unwritten packet copies", 16 << 20);
   private final BlockingQueue<QueuedCall> queue = new LinkedBlockingQueue<>();
   private final ExecutorService thread = CriticalThreads.createScheduler("packet-copies");
@@ -94,7 +95,9 @@ final class PacketCopyService implements ServiceHandler, AutoCloseable {
   /** The files that have not been fetched yet, so their deletion cannot remove unread records. */
   private final Map<Integer, StoredFile> openFilesByPartition = new HashMap<>();
 
-  PacketCopyService(Path directory, LongSupplier clockNanos) throws IOException {
+  PacketCopyService(Path directory, LongSupplier clockNanos, LongSupplier minTimeMillis)
+      throws IOException {
+    this.minTimeMillis = minTimeMillis;
     this.directory = directory;
     this.clockNanos = clockNanos;
     if (!Files.exists(directory)) {
@@ -156,7 +159,10 @@ final class PacketCopyService implements ServiceHandler, AutoCloseable {
       }
       CopyFile file = call.fetch() == null ? null : fetchFile(call.fetch());
       List<Integer> partitions = call.fetch() == null ? List.of() : listPartitions();
-      queued.response().complete(Cbor.encode(new PacketCopyCall.Result(partitions, file)));
+      queued
+          .response()
+          .complete(
+              Cbor.encode(new PacketCopyCall.Result(partitions, file, minTimeMillis.getAsLong())));
     }
   }
 

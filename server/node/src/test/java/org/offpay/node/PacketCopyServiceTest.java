@@ -23,7 +23,7 @@ class PacketCopyServiceTest {
       throws IOException {
     // Every read of a directory fails.
     Path file = Files.createDirectory(directory.resolve("3_7.copy"));
-    try (PacketCopyService service = new PacketCopyService(directory, clockNanos::get)) {
+    try (PacketCopyService service = new PacketCopyService(directory, clockNanos::get, () -> 0)) {
       assertThat(fetchAt(service, 10, null).partitions()).containsExactly(3);
       assertThat(fetchAt(service, 39, 7L).partitions()).containsExactly(3);
       assertThat(fetchAt(service, 40, null).partitions()).isEmpty();

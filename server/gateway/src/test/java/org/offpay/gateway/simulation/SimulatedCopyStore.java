@@ -46,7 +46,8 @@ final class SimulatedCopyStore {
         call.fetch() == null ? null : fetchFile(call.fetch().excludedPartitions(), nowMillis);
     return new PacketCopyCall.Result(
         nextFetchMillisByFile.keySet().stream().map(StoredFile::partition).distinct().toList(),
-        fetched);
+        fetched,
+        0);
   }
 
   private CopyFile fetchFile(List<Integer> excludedPartitions, long nowMillis) {

@@ -165,7 +165,7 @@ class CopyReplayerTest implements NodeCaller {
           new RpcException(RpcException.Reason.UNREACHABLE, "the node is down"));
     }
     return CompletableFuture.completedFuture(
-        Cbor.encode(new PacketCopyCall.Result(copiedPartitions, null)));
+        Cbor.encode(new PacketCopyCall.Result(copiedPartitions, null, 0)));
   }
 
   @Override
