@@ -22,4 +22,14 @@ Two designs were rejected by analysis. An id that shares the log's fsync can be 
 
 **Cost.** One buffered write for each append, and up to 10 small fsyncs a second for each replica. Not measured.
 
-**Limit.** After a power loss, `tail` can lag by 100 ms and one fsync. Damage confined to the entries of that interval, with a lagging member, a lost member and an override, is not detected.
+## Damage to the last 0.1 s
+
+`damaged_last_append_looks_torn`. The model that wrote the fix above listed this remainder. After a power loss, `tail` could lag by 100 ms and one fsync, so damage confined to those entries went unnoticed.
+With one member behind and one lost, the shard then resumed without their receipts.
+
+**Fix.** The second fsync after all: `tail` is durable before the acknowledgement, and the periodic sync is gone. No cheaper order works. With a single fsync, a complete write that is damaged later
+leaves the same bytes as a torn one. Both fsyncs are timed as one operation, so the timeouts that follow the disk's speed include them.
+
+**Test.** `LogTailFileTest`, which fails without the fix; `RecoveryTest` covers what follows from the saved id. The tests with fsyncs of up to 2 s on every member pass unchanged.
+
+**Cost.** Each append takes two fsyncs in sequence instead of one.

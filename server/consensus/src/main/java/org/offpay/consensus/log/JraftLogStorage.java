@@ -95,8 +95,8 @@ public final class JraftLogStorage implements LogStorage {
         failureHandler.runOrFail(
             () -> {
               recentEntries.addEntries(entries);
-              log.appendEntries(entries);
-              tailListener.setLogTail(EntryId.from(entries.get(entries.size() - 1).getId()));
+              EntryId tail = EntryId.from(entries.get(entries.size() - 1).getId());
+              log.appendEntries(entries, () -> tailListener.setLogTail(tail));
             });
     return isDurable ? entries.size() : 0;
   }

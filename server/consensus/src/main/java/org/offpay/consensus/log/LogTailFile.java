@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.offpay.consensus.format.Disk;
 import org.offpay.consensus.format.Encoding;
 import org.offpay.consensus.format.EntryId;
@@ -18,15 +17,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The id of the log's last synced entry, stored outside the log. It is never ahead of an intact
- * log, so a log that ends before it is damaged, and not merely torn. One thread sets the id, and
- * another one syncs it, so that no commit waits for a second fsync.
+ * log, so a log that ends before it is damaged, and not merely torn. It is never behind an
+ * acknowledged entry either, which costs each append a second fsync.
  */
 public final class LogTailFile implements Closeable {
   private static final Logger logger = LoggerFactory.getLogger(LogTailFile.class);
 
   private final FileChannel channel;
   private final Disk disk;
-  private final AtomicBoolean isDirty = new AtomicBoolean();
   private volatile EntryId tail;
 
   public LogTailFile(Path file, Disk disk) throws IOException {
@@ -40,22 +38,12 @@ public final class LogTailFile implements Closeable {
     return tail;
   }
 
-  /** Call it after the log has grown, and before it shrinks. A decrease is durable on return. */
+  /** Call it after the log has grown, and before it shrinks. The id is durable on return. */
   public void setTail(EntryId lastEntryId) throws IOException {
     FileIo.writeFully(
         channel, 0, ByteBuffer.wrap(Encoding.encodeChecksummed(lastEntryId::writeTo)));
-    if (lastEntryId.isBehind(tail)) {
-      disk.syncData(channel);
-    } else {
-      isDirty.set(true);
-    }
+    disk.syncData(channel);
     tail = lastEntryId;
-  }
-
-  public void syncIfDirty() throws IOException {
-    if (isDirty.getAndSet(false)) {
-      disk.syncData(channel);
-    }
   }
 
   @Override

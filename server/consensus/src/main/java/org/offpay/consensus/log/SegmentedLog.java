@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.apache.commons.io.function.IORunnable;
 import org.jspecify.annotations.Nullable;
 import org.offpay.consensus.format.Disk;
 import org.offpay.io.CorruptStorageException;
@@ -117,7 +118,16 @@ public final class SegmentedLog implements Closeable {
 
   /** Appends consecutive entries with one fdatasync. An empty log may start at any index. */
   public void appendEntries(List<LogEntry> entries) throws IOException {
-    disk.runDurableWrite(targetDisk -> writeEntries(entries, targetDisk));
+    appendEntries(entries, IORunnable.noop());
+  }
+
+  /** Runs {@code afterSync} once the entries are durable, as part of the same disk operation. */
+  void appendEntries(List<LogEntry> entries, IORunnable afterSync) throws IOException {
+    disk.runDurableWrite(
+        targetDisk -> {
+          writeEntries(entries, targetDisk);
+          afterSync.run();
+        });
   }
 
   private void writeEntries(List<LogEntry> entries, Disk targetDisk) throws IOException {

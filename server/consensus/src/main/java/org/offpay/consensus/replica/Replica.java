@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -68,8 +67,6 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
   private volatile boolean isShutdownPlanned;
 
   /** Confined to the control thread. */
-  private Future<?> tailSync = CompletableFuture.completedFuture(null);
-
   public Replica(
       HostEnvironment host,
       GroupOptions options,
@@ -281,12 +278,6 @@ public final class Replica<P extends Proposal> implements RaftGroup<P> {
       return;
     }
     startup.repairRecoveryRecord();
-    if (tailSync.isDone()) {
-      tailSync =
-          context
-              .workers()
-              .submit(() -> context.failureHandler().runOrFail(startup.getStorage()::syncLogTail));
-    }
     CompletableFuture<Void> requestedTransfer = transfer;
     if (!replica.holdsLeadership()) {
       requestedTransfer.complete(null);

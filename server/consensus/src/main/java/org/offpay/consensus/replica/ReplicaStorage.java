@@ -92,7 +92,7 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
     opened.add(record);
     votes = new VoteStore(directory.resolve(VOTE), record, disk, failureHandler);
     opened.add(votes);
-    // The untimed disk: no commit waits for the periodic syncs of this file.
+    // The untimed disk: an append times the sync of this file together with its own.
     tailFile = new LogTailFile(directory.resolve(TAIL), context.host().disk());
     opened.add(tailFile);
     logStorage = new JraftLogStorage(log, configurations, this::setLogTail, failureHandler);
@@ -185,11 +185,6 @@ public final class ReplicaStorage implements JRaftServiceFactory, Closeable {
   void clearLossEvidence() throws IOException {
     log.clearLossMarker();
     tailFile.setTail(getDurableTail());
-  }
-
-  /** Blocks on the disk. */
-  void syncLogTail() throws IOException {
-    tailFile.syncIfDirty();
   }
 
   /** Describes the files as they were opened; valid until the Raft library starts. */
