@@ -58,6 +58,7 @@ abstract class Connection extends ByteToMessageDecoder {
   private boolean isFlushScheduled;
   private boolean isAuthenticated;
   private boolean isMoving;
+  private boolean hasDecodedBytes;
   private boolean isClosed;
 
   Connection(TlsCredentials credentials) {
@@ -190,6 +191,7 @@ abstract class Connection extends ByteToMessageDecoder {
       close("data arrived before authentication");
       return;
     }
+    hasDecodedBytes = true;
     if (isMoving) {
       return;
     }
@@ -209,6 +211,16 @@ abstract class Connection extends ByteToMessageDecoder {
     } else {
       readFrame(input);
     }
+  }
+
+  /** On a slow link, one TLS record can take longer than the timeout for a silent peer. */
+  @Override
+  public final void channelReadComplete(ChannelHandlerContext ctx) throws Exception {
+    if (!hasDecodedBytes && isReady() && !isMoving) {
+      onPartialFrame();
+    }
+    hasDecodedBytes = false;
+    super.channelReadComplete(ctx);
   }
 
   private void readFrame(ByteBuf input) {

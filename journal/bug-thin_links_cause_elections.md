@@ -1,0 +1,25 @@
+# Open: saturated links between nodes cause elections
+
+`thin_links_cause_elections`. The model that checked the leader's watchdog found it, on 0.6.0 too. With 10,000 bytes a second between all nodes, one upload of 1,000 payments settled after 42 s and 8 elections.
+
+**Causes.**
+
+1. A node reported the progress of a large request only for each complete TLS record of 16 KiB. The sender took it for silent, closed the connection after 2 s, and began again.
+2. An append times out after 3 s, and is sent again behind its first copy.
+3. A heartbeat waits behind up to 16 KiB, or for the handshake of the second connection.
+4. A leader that applies no entry for 5 s steps down, and its successor has the same links.
+
+**Fixed part.** Cause 1: any bytes that arrive now count as progress. `SlowLinkTest` fails without the fix. **Cost:** at most one more pong each 100 ms while a record is incomplete.
+
+**Dropped attempt.** For cause 2, an append's timeout restarted whenever the follower reported progress on it or on an earlier request. One run each, on an overloaded machine, with the first fix included:
+
+| Load and limit | Before | With the attempt |
+|---|---|---|
+| 1,000 payments at once, 10,000 B/s | 42 s, 8 elections | 33 s, 5 elections |
+| 400 payments/s for 10 s, 25,000 B/s | 37 s, 4 elections | 49 s, 3 elections |
+| The same, with only the leader's links limited | 17 s, 1 election | 11 s, 2 elections |
+
+The elections remained, the 30 s were still missed, and the resent appends are what makes a leader with thin links of its own stall and step down, so the attempt could have kept such a leader.
+
+**Why it stays open.** Only a leader's links carry the load. Until another member has led, a leader whose own links are thin sees the same as one in a cluster whose links are all thin, and the first must be replaced (third row).
+So some elections are unavoidable. Nor can any design meet 30 s once the payments need longer than that to reach a second disk. The payments stay spooled, and settled in every run.
