@@ -10,5 +10,19 @@
 
 **Test.** `DocumentWatcherTest.createService_restartWithTheDefaultPolicy*` and `findConfirmed_defaultPolicy*`. The reproduction passes now.
 
-**Cost and limits.** In a bank that never set a policy, a gateway that starts answers 503 until shard 0 returns if the other nodes have restarted too. A running majority of a
-shard that was cut off during the first update, and still is, confirms the default to a gateway that reaches no other node.
+**Cost and limits.** In a bank that never set a policy, a gateway that starts answers 503 until shard 0 returns if the other nodes have restarted too.
+
+## A majority that is cut off
+
+`cut_off_majority_confirms_default_policy`. The model that wrote the fix above listed this remainder from the code.
+
+**Symptom.** Three of six nodes ran, but were cut off from shard 0 while the bank set JPY. A gateway that started and reached only them published EUR.
+
+**Cause.** The update ignored which nodes had adopted it, so the majority that confirms the default need not have included one of them.
+
+**Fix.** `FirstPolicyGuard` stores the first update only if a majority of every shard has just read shard 0, and reports it only once such majorities have it. The second check alone
+would leave a refused update in force on one side of the partition. If a partition begins between the two checks, the update is stored but not reported, and the client repeats it.
+
+**Test.** `FirstPolicyUpdateTest` and `DocumentWatcherTest.announceVersion_nodeWithTheDefaultPolicy*`; both fail without the fix. The reproduction failed before and passes now.
+
+**Cost.** The first policy update answers `unavailable` while any shard lacks a majority, and takes two more rounds of calls to the nodes. Later updates are unchanged: a gateway that is cut off from shard 0 uses the newest version that it can find.

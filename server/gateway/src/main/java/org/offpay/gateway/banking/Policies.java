@@ -113,9 +113,20 @@ public final class Policies {
   }
 
   public CompletableFuture<VersionedPolicy> updatePolicy(VersionedPolicy requested) {
-    byte[] requestDigest = Sha256.computeDigest(ApiJson.write(requested));
     return readPolicy()
-        .thenCompose(current -> skipLostVersions(current, requested))
+        .thenCompose(
+            current ->
+                // The second condition covers the repetition of an update that was stored.
+                current.version() == 0 || requested.version() == 0
+                    ? new FirstPolicyGuard(bank.ledger(), document)
+                        .runUpdate(() -> applyUpdate(current, requested))
+                    : applyUpdate(current, requested));
+  }
+
+  private CompletableFuture<VersionedPolicy> applyUpdate(
+      VersionedPolicy stored, VersionedPolicy requested) {
+    byte[] requestDigest = Sha256.computeDigest(ApiJson.write(requested));
+    return skipLostVersions(stored, requested)
         .thenCompose(
             current ->
                 storePolicy(

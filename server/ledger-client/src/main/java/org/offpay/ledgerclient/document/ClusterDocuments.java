@@ -101,23 +101,25 @@ public final class ClusterDocuments implements AutoCloseable {
               .orElseGet(() -> CompletableFuture.completedFuture(absent))
               .orTimeout(POLL_INTERVAL_MILLIS / 2, TimeUnit.MILLISECONDS)
               .exceptionally(error -> absent);
-      CompletableFuture<?> poll =
+      CompletableFuture<Boolean> poll =
           request.knownVersion() > watcher.getCurrent().version()
               ? watcher
                   .refresh()
                   .orTimeout(POLL_INTERVAL_MILLIS / 2, TimeUnit.MILLISECONDS)
-                  .handle((latest, error) -> null)
-              : CompletableFuture.completedFuture(null);
+                  .handle((latest, error) -> error != null)
+              : CompletableFuture.completedFuture(false);
       return replicaRead.thenCombine(
           poll,
-          (applied, unused) -> {
+          (applied, hasPollFailed) -> {
             Document polled = watcher.exportDocument(request.knownVersion());
             if (applied.version() > polled.version()) {
               return Cbor.encode(applied);
             }
-            // The node may have been down during the first update.
+            // The node may have been down or cut off during the first update.
             boolean isStaleDefault =
-                isPolicy(watcher) && polled.version() == 0 && watcher.findConfirmed().isEmpty();
+                isPolicy(watcher)
+                    && polled.version() == 0
+                    && (hasPollFailed || watcher.findConfirmed().isEmpty());
             if (!watcher.wasEverConfirmed() || isStaleDefault) {
               throw new IllegalArgumentException(
                   "this node cannot tell the version of document " + watcher.getName());
@@ -129,7 +131,8 @@ public final class ClusterDocuments implements AutoCloseable {
 
   /**
    * Makes each node that lacks {@code version} of a document poll shard 0 now. Returns, for each
-   * node that answers, whether it has that version. It does not fail.
+   * node that answers, whether it has that version. A node with the default policy answers only if
+   * that poll succeeds. It does not fail.
    */
   public CompletableFuture<Map<Integer, Boolean>> announceVersion(
       DocumentWatcher<?> watcher, long version) {

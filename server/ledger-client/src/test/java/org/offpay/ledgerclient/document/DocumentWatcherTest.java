@@ -324,6 +324,19 @@ class DocumentWatcherTest {
   }
 
   @Test
+  void announceVersion_nodeWithTheDefaultPolicyIsCutOffFromShard0_getsNoAnswer() {
+    DocumentWatcher<byte[]> policy =
+        startDocumentService(0, DocumentType.OPAQUE_POLICY, new byte[0]);
+    awaitResult(policy.refresh());
+    ClusterDocuments documents = network.closeAfterTest(new ClusterDocuments(client, directory));
+    waitUntil(() -> awaitResult(documents.announceVersion(policy, 1)).equals(Map.of(0, false)));
+
+    cluster.leaders.set(0, -1);
+
+    assertThat(awaitResult(documents.announceVersion(policy, 1))).isEmpty();
+  }
+
+  @Test
   void findConfirmed_defaultPolicyFromNodes_needsTheMajorityOfAShard() {
     cluster.leaders.set(0, -1);
     AtomicInteger requestCount = new AtomicInteger();
