@@ -18,3 +18,5 @@ Timing the reads themselves ends both, but an independent model then found `slow
 **Cost.** Two clock readings and two map operations for each read, and for each row of a scan. Not measured.
 
 **Limit.** A leader whose reads take less than 0.2 s stays, even if the others are faster.
+
+**Checked by mutation.** All three cases of `ReadWatchdogTest` fail with the timeout of a read, the end of a run at a gap and the hold of a minute taken out.

@@ -13,3 +13,5 @@
 **Cost.** 0.1% of each file plus at most 64 KiB, and one more checksum and an XOR over each new file. The CPU time was not measured.
 
 **Limit.** A shard still needs a restore if, on every member, one file has two damaged blocks that are a multiple of 64 KiB apart, as after the loss of a large file.
+
+**Checked by mutation.** Both cases of `FileParityTest` fail with the XOR of the intact blocks and the refusal of two damaged blocks in a column taken out.

@@ -6,6 +6,6 @@
 
 **Fix.** After an error it is read block by block. It is kept and read again, because an error can pass and deletion cannot be undone. It holds expiry for 20 s, or for an hour if no block is readable.
 
-**Tests.** `UnreadableFileTest`. The script failed before and passes now.
+**Tests.** `UnreadableFileTest`, whose two cases fail with the reading by blocks and the end of the hold taken out. The script failed before and passes now.
 
 **Cost.** The alerts continue until an operator deletes the file.
