@@ -3,6 +3,8 @@
 
 A case exits with 1 if it shows its issue, with 0 if not, and with 2 on a set-up error.
 This program fails only if the README's known issues and the cases differ.
+
+With --regressions, it runs the scripts of fixed bugs instead, and fails unless each passes.
 """
 
 import argparse
@@ -21,18 +23,23 @@ ROOT = DIRECTORY.parent.parent
 LOG_DIRECTORY = ROOT / "tools/target/known-issues"
 PORTS_PER_CASE = 200
 CORES_PER_CASE = 4
-RESULTS = {0: "UNEXPECTED PASS", 1: "expected failure"}
+RESULTS = {
+    "cases": {0: "UNEXPECTED PASS", 1: "expected failure"},
+    "regressions": {0: "passed", 1: "FAILED"},
+}
 QUICK_TIMEOUT_SECONDS = 180
 SLOW_CASES = {"late_receipts_under_overload"}
 
 
-def run_case(name: str, executable: Path, base_port: int, timeout_seconds: int | None) -> str:
+def run_case(
+    name: str, executable: Path, base_port: int, timeout_seconds: int | None, group: str = "cases"
+) -> str:
     with (
         tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as run_directory,
         (LOG_DIRECTORY / f"{name}.log").open("wb") as log_file,
     ):
         process = subprocess.Popen(
-            [sys.executable, "-B", DIRECTORY / f"cases/{name}.py", executable.resolve()],
+            [sys.executable, "-B", DIRECTORY / f"{group}/{name}.py", executable.resolve()],
             env=os.environ
             | {
                 "BASE_PORT": str(base_port),
@@ -58,7 +65,16 @@ def run_case(name: str, executable: Path, base_port: int, timeout_seconds: int |
                 os.killpg(process.pid, signal.SIGKILL)
     # Python also exits with 1 if an import fails.
     has_verdict = b"violation_count=" in Path(log_file.name).read_bytes()
-    return RESULTS[exit_code] if has_verdict and exit_code in RESULTS else "SET-UP ERROR"
+    return RESULTS[group][exit_code] if has_verdict and exit_code in (0, 1) else "SET-UP ERROR"
+
+
+def run_regressions(names: list[str], executable: Path, base_port: int) -> bool:
+    """Runs one script at a time, and returns whether all passed."""
+    results = []
+    for name in names:
+        results.append(run_case(name, executable, base_port, None, "regressions"))
+        print(f"regression {name}: {results[-1]}", flush=True)
+    return set(results) == {"passed"}
 
 
 def main() -> None:
@@ -69,14 +85,20 @@ def main() -> None:
     )
     # The Java tests use ports from 12,000.
     parser.add_argument("--base-port", type=int, default=7_400)
+    parser.add_argument(
+        "--regressions", action="store_true", help="run the scripts of fixed bugs instead"
+    )
     arguments = parser.parse_args()
+    LOG_DIRECTORY.mkdir(parents=True, exist_ok=True)
+    if arguments.regressions:
+        names = arguments.names or sorted(path.stem for path in DIRECTORY.glob("regressions/*.py"))
+        sys.exit(0 if run_regressions(names, arguments.executable, arguments.base_port) else 1)
     case_names = {path.stem for path in DIRECTORY.glob("cases/*.py")}
     listed_names = set(re.findall(r"cases/(\w+)\.py\)", (ROOT / "README.md").read_text()))
     if case_names != listed_names:
         sys.exit(f"README.md and the cases differ in {sorted(case_names ^ listed_names)}")
     if unknown_names := set(arguments.names) - case_names:
         parser.error(f"no case is named {sorted(unknown_names)}")
-    LOG_DIRECTORY.mkdir(parents=True, exist_ok=True)
 
     def report_case(index: int, name: str) -> None:
         result = "skipped (slow)"
