@@ -31,6 +31,23 @@ Known bug 26. An independent model, reading the checkers, found that the benchma
 - A second reading found that the late arrivals still hid the benchmark's other violations of check 1: they shared its 20 messages and its total, and a late receipt's decision time was not checked. Both are separate now.
   `expiry_hold` still covered a gateway's fault at any time after the deadline; the fault must now begin within 30 s of uptime. A client cannot see the hold itself.
 
+## Tests that had become weaker
+
+An independent model compared the tests with those of 0.6.0.
+
+| Test | Now |
+|---|---|
+| `TrafficCountersTest` had no count that goes backwards | Both cases are back. They failed, because the console had lost its maximum and would have shown a negative rate. It has it again. |
+| The gateway simulations accepted a hang-up's `retry` once its spooling had begun | The packet must be in a spool file, which the test reads, or be decided |
+| The crowd simulator's audit subtracted a payment that both copies of a clone list | Both must have it as settled, and with the same receipt if both have one (`MergedPaymentsTest`) |
+| `RoutingTest` had lost the corrected fast clock | It is back. The packet leaves when the bank confirms its drop day, since [no clock may delete it](bug-relay_drops_packets_after_clock_reset.md). |
+| `DocumentWatcherTest` skipped the time before a node's first poll | It requires the refusal until then |
+| `GatewayBacklogsTest` had no bound on a hold | The bound of 45 s expired timely payments, and no timeout can tell a dead gateway from one that is cut off. |
+| `WalletTab` waits for the home screen after Back | Unchanged. The wait is one more assertion, and the test of a double tap does not use it. |
+
+Some fixes ended the premise of a bug's original script. 19 of the scripts that replaced them are in `tools/known-issues/regressions`. The others need fault libraries,
+Prometheus or an old release, and are not kept.
+
 ## Tests
 
 `HistoryCheckerTest` and `test_checks.py` give each rule a history that just violates it, and each excuse one that only it covers.

@@ -9,8 +9,8 @@ from collections import Counter
 from dataclasses import replace
 from pathlib import Path
 
-from checks import count_excused_cases, find_violations
-from conditions import SECOND_US, Conditions, Excuse, parse_conditions
+from checks import count_exempted_cases, find_violations
+from conditions import SECOND_US, Conditions, Exemption, parse_conditions
 from history import History, parse_history
 
 MAX_PRINTED_VIOLATIONS = 10
@@ -76,7 +76,7 @@ def main() -> int:
     if arguments.overload:
         if all(upload.decided_us is None for upload in history.uploads):
             parser.error(f"--overload needs decided_us, which {arguments.history} lacks")
-        conditions = replace(conditions, excuses=frozenset(Excuse))
+        conditions = replace(conditions, exemptions=frozenset(Exemption))
     print_coverage(history, conditions)
     violations = find_violations(history, conditions)
     for check_name, messages in violations.items():
@@ -84,8 +84,11 @@ def main() -> int:
         for message in messages[:MAX_PRINTED_VIOLATIONS]:
             print(f"  {message}")
     if "completeness" not in violations:
-        counts = count_excused_cases(history, conditions)
-        print("excused:", ", ".join(f"{excuse.value} {count}" for excuse, count in counts.items()))
+        counts = count_exempted_cases(history, conditions)
+        print(
+            "exempted:",
+            ", ".join(f"{exemption.value} {count}" for exemption, count in counts.items()),
+        )
     return 1 if any(violations.values()) else 0
 
 

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
 from functools import cache
 
-from conditions import SETTLEMENT_TIMEOUT_US, Conditions, Delivery, Excuse
+from conditions import SETTLEMENT_TIMEOUT_US, Conditions, Delivery, Exemption
 from history import Decision, History, Payment, Pending, Upload
 from ledger_model import Bounds, LedgerModel, Movement, group_by_wallet
 from sync_checks import check_bank_time, check_datagrams, check_statuses, check_sync_balances
@@ -58,7 +58,7 @@ def check_settlement_time(model: LedgerModel) -> Iterator[str]:
     for payment_id, copies in model.history.intact_copies.items():
         if not any(copy.outcome for copy in copies):
             yield f"no copy of payment {payment_id} got a verdict"
-    if Excuse.REFUSAL in model.conditions.excuses:
+    if Exemption.REFUSAL in model.conditions.exemptions:
         return
     for upload in model.history.uploads:
         if upload.outcome and upload.end_us - upload.start_us > SETTLEMENT_TIMEOUT_US:
@@ -170,7 +170,7 @@ def check_late_settlements(model: LedgerModel) -> Iterator[str]:
     for payment, _, first_sent_us, _ in model.history.settlements:
         if (
             first_sent_us < conditions.old_release_end_us
-            and Excuse.OLD_RELEASE in conditions.excuses
+            and Exemption.OLD_RELEASE in conditions.exemptions
         ):
             continue
         if first_sent_us > conditions.compute_latest_expiry(payment.allowance_id):
@@ -299,7 +299,7 @@ def check_damaged_packets(model: LedgerModel) -> Iterator[str]:
             yield f"expected {' or '.join(expected)} for {upload}"
 
 
-EXCUSABLE_CHECKS: dict[str, Callable[[LedgerModel], Iterator[str]]] = {
+EXEMPTIBLE_CHECKS: dict[str, Callable[[LedgerModel], Iterator[str]]] = {
     "P2 settlement time": check_settlement_time,
     "P2 hang-ups": check_hangups,
     "P2 spools": check_spools,
@@ -308,7 +308,7 @@ EXCUSABLE_CHECKS: dict[str, Callable[[LedgerModel], Iterator[str]]] = {
 }
 CHECKS: dict[str, Callable[[LedgerModel], Iterator[str]]] = {
     "P1 identical receipts": check_identical_receipts,
-    **EXCUSABLE_CHECKS,
+    **EXEMPTIBLE_CHECKS,
     "P3 stable outcomes": check_stable_outcomes,
     "P3 allowance limits": check_allowance_limits,
     "P3 decisions": check_decisions,
@@ -333,16 +333,16 @@ def find_violations(history: History, conditions: Conditions) -> dict[str, list[
     return {name: list(check(model)) for name, check in CHECKS.items()}
 
 
-def count_excused_cases(history: History, conditions: Conditions) -> dict[Excuse, int]:
-    """Returns how many more uploads, payments and reads would be violations without each excuse."""
+def count_exempted_cases(history: History, conditions: Conditions) -> dict[Exemption, int]:
+    """Returns how many more uploads, payments and reads would fail without each exemption."""
 
-    def count_violations(excuses: frozenset[Excuse]) -> int:
-        model = LedgerModel(history, replace(conditions, excuses=excuses))
-        return sum(1 for check in EXCUSABLE_CHECKS.values() for _ in check(model))
+    def count_violations(exemptions: frozenset[Exemption]) -> int:
+        model = LedgerModel(history, replace(conditions, exemptions=exemptions))
+        return sum(1 for check in EXEMPTIBLE_CHECKS.values() for _ in check(model))
 
-    violation_count = count_violations(conditions.excuses)
+    violation_count = count_violations(conditions.exemptions)
     return {
-        excuse: count_violations(conditions.excuses - {excuse}) - violation_count
-        for excuse in Excuse
-        if excuse in conditions.excuses
+        exemption: count_violations(conditions.exemptions - {exemption}) - violation_count
+        for exemption in Exemption
+        if exemption in conditions.exemptions
     }

@@ -24,7 +24,7 @@ ANY_GATEWAY = "*"
 Interval = tuple[float, float]
 
 
-class Excuse(Enum):
+class Exemption(Enum):
     """The delays and losses that no design can avoid. journal/strict-checks.md shows why."""
 
     OUTAGE = "outage"
@@ -77,7 +77,7 @@ class Conditions:
     placements: tuple[Placement, ...] = ()
     # Until then, a gateway ran a release before 0.7.0, which settles late payments during a hold.
     old_release_end_us: float = -math.inf
-    excuses: frozenset[Excuse] = frozenset(Excuse) - {Excuse.REFUSAL}
+    exemptions: frozenset[Exemption] = frozenset(Exemption) - {Exemption.REFUSAL}
 
     def find_shards(self, *wallets: str) -> frozenset[int]:
         """Returns the shards of wallets, or all shards if there are no wallets."""
@@ -106,15 +106,17 @@ class Conditions:
                 item.start_us <= time_us < item.end_us and not has_majority(item.nodes, active)
                 for item in placements
             )
-            if is_outage and Excuse.OUTAGE in self.excuses:
+            if is_outage and Exemption.OUTAGE in self.exemptions:
                 return True
             if gateway == ANY_GATEWAY:
-                return gateway_count > 0 and Excuse.EXPIRY_HOLD in self.excuses
+                return gateway_count > 0 and Exemption.EXPIRY_HOLD in self.exemptions
             if has_second_copy:
                 # A client cannot know which node has the copy.
                 is_node_down = len(servers) > gateway_count
-                return gateway in servers and is_node_down and Excuse.BOTH_COPIES in self.excuses
-            return gateway in servers and Excuse.GATEWAY_DOWN in self.excuses
+                return (
+                    gateway in servers and is_node_down and Exemption.BOTH_COPIES in self.exemptions
+                )
+            return gateway in servers and Exemption.GATEWAY_DOWN in self.exemptions
 
         times = {time for fault in faults for time in (fault.start_us, fault.end_us)}
         times.update(time for item in placements for time in (item.start_us, item.end_us))
@@ -149,7 +151,7 @@ class Conditions:
         """Returns when the packet must be decided, or infinity if it may be lost."""
         gateway = f"gateway-{delivery.gateway}"
         downtimes = self.list_downtimes(shards, gateway, delivery.has_second_copy)
-        if not delivery.is_spooled and Excuse.REFUSAL not in self.excuses:
+        if not delivery.is_spooled and Exemption.REFUSAL not in self.exemptions:
             # Without overload, a gateway that has had SPOOL_DELAY_US has decided the packet.
             outages = self.list_downtimes(shards, "", False)
             decided_us = add_uptime(delivery.time_us, SPOOL_DELAY_US, outages)
@@ -162,7 +164,7 @@ class Conditions:
         }
         if delivery.has_second_copy:
             is_lost = gateway in lost_disks and any(s.startswith("node-") for s in lost_disks)
-            return math.inf if is_lost and Excuse.BOTH_COPIES in self.excuses else deadline_us
+            return math.inf if is_lost and Exemption.BOTH_COPIES in self.exemptions else deadline_us
         faults = [fault for fault in faults if fault.server == gateway]
         pauses = sorted((f.start_us, f.end_us) for f in faults if f.action == "pause")
         spooled_us = add_uptime(delivery.time_us, SPOOL_DELAY_US, pauses)
@@ -170,7 +172,7 @@ class Conditions:
             not delivery.is_spooled
             and any(f.action in CRASH_ACTIONS and f.start_us <= spooled_us for f in faults)
         )
-        return math.inf if is_lost and Excuse.GATEWAY_LOSS in self.excuses else deadline_us
+        return math.inf if is_lost and Exemption.GATEWAY_LOSS in self.exemptions else deadline_us
 
 
 def has_majority(nodes: Collection[str], faults: list[Fault]) -> bool:

@@ -5,8 +5,8 @@ import unittest
 from dataclasses import replace
 from typing import Any
 
-from checks import count_excused_cases, find_violations
-from conditions import SECOND_US, Conditions, Excuse, Fault, Placement
+from checks import count_exempted_cases, find_violations
+from conditions import SECOND_US, Conditions, Exemption, Fault, Placement
 from history import parse_history
 
 Record = dict[str, Any]
@@ -99,10 +99,10 @@ class ChecksTest(unittest.TestCase):
         failed_checks = [name for name, messages in violations.items() if messages]
         self.assertCountEqual(failed_checks, expected_checks, violations)
 
-    def assert_excused(self, *expected_excuses: Excuse) -> None:
+    def assert_exempted(self, *expected_exemptions: Exemption) -> None:
         self.assert_violations()
-        counts = count_excused_cases(parse_history(map(json.dumps, self.records)), self.conditions)
-        self.assertCountEqual(filter(counts.get, counts), expected_excuses)
+        counts = count_exempted_cases(parse_history(map(json.dumps, self.records)), self.conditions)
+        self.assertCountEqual(filter(counts.get, counts), expected_exemptions)
 
     def test_correct_history_passes(self) -> None:
         self.add_upload("first", "settled", 50)
@@ -134,7 +134,7 @@ class ChecksTest(unittest.TestCase):
         self.upload["end_us"] = convert_to_us(35)
         first_fault = create_fault("node-0", "kill", 0, 60)
         self.conditions = Conditions((first_fault, create_fault("node-1", "pause", 10, 15)))
-        self.assert_excused(Excuse.OUTAGE)
+        self.assert_exempted(Exemption.OUTAGE)
         self.conditions = Conditions((first_fault, create_fault("node-1", "pause", 10, 13)))
         self.assert_violations("P2 settlement time")
 
@@ -157,11 +157,11 @@ class ChecksTest(unittest.TestCase):
             self.conditions = Conditions(faults, placements=placements)
             self.assert_violations(*expected_checks)
 
-    def test_p2_overload_excuses_a_late_verdict_but_no_late_decision(self) -> None:
+    def test_p2_overload_exemptions_a_late_verdict_but_no_late_decision(self) -> None:
         self.upload.update(end_us=convert_to_us(90), accepting_gateway=0)
         self.upload.update(accepted_us=convert_to_us(10), decided_us=convert_to_us(40))
-        self.conditions = Conditions(excuses=frozenset(Excuse))
-        self.assert_excused(Excuse.REFUSAL)
+        self.conditions = Conditions(exemptions=frozenset(Exemption))
+        self.assert_exempted(Exemption.REFUSAL)
         self.upload["decided_us"] += 1
         self.assert_violations("P2 decision times")
 
@@ -169,7 +169,7 @@ class ChecksTest(unittest.TestCase):
         self.upload.update(end_us=convert_to_us(50), decided_us=convert_to_us(50))
         self.release_escrow()
         self.snapshot.update(balance_total=500, escrow_total=500)
-        self.conditions = replace(self.conditions, excuses=frozenset(Excuse))
+        self.conditions = replace(self.conditions, exemptions=frozenset(Exemption))
         self.upload.update(accepted_us=convert_to_us(11), accepting_gateway=0)
         self.assert_violations()
         self.upload["accepted_us"] = convert_to_us(9)
@@ -182,7 +182,7 @@ class ChecksTest(unittest.TestCase):
         self.assert_violations("P2 decision times")
         faults = (create_fault("gateway-1", "kill", 6, 8),)
         self.conditions = replace(self.conditions, faults=faults)
-        self.assert_excused(Excuse.GATEWAY_LOSS)
+        self.assert_exempted(Exemption.GATEWAY_LOSS)
 
     def test_p3_settlement_of_payment_first_sent_after_its_deadline_fails(self) -> None:
         self.add_settlement("second", 1, 100, 13)
@@ -191,7 +191,7 @@ class ChecksTest(unittest.TestCase):
         self.conditions = replace(self.conditions, old_release_end_us=convert_to_us(13))
         self.assert_violations("P3 late settlements")
         self.conditions = replace(self.conditions, old_release_end_us=convert_to_us(14))
-        self.assert_excused(Excuse.OLD_RELEASE)
+        self.assert_exempted(Exemption.OLD_RELEASE)
 
     def test_p2_gateway_faults_extend_the_deadline_only_if_none_is_left(self) -> None:
         self.upload["end_us"] = convert_to_us(35)
@@ -208,7 +208,7 @@ class ChecksTest(unittest.TestCase):
         self.assert_violations("P2 settlement time")
         faults = (create_fault("gateway-1", "kill", 5, 50),)
         self.conditions = replace(self.conditions, faults=faults)
-        self.assert_excused(Excuse.EXPIRY_HOLD)
+        self.assert_exempted(Exemption.EXPIRY_HOLD)
         upload["start_us"] = convert_to_us(7)
         self.assert_violations("P2 settlement time")
 
@@ -217,7 +217,7 @@ class ChecksTest(unittest.TestCase):
         self.add_payment("late", 1, 10, "expired", 45)["end_us"] = convert_to_us(80)
         faults = (create_fault("gateway-1", "kill", 41, 75),)
         self.conditions = replace(self.conditions, faults=faults)
-        self.assert_excused(Excuse.EXPIRY_HOLD)
+        self.assert_exempted(Exemption.EXPIRY_HOLD)
         faults = (create_fault("gateway-1", "kill", 43, 75),)
         self.conditions = replace(self.conditions, faults=faults)
         self.assert_violations("P2 settlement time")
@@ -241,9 +241,9 @@ class ChecksTest(unittest.TestCase):
     def test_p2_hangup_may_be_lost_only_before_it_is_spooled(self) -> None:
         self.drop_hangup()
         self.conditions = Conditions((create_fault("gateway-0", "kill", 7, 8),))
-        self.assert_excused(Excuse.GATEWAY_LOSS)
+        self.assert_exempted(Exemption.GATEWAY_LOSS)
         self.conditions = Conditions((create_fault("gateway-0", "partition", 8, 20),))
-        self.assert_excused(Excuse.GATEWAY_DOWN)
+        self.assert_exempted(Exemption.GATEWAY_DOWN)
         self.conditions = Conditions((create_fault("gateway-0", "kill", 10, 20),))
         self.assert_violations("P2 hang-ups")
         for action, start_s in ("kill", 10), ("pause", 6), ("partition", 6), ("slow_disk", 6):
@@ -370,7 +370,7 @@ class ChecksTest(unittest.TestCase):
                 self.conditions = Conditions((fault,))
                 self.assert_violations("P2 spools")
             self.conditions = Conditions(faults)
-            self.assert_excused(Excuse.BOTH_COPIES)
+            self.assert_exempted(Exemption.BOTH_COPIES)
 
     def test_p2_dropped_only_copy_fails_unless_its_gateway_was_down_or_wiped(self) -> None:
         self.drop_pending_copy()["has_second_copy"] = False

@@ -79,7 +79,8 @@ final class TrafficCounters {
     List<ReadPaymentCounts.Result> shardIncreases = new ArrayList<>();
     previous.countsByShard.forEach(
         (shard, baseline) -> {
-          ReadPaymentCounts.Result counts = countsByShard.computeIfAbsent(shard, id -> baseline);
+          ReadPaymentCounts.Result counts =
+              countsByShard.merge(shard, baseline, TrafficCounters::computeMaximum);
           shardIncreases.add(
               new ReadPaymentCounts.Result(
                   counts.settledCount() - baseline.settledCount(),
@@ -95,6 +96,15 @@ final class TrafficCounters {
         replaceFrauds(sumByLabel(increases, VERDICTS), shardIncreases),
         sumByLabel(increases, LATENCY_BUCKETS),
         sumByLabel(increases, UNDECIDED).values().stream().reduce(0.0, Double::sum));
+  }
+
+  /** A stale reading must neither subtract payments nor count them again. */
+  private static ReadPaymentCounts.Result computeMaximum(
+      ReadPaymentCounts.Result first, ReadPaymentCounts.Result second) {
+    return new ReadPaymentCounts.Result(
+        Math.max(first.settledCount(), second.settledCount()),
+        Math.max(first.serialConflictCount(), second.serialConflictCount()),
+        Math.max(first.overspendCount(), second.overspendCount()));
   }
 
   /** A gateway signs a verdict for each copy of a fraud, but a shard records it once. */

@@ -24,7 +24,7 @@ class TrafficCountersTest {
   @Test
   void computeSample_serversFailAndReturn_reportsNoBurst() {
     TrafficCounters healthy = createCounters(1, Map.of(0, 9_000, 1, 50), 500);
-    TrafficCounters replaying = createCounters(2, Map.of(1, 51));
+    TrafficCounters replaying = createCounters(2, Map.of(1, 51), 3);
     TrafficCounters returned = createCounters(3, Map.of(0, 9_000, 1, 52), 500);
     TrafficCounters restarted = createCounters(4, Map.of(0, 0, 1, 53), 500);
 
@@ -41,7 +41,7 @@ class TrafficCountersTest {
   @Test
   void computeSample_trafficAroundAFailover_isCountedOnce() {
     TrafficCounters healthy = createCounters(1, Map.of(0, 100), 500);
-    TrafficCounters lagging = createCounters(2, Map.of());
+    TrafficCounters lagging = createCounters(2, Map.of(), 490);
     TrafficCounters leaderless = createCounters(3, Map.of());
     TrafficCounters elected = createCounters(4, Map.of(0, 130), 570);
 

@@ -141,6 +141,27 @@ class RoutingTest {
   }
 
   @Test
+  void maintenance_fastClockCorrected_keepsPacketsUntilTheBankConfirmsTheDropDay()
+      throws IOException {
+    fixture.advanceClock(Duration.ofDays(30));
+    Relay relay = fixture.createRelay(SPRAY);
+    offerPackets(relay, "peer", List.of(packet));
+
+    fixture.advanceClock(Duration.ofDays(-30));
+    runContact(relay, fixture.createRelay(SPRAY));
+    assertThat(relay.listPackets()).containsExactly(packet);
+
+    fixture.advanceClock(Duration.ofDays(RelayFixture.DROP_DAY - RelayFixture.START_DAY));
+    runContact(relay, fixture.createRelay(SPRAY));
+    assertThat(relay.listPackets()).containsExactly(packet);
+
+    addVerdictAtDropDay(relay);
+    fixture.advanceClock(Duration.ofDays(1));
+    runContact(relay, fixture.createRelay(SPRAY));
+    assertThat(relay.listPackets()).isEmpty();
+  }
+
+  @Test
   void addBundle_clockPastTheDropDay_refusesOnlyOnceAVerdictConfirmsIt() {
     fixture.advanceClock(Duration.ofDays(RelayFixture.DROP_DAY - RelayFixture.START_DAY));
     Relay relay = fixture.createRelay(SPRAY);

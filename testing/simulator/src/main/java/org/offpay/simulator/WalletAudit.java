@@ -3,14 +3,12 @@ package org.offpay.simulator;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.offpay.api.snapshot.Snapshot;
 import org.offpay.api.wallet.Balance;
 import org.offpay.api.wallet.Consistency;
 import org.offpay.client.BankCalls;
-import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.WalletId;
 import org.offpay.simulator.phone.Phone;
 import org.offpay.simulator.phone.PhoneContext;
@@ -29,21 +27,19 @@ record WalletAudit(
   void auditPhone(Phone phone) throws IOException {
     List<Wallet> wallets = phone.listWallets();
     long sentAmount = 0;
-    Map<PaymentId, PaymentRecord> recordsById = new LinkedHashMap<>();
+    List<PaymentRecord> allRecords = new ArrayList<>();
     for (Wallet wallet : wallets) {
+      allRecords.addAll(wallet.listPayments(Long.MAX_VALUE, Integer.MAX_VALUE));
       sentAmount += wallet.getSummary().sent().settled();
-      for (PaymentRecord record : wallet.listPayments(Long.MAX_VALUE, Integer.MAX_VALUE)) {
-        PaymentRecord other = recordsById.putIfAbsent(record.computeId(), record);
-        if (other != null) {
-          // A copy of a cloned wallet learns the other's settled payments from the statement.
-          sentAmount -= record.getPayment().amount();
-          if (other.verdict() == null || record.acceptanceStatus() != null) {
-            recordsById.put(record.computeId(), record);
-          }
-        }
-      }
     }
-    List<PaymentRecord> records = List.copyOf(recordsById.values());
+    MergedPayments payments = MergedPayments.mergeRecords(allRecords);
+    sentAmount -= payments.duplicateAmount();
+    if (!payments.isConsistent()) {
+      context.metrics().incrementCounter(Counter.MISMATCHED_PAYERS);
+      progress.reportPhase(
+          "the copies of wallet %s differ on a payment".formatted(wallets.get(0).getId()));
+    }
+    List<PaymentRecord> records = payments.records();
     records.forEach(record -> countPayment(phone, record));
     new CloneLosses(context.metrics())
         .countPayments(records, context.scenario().isCloned(phone.getIndex()));

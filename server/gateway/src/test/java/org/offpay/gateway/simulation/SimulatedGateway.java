@@ -29,6 +29,7 @@ import org.offpay.gateway.spool.NodeCopies;
 import org.offpay.gateway.spool.Partition;
 import org.offpay.gateway.spool.RemoteCopies;
 import org.offpay.gateway.spool.Spool;
+import org.offpay.gateway.spool.SpoolReader;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledgerclient.shard.NodeStatus;
 import org.offpay.ledgerclient.shard.ShardClient;
@@ -56,10 +57,13 @@ final class SimulatedGateway implements Cluster, NodeCaller, Scheduler {
   /** The shards that get this gateway's calls, but whose responses are lost. */
   final Set<Integer> silentShards = new HashSet<>();
 
-  /** The payments that it has spooled within its capacity, with or without a second copy. */
-  final Set<Long> spooledIds = new HashSet<>();
-
   boolean isRunning = true;
+
+  /** The payments that it took within its capacity, and whose second copy it requested. */
+  private final Set<Long> timelyIds = new HashSet<>();
+
+  private final Set<Long> writtenIds = new HashSet<>();
+  private final SpoolReader spoolReader;
 
   private final VirtualScheduler scheduler;
   private final List<SimulatedShard> shards;
@@ -102,6 +106,7 @@ final class SimulatedGateway implements Cluster, NodeCaller, Scheduler {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    spoolReader = new SpoolReader(spoolDirectory);
     SimulatedCpu cpu = new SimulatedCpu(this, packetsPerSecond);
     CopyReplayer replayer =
         new CopyReplayer(id, client, spool, spoolDirectory.resolve("copies-checked"));
@@ -111,7 +116,7 @@ final class SimulatedGateway implements Cluster, NodeCaller, Scheduler {
           @Override
           public CompletableFuture<Boolean> storePackets(
               Partition partition, List<byte[]> packets, long minReceivedAtMillis) {
-            packets.forEach(packet -> spooledIds.add(SimulatedCpu.getId(packet)));
+            packets.forEach(packet -> timelyIds.add(SimulatedCpu.getId(packet)));
             return nodeCopies.storePackets(partition, packets, minReceivedAtMillis);
           }
 
@@ -125,6 +130,19 @@ final class SimulatedGateway implements Cluster, NodeCaller, Scheduler {
     scheduler.scheduleAfterMillis(
         Math.floorMod(250 - scheduler.getNowMillis(), 500),
         () -> replayer.startPolling(pipeline::replayCopies));
+  }
+
+  /**
+   * Returns whether a payment lacks only its second copy for {@code pending}: it is within the
+   * capacity and in a spool file. The file of a decided payment may have been deleted.
+   */
+  boolean hasSpooled(long paymentId, int shard) {
+    if (!writtenIds.contains(paymentId)) {
+      spoolReader.readNewPackets().forEach(packet -> writtenIds.add(SimulatedCpu.getId(packet)));
+    }
+    return timelyIds.contains(paymentId)
+        && (writtenIds.contains(paymentId)
+            || shards.get(shard).decidedAtMillisById.containsKey(paymentId));
   }
 
   boolean acceptsConnections() {

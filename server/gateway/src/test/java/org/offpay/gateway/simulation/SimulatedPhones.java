@@ -202,7 +202,7 @@ final class SimulatedPhones {
         if (results.get(index) instanceof Decided decided) {
           recordReceipt(payment, decided.encodedVerdict());
           receiptCountsByGatewayId[gatewayId] += isConnected ? 1 : 0;
-        } else if (isPending || (!isConnected && gateway.spooledIds.contains(payment.id))) {
+        } else if (isPending || (!isConnected && gateway.hasSpooled(payment.id, payment.shard))) {
           openPromises.add(new Promise(payment, gatewayId, sentMillis));
           if (isConnected && !isDeparting) {
             payment.firstPendingMillis = Math.min(payment.firstPendingMillis, sentMillis);

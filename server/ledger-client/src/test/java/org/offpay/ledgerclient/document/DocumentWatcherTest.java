@@ -220,17 +220,27 @@ class DocumentWatcherTest {
   void createService_requestOfRelease050_answersForTheTopology() {
     record OldRequest(long knownVersion) {}
     ClusterDocuments documents = network.closeAfterTest(new ClusterDocuments(client, directory));
-    awaitResult(documents.watchDocument(DocumentType.TOPOLOGY, client.getTopology()).refresh());
+    cluster.leaders.set(0, -1);
+    DocumentWatcher<?> watcher =
+        documents.watchDocument(DocumentType.TOPOLOGY, client.getTopology());
     cluster
         .nodes
         .get(0)
         .server
         .register(Service.TOPOLOGY, documents.createService(query -> Optional.empty()));
+    byte[] request = Cbor.encode(new OldRequest(-1));
 
+    // Without a cache or a poll, the node cannot know that its topology has every revocation.
+    assertThat(
+            awaitFailure(
+                client.callNode(0, Service.TOPOLOGY, request, TestNetwork.TIMEOUT_MILLIS),
+                RuntimeException.class))
+        .hasMessageContaining("cannot tell");
+
+    cluster.leaders.set(0, 0);
+    waitUntil(watcher::wasEverConfirmed);
     byte[] response =
-        awaitResult(
-            client.callNode(
-                0, Service.TOPOLOGY, Cbor.encode(new OldRequest(-1)), TestNetwork.TIMEOUT_MILLIS));
+        awaitResult(client.callNode(0, Service.TOPOLOGY, request, TestNetwork.TIMEOUT_MILLIS));
 
     assertThat(
             DocumentType.TOPOLOGY.decoder().apply(Cbor.decode(response, Document.class).content()))

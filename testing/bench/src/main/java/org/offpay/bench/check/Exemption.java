@@ -1,7 +1,7 @@
 package org.offpay.bench.check;
 
 /** Why a check accepted a payment that was decided after 30 s. */
-public enum Excuse {
+public enum Exemption {
   /** No gateway had accepted it yet. No order of work settles a load above the capacity in time. */
   REFUSAL,
   /** One of its shards had no majority, or no gateway ran. */

@@ -76,24 +76,24 @@ final class VerdictCheck {
       report(Check.SETTLEMENT, payment, "was decided " + seconds + " s after delivery");
     } else if (!isReceiptLate) {
       if (verdictMicros - deliveryMicros > SETTLEMENT_TIMEOUT_MICROS) {
-        violations.countExcuse(Excuse.OUTAGE);
+        violations.countExemption(Exemption.OUTAGE);
       } else if (decisionMicros - results.getFirstSendMicros(payment) > SETTLEMENT_TIMEOUT_MICROS) {
-        violations.countExcuse(classifyDelay(payment, decisionMicros));
+        violations.countExemption(classifyDelay(payment, decisionMicros));
       }
     }
   }
 
-  private Excuse classifyDelay(int payment, long decisionMicros) {
+  private Exemption classifyDelay(int payment, long decisionMicros) {
     long acceptanceMicros = results.getFirstAcceptanceMicros(payment);
     if (decisionMicros - acceptanceMicros <= SETTLEMENT_TIMEOUT_MICROS) {
-      return Excuse.REFUSAL;
+      return Exemption.REFUSAL;
     }
     if (decisionMicros <= computeSettlementDeadline(payment, acceptanceMicros)) {
-      return Excuse.OUTAGE;
+      return Exemption.OUTAGE;
     }
     return results.getFirstRetentionMicros(payment) == acceptanceMicros
-        ? Excuse.GATEWAY_DOWN
-        : Excuse.GATEWAY_LOSS;
+        ? Exemption.GATEWAY_DOWN
+        : Exemption.GATEWAY_LOSS;
   }
 
   private long computeSettlementDeadline(int payment, long deliveryMicros) {

@@ -13,18 +13,18 @@ public final class ViolationCollector {
 
   private final List<String> messages = new ArrayList<>();
   private final Map<Check, Long> counts = new EnumMap<>(Check.class);
-  private final Map<Excuse, Long> excuseCounts = new EnumMap<>(Excuse.class);
+  private final Map<Exemption, Long> exemptionCounts = new EnumMap<>(Exemption.class);
 
-  synchronized void countExcuse(Excuse excuse) {
-    excuseCounts.merge(excuse, 1L, Long::sum);
+  synchronized void countExemption(Exemption exemption) {
+    exemptionCounts.merge(exemption, 1L, Long::sum);
   }
 
-  /** Returns, by the name of each excuse, how many payments passed only because of it. */
-  public synchronized Map<String, Long> listExcuseCounts() {
+  /** Returns, by the name of each exemption, how many payments passed only because of it. */
+  public synchronized Map<String, Long> listExemptionCounts() {
     Map<String, Long> countsByName = new LinkedHashMap<>();
-    for (Excuse excuse : Excuse.values()) {
+    for (Exemption exemption : Exemption.values()) {
       countsByName.put(
-          excuse.name().toLowerCase(Locale.ROOT), excuseCounts.getOrDefault(excuse, 0L));
+          exemption.name().toLowerCase(Locale.ROOT), exemptionCounts.getOrDefault(exemption, 0L));
     }
     return countsByName;
   }

@@ -64,14 +64,14 @@ public final class ResultMerger {
     Report report = first.report();
     TrafficStatistics statistics = new TrafficStatistics(report.workload().getDurationSeconds());
     List<String> violations = new ArrayList<>();
-    Map<String, Long> excusedCounts = new TreeMap<>();
+    Map<String, Long> exemptedCounts = new TreeMap<>();
     double generatorCpuSeconds = 0;
     for (PartialResult part : parts) {
       statistics.add(part.statistics());
       violations.addAll(part.report().violations());
       part.report()
-          .listExcusedCounts()
-          .forEach((name, count) -> excusedCounts.merge(name, count, Long::sum));
+          .listExemptedCounts()
+          .forEach((name, count) -> exemptedCounts.merge(name, count, Long::sum));
       generatorCpuSeconds += part.report().resources().generatorCpuSeconds();
     }
     // A generator that failed may lack verdicts or final reads.
@@ -91,8 +91,8 @@ public final class ResultMerger {
             parts.size(),
             "clock_margin_us",
             clockMarginMicros,
-            Report.EXCUSED_COUNTS,
-            excusedCounts));
+            Report.EXEMPTED_COUNTS,
+            exemptedCounts));
   }
 
   /** Concatenates the generators' history files, whose times already share one origin. */

@@ -78,7 +78,7 @@ public final class PlanRunner {
     countSeals(load.statistics());
     Map<String, Object> details = new TreeMap<>(preparation.getIssueFigures());
     details.putAll(load.extraFigures());
-    details.put(Report.EXCUSED_COUNTS, context.violations().listExcuseCounts());
+    details.put(Report.EXEMPTED_COUNTS, context.violations().listExemptionCounts());
     if (!load.faults().isEmpty()) {
       details.put(
           "shard_replicas",

@@ -29,8 +29,8 @@ public record Report(
     ResourceFigures resources,
     TrafficFigures traffic,
     Map<String, Object> details) {
-  /** The detail that counts, by excuse, the payments that passed only because of it. */
-  public static final String EXCUSED_COUNTS = "excused_counts";
+  /** The detail that counts, by exemption, the payments that passed only because of it. */
+  public static final String EXEMPTED_COUNTS = "exempted_counts";
 
   private static final int FORMAT_VERSION = 1;
 
@@ -108,7 +108,7 @@ public record Report(
           reads         %,d, %s
           allowances    %,d, %s
           CPU per new payment: gateways %.1f us, nodes %.1f us (crypto roofline %.1f us)
-          excused       %s
+          exempted      %s
         """,
         workload.name(),
         traffic.uploadCount(),
@@ -129,18 +129,18 @@ public record Report(
         resources.gatewayCpuSeconds() * microsPerCpuSecond,
         resources.nodeCpuSeconds() * microsPerCpuSecond,
         cryptoRooflineMicros,
-        formatExcuses());
+        formatExemptions());
   }
 
-  /** Returns the entries of {@link #EXCUSED_COUNTS}. */
-  public Map<String, Long> listExcusedCounts() {
+  /** Returns the entries of {@link #EXEMPTED_COUNTS}. */
+  public Map<String, Long> listExemptedCounts() {
     return BenchmarkJson.MAPPER.convertValue(
-        details.getOrDefault(EXCUSED_COUNTS, Map.of()), new TypeReference<Map<String, Long>>() {});
+        details.getOrDefault(EXEMPTED_COUNTS, Map.of()), new TypeReference<Map<String, Long>>() {});
   }
 
-  private String formatExcuses() {
+  private String formatExemptions() {
     List<String> counts =
-        listExcusedCounts().entrySet().stream()
+        listExemptedCounts().entrySet().stream()
             .filter(entry -> entry.getValue() > 0)
             .map(entry -> entry.getKey() + " " + entry.getValue())
             .toList();

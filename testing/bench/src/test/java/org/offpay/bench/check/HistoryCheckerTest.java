@@ -41,7 +41,7 @@ class HistoryCheckerTest {
 
   @Test
   void checkHistory_correctBank_findsNothing() {
-    assertExcused(new SimulatedRun(WORKLOAD).checkHistory(), "none");
+    assertExempted(new SimulatedRun(WORKLOAD).checkHistory(), "none");
   }
 
   @ParameterizedTest
@@ -86,7 +86,7 @@ class HistoryCheckerTest {
     }
 
     assertViolation(new SlowBank(), 1, "31.0 s after delivery");
-    assertExcused(new SlowBank().checkHistory(new Outage(0, START_MICROS, END_MICROS)), "outage");
+    assertExempted(new SlowBank().checkHistory(new Outage(0, START_MICROS, END_MICROS)), "outage");
     assertThat(new SlowBank().findViolations(new Outage(1, START_MICROS, END_MICROS))).isNotEmpty();
     assertThat(new SlowBank().findViolations(new Outage(0, START_MICROS, START_MICROS + 500_000)))
         .isNotEmpty();
@@ -133,7 +133,7 @@ class HistoryCheckerTest {
     "1, WIPE, 1, 40,",
   })
   void checkHistory_hangupDecidedLate_failsCheck1UnlessItsGatewayWasDownOrLostIt(
-      int gateway, Action action, long startSecond, long endSecond, @Nullable String excuse) {
+      int gateway, Action action, long startSecond, long endSecond, @Nullable String exemption) {
     long acceptanceMicros = START_MICROS - 50_000_000;
     SimulatedRun run =
         new SimulatedRun(createWorkload("'invalid_fractions': {}")) {
@@ -162,12 +162,12 @@ class HistoryCheckerTest {
             new GatewayFault(
                 gateway, action, acceptanceMicros + startSecond * 1_000_000, endMicros, endMicros));
 
-    if (excuse == null) {
+    if (exemption == null) {
       assertThat(violations.listMessages())
           .singleElement(STRING)
           .endsWith("was decided 50.0 s after delivery");
     } else {
-      assertExcused(violations, excuse);
+      assertExempted(violations, exemption);
     }
   }
 
@@ -324,11 +324,12 @@ class HistoryCheckerTest {
     };
   }
 
-  private static void assertExcused(ViolationCollector violations, String expectedExcuse) {
+  private static void assertExempted(ViolationCollector violations, String expectedExemption) {
     assertThat(violations.listMessages()).isEmpty();
-    assertThat(violations.listExcuseCounts())
+    assertThat(violations.listExemptionCounts())
         .allSatisfy(
-            (name, count) -> assertThat(count > 0).as(name).isEqualTo(name.equals(expectedExcuse)));
+            (name, count) ->
+                assertThat(count > 0).as(name).isEqualTo(name.equals(expectedExemption)));
   }
 
   private static void assertViolation(SimulatedRun run, int check, String expectedText) {

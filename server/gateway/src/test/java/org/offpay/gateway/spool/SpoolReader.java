@@ -1,0 +1,43 @@
+package org.offpay.gateway.spool;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Reads what a spool has written to its directory. No write may run concurrently. */
+public final class SpoolReader {
+  private final Path directory;
+  private final Map<Path, Long> readByteCountsByFile = new HashMap<>();
+
+  public SpoolReader(Path directory) {
+    this.directory = directory;
+  }
+
+  /** Returns the packets that were appended since the last call, unless their file was deleted. */
+  public List<byte[]> readNewPackets() {
+    List<byte[]> packets = new ArrayList<>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.spool")) {
+      for (Path file : files) {
+        long offset = readByteCountsByFile.getOrDefault(file, 0L);
+        if (Files.size(file) > offset) {
+          try (InputStream input = Files.newInputStream(file)) {
+            input.skipNBytes(offset);
+            byte[] records = input.readAllBytes();
+            readByteCountsByFile.put(file, offset + records.length);
+            SpoolCodec.decodeFormat3(records).packets().forEach(copy -> packets.add(copy.packet()));
+          }
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return packets;
+  }
+}
