@@ -12,6 +12,9 @@ If the disk fails, refused packets stay in memory and settle from there, while u
 
 **What remains** (`refused_packets_discarded`). Finite storage cannot keep unbounded arrivals. A packet is still refused and not kept if `refused` is full, if its disk fails and that memory is used, or if a full budget meets a datagram or a short upload whose sender is connected. Each case is counted, and the sender is told. Refused packets have no bound of 30 s. Reading nothing more in those cases was rejected on paper: the kernel would drop the same datagrams without an answer, and half of the capacity would go to packets whose phones have moved on.
 
+**A lost disk** (`disk_loss_drops_unconfirmed_packets`). At ten times the capacity, about 8,600 packets of hang-ups were lost when their gateway was wiped up to 5 s after reading them. Giving hang-ups a second copy was tried: other
+gateways then verify them too, and in the flow-control simulation the connected phones got 8,900 verdicts a second, below its limit of 9,000. It was dropped, because it only shortens the window: a gateway that reaches no node, or has just read a packet, still has the only copy.
+
 **Tests.** `UploadHandlerTest.post_clientHangsUpWhileUploadShareIsFull_settlesOnceThereIsRoom`, `PacketPipelineTest.uploadPackets_shardSaturated_refusesButSettlesWithSpareCapacity`. The script failed before. Now all 300 payments settle, none after 30 s.
 
 **Cost.** Refused packets are written and verified even if their phones settle them elsewhere. A large upload can wait for longer than 4.5 s before it is read.

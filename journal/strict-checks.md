@@ -18,6 +18,7 @@ Known bug 26. An independent model, reading the checkers, found that the benchma
 - **`gateway_down`.** A packet that is only on a stopped or cut-off gateway cannot reach its shard.
 - **`both_copies`.** `pending` is given while a shard has no majority, so it cannot wait for a majority of copies. A client cannot see which node has the copy, so any node counts.
 - **`expiry_hold`.** While a silent gateway may hold a timely copy, a late packet can be neither rejected nor settled. P2 covers only unexpired payments. This excuse is new, since 0.6.0 settled such packets.
+- **`gateway_pause`.** [A paused gateway](bug-paused_gateway_expires_timely_upload.md) cannot tell when a packet reached its socket, and must not expire a timely one.
 - **`refusal`.** No order of work settles more than 30 s of capacity within 30 s.
 
 ## Corrections

@@ -173,7 +173,8 @@ def check_late_settlements(model: LedgerModel) -> Iterator[str]:
             and Exemption.OLD_RELEASE in conditions.exemptions
         ):
             continue
-        if first_sent_us > conditions.compute_latest_expiry(payment.allowance_id):
+        is_late = first_sent_us > conditions.compute_latest_expiry(payment.allowance_id)
+        if is_late and not conditions.is_sent_during_pause(payment.allowance_id, first_sent_us):
             deadline_us = conditions.upload_deadlines_us[payment.allowance_id]
             yield f"{payment} settled, first sent {first_sent_us - deadline_us} us too late"
 

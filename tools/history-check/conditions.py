@@ -14,6 +14,8 @@ SETTLEMENT_TIMEOUT_US = 30 * SECOND_US
 SPOOL_DELAY_US = 3 * SECOND_US
 # Upload deadlines are set on the bank's clock, which the benchmark can only estimate.
 DEADLINE_TOLERANCE_US = 2 * SECOND_US
+# A resumed gateway reads its sockets for 0.5 s. The rest is for its resumption.
+DRAIN_TIME_US = SECOND_US
 
 DISK_LOSS_ACTIONS = ("wipe", "rollback")
 CRASH_ACTIONS = ("kill", "reboot", "power_loss", *DISK_LOSS_ACTIONS)
@@ -30,6 +32,7 @@ class Exemption(Enum):
     OUTAGE = "outage"
     GATEWAY_DOWN = "gateway_down"
     GATEWAY_LOSS = "gateway_loss"
+    GATEWAY_PAUSE = "gateway_pause"
     BOTH_COPIES = "both_copies"
     EXPIRY_HOLD = "expiry_hold"
     REFUSAL = "refusal"
@@ -130,6 +133,16 @@ class Conditions:
 
     def compute_latest_expiry(self, allowance_id: str) -> float:
         return self.get_upload_deadline(allowance_id) + DEADLINE_TOLERANCE_US
+
+    def is_sent_during_pause(self, allowance_id: str, sent_us: float) -> bool:
+        """A gateway that was paused at the deadline cannot tell when its unread packets arrived."""
+        return Exemption.GATEWAY_PAUSE in self.exemptions and any(
+            fault.action == "pause"
+            and fault.server.startswith("gateway-")
+            and fault.start_us <= self.compute_latest_expiry(allowance_id)
+            and sent_us <= fault.end_us + DRAIN_TIME_US
+            for fault in self.faults
+        )
 
     def compute_settlement_deadline(
         self, sent_us: float, shards: frozenset[int], expired_allowance_id: str | None

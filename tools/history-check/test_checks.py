@@ -230,6 +230,22 @@ class ChecksTest(unittest.TestCase):
         self.conditions = replace(self.conditions, faults=faults)
         self.assert_violations("P2 settlement time")
 
+    def test_p3_late_settlement_fails_unless_a_pause_spans_its_deadline_and_upload(self) -> None:
+        self.release_escrow()
+        self.upload.update(start_us=convert_to_us(20), end_us=convert_to_us(21))
+        self.snapshot.update(balance_total=500, escrow_total=500)
+        for fault in (
+            create_fault("gateway-0", "pause", 13, 25),
+            create_fault("gateway-0", "pause", 5, 18),
+            create_fault("gateway-0", "kill", 5, 25),
+            create_fault("node-0", "pause", 5, 25),
+        ):
+            self.conditions = replace(self.conditions, faults=(fault,))
+            self.assert_violations("P3 late settlements")
+        faults = (create_fault("gateway-0", "pause", 5, 25),)
+        self.conditions = replace(self.conditions, faults=faults)
+        self.assert_exempted(Exemption.GATEWAY_PAUSE)
+
     def test_p2_payment_without_verdict_fails(self) -> None:
         self.add_payment("second", 1, 10, "settled", 5).update(outcome=None, verdict_sha256=None)
         self.assert_violations("P2 settlement time")

@@ -93,6 +93,7 @@ public final class PacketPipeline implements AutoCloseable {
   private final PacketScheduler packets;
   private final RetryAfterScheduler retrySchedule;
   private final BacklogReporter reporter;
+  private final PauseDetector pauses;
 
   /** The uploads that still own packets, oldest first. Guarded by this. */
   private final Set<Upload> uploads = new LinkedHashSet<>();
@@ -136,6 +137,7 @@ public final class PacketPipeline implements AutoCloseable {
             shardTimes,
             metrics,
             () -> lastOverloadNanos = scheduler.getNowNanos());
+    pauses = new PauseDetector(scheduler.getNowNanos());
     retrySchedule = new RetryAfterScheduler(scheduler.getNowNanos());
     reporter = new BacklogReporter(gatewayId, client, shardTimes, this::findOldestReceivedAtNanos);
     Gauge.builder("offpay.gateway.unreachable.shards", reporter::countUnreachableShards)
@@ -160,7 +162,12 @@ public final class PacketPipeline implements AutoCloseable {
     }
     Upload upload;
     synchronized (this) {
-      upload = new Upload(this, uploadedPackets, sender, scheduler.getNowNanos());
+      upload =
+          new Upload(
+              this,
+              uploadedPackets,
+              sender,
+              pauses.findEarliestArrivalNanos(scheduler.getNowNanos()));
       uploads.add(upload);
     }
     if (isStopping) {
@@ -282,6 +289,7 @@ public final class PacketPipeline implements AutoCloseable {
   }
 
   private void checkTimeouts() {
+    pauses.findEarliestArrivalNanos(scheduler.getNowNanos());
     packets.refuseOverdueTasks();
     boolean wasClosing = isClosing;
     // A failover soon gives its shard's packets a verdict or pending, which is worth the wait.
@@ -373,8 +381,11 @@ public final class PacketPipeline implements AutoCloseable {
     long nowNanos = scheduler.getNowNanos();
     long oldestNanos;
     synchronized (this) {
-      oldestNanos =
-          uploads.isEmpty() ? nowNanos : uploads.iterator().next().submission.receivedAtNanos;
+      oldestNanos = pauses.findEarliestArrivalNanos(nowNanos);
+      if (!uploads.isEmpty()) {
+        oldestNanos +=
+            Math.min(0, uploads.iterator().next().submission.receivedAtNanos - oldestNanos);
+      }
     }
     long refusedAgeNanos =
         nowNanos - spool.findOldestReceivedAtNanos(List.of(Partition.REFUSED), nowNanos);

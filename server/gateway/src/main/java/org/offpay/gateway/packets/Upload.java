@@ -94,11 +94,12 @@ final class Upload {
                 : Storage.MEMORY);
     lease = pipeline.getBudget().createLease(WorkClass.UPLOAD);
     nextRetryNanos = receivedAtNanos + RETRY_INTERVAL_NANOS;
+    long unreadNanos = pipeline.scheduler.getNowNanos() - receivedAtNanos;
     submission =
         new Submission(
             packets,
             receivedAtNanos,
-            TimeUnit.MILLISECONDS.toNanos(sender.getTimeoutMillis()),
+            TimeUnit.MILLISECONDS.toNanos(sender.getTimeoutMillis()) + unreadNanos,
             this::handleCompletion);
   }
 

@@ -28,6 +28,9 @@ public record RunConditions(
   /** A gateway has decided or spooled a packet this long after reading it. */
   private static final long SPOOL_DELAY_MICROS = 3 * MICROS_PER_SECOND;
 
+  /** A resumed gateway reads its sockets for 0.5 s. The rest is for its resumption. */
+  private static final long DRAIN_TIME_MICROS = MICROS_PER_SECOND;
+
   /** A period that does not count toward the timeout of the payments that it affects. */
   public sealed interface Downtime {
     long startMicros();
@@ -92,6 +95,17 @@ public record RunConditions(
       }
     }
     return deadlineMicros;
+  }
+
+  /** A gateway that was paused at the deadline cannot tell when its unread packets arrived. */
+  boolean isSentDuringPause(long uploadDeadlineMicros, long sendMicros) {
+    return downtimes.stream()
+        .anyMatch(
+            downtime ->
+                downtime instanceof GatewayFault fault
+                    && fault.action() == Action.PAUSE
+                    && fault.startMicros() <= uploadDeadlineMicros + DEADLINE_TOLERANCE_MICROS
+                    && sendMicros <= fault.undoMicros() + DRAIN_TIME_MICROS);
   }
 
   private static boolean isOutage(Downtime downtime, IntPredicate isShardInvolved) {

@@ -142,8 +142,16 @@ final class VerdictCheck {
   }
 
   private boolean canSettle(int payment) {
-    return results.getFirstSendMicros(payment)
-        <= model.getUploadDeadlineMicros(payment) + DEADLINE_TOLERANCE_MICROS;
+    long sendMicros = results.getFirstSendMicros(payment);
+    long deadlineMicros = model.getUploadDeadlineMicros(payment);
+    if (sendMicros <= deadlineMicros + DEADLINE_TOLERANCE_MICROS) {
+      return true;
+    }
+    boolean isExempted = model.conditions.isSentDuringPause(deadlineMicros, sendMicros);
+    if (isExempted) {
+      violations.countExemption(Exemption.GATEWAY_PAUSE);
+    }
+    return isExempted;
   }
 
   private boolean canExpire(int payment) {

@@ -1,0 +1,18 @@
+# A timely upload to a paused gateway expired
+
+`paused_gateway_expires_timely_upload`. Found by an independent model, testing the times of receipt.
+
+**Symptom.** Two uploads reached the sockets of a gateway 3.8 s before their deadline, during a pause of 6 s. Both payments expired. No
+release had this bug.
+
+**Cause.** An upload was dated when it was read, so it looked late, and the first report after the pause released the hold.
+
+**Fix.** After a gap of 1 s in its own activity, a gateway dates what it reads in the next 0.5 s, and its reports, at the start of that gap.
+
+**Other options.** `TCP_INFO` gives the time of a connection's last data, but a client that gives up sends a TLS close after its upload,
+which would make that look late.
+
+**Test.** `PauseDetectorTest`, which does not compile without the fix. The finder's script failed before and passes now.
+
+**Cost.** A late packet that arrives during such a pause settles from its escrow, because the gateway reads the same bytes in both cases.
+Both checkers gained the excuse `gateway_pause` for exactly that, and count it.
