@@ -4,9 +4,9 @@
 
 **Cause,** from the code. A call is answered only when all of its copies have been looked up. After 8 s the gateway considers the shard unavailable, and spools every payment until that call has an answer.
 
-**Fix.** A leader starts no further lookup of a call after 1 s, and answers `Decision.DEFERRED` for the rest. The call's new payments are then decided, and the shard stays available. The gateway spools a deferred copy and repeats it,
-so each call makes progress. Only a serial that is already decided needs a lookup, so no payment that could settle is deferred. Calls of 0.6.0 gateways have no such limit.
+**Fix.** A leader starts no further lookup of a call after 1 s, and answers `Decision.DEFERRED` for the rest. The call's new payments are then decided, and the shard stays available. A deferred copy gets `retry`.
+Only a serial that is decided or released is deferred, so no payment that could settle is. Calls of 0.6.0 gateways have no such limit.
 
 **Test.** `SettlementTest.findStoredDecisions_*` and `PacketPipelineTest.uploadPackets_shardDefersALookup_*`; neither compiles without the fix. On real servers, the script had a payment `pending` after 35 s before, and passed after.
 
-**Cost.** On such disks an old copy gets `pending` first. Over 8,192 deferred copies fill a shard's replay slots, and then delay the payments that an outage spools behind them.
+**Cost.** On such disks a phone needs several uploads for the verdicts of old copies. The first version spooled them, which [caused another bug](bug-deferred_copies_hold_expiry_forever.md).

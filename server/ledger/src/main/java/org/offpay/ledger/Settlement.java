@@ -152,6 +152,11 @@ final class Settlement {
         && format.isAtLeast(EntryFormat.V3);
   }
 
+  /** A possible copy with an issued serial is decided or released, so it can no longer settle. */
+  boolean isIssued(PaymentView payment) {
+    return payment.getSerial() < wallets.getAccount(new WalletId(payment.getPayer())).nextSerial();
+  }
+
   private boolean isRetired(PaymentView payment) {
     long serial = payment.getSerial();
     return serial >= 0

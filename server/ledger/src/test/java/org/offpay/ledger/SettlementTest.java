@@ -199,6 +199,15 @@ class SettlementTest {
   }
 
   @Test
+  void findStoredDecisions_overdueWithSerialThatIsNotIssued_leavesItToTheLog() {
+    byte[] batch = createNext(first, 100_000, 1).bytes();
+
+    assertThat(
+            shard.ledger.findStoredDecisions(batch, shard.ledger.screenPayments(batch), () -> true))
+        .containsExactly(Decision.NONE);
+  }
+
+  @Test
   void screenPayments_copyAndConflictOfRecentPayment_needNoLookupInFiles() {
     TestPayment recent = createNext(first, 1, 1);
     shard.settle(recent);

@@ -200,12 +200,15 @@ record PacketProcessor(
     OnlineKeys keys = known.keys();
     List<PacketTask> signed = new ArrayList<>(decisions.length);
     List<PacketTask> unconfirmed = new ArrayList<>();
-    List<PacketTask> deferred = new ArrayList<>();
     ShardBatch timely = new ShardBatch(batch.shard(), batch.source(), /* acceptsWithheld= */ false);
     for (int index = 0; index < decisions.length; index++) {
       PacketTask task = batch.tasks().get(index);
       if (decisions[index] == Decision.DEFERRED) {
-        deferred.add(task);
+        // Only its sender needs the verdict, so each copy of it is released like a late one.
+        task.verdict = PacketTask.WITHHELD;
+        task.uploadDeadlineMillis = Long.MIN_VALUE;
+        task.awaitedPartition = new Partition(batch.shard());
+        signed.add(task);
         continue;
       }
       if (Decision.isWithheld(decisions[index])) {
@@ -237,9 +240,6 @@ record PacketProcessor(
     recordStage(Stage.SIGN, getNowNanos() - responseNanos);
     resultHandler.accept(signed, keys);
     confirmDocuments(unconfirmed, known);
-    if (!deferred.isEmpty()) {
-      deferTasks(deferred, new Partition(batch.shard()));
-    }
     if (!timely.tasks().isEmpty()) {
       decidePayments(timely);
     }

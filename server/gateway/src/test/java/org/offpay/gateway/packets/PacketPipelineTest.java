@@ -110,17 +110,20 @@ class PacketPipelineTest {
   }
 
   @Test
-  void uploadPackets_shardDefersALookup_answersTheOthersAndRepeatsIt() {
+  void uploadPackets_shardDefersALookup_answersTheOthersAndKeepsNothing() {
     List<byte[]> packets = cluster.createPackets(0, 2);
     cluster.deferredPayments.add(PacketHeader.tryParse(packets.get(0)).paymentId());
 
     List<UploadResult> results = gateway.uploadPackets(packets);
 
-    assertThat(results.get(0)).isEqualTo(PENDING);
+    assertThat(results.get(0)).isEqualTo(RETRY);
     assertThat(decodeVerdicts(results.subList(1, 2))).allMatch(Verdict::isReceipt);
+    assertThat(gateway.spool.isEmpty()).isTrue();
+    assertThat(gateway.pipeline.replayCopies(List.of(new CopiedPacket(0, packets.get(0)))).join())
+        .as("whether a node may delete its copy")
+        .isTrue();
     cluster.deferredPayments.clear();
-    waitUntil(gateway.spool::isEmpty);
-    assertThat(cluster.decisions).hasSize(2);
+    assertThat(getVerdicts(packets)).allMatch(Verdict::isReceipt);
   }
 
   @Test

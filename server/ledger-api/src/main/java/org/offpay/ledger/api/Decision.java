@@ -14,7 +14,9 @@ public record Decision(Outcome outcome, int signingKeyId, long decidedAtMillis) 
   /** The packed value that stands for no decision. */
   public static final long NONE = 0;
 
-  /** The answer to a possible copy for whose lookup the leader had no time. Submit it again. */
+  /**
+   * The answer to a possible copy for whose lookup the leader had no time. It cannot settle anew.
+   */
   public static final long DEFERRED = 0xE;
 
   /** The length of a payment in a batch: the signed payment, then a 16-bit signing key id. */
