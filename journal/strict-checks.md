@@ -19,6 +19,7 @@ Known bug 26. An independent model, reading the checkers, found that the benchma
 - **`both_copies`.** `pending` is given while a shard has no majority, so it cannot wait for a majority of copies. A client cannot see which node has the copy, so any node counts.
 - **`expiry_hold`.** While a silent gateway may hold a timely copy, a late packet can be neither rejected nor settled. P2 covers only unexpired payments. This excuse is new, since 0.6.0 settled such packets.
 - **`gateway_pause`.** [A paused gateway](bug-paused_gateway_expires_timely_upload.md) cannot tell when a packet reached its socket, and must not expire a timely one.
+  At first this covered every late settlement during the pause, which is when a hold tests the other gateways. An independent model limited it to receipts after the pause. A history does not name every gateway that a phone tried.
 - **`refusal`.** No order of work settles more than 30 s of capacity within 30 s.
 
 ## Corrections

@@ -167,14 +167,16 @@ def check_decision_times(model: LedgerModel) -> Iterator[str]:
 def check_late_settlements(model: LedgerModel) -> Iterator[str]:
     """A payment that was first sent after its upload deadline does not settle."""
     conditions = model.conditions
-    for payment, _, first_sent_us, _ in model.history.settlements:
+    for payment, _, first_sent_us, first_verdict_us in model.history.settlements:
         if (
             first_sent_us < conditions.old_release_end_us
             and Exemption.OLD_RELEASE in conditions.exemptions
         ):
             continue
         is_late = first_sent_us > conditions.compute_latest_expiry(payment.allowance_id)
-        if is_late and not conditions.is_sent_during_pause(payment.allowance_id, first_sent_us):
+        if is_late and not conditions.is_sent_during_pause(
+            payment.allowance_id, first_sent_us, first_verdict_us
+        ):
             deadline_us = conditions.upload_deadlines_us[payment.allowance_id]
             yield f"{payment} settled, first sent {first_sent_us - deadline_us} us too late"
 

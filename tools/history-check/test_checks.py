@@ -235,15 +235,16 @@ class ChecksTest(unittest.TestCase):
         self.upload.update(start_us=convert_to_us(20), end_us=convert_to_us(21))
         self.snapshot.update(balance_total=500, escrow_total=500)
         for fault in (
-            create_fault("gateway-0", "pause", 13, 25),
+            create_fault("gateway-0", "pause", 13, 21),
             create_fault("gateway-0", "pause", 5, 18),
-            create_fault("gateway-0", "kill", 5, 25),
-            create_fault("node-0", "pause", 5, 25),
+            create_fault("gateway-0", "kill", 5, 21),
+            create_fault("node-0", "pause", 5, 21),
+            # The receipt precedes the end of the pause, so it is another gateway's.
+            create_fault("gateway-0", "pause", 5, 25),
         ):
             self.conditions = replace(self.conditions, faults=(fault,))
             self.assert_violations("P3 late settlements")
-        faults = (create_fault("gateway-0", "pause", 5, 25),)
-        self.conditions = replace(self.conditions, faults=faults)
+        self.upload["end_us"] = convert_to_us(25)
         self.assert_exempted(Exemption.GATEWAY_PAUSE)
 
     def test_p2_payment_without_verdict_fails(self) -> None:

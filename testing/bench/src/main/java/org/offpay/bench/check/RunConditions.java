@@ -97,15 +97,19 @@ public record RunConditions(
     return deadlineMicros;
   }
 
-  /** A gateway that was paused at the deadline cannot tell when its unread packets arrived. */
-  boolean isSentDuringPause(long uploadDeadlineMicros, long sendMicros) {
+  /**
+   * A gateway that was paused at the deadline cannot tell when its unread packets arrived. A
+   * verdict that arrives before the pause ends is another gateway's.
+   */
+  boolean isSentDuringPause(long uploadDeadlineMicros, long sendMicros, long verdictMicros) {
     return downtimes.stream()
         .anyMatch(
             downtime ->
                 downtime instanceof GatewayFault fault
                     && fault.action() == Action.PAUSE
                     && fault.startMicros() <= uploadDeadlineMicros + DEADLINE_TOLERANCE_MICROS
-                    && sendMicros <= fault.undoMicros() + DRAIN_TIME_MICROS);
+                    && sendMicros <= fault.undoMicros() + DRAIN_TIME_MICROS
+                    && verdictMicros >= fault.undoMicros() - DRAIN_TIME_MICROS);
   }
 
   private static boolean isOutage(Downtime downtime, IntPredicate isShardInvolved) {

@@ -147,7 +147,9 @@ final class VerdictCheck {
     if (sendMicros <= deadlineMicros + DEADLINE_TOLERANCE_MICROS) {
       return true;
     }
-    boolean isExempted = model.conditions.isSentDuringPause(deadlineMicros, sendMicros);
+    boolean isExempted =
+        model.conditions.isSentDuringPause(
+            deadlineMicros, sendMicros, results.getFirstVerdictMicros(payment));
     if (isExempted) {
       violations.countExemption(Exemption.GATEWAY_PAUSE);
     }

@@ -185,6 +185,37 @@ class HistoryCheckerTest {
         .anyMatch(text -> text.startsWith("check 1: ") && text.endsWith("got SETTLED"));
   }
 
+  /** The upload deadline is at second 5, and payments settle until second 8. */
+  @ParameterizedTest
+  @CsvSource({
+    "PAUSE, 4000, 7500, true",
+    "KILL, 4000, 7500, false",
+    "PAUSE, 7100, 7500, false",
+    "PAUSE, 4000, 6500, false",
+    "PAUSE, 4000, 12000, false",
+  })
+  void checkHistory_lateSettlement_passesOnlyIfAResumedGatewayCanHaveReadIt(
+      Action action, long startMillis, long endMillis, boolean isExempted) {
+    SimulatedRun run =
+        new SimulatedRun(WORKLOAD) {
+          @Override
+          protected long getExpiryDelayMicros() {
+            return 3_000_000;
+          }
+        };
+    long endMicros = START_MICROS + endMillis * 1000;
+
+    ViolationCollector violations =
+        run.checkHistory(
+            new GatewayFault(0, action, START_MICROS + startMillis * 1000, endMicros, endMicros));
+
+    if (isExempted) {
+      assertExempted(violations, "gateway_pause");
+    } else {
+      assertThat(violations.listMessages()).anyMatch(text -> text.endsWith("got SETTLED"));
+    }
+  }
+
   @Test
   void checkHistory_unansweredCopy_failsCheck1() {
     assertViolation(changeSomeReceipts(receipt -> null), 1, "has a copy with no verdict");
