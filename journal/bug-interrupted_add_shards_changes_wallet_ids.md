@@ -11,9 +11,20 @@ it assigns ids.
 **Test.** `BackupFaultTest.addShards_*` failed with the fix disabled. The reproduction was reported to fail on 0.6.0, and passed in one run with the
 fix.
 
-**Cost.** A second scan of the wallets. A window remains, about which the restore warns: a wallet that is registered between the first scan and the
-activation can get another id, if the command is then interrupted and not repeated, and the backup lacks the wallet. Closing it would take a pause of
-all registrations.
+**Cost.** A second scan of the wallets.
 
-The expected failure `unfinished_add_shards_changes_wallet_ids` shows that window: 4 of 8 ids changed in one run. The restore gets the same files whether
-the command died just before or just after the activation, and the right ids differ.
+## The remaining window
+
+`unfinished_add_shards_changes_wallet_ids`: a wallet that was registered between the first scan and the activation got another id if the command then
+died, 4 of 8 in one run. The restore gets the same files whether it died just before or just after the activation, and the right ids differ. But the
+files do show that the restore cannot know. The same holds for an `add-shards` in a recovery period, whose shards take wallets only later.
+
+**Fix.** In those cases, a registration whose id `offline/` lacks is refused during the recovery period unless it names its `former_wallet`, or says that it is new.
+
+**Other options.** Pausing registrations from the scan to the activation needs no field. But a command that dies would leave them paused, and a pause that
+expires brings the window back.
+
+**Test.** `RestoreTest.register_ambiguousIds_*` and `hasAmbiguousWalletIds_*` failed with the fix disabled; `BackupFaultTest.restore_excludedIdAndUnfinishedAddShards_*`
+covers the commands. The reproduction, which now answers a refusal with `former_wallet`, failed before and passes.
+
+**Cost.** After such a restore, the bank must send that field for at least 7 days, for new wallets too.

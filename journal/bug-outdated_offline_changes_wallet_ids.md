@@ -13,7 +13,12 @@ Take two histories that differ only in an `add-shards` after both copies were ma
 requests in both, but the right ids differ. So no restore is right in both.
 
 - Refusing an `offline/` that is older than the backup would not detect this case, and would block restores whose backup has all that is needed.
-- A registration that names its former id would avoid the loss, but changes the bank's requests. It was not tried.
+- The missing fact can only come from the bank. So a repeated registration now names its id as `former_wallet` (`RegisterFormerWallet`, entry format 5),
+  and the manual asks for it. The shard checks that the id derives from the reference. If its shard is missing, the answer says to add it.
+  `RestoreTest.register_formerWallet_*` failed with the fix disabled, and the reproduction keeps all 8 ids with that field.
+- Requiring the field after every restore would stop each existing bank system's registrations during a disaster. The expected failure omits it.
+
+**Cost.** An optional field, which gateways of earlier releases do not know.
 
 The neighbouring cases in which the files do hold the answer are fixed: [enrolment keys](bug-restore_forgets_enrolment_revocation.md),
 [an interrupted `add-shards`](bug-interrupted_add_shards_changes_wallet_ids.md) and [shards added later](bug-added_shards_strand_lost_wallets.md).

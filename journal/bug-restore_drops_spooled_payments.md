@@ -14,7 +14,12 @@ that lost its disk lists nothing too. `SiteLossTest` failed without the installa
 
 **Rejected.** Making the restore refuse until it is given every old spool would stop each existing restore script during a disaster.
 
-**What stays open.** A backup from `backup create` cannot hold a later packet, and a follower lacks those of its last second. Only the manual step
-recovers them. The expected failure shows the former.
+`backup create` still lacked payments that were `pending` when it ran. It now saves the copies too, before its cut.
+`BackupFaultTest.create_nodeHasPacketCopies_*` failed without that.
+
+**What stays open, and why no fix exists.** A payment that is answered after the backup's last write changes none of the restore's inputs. So the restore
+does the same with and without that payment, and cannot settle it. Nor can it refuse in only that case. A `pending` that waits for the backup would
+make it a replica whose outage stops payments, and a finished `backup create` cannot be waited for at all. The old spools and the phones, which keep a
+packet until its verdict, still recover it. The expected failure shows the loss without either.
 
 **Cost.** One call a second to each node, and up to 512 MiB for each on the follower's disk.

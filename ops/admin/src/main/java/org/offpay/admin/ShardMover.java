@@ -76,7 +76,7 @@ public final class ShardMover {
       copyFeedConsumers(shardId);
     }
     if (topology.getActiveShardCount() < shardCount || history.readShardCount() < shardCount) {
-      history.saveShardCount(shardCount, admin.getLedger());
+      history.saveShardCount(shardCount, restore.serialFloor(), admin.getLedger());
     }
     // In one step, so that no wallet id is assigned under a count in between.
     admin.updateTopology(current -> activateShards(current, shardCount));
@@ -84,9 +84,14 @@ public final class ShardMover {
     waitForTopologyPolls();
     history.saveWalletIds(admin.getLedger());
     if (restore.isRecovering()) {
+      // Ids are assigned under the earlier count for the rest of the period, which only a backup of
+      // this restored cluster knows.
+      history.markIncomplete(restore.serialFloor() - 1);
       progressListener.accept(
-          "Added shards take wallets only from %s on, so that repeated registrations keep their ids. If the old cluster had these shards, restore again with --shards."
+          "Added shards take wallets only from %s on, so that repeated registrations keep their ids. If the old cluster had these shards, send each lost wallet's id as former_wallet."
               .formatted(Instant.ofEpochMilli(restore.recoveryEndMillis())));
+    } else {
+      history.markComplete();
     }
   }
 

@@ -22,6 +22,7 @@ import org.offpay.ledger.api.command.Command;
 import org.offpay.ledger.api.command.CreateWallet;
 import org.offpay.ledger.api.command.Debit;
 import org.offpay.ledger.api.command.ExcludeWalletId;
+import org.offpay.ledger.api.command.RegisterFormerWallet;
 import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.query.FindRegistration;
 import org.offpay.ledger.api.query.ReadShard;
@@ -178,22 +179,57 @@ public final class LedgerClient implements AutoCloseable {
    * Registers a wallet once per {@code externalReference}. A retry completes an interrupted
    * registration.
    */
-  @SuppressWarnings("NullAway") // javac 17 does not expose array annotations from class files.
   public CompletableFuture<RegisterWallet.Result> registerWallet(
       String externalReference, String displayName, byte @Nullable [] publicKey) {
+    return registerWallet(externalReference, displayName, publicKey, null);
+  }
+
+  /** With {@code formerWallet}, registers as {@link RegisterFormerWallet} describes. */
+  @SuppressWarnings("NullAway") // javac 17 does not expose array annotations from class files.
+  public CompletableFuture<RegisterWallet.Result> registerWallet(
+      String externalReference,
+      String displayName,
+      byte @Nullable [] publicKey,
+      @Nullable WalletId formerWallet) {
     return Futures.captureError(
         () -> {
           int homeShard =
               RegisterWallet.selectShard(externalReference, getTopology().getActiveShardCount());
-          return registerWallet(
-              new RegisterWallet(externalReference, homeShard, displayName, publicKey));
+          RegisterWallet registration =
+              new RegisterWallet(externalReference, homeShard, displayName, publicKey);
+          return formerWallet == null
+              ? executeRegistration(registration, registration)
+              : requireActiveShard(formerWallet)
+                  .thenCompose(
+                      unused ->
+                          executeRegistration(
+                              registration, new RegisterFormerWallet(registration, formerWallet)));
         });
   }
 
-  private CompletableFuture<RegisterWallet.Result> registerWallet(RegisterWallet registration) {
+  /** A joining shard must hold no wallet, because balance reads may still omit its outbox. */
+  private CompletableFuture<Void> requireActiveShard(WalletId formerWallet) {
+    if (formerWallet.shard() < getTopology().getActiveShardCount()) {
+      return CompletableFuture.allOf();
+    }
+    return topologyWatcher
+        .refresh()
+        .thenAccept(
+            latest -> {
+              if (formerWallet.shard() >= latest.value().getActiveShardCount()) {
+                throw new RefusalException(
+                    RefusalCode.INVALID_ARGUMENT,
+                    "former_wallet %s needs shard %d: run 'offpay topology add-shards' with the old cluster's total, then repeat this request"
+                        .formatted(formerWallet, formerWallet.shard()));
+              }
+            });
+  }
+
+  private CompletableFuture<RegisterWallet.Result> executeRegistration(
+      RegisterWallet registration, Command<RegisterWallet.Result> command) {
     int directoryShard = getDirectoryShard(registration.externalReference());
     return shardClient
-        .call(directoryShard, registration)
+        .call(directoryShard, command)
         .thenCompose(
             result -> {
               WalletId wallet = result.wallet();

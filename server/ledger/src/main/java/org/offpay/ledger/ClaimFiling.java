@@ -1,6 +1,7 @@
 package org.offpay.ledger;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.ClaimRows.Claim;
@@ -58,6 +59,56 @@ record ClaimFiling(
             throw keepOpen(write, "the shard of payer " + payment.payer() + " does not exist");
           }
           return decideClaim(command, write);
+        });
+  }
+
+  /**
+   * Holds a claim whose evidence the thief of a revoked key could have signed. The payer's own
+   * signature still shows who is to pay, if the ledger knows its key.
+   */
+  Claim holdClaim(FileClaim command) {
+    Claim filed =
+        createClaim(
+            command.signedPayment(), command.formerOutcome() == Outcome.SETTLED, Standing.PAYABLE);
+    Payment payment = filed.payment();
+    Claim known = findKnownClaim(filed);
+    if (known != null && (known.row().hasReceipt() || !filed.row().hasReceipt())) {
+      return known;
+    }
+    AllowanceRow allowance = findAllowance(payment);
+    if (allowance == null
+        ? !isSkipped(payment) || payment.isUnload()
+        : !restore.precedesRestore(payment.serial()) || allowance.isDecided(payment.serial())) {
+      throw createNotLost(payment);
+    }
+    if (known == null
+        && !Arrays.equals(
+            payment.payerKey().toBytes(),
+            allowance == null
+                ? wallets.getProfile(payment.payer()).publicKey()
+                : allowances.getTerms(allowance).payerKey())) {
+      throw createNotEligible(
+          filed,
+          "has evidence under a revoked key, and is not signed with its payer's current key");
+    }
+    OpenWrite write =
+        OpenWrite.ofCommand(
+            OpenWriteType.CLAIM,
+            payment.payer(),
+            "revoked:" + filed.paymentId() + (filed.row().hasReceipt() ? ":receipt" : ""),
+            payment.amount(),
+            command);
+    return openWrites.runAttempt(
+        write,
+        () -> {
+          Reply.Refusal cause =
+              new Reply.Refusal(
+                  RefusalCode.PAYMENT_NOT_ELIGIBLE,
+                  "the payer has signed this payment to "
+                      + payment.payee().wallet()
+                      + ", but a revoked key has signed the bank's evidence for it");
+          openWrites.holdWrite(write, cause);
+          throw OpenWrites.createAnswer(cause);
         });
   }
 

@@ -187,6 +187,22 @@ record OpenWrites(RowStore rows, ShardFormat format, ShardClock clock, RestoreSt
     }
   }
 
+  /** A restore may have lost the cancellation of any write that is open in its backup. */
+  void holdAllWrites() {
+    for (OpenWrite.Entry entry :
+        Rows.list(
+            rows,
+            Table.OPEN_WRITE.createKey(),
+            Table.OPEN_WRITE.createEndKey(),
+            Integer.MAX_VALUE,
+            (key, value) -> Cbor.decode(value, OpenWrite.Entry.class))) {
+      rows.put(
+          Table.OPEN_WRITE.createKey(entry.write().computeId()),
+          Cbor.encode(
+              new OpenWrite.Entry(entry.write(), entry.cause(), entry.openedAtMillis(), true)));
+    }
+  }
+
   void removeWrite(OpenWrite write) {
     if (findWrite(write) != null) {
       closeWrite(new CloseOpenWrite(write.computeId(), false));

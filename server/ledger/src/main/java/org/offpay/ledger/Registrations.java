@@ -5,6 +5,7 @@ import static org.offpay.ledger.api.command.RegisterWallet.HASH_BITS;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Done;
@@ -24,6 +25,7 @@ import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.command.ResolveWalletReference;
 import org.offpay.ledger.api.query.CheckNoEarlyWrites;
 import org.offpay.ledger.api.query.FindRegistration;
+import org.offpay.ledger.api.query.ListExcludedWalletIds;
 import org.offpay.ledger.api.query.ReadNoEarlyWritesMark;
 import org.offpay.ledger.store.RowStore;
 import org.offpay.protocol.WalletId;
@@ -31,6 +33,8 @@ import org.offpay.protocol.crypto.Sha256;
 
 /** Assigns wallet ids to external references, and creates wallets. */
 final class Registrations {
+  /** Bounds how many taken or excluded ids the assignment of a former id can have skipped. */
+  private static final int MAX_SKIPPED_ID_COUNT = 64;
 
   private final int shard;
   private final RowStore rows;
@@ -71,7 +75,71 @@ final class Registrations {
     return walletCount;
   }
 
-  RegisterWallet.Result register(RegisterWallet command, int shardCount) {
+  /** With {@code requiresFormerWallet}, only a reserved id is assigned. */
+  RegisterWallet.Result register(
+      RegisterWallet command, int shardCount, boolean requiresFormerWallet) {
+    return registerOnce(
+        command,
+        shardCount,
+        () -> {
+          WalletId wallet = assignId(command);
+          if (requiresFormerWallet && !restore.isReserved(wallet)) {
+            throw new RefusalException(
+                RefusalCode.INVALID_ARGUMENT,
+                "the restore cannot tell which id external_reference "
+                    + command.externalReference()
+                    + " had, because of an 'add-shards'; send that id as former_wallet, or "
+                    + new WalletId(0)
+                    + " if the wallet is new");
+          }
+          return wallet;
+        });
+  }
+
+  /** An exclusion of {@code formerWallet} does not apply: it is later than the lost assignment. */
+  RegisterWallet.Result registerFormerWallet(
+      RegisterWallet command, int shardCount, WalletId formerWallet) {
+    if (formerWallet.value() == 0) {
+      return register(command, shardCount, false);
+    }
+    RegisterWallet.Result result =
+        registerOnce(
+            command, shardCount, () -> checkFormerWallet(command, shardCount, formerWallet));
+    if (!result.wallet().equals(formerWallet)) {
+      throw new RefusalException(
+          RefusalCode.REFERENCE_CONFLICT,
+          "external_reference "
+              + command.externalReference()
+              + " is registered as wallet "
+              + result.wallet()
+              + ", not as former_wallet "
+              + formerWallet);
+    }
+    return result;
+  }
+
+  private WalletId checkFormerWallet(RegisterWallet command, int shardCount, WalletId wallet) {
+    long skippedCount =
+        (wallet.value() - hash(command.externalReference().getBytes(StandardCharsets.UTF_8)))
+            & ((1L << HASH_BITS) - 1);
+    String problem;
+    if (!restore.isRestored()) {
+      problem = "is not lost: the ledger was never restored";
+    } else if (skippedCount > MAX_SKIPPED_ID_COUNT
+        || wallet.shard() >= shardCount
+        || !wallet.equals(WalletId.of(wallet.shard(), createNumber(wallet.value())))) {
+      problem = "cannot be the id of external_reference " + command.externalReference();
+    } else if (isAssigned(wallet)) {
+      problem = "belongs to another external_reference";
+    } else {
+      return wallet;
+    }
+    throw new RefusalException(
+        RefusalCode.INVALID_ARGUMENT, "former_wallet " + wallet + " " + problem);
+  }
+
+  private RegisterWallet.Result registerOnce(
+      RegisterWallet command, int shardCount, Supplier<WalletId> newId) {
     byte[] key = Table.REGISTRATION.createKey(command.externalReference());
     byte[] name = command.displayName().getBytes(StandardCharsets.UTF_8);
     long argumentHash = hash(name) ^ (command.publicKey() == null ? 0 : hash(command.publicKey()));
@@ -89,7 +157,7 @@ final class Registrations {
       return new RegisterWallet.Result(existing.wallet(), true);
     }
     Limits.requireRange("home_shard", command.homeShard(), 0, shardCount - 1);
-    WalletId wallet = assignId(command);
+    WalletId wallet = newId.get();
     rows.put(key, Cbor.encode(new Registration(wallet, argumentHash)));
     if (wallet.shard() == shard) {
       putNewProfile(wallet, command);
@@ -178,7 +246,21 @@ final class Registrations {
         });
     handlers.add(
         ReadNoEarlyWritesMark.class, query -> hasMark(Table.NO_EARLY_WRITES, query.wallet()));
-    handlers.add(ExcludeWalletId.class, command -> putMark(Table.EXCLUDED_ID, command.wallet()));
+    handlers.add(ExcludeWalletId.class, command -> excludeId(command.wallet()));
+    handlers.add(
+        ListExcludedWalletIds.class,
+        query ->
+            new ListExcludedWalletIds.Result(
+                Rows.list(
+                    rows,
+                    Table.EXCLUDED_ID.createKey(query.fromWallet().value()),
+                    Table.EXCLUDED_ID.createEndKey(),
+                    query.limit(),
+                    (key, value) -> new WalletId(Table.getField(key, 0)))));
+  }
+
+  Done excludeId(WalletId wallet) {
+    return putMark(Table.EXCLUDED_ID, wallet);
   }
 
   /** The keys of the three tables are digests, so any of their rows may concern the wallet. */
@@ -225,12 +307,16 @@ final class Registrations {
 
     long candidate = hash(command.externalReference().getBytes(StandardCharsets.UTF_8));
     while (true) {
-      long number = ((long) shard << HASH_BITS) | (candidate++ & ((1L << HASH_BITS) - 1));
+      long number = createNumber(candidate++);
       WalletId wallet = WalletId.of(restore.selectHomeShard(number, command.homeShard()), number);
       if (!isAssigned(wallet) && !hasMark(Table.EXCLUDED_ID, wallet)) {
         return wallet;
       }
     }
+  }
+
+  private long createNumber(long candidate) {
+    return ((long) shard << HASH_BITS) | (candidate & ((1L << HASH_BITS) - 1));
   }
 
   private void putNewProfile(WalletId wallet, RegisterWallet command) {

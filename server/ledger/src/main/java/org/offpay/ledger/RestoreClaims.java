@@ -20,6 +20,7 @@ import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.ExcludePayment;
 import org.offpay.ledger.api.command.FileClaim;
 import org.offpay.ledger.api.command.FileRestoreClaim;
+import org.offpay.ledger.api.command.HoldClaim;
 import org.offpay.ledger.api.command.PayClaim;
 import org.offpay.ledger.api.command.PayCompensatedClaim;
 import org.offpay.ledger.api.command.PayRestoreClaim;
@@ -49,6 +50,7 @@ record RestoreClaims(
 
   void addHandlers(RequestHandlers handlers) {
     handlers.add(FileClaim.class, command -> describeClaim(filing.fileClaim(command)));
+    handlers.add(HoldClaim.class, command -> describeClaim(filing.holdClaim(command.claim())));
     handlers.add(ExcludePayment.class, filing::excludePayment);
     handlers.add(PayClaim.class, command -> describeClaim(payClaim(command, null)));
     handlers.add(CloseCompensation.class, reimbursements::closeCompensation);

@@ -58,6 +58,13 @@ final class RestoreState {
         Table.RESTORE.createKey(wallet.value() & WALLET_NUMBER_MASK), Cbor.encode(wallet.shard()));
   }
 
+  boolean isReserved(WalletId wallet) {
+    return Objects.equals(
+        wallet.shard(),
+        Rows.read(
+            rows, Table.RESTORE.createKey(wallet.value() & WALLET_NUMBER_MASK), Integer.class));
+  }
+
   int selectHomeShard(long walletNumber, int defaultShard) {
     Integer reserved =
         isRestored() ? Rows.read(rows, Table.RESTORE.createKey(walletNumber), Integer.class) : null;

@@ -69,12 +69,21 @@ public record RestoredLedger(Ledger ledger) {
     }
   }
 
+  /** After all reservations, keeps an id unassigned that the old cluster has skipped. */
+  public void excludeWalletId(WalletId wallet) {
+    Shard shard = getShard();
+    if (!shard.restore.isReserved(wallet)) {
+      shard.registrations.excludeId(wallet);
+    }
+  }
+
   /** Makes the shard one of {@code shardCount}, which starts from {@code point}. */
   public void setRestorePoint(int shardCount, RestorePoint point) {
     Shard shard = getShard();
     // The rules of the recovery period hold from the first request on.
     shard.format.advanceTo(EntryFormat.V5);
     shard.transfers.raiseShardCount(shardCount);
+    shard.openWrites.holdAllWrites();
     shard.restore.writePoint(point, shard.openWrites.isRecovering());
     // No shard averages one record in a microsecond, so this also exceeds every lost position.
     shard.feed.skipPositions(point.serialFloor());
@@ -132,6 +141,27 @@ public record RestoredLedger(Ledger ledger) {
    */
   public void setHomeShardCount(int shardCount) {
     ledger.getRows().put(Table.HOME_SHARD_COUNT.createKey(), Cbor.encode(shardCount));
+  }
+
+  /**
+   * Returns whether ids may have been assigned under more than one shard count from the backup's
+   * end until {@code nowMillis}, because the backup ends within a recovery period.
+   */
+  public boolean hasAmbiguousWalletIds(int activeCount, long nowMillis) {
+    Shard shard = getShard();
+    return shard.hasAmbiguousWalletIds()
+        || (getHomeShardCount(activeCount) < activeCount
+            && nowMillis >= shard.restore.getPoint().getRecoveryEndMillis());
+  }
+
+  /** Sets whether a registration in the recovery period must name its former id. */
+  public void setAmbiguousWalletIds(boolean isAmbiguous) {
+    byte[] key = Table.AMBIGUOUS_WALLET_IDS.createKey();
+    if (isAmbiguous) {
+      ledger.getRows().put(key, Table.NO_VALUE);
+    } else if (ledger.getRows().get(key) != null) {
+      ledger.getRows().delete(key);
+    }
   }
 
   static <R> R runQuery(Ledger ledger, Query<R> query) {

@@ -31,6 +31,7 @@ import org.offpay.ledger.api.command.RecordDecline;
 import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.Refund;
 import org.offpay.ledger.api.command.RefundById;
+import org.offpay.ledger.api.command.RegisterFormerWallet;
 import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.command.ReplaceKey;
 import org.offpay.ledger.api.command.ReplaceKeyByReference;
@@ -198,6 +199,11 @@ final class Shard {
         : Optional.empty();
   }
 
+  /** Returns whether a lost wallet may have had an id under another than that shard count. */
+  boolean hasAmbiguousWalletIds() {
+    return openWrites.isRecovering() && rows.get(Table.AMBIGUOUS_WALLET_IDS.createKey()) != null;
+  }
+
   private RegisterWallet selectHomeShard(RegisterWallet command) {
     return findHomeShardCount().map(command::withShardCount).orElse(command);
   }
@@ -343,7 +349,16 @@ final class Shard {
   private void addBankHandlers() {
     handlers.add(
         RegisterWallet.class,
-        command -> registrations.register(selectHomeShard(command), transfers.getShardCount()));
+        command ->
+            registrations.register(
+                selectHomeShard(command), transfers.getShardCount(), hasAmbiguousWalletIds()));
+    handlers.add(
+        RegisterFormerWallet.class,
+        command ->
+            registrations.registerFormerWallet(
+                selectHomeShard(command.registration()),
+                transfers.getShardCount(),
+                command.formerWallet()));
     handlers.add(CreateWallet.class, registrations::create);
     registrations.addHandlers(handlers);
     handlers.add(FindRegistration.class, registrations::find);

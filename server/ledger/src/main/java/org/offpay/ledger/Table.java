@@ -120,6 +120,8 @@ enum Table {
    * No fields: the serial floor of an earlier restore whose recovery period the latest continues.
    */
   FIRST_RECOVERY_FLOOR(84),
+  /** No fields: marks that the restore could not tell the shard count of every lost wallet. */
+  AMBIGUOUS_WALLET_IDS(85),
   /** Archive index: the feed position of the first record after a restore. */
   FEED_GAP(55),
   /** Wallet: the bank's latest status change, on a restored shard. */

@@ -13,12 +13,15 @@ import org.offpay.ledger.api.Evidence;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.WalletStatus;
 import org.offpay.ledger.api.command.CloseCompensation;
+import org.offpay.ledger.api.command.CloseOpenWrite;
 import org.offpay.ledger.api.command.Compensate;
 import org.offpay.ledger.api.command.Deposit;
 import org.offpay.ledger.api.command.ExcludePayment;
 import org.offpay.ledger.api.command.FileClaim;
+import org.offpay.ledger.api.command.HoldClaim;
 import org.offpay.ledger.api.command.PayClaim;
 import org.offpay.ledger.api.command.PayCompensatedClaim;
+import org.offpay.ledger.api.command.ReplaceKey;
 import org.offpay.ledger.api.command.SetWalletStatus;
 import org.offpay.ledger.api.command.Withdraw;
 import org.offpay.ledger.api.query.ListEvidence;
@@ -272,6 +275,22 @@ class ClaimsTest {
 
     assertThat(restored.readBalance(restored.payee)).isEqualTo(60);
     shard.assertRefused(new Withdraw(restored.payer, 1, "cash"), RefusalCode.WALLET_FROZEN);
+  }
+
+  @Test
+  void holdClaim_signedWithThePayersKey_isListedUntilItIsCancelled() {
+    TestPayment payment = restored.createPayment(restored.lost, 0, 60);
+    HoldClaim hold =
+        new HoldClaim(new FileClaim(encodePayment(payment), Outcome.SETTLED, null, true, 1));
+    shard.assertRefused(hold, RefusalCode.PAYMENT_NOT_ELIGIBLE);
+    shard.call(new ReplaceKey(restored.payer, 0, restored.lost.payerKey()));
+
+    shard.assertRefused(hold, RefusalCode.WRITE_OPEN);
+
+    shard.assertRefused(createPayout(payment, true, true), RefusalCode.NOT_FOUND);
+    shard.call(new CloseOpenWrite(restored.listOpenWrites().get(0).computeId(), true));
+    shard.assertRefused(hold, RefusalCode.REFERENCE_CONFLICT);
+    assertThat(restored.listOpenWrites()).isEmpty();
   }
 
   private Compensate createCompensation(WalletId guarantee, PayClaim payout, long amount) {

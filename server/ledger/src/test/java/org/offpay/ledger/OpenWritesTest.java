@@ -27,6 +27,7 @@ import org.offpay.ledger.api.command.ReplaceKey;
 import org.offpay.ledger.api.command.ReplaceKeyByReference;
 import org.offpay.ledger.api.command.RevokeDevice;
 import org.offpay.ledger.api.command.Withdraw;
+import org.offpay.ledger.api.query.ListOpenWrites;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.RequestId;
 import org.offpay.protocol.WalletId;
@@ -67,6 +68,22 @@ class OpenWritesTest {
 
     shard.assertRefused(new Withdraw(payee, 50, "typo"), RefusalCode.INSUFFICIENT_FUNDS);
     shard.assertRefused(refuseWithdrawal("typo"), RefusalCode.INSUFFICIENT_FUNDS);
+    assertThat(restored.listOpenWrites()).isEmpty();
+  }
+
+  @Test
+  void restore_writeIsOpenInTheBackup_holdsItUntilItsSenderRepeatsIt() {
+    shard.assertRefused(refuseWithdrawal("typo"), RefusalCode.WRITE_OPEN);
+
+    new RestoredLedger(shard.ledger)
+        .setRestorePoint(1, RestorePoint.create(shard.timeMillis + 1, RestoredShard.GRACE_PERIOD));
+    shard.restart();
+
+    assertThat(shard.call(new ListOpenWrites(new byte[OpenWrite.ID_LENGTH], 10)).entries())
+        .extracting(OpenWrite.Entry::isHeld)
+        .containsExactly(true);
+    shard.call(new Deposit(payee, 100, "late"));
+    shard.call(new Withdraw(payee, 50, "typo"));
     assertThat(restored.listOpenWrites()).isEmpty();
   }
 

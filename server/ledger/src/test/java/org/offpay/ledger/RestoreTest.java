@@ -14,14 +14,17 @@ import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.command.CutSnapshot;
 import org.offpay.ledger.api.command.Deposit;
+import org.offpay.ledger.api.command.ExcludeWalletId;
 import org.offpay.ledger.api.command.FileRestoreClaim;
 import org.offpay.ledger.api.command.PayRestoreClaim;
+import org.offpay.ledger.api.command.RegisterFormerWallet;
 import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.command.ResumeFeedConsumer;
 import org.offpay.ledger.api.command.SetFeedCursor;
 import org.offpay.ledger.api.command.SetFeedStart;
 import org.offpay.ledger.api.command.Withdraw;
 import org.offpay.ledger.api.feed.FeedCursor;
+import org.offpay.ledger.api.command.SetShardCount;
 import org.offpay.ledger.api.query.ListAllowances;
 import org.offpay.ledger.api.query.ListFeedConsumers;
 import org.offpay.ledger.api.query.ListRestoreClaims;
@@ -138,6 +141,51 @@ class RestoreTest {
     assertThat(shard.call(new RegisterWallet("lost", 1, "", null)).wallet().shard()).isZero();
     shard.advanceTo(shard.timeMillis + Duration.ofDays(7).toMillis());
     assertThat(shard.call(new RegisterWallet("new", 1, "", null)).wallet().shard()).isOne();
+  }
+
+  @Test
+  void register_formerWallet_isAssignedOnlyToItsReferenceAfterARestore() {
+    RegisterWallet lost = new RegisterWallet("lost", 0, "", null);
+    shard.call(new SetShardCount(2));
+    WalletId original = shard.call(new RegisterWallet("lost", 1, "", null)).wallet();
+    restoreBackup(ledger -> ledger.setHomeShardCount(1));
+    shard.call(new ExcludeWalletId(original));
+
+    shard.assertRefused(
+        new RegisterFormerWallet(new RegisterWallet("other", 0, "", null), original),
+        RefusalCode.INVALID_ARGUMENT);
+    assertThat(shard.call(new RegisterFormerWallet(lost, original)).wallet()).isEqualTo(original);
+    assertThat(shard.call(lost).wallet()).isEqualTo(original);
+    shard.assertRefused(new RegisterFormerWallet(lost, payee), RefusalCode.REFERENCE_CONFLICT);
+  }
+
+  @Test
+  void register_ambiguousIds_needsAFormerWalletDuringRecoveryUnlessReserved() {
+    RegisterWallet reserved = new RegisterWallet("reserved", 0, "", null);
+    WalletId original = shard.call(reserved).wallet();
+    restoreBackup(
+        ledger -> {
+          ledger.reserveWalletId(original);
+          ledger.excludeWalletId(original);
+          ledger.setAmbiguousWalletIds(true);
+        });
+
+    assertThat(shard.call(reserved).wallet()).isEqualTo(original);
+    shard.assertRefused(new RegisterWallet("lost", 0, "", null), RefusalCode.INVALID_ARGUMENT);
+    shard.call(new RegisterFormerWallet(new RegisterWallet("new", 0, "", null), new WalletId(0)));
+    shard.advanceTo(shard.timeMillis + Duration.ofDays(7).toMillis());
+    assertThat(shard.call(new RegisterWallet("late", 0, "", null)).repeated()).isFalse();
+  }
+
+  @Test
+  void hasAmbiguousWalletIds_backupInRecoveryPeriod_holdsIfAddedShardsMayHaveTakenWallets() {
+    restoreBackup(ledger -> ledger.setHomeShardCount(1));
+    RestoredLedger second = new RestoredLedger(shard.ledger);
+    long endMillis = shard.timeMillis + Duration.ofDays(7).toMillis();
+
+    assertThat(second.hasAmbiguousWalletIds(2, endMillis)).isTrue();
+    assertThat(second.hasAmbiguousWalletIds(2, endMillis - 1)).isFalse();
+    assertThat(second.hasAmbiguousWalletIds(1, endMillis)).isFalse();
   }
 
   @Test

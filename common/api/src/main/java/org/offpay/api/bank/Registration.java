@@ -1,10 +1,12 @@
 package org.offpay.api.bank;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import org.jspecify.annotations.Nullable;
 import org.offpay.api.Validation;
 import org.offpay.protocol.DisplayNames;
 import org.offpay.protocol.PayeeCertificate;
+import org.offpay.protocol.WalletId;
 import org.offpay.protocol.WalletKey;
 
 /** A new wallet. One without {@code publicKey} gets its key when a phone enrols. */
@@ -13,7 +15,11 @@ public record Registration(
         String externalReference,
     @JsonPropertyDescription("The name that payers see; at most 128 bytes.")
         @Nullable String displayName,
-    @Nullable WalletKey publicKey) {
+    @Nullable WalletKey publicKey,
+    @JsonPropertyDescription(
+            "Keeps its id after a restore: the wallet of its first answer, or 0000000000000000 if it is new.")
+        @Nullable WalletId formerWallet) {
+  @JsonCreator
   public Registration {
     Validation.checkReference("external_reference", externalReference);
     Validation.checkKey("public_key", publicKey);
@@ -22,5 +28,10 @@ public record Registration(
       DisplayNames.requireVisible("display_name", displayName);
       PayeeCertificate.requireValidName(displayName);
     }
+  }
+
+  public Registration(
+      String externalReference, @Nullable String displayName, @Nullable WalletKey publicKey) {
+    this(externalReference, displayName, publicKey, null);
   }
 }

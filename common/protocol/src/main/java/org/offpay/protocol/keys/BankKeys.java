@@ -115,6 +115,11 @@ public final class BankKeys {
     }
   }
 
+  /** Returns a set that accepts revoked keys too. What only it verifies proves nothing. */
+  public BankKeys withoutRevocations() {
+    return new BankKeys(rootKey, certificates, List.of());
+  }
+
   public BankId getBankId() {
     return bankId;
   }

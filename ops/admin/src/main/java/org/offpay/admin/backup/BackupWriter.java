@@ -20,6 +20,7 @@ import org.offpay.admin.ClusterAdmin;
 import org.offpay.admin.KeyOperations;
 import org.offpay.admin.backup.BackupManifest.BackupFile;
 import org.offpay.admin.backup.BackupManifest.ShardBackup;
+import org.offpay.admin.backup.follow.SavedPacketCopies;
 import org.offpay.admin.provision.ClusterProvisioner;
 import org.offpay.cluster.config.Topology;
 import org.offpay.crypto.keyring.KeyRingDocument;
@@ -104,6 +105,24 @@ public final class BackupWriter {
     }
   }
 
+  /** Precedes the cut, so that each earlier {@code pending} payment is in one of the two. */
+  private void savePacketCopies() throws IOException {
+    SavedPacketCopies copies =
+        new SavedPacketCopies(
+            new BackupDirectory(outputDirectory).getPacketCopyDirectory(), System::nanoTime);
+    for (NodeStatus status : admin.readNodeStatuses()) {
+      NodeAdminClient node = new NodeAdminClient(ledger.getShardClient(), status.nodeId());
+      try {
+        copies.saveFiles(node.listPacketCopies().join(), node::readPacketCopy);
+      } catch (CompletionException e) {
+        LOGGER.warn(
+            "The backup lacks the pending payments on node-{}: {}",
+            status.nodeId(),
+            Futures.unwrapError(e).toString());
+      }
+    }
+  }
+
   private BackupManifest downloadCluster(boolean hasLog) throws IOException {
 
     Topology topology = admin.fetchTopology();
@@ -115,6 +134,9 @@ public final class BackupWriter {
             .mapToInt(ShardState::shardCount)
             .max()
             .orElseThrow());
+    if (!hasLog) {
+      savePacketCopies();
+    }
     long startedAtMillis = admin.readTimeMillis();
     LedgerSnapshot snapshot = cutWithRetries();
     if (snapshot.shards().size() != sources.size()) {

@@ -8,7 +8,7 @@ import picocli.CommandLine.Command;
     name = "import-wallets",
     description = "Register wallets from a CSV file. Safe to run twice.",
     footer =
-        "%nColumns: external_reference, and optionally display_name, opening_balance and currency.")
+        "%nColumns: external_reference, and optionally display_name, opening_balance, currency and, after a restore, former_wallet.")
 final class ImportWalletsCommand extends ImportCommand<WalletImportFormat.NewWallet> {
   @Override
   ImportFormat<WalletImportFormat.NewWallet> createFormat(BankSession bank) {

@@ -43,13 +43,24 @@ final class WalletCommands {
     @Option(names = "--name", paramLabel = "NAME", description = "The name that payers see.")
     private @Nullable String displayName;
 
+    @Option(
+        names = "--former-wallet",
+        paramLabel = "ID",
+        description = "The wallet's id before a restore, or 'new'.")
+    private String formerWallet = "";
+
     @Mixin private OutputOption output;
 
     @Override
     protected void runCommand(BankSession bank) throws IOException {
       WalletId wallet =
           bank.execute(
-                  BankCalls.registerWallet(new Registration(externalReference, displayName, null)))
+                  BankCalls.registerWallet(
+                      new Registration(
+                          externalReference,
+                          displayName,
+                          null,
+                          WalletImportFormat.parseFormerWallet(formerWallet))))
               .wallet();
       // A code would hand an enrolled customer's wallet to whoever reused the reference.
       if (bank.execute(BankCalls.getWallet(wallet, Consistency.AVAILABLE)).keyVersion() > 0) {

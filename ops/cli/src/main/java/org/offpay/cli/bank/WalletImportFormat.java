@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.offpay.admin.bank.BankSession;
 import org.offpay.admin.csv.Column;
 import org.offpay.admin.csv.CsvRow;
@@ -16,6 +17,7 @@ import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.cli.bank.ReferenceSpellings.Match;
 import org.offpay.client.BankCalls;
+import org.offpay.protocol.WalletId;
 
 /** Rows that each register a wallet and deposit its opening balance. */
 record WalletImportFormat(BankSession bank) implements ImportFormat<WalletImportFormat.NewWallet> {
@@ -24,12 +26,21 @@ record WalletImportFormat(BankSession bank) implements ImportFormat<WalletImport
       Column.required("external_reference", "reference", "wallet_reference");
   private static final Column NAME = Column.optional("display_name", "name");
   private static final Column OPENING_BALANCE = Column.optional("opening_balance");
+  private static final Column FORMER_WALLET = Column.optional("former_wallet");
 
   record NewWallet(Registration registration, long openingBalance) {}
 
   @Override
   public List<Column> getColumns() {
-    return List.of(REFERENCE, NAME, OPENING_BALANCE);
+    return List.of(REFERENCE, NAME, OPENING_BALANCE, FORMER_WALLET);
+  }
+
+  /** Returns null for an empty {@code text}, and the id 0 for {@code new}. */
+  static @Nullable WalletId parseFormerWallet(String text) {
+    if (text.isEmpty()) {
+      return null;
+    }
+    return text.equalsIgnoreCase("new") ? new WalletId(0) : WalletId.parse(text);
   }
 
   @Override
@@ -45,7 +56,12 @@ record WalletImportFormat(BankSession bank) implements ImportFormat<WalletImport
   @Override
   public NewWallet parseRow(CsvRow row, long amount) {
     return new NewWallet(
-        new Registration(row.getIdentifier(REFERENCE), row.getCell(NAME), null), amount);
+        new Registration(
+            row.getIdentifier(REFERENCE),
+            row.getCell(NAME),
+            null,
+            parseFormerWallet(row.getCell(FORMER_WALLET))),
+        amount);
   }
 
   @Override
@@ -63,7 +79,8 @@ record WalletImportFormat(BankSession bank) implements ImportFormat<WalletImport
                     new Registration(
                         matches.get(index).references().walletReference(),
                         rows.get(index).registration().displayName(),
-                        null))
+                        null,
+                        rows.get(index).registration().formerWallet()))
             .toList();
     List<BatchItem<RegisteredWallet>> wallets =
         bank.executeBatch(BankCalls.registerWallets(registrations));
@@ -139,7 +156,9 @@ record WalletImportFormat(BankSession bank) implements ImportFormat<WalletImport
       return RowOutcome.ofRefusal(
           ErrorCode.REFERENCE_CONFLICT,
           describeKey(row)
-              + " is already in use and cannot get an opening_balance; to add money, use import-deposits");
+              + " is already in use and cannot get an opening_balance; to add money, use import-deposits. If a restore has lost its opening balance, give that deposit the reference '"
+              + OPENING_BALANCE_REFERENCE
+              + "'");
     }
     return outcome;
   }

@@ -25,6 +25,7 @@ import org.offpay.ledger.api.RestoreClaim;
 import org.offpay.ledger.api.command.CloseCompensation;
 import org.offpay.ledger.api.command.Debit;
 import org.offpay.ledger.api.command.FileClaim;
+import org.offpay.ledger.api.command.HoldClaim;
 import org.offpay.ledger.api.command.PayClaim;
 import org.offpay.ledger.api.command.PayCompensatedClaim;
 import org.offpay.ledger.api.query.ListClaims;
@@ -34,6 +35,7 @@ import org.offpay.ledger.api.query.WalletState;
 import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.protocol.Allowance;
 import org.offpay.protocol.AllowanceCertificate;
+import org.offpay.protocol.BankSigned;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Payment;
 import org.offpay.protocol.PaymentId;
@@ -41,6 +43,7 @@ import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.Verdict;
 import org.offpay.protocol.WalletId;
 import org.offpay.protocol.keys.BankKeys;
+import org.offpay.protocol.keys.KeyPurpose;
 import org.offpay.protocol.keys.RestoreEpoch;
 import org.offpay.transport.Futures;
 
@@ -49,7 +52,12 @@ public record Claims(BankContext bank, Policies policies) {
   /** Needs no credential: the request holds the bank's and the payer's signatures. */
   public CompletableFuture<Claim> fileClaim(ClaimRequest request) {
     Payment payment = request.signedPayment().payment();
-    FileClaim command = verifyEvidence(request);
+    BankKeys keys = bank.getKeys().getPublicKeys();
+    Verdict verdict = request.receipt() != null ? request.receipt() : request.rejection();
+    BankSigned evidence = verdict != null ? verdict : request.allowance();
+    boolean isHeld =
+        evidence != null && keys.isRevoked(KeyPurpose.SIGNING, evidence.signingKeyId());
+    FileClaim command = verifyEvidence(request, isHeld ? keys.withoutRevocations() : keys);
     // The claim is on the operator's list, so the phone has nothing more to do.
     ClaimState open =
         new ClaimState(
@@ -59,7 +67,11 @@ public record Claims(BankContext bank, Policies policies) {
                 : ClaimState.Standing.REJECTED,
             0);
     return Futures.recoverRefusal(
-            executeFiling(command), RefusalCode.WRITE_OPEN, () -> completedFuture(open))
+            isHeld
+                ? bank.ledger().callHomeShard(payment.payer(), new HoldClaim(command))
+                : executeFiling(command),
+            RefusalCode.WRITE_OPEN,
+            () -> completedFuture(open))
         .thenApply(Claims::describeClaim)
         .exceptionally(
             error -> {
@@ -200,10 +212,9 @@ public record Claims(BankContext bank, Policies policies) {
         : attempt.apply(false);
   }
 
-  private FileClaim verifyEvidence(ClaimRequest request) {
+  private FileClaim verifyEvidence(ClaimRequest request, BankKeys ownKeys) {
     SignedPayment signed = request.signedPayment();
     Payment payment = signed.payment();
-    BankKeys ownKeys = bank.getKeys().getPublicKeys();
     requireEligible(bank.isRestored(), payment, "is not lost: the ledger was never restored");
     BankKeys keys =
         ownKeys

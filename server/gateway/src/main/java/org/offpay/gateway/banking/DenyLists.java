@@ -48,6 +48,7 @@ public final class DenyLists {
   private final Supplier<CompletableFuture<List<ListDeniedAllowances.Result>>> shardReader;
   private final Supplier<BankSigner> signer;
   private final LongSupplier nanoClock;
+  private final int foundingShardCount;
   private volatile @Nullable DenyList latest;
   private volatile long expiresAtNanos;
   private List<AllowanceId> latestIds = List.of();
@@ -60,13 +61,16 @@ public final class DenyLists {
             bank.callAllShards(new ListDeniedAllowances(DenyList.MAX_ENTRY_COUNT))
                 .thenApplyAsync(results -> results, bank.workers()),
         () -> bank.getKeys().getSigner(),
-        System::nanoTime);
+        System::nanoTime,
+        bank.ledger().getTopology().foundingShardCount());
   }
 
   DenyLists(
       Supplier<CompletableFuture<List<ListDeniedAllowances.Result>>> shardReader,
       Supplier<BankSigner> signer,
-      LongSupplier nanoClock) {
+      LongSupplier nanoClock,
+      int foundingShardCount) {
+    this.foundingShardCount = foundingShardCount;
     this.shardReader = shardReader;
     this.signer = signer;
     this.nanoClock = nanoClock;
@@ -145,10 +149,14 @@ public final class DenyLists {
           DenyList.MAX_ENTRY_COUNT,
           ids.size());
     }
-    // Unlike the maximum, the mean advances with a change on any shard, even one whose clock is
-    // behind.
+    // Unlike the maximum, the mean advances with each shard's time, even one that is behind. An
+    // added shard would lower it, because it starts at the time of shard 0.
     long timeMillis =
-        results.stream().mapToLong(ListDeniedAllowances.Result::timeMillis).sum() / results.size();
+        results.stream()
+                .limit(foundingShardCount)
+                .mapToLong(ListDeniedAllowances.Result::timeMillis)
+                .sum()
+            / foundingShardCount;
     latestIds = ids.stream().limit(DenyList.MAX_ENTRY_COUNT).toList();
     latest = signer.get().signDenyList(timeMillis, latestIds);
     return ids.size();

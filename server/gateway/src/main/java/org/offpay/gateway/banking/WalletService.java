@@ -56,7 +56,8 @@ public final class WalletService {
         .registerWallet(
             registration.externalReference(),
             requireNonNullElse(registration.displayName(), ""),
-            encodeKey(registration.publicKey()))
+            encodeKey(registration.publicKey()),
+            registration.formerWallet())
         .thenCompose(
             result ->
                 bank.markNoEarlyWrites(result.wallet(), registration.externalReference())

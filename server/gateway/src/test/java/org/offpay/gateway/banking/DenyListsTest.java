@@ -30,7 +30,7 @@ class DenyListsTest {
       new ArrayDeque<>();
   private BankSigner activeSigner = SIGNER;
   private final DenyLists lists =
-      new DenyLists(shardReads::remove, () -> activeSigner, nowNanos::get);
+      new DenyLists(shardReads::remove, () -> activeSigner, nowNanos::get, 2);
 
   @Test
   void readUpdate_knownChecksumWithinLifetime_omitsListAndReadsNoShard() {
@@ -81,6 +81,25 @@ class DenyListsTest {
 
     assertThat(list.signingKeyId()).isEqualTo(activeSigner.keyId());
     assertThat(list.getChecksum()).isEqualTo(checksum);
+  }
+
+  @Test
+  void readUpdate_shardAddedWhileShard0IsBehind_hasALaterDate() {
+    queueShardTimes(1_000, 9_000);
+    queueShardTimes(2_000, 10_000, 2_000);
+    long earlierMillis = readList().getIssuedAtMillis();
+    nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
+
+    assertThat(readList().getIssuedAtMillis()).isGreaterThan(earlierMillis);
+  }
+
+  private void queueShardTimes(long... timesMillis) {
+    shardReads.add(
+        completedFuture(
+            LongStream.of(timesMillis)
+                .mapToObj(
+                    timeMillis -> new ListDeniedAllowances.Result(timeMillis, List.of(), List.of()))
+                .toList()));
   }
 
   private void queueShardRead(List<AllowanceId> deniedByKeyReplacement) {

@@ -21,6 +21,7 @@ import org.offpay.ledger.api.command.ExcludePayment;
 import org.offpay.ledger.api.command.ExcludeWalletId;
 import org.offpay.ledger.api.command.FileClaim;
 import org.offpay.ledger.api.command.FileRestoreClaim;
+import org.offpay.ledger.api.command.HoldClaim;
 import org.offpay.ledger.api.command.HoldRefund;
 import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.command.IssueCappedAllowance;
@@ -34,6 +35,7 @@ import org.offpay.ledger.api.command.RecordDecline;
 import org.offpay.ledger.api.command.RecordRefusal;
 import org.offpay.ledger.api.command.Refund;
 import org.offpay.ledger.api.command.RefundById;
+import org.offpay.ledger.api.command.RegisterFormerWallet;
 import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.command.RemoveFeedConsumer;
 import org.offpay.ledger.api.command.ReplaceKey;
@@ -62,6 +64,7 @@ import org.offpay.ledger.api.query.ListDeclines;
 import org.offpay.ledger.api.query.ListDeniedAllowances;
 import org.offpay.ledger.api.query.ListDevices;
 import org.offpay.ledger.api.query.ListEvidence;
+import org.offpay.ledger.api.query.ListExcludedWalletIds;
 import org.offpay.ledger.api.query.ListFeedConsumers;
 import org.offpay.ledger.api.query.ListOpenWrites;
 import org.offpay.ledger.api.query.ListPayments;
@@ -185,7 +188,10 @@ public final class ShardCodec {
           ReadNoEarlyWritesMark.class,
           RecordDecline.class,
           ListDeclines.class,
-          ReadPaymentCounts.class);
+          ReadPaymentCounts.class,
+          RegisterFormerWallet.class,
+          ListExcludedWalletIds.class,
+          HoldClaim.class);
 
   private static final ClassValue<Class<?>> RESULT_TYPES =
       new ClassValue<>() {

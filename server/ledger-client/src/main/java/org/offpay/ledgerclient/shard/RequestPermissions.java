@@ -17,6 +17,7 @@ import org.offpay.ledger.api.command.CutSnapshot;
 import org.offpay.ledger.api.command.EnrolKey;
 import org.offpay.ledger.api.command.FileClaim;
 import org.offpay.ledger.api.command.FileRestoreClaim;
+import org.offpay.ledger.api.command.HoldClaim;
 import org.offpay.ledger.api.command.HoldRefund;
 import org.offpay.ledger.api.command.IssueAllowance;
 import org.offpay.ledger.api.command.IssueCappedAllowance;
@@ -64,6 +65,7 @@ final class RequestPermissions {
           IssueCappedAllowance.class,
           Refund.class,
           RefundById.class,
+          HoldClaim.class,
           HoldRefund.class,
           RecordDecline.class,
           ListDeclines.class,

@@ -66,6 +66,8 @@ class RestoredBankTest {
   private static Wallet till;
   private static Wallet cancellingSeller;
   private static Wallet claimingBuyer;
+  private static Wallet sellerUnderKey2;
+  private static Wallet buyerUnderKey2;
 
   @BeforeAll
   static void loseWritesInRestore() throws IOException {
@@ -79,6 +81,8 @@ class RestoredBankTest {
     new OnlineWallet(buyer, cluster.publicApi).loadAllowance(AllowanceRequest.of(400));
     cancellingSeller = enrolPhone(cluster.removeKey(cluster.createFundedWallet(0, 1)), null);
     claimingBuyer = enrolPhone(cluster.removeKey(cluster.createFundedWallet(1, 50)), null);
+    sellerUnderKey2 = enrolPhone(cluster.removeKey(cluster.createFundedWallet(0, 1)), null);
+    buyerUnderKey2 = enrolPhone(cluster.removeKey(cluster.createFundedWallet(1, 50)), null);
     savedFeed = readFeed(null);
     cluster.callBank(BankCalls.commitCursor("core", savedFeed.nextCursor()));
     cluster.runOffpay("backup create", directory.resolve("backup")).requireSuccess();
@@ -95,6 +99,10 @@ class RestoredBankTest {
     claimingBuyer.payRequest(request);
     cancellingSeller.cancelRequest(request.terms().requestId());
     online.synchronize();
+    cluster.runOffpay("keys rotate signing").requireSuccess();
+    new OnlineWallet(buyerUnderKey2, cluster.publicApi).loadAllowance(AllowanceRequest.of(50));
+    buyerUnderKey2.payRequest(sellerUnderKey2.requestPayment(30));
+    new OnlineWallet(buyerUnderKey2, cluster.publicApi).synchronize();
 
     cluster.restoreCluster(directory.resolve("backup"));
     // The new feed is longer than the lost one.
@@ -282,6 +290,28 @@ class RestoredBankTest {
                 .funds()
                 .balance())
         .isEqualTo(50);
+  }
+
+  @Test
+  void synchronize_lostReceiptUnderARevokedKey_isPaidOnlyAfterApproval() throws IOException {
+    cluster.runOffpay("keys revoke signing 2").requireSuccess();
+    new OnlineWallet(buyerUnderKey2, cluster.publicApi).synchronize();
+    cluster.runOffpay("bank claims pay --all").requireSuccess();
+    assertThat(readBalance(sellerUnderKey2)).isOne();
+
+    List<OpenWriteDetails> held = listHeldWrites(buyerUnderKey2.getId());
+    assertThat(held).extracting(OpenWriteDetails::amount).containsExactly(30L);
+    cluster.runOffpay("bank claims pay", held.get(0).id()).requireSuccess();
+    cluster.runOffpay("bank claims pay --all --override-hold").requireSuccess();
+
+    assertThat(readBalance(sellerUnderKey2)).isEqualTo(31);
+  }
+
+  private static long readBalance(Wallet phone) throws IOException {
+    return cluster
+        .callBank(BankCalls.getWallet(phone.getId(), Consistency.STRONG))
+        .funds()
+        .balance();
   }
 
   private static void synchronizeRevokedPhones() {

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -29,9 +32,11 @@ import org.offpay.admin.backup.restore.RestoreOptions;
 import org.offpay.admin.provision.ClusterLayout;
 import org.offpay.admin.provision.ClusterProvisioner;
 import org.offpay.api.bank.Registration;
+import org.offpay.api.bank.TransactionRequest;
 import org.offpay.client.ApiClient;
 import org.offpay.client.BankCalls;
 import org.offpay.client.PublicCalls;
+import org.offpay.cluster.config.FileNames;
 import org.offpay.cluster.config.Topology;
 import org.offpay.io.FileIo;
 import org.offpay.ledger.api.command.RegisterWallet;
@@ -41,6 +46,8 @@ import org.offpay.localcluster.sample.SampleBank;
 import org.offpay.localcluster.sample.SamplePayment;
 import org.offpay.localcluster.sample.SampleWallet;
 import org.offpay.node.NodeServer;
+import org.offpay.protocol.WalletId;
+import org.offpay.protocol.crypto.Sha256;
 import org.offpay.protocol.upload.UploadResult;
 import org.offpay.systemtests.support.FollowerProcess;
 import org.offpay.systemtests.support.Restores;
@@ -274,6 +281,65 @@ class BackupFaultTest {
             .isEqualTo(RegisterWallet.selectShard(reference, 3));
       }
     }
+  }
+
+  @Test
+  void restore_excludedIdAndUnfinishedAddShards_refusesToGuessAndReproducesTheIds()
+      throws IOException {
+    BackupWriter.writeBackup(test.getCluster().getAdmin(), getBackup().path());
+    String reference =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "lost-" + index)
+            .filter(candidate -> RegisterWallet.selectShard(candidate, 3) == 2)
+            .findFirst()
+            .orElseThrow();
+    long hash =
+        ByteBuffer.wrap(Sha256.computeDigest(reference.getBytes(StandardCharsets.UTF_8)))
+            .getLong(Long.BYTES);
+    long directoryShard = RegisterWallet.selectShard(reference, SHARD_COUNT);
+    WalletId excluded =
+        WalletId.of(
+            2,
+            (directoryShard << RegisterWallet.HASH_BITS)
+                | (hash & ((1L << RegisterWallet.HASH_BITS) - 1)));
+    assertThatThrownBy(
+            () ->
+                test.getBank()
+                    .getBankApi()
+                    .execute(BankCalls.depositFunds(TransactionRequest.of(excluded, 1, "early"))))
+        .hasMessageContaining("does not exist");
+    test.runCommand("topology", "add-shards", "--total=3");
+    String formerId = new WalletId(excluded.value() + 1).toString();
+    assertThat(test.runCommand("bank", "register", reference)).contains(formerId);
+    Files.writeString(
+        test.getCluster().getDirectory().getOfflineDirectory().resolve("wallet-ids.incomplete"),
+        "{\"format_version\": 1, \"max_serial_floor\": 0}");
+
+    test.restoreCluster(getBackup().path());
+
+    assertThat(test.tryCommand("bank", "register", reference).requireFailure())
+        .contains("former_wallet");
+    assertThat(test.runCommand("bank", "register", reference, "--former-wallet=new"))
+        .contains(formerId);
+    assertThat(
+            test.tryCommand("bank", "register", "other", "--former-wallet=0003000000000001")
+                .requireFailure())
+        .contains("needs shard 3");
+  }
+
+  @Test
+  void create_nodeHasPacketCopies_savesThem() throws IOException {
+    test.getCluster().killServer(ServerId.ofGateway(0));
+    Path copies =
+        test.getCluster()
+            .getDataDirectory(ServerId.ofNode(0))
+            .resolve(FileNames.PACKET_COPY_DIRECTORY);
+    Files.writeString(Files.createDirectories(copies).resolve("0_1.copy"), "packets");
+
+    BackupWriter.writeBackup(test.getCluster().getAdmin(), getBackup().path());
+
+    assertThat(getBackup().getPacketCopyDirectory().resolve("0_1.copy")).hasContent("packets");
+    assertThat(verifyBackup().shardCount()).isEqualTo(SHARD_COUNT);
   }
 
   /** Restores to the time that the error of a verification names. */

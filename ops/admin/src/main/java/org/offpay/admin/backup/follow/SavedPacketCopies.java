@@ -17,7 +17,7 @@ import org.offpay.ledgerclient.admin.PacketCopyListing;
  * The nodes' copies of packets that were answered with {@code pending}, until the saved log has
  * their decisions. Each node may have its own thread.
  */
-final class SavedPacketCopies {
+public final class SavedPacketCopies {
   /** A node that lost its disk lists nothing, and a gateway then needs 30 s for its spool. */
   private static final long RETENTION_NANOS = TimeUnit.MINUTES.toNanos(5);
 
@@ -26,7 +26,7 @@ final class SavedPacketCopies {
   private final Map<String, Long> listedAtNanosByName = new ConcurrentHashMap<>();
   private long completeSinceNanos;
 
-  SavedPacketCopies(Path directory, LongSupplier clockNanos) throws IOException {
+  public SavedPacketCopies(Path directory, LongSupplier clockNanos) throws IOException {
     this.directory = directory;
     this.clockNanos = clockNanos;
     completeSinceNanos = clockNanos.getAsLong();
@@ -37,7 +37,8 @@ final class SavedPacketCopies {
   }
 
   /** Downloads each file of {@code listing} that is new or has grown. */
-  void saveFiles(PacketCopyListing listing, Function<String, CompletableFuture<byte[]>> reader)
+  public void saveFiles(
+      PacketCopyListing listing, Function<String, CompletableFuture<byte[]>> reader)
       throws IOException {
     for (PacketCopyListing.Entry entry : listing.files()) {
       listedAtNanosByName.put(entry.name(), clockNanos.getAsLong());

@@ -96,7 +96,7 @@ public record BackupRestorer(
       RestorePoint point =
           RestorePoint.create(nowMillis, options.gracePeriod())
               .raiseAbove(Math.max(earlier.findMaxSerialFloor(), savedFloor));
-      int shardCount = prepareShards(cluster, content, point);
+      int shardCount = prepareShards(cluster, content, point, nowMillis);
       List<String> consumers = cluster.getLedger(0).listFeedConsumers();
       List<Long> consumerIndexes = new ArrayList<>();
       List<Long> gapIndexes = new ArrayList<>();
@@ -164,28 +164,36 @@ public record BackupRestorer(
   }
 
   /** Allows for everything that the old cluster did later, and returns the shard count. */
-  private int prepareShards(ReplayedCluster cluster, BackupContent content, RestorePoint point)
+  private int prepareShards(
+      ReplayedCluster cluster, BackupContent content, RestorePoint point, long nowMillis)
       throws IOException {
     ShardHistory history = new ShardHistory(offlineDirectory);
     int activeCount =
         Math.max(
             cluster.getActiveShardCount(),
             Math.max(history.readShardCount(), options.minShardCount()));
-    if (!history.isComplete()) {
+    boolean hasAmbiguousIds =
+        !history.isComplete(cluster.getLedger(0).getSerialFloor())
+            || cluster.getLedger(0).hasAmbiguousWalletIds(activeCount, nowMillis);
+    if (hasAmbiguousIds) {
       LOGGER.warn(
-          "The last 'topology add-shards' did not finish: a wallet that was registered during it and is not in the backup may get another id");
+          "A 'topology add-shards' did not finish, or ran in a recovery period, so the ids of some lost wallets are unknown: during this recovery period, registrations need former_wallet");
     }
     int shardCount = Math.max(content.shardCount(), activeCount);
     cluster.addShards(shardCount);
     history.forEachWalletId(
         wallet ->
             cluster.getLedger(RestoredLedger.getDirectoryShard(wallet)).reserveWalletId(wallet));
+    history.forEachExcludedId(
+        wallet ->
+            cluster.getLedger(RestoredLedger.getDirectoryShard(wallet)).excludeWalletId(wallet));
     int homeShardCount =
         Math.max(cluster.getLedger(0).getHomeShardCount(activeCount), options.minShardCount());
     List<String> consumers = cluster.getLedger(0).listFeedConsumers();
     for (int shard = 0; shard < shardCount; shard++) {
       RestoredLedger ledger = cluster.getLedger(shard);
       ledger.setHomeShardCount(homeShardCount);
+      ledger.setAmbiguousWalletIds(hasAmbiguousIds);
       ledger.addFeedConsumers(consumers);
       ledger.setRestorePoint(shardCount, point);
     }

@@ -25,6 +25,8 @@ public sealed interface Command<R> extends ShardRequest<R>
         CloseOpenWrite,
         ReplaceKey,
         ExcludeWalletId,
+        RegisterFormerWallet,
+        HoldClaim,
         MarkNoEarlyWrites,
         ReplaceKeyByReference,
         SetWalletStatus,

@@ -35,4 +35,5 @@ public sealed interface Query<R> extends ShardRequest<R>
         ListFeedConsumers,
         ReadFeedExtent,
         ReadRestoreStatus,
+        ListExcludedWalletIds,
         ScanQuery {}
