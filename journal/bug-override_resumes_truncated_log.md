@@ -32,4 +32,5 @@ leaves the same bytes as a torn one. Both fsyncs are timed as one operation, so 
 
 **Test.** `LogTailFileTest`, which fails without the fix; `RecoveryTest` covers what follows from the saved id. The tests with fsyncs of up to 2 s on every member pass unchanged.
 
-**Cost.** Each append takes two fsyncs in sequence instead of one.
+**Cost.** Each append takes two fsyncs in sequence instead of one. In three alternating runs of the slow-node workload without datagram loss, the median upload took 74 to 77 ms before and 75 to 79 ms after,
+and the longest 1.26 to 1.34 s and 1.26 to 1.44 s. Peak throughput was not measured.

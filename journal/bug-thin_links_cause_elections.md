@@ -9,7 +9,7 @@
 3. A heartbeat waits behind up to 16 KiB, or for the handshake of the second connection.
 4. A leader that applies no entry for 5 s steps down, and its successor has the same links.
 
-**Fixed part.** Cause 1: any bytes that arrive now count as progress. `SlowLinkTest` fails without the fix. **Cost:** at most one more pong each 100 ms while a record is incomplete.
+**Fixed part.** Cause 1: any bytes that arrive now count as progress. `SlowLinkTest` fails without the fix. With it, one run of the case took 19 s and 3 elections; the runs vary widely. **Cost:** at most one more pong each 100 ms while a record is incomplete.
 
 **Dropped attempt.** For cause 2, an append's timeout restarted whenever the follower reported progress on it or on an earlier request. One run each, on an overloaded machine, with the first fix included:
 

@@ -53,8 +53,21 @@ That fits P3's limit for a gateway that has not yet heard from the shard; it was
 Known bug 27. The runs that had missed the target of 2 s were repeated under their own conditions: `workloads/slow-node.json` with its 0.5% datagram loss and first fault at 5 s, 60,000 wallets and 60,000 uploads/s.
 These runs had 50,000 payers, lasted 50 s, and had a fault of 7 s every 12 s. Unlike then, the generator shared the servers' four cores, and during the first two runs another, lightly loaded cluster did too.
 
-All checks passed, but the target was missed again: the longest uploads took 13.5, 35.5 and 14.4 s, and the longest reads 4.7, 5.0 and 4.1 s. The worst seconds are those of the first fault, on cold servers
-([table](../docs/operation/performance.md#faults-and-overload)). The cause was not traced, and the build preceded the limit on datagram timeouts.
+All checks passed, but the target was missed again: the longest uploads took 13.5, 35.5 and 14.4 s, and the longest reads 4.7, 5.0 and 4.1 s. The worst seconds are those of the first fault, on cold servers,
+with a p99 of up to 8.3 s. That build preceded the limit on datagram timeouts.
+
+To find the cause, the same workload ran in three variants side by side on an otherwise idle machine with 32 AMD EPYC cores, the servers of each on four. There were six runs of a development build of 0.7.0;
+the even ones had [the second fsync](bug-override_resumes_truncated_log.md#damage-to-the-last-01-s). All checks passed.
+
+| Generator | Datagram loss | Longest upload of each run, s | Worst p99.9, s | Longest read, s | Fallbacks to HTTPS |
+|---|---|---|--:|--:|---|
+| On other cores | None | 1.3, 1.4, 1.3, 1.3, 1.3, 1.3 | 0.9 | 1.8 | 0 to 1 |
+| On other cores | 0.5% | 5.8, 2.9, 3.5, 4.8, 3.0, 2.8 | 1.0 | 8.1 | 136 to 157 |
+| On the servers' cores | 0.5% | 16.9, 26.8, 4.0, 6.1, 2.9, 2.9 | 7.5 | 9.1 | 151 to 7,802 |
+
+So the servers replace a slow node within the target, also when they are cold. The waits of over 10 s need the shared cores: they came only in the two runs in which the host withheld the most CPU, with a backlog after the first fault.
+The rest needs lost datagrams. A phone repeats one after 1 s and again after 2 s more, so two losses in a row exceed the target whatever the servers do; at 0.5% each way, that befalls one datagram in 10,000.
+Single uploads were not traced. Nothing was changed, because a shorter first timeout would go below that of RFC 8085.
 
 ## The upgrade check
 
