@@ -9,7 +9,9 @@ is as large as the ledger, so each repetition had less space.
 
 **Fix.** The directory is locked. The next restore or `verify` deletes its user's unlocked ones.
 
-**Test.** `ReplayDirectoryTest`. `RestoreModelTest` now kills the restore, and later a server during `claims pay`.
+**Test.** `ReplayDirectoryTest` failed with the deletion disabled. `RestoreModelTest` now kills the restore, and later a server during `claims pay`.
 
 Another independent model reproduced it with SIGTERM, as `interrupted_restore_leaves_ledger_copy`. That script passed in one run, once it waited for
 the copy's new path.
+
+**Cost.** Each restore and `verify` lists the parent of its work directory.

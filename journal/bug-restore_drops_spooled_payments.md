@@ -10,7 +10,7 @@ processes must be stopped. `BackupFaultTest.restore_rehearsed*` follows the prin
 
 **Fix.** Every `pending` packet has a copy on a node, so the follower now saves those files each second, and a restore installs them on the new
 nodes. That also covers the loss of the whole site. It deletes a file after 5 minutes in which no node listed it and the log was current: a node
-that lost its disk lists nothing too. `SiteLossTest` failed without the installation. `SavedPacketCopiesTest` covers the deletion.
+that lost its disk lists nothing too. `SiteLossTest` failed without the installation. `SavedPacketCopiesTest` failed without the checks of a file's length and of the log.
 
 **Rejected.** Making the restore refuse until it is given every old spool would stop each existing restore script during a disaster.
 
