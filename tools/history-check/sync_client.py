@@ -194,7 +194,8 @@ class SyncClient:
     def _open_reply(self, gateway: int, start_us: int, message: Message, answer: bytes) -> Reply:
         _, token, datagram, packets, section = message
         response = parse_response(open_answer(token, datagram, answer))
-        if response.updates or any(
+        allowed_updates = {"deny_list_issued_at_millis"} if response.status else set()
+        if not allowed_updates.issuperset(json.loads(response.updates or b"{}")) or any(
             item.identifier[:2] != token.identifier[:2] for item in response.tokens
         ):
             raise RuntimeError(f"an answer has updates, or tokens of another key: {response}")
