@@ -25,7 +25,7 @@ public record FraudProof(
     SignedAllowance allowance,
     SignedPayment rejectedPayment,
     @JsonPropertyDescription(
-            "The other payment with the same serial, or those that spent the ceiling.")
+            "The other payment with the same serial, or those that spent the ceiling. From an allowance's ninth overspend on, empty: use those of its first.")
         List<SignedPayment> otherPayments) {
   /** Returns why this is no proof, or nothing if it is one. */
   public Optional<String> findDefect(CryptoProvider crypto, BankKeys keys) {

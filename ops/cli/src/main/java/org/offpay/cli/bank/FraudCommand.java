@@ -27,7 +27,9 @@ import org.offpay.cli.common.TextTable;
 import org.offpay.client.ApiClient;
 import org.offpay.client.BankCalls;
 import org.offpay.client.PublicCalls;
+import org.offpay.protocol.AllowanceId;
 import org.offpay.protocol.BankId;
+import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Payment;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.Protocol;
@@ -197,9 +199,32 @@ final class FraudCommand {
     CryptoProvider crypto = PortableCryptoProvider.INSTANCE;
     BankKeys keys = file.bank().verifyKeys(crypto, bankId);
     Set<SignedPayment> verifiedPayments = new HashSet<>();
-    return file.proofs().stream()
-        .map(proof -> proof.findDefect(crypto, keys, verifiedPayments))
-        .toList();
+    Map<AllowanceId, List<SignedPayment>> settledPayments = new HashMap<>();
+    List<Optional<String>> defects = new ArrayList<>();
+    for (FraudProof proof : file.proofs()) {
+      defects.add(
+          completeOverspend(proof, settledPayments).findDefect(crypto, keys, verifiedPayments));
+    }
+    return defects;
+  }
+
+  /** Only the first overspends of an allowance list the payments that spent its ceiling. */
+  private static FraudProof completeOverspend(
+      FraudProof proof, Map<AllowanceId, List<SignedPayment>> settledPayments) {
+    if (proof.outcome() != Outcome.OVERSPEND) {
+      return proof;
+    }
+    List<SignedPayment> first =
+        settledPayments.computeIfAbsent(
+            proof.allowance().allowance().id(), id -> proof.otherPayments());
+    return proof.otherPayments().isEmpty()
+        ? new FraudProof(
+            proof.outcome(),
+            proof.timeMillis(),
+            proof.allowance(),
+            proof.rejectedPayment(),
+            first.stream().filter(other -> !other.equals(proof.rejectedPayment())).toList())
+        : proof;
   }
 
   private static String formatProofs(ProofFile file, List<Optional<String>> defects) {

@@ -1,17 +1,15 @@
 package org.offpay.gateway.banking;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.offpay.api.fraud.FraudProof;
 import org.offpay.api.fraud.FraudProofPage;
 import org.offpay.ledger.api.AllowanceTerms;
@@ -25,7 +23,6 @@ import org.offpay.ledger.api.query.ListPayments;
 import org.offpay.ledger.api.query.ListRestoreClaims;
 import org.offpay.protocol.Allowance;
 import org.offpay.protocol.Outcome;
-import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.WalletId;
 import org.offpay.transport.Futures;
@@ -37,13 +34,10 @@ public final class FraudProofs {
   /** A page ends before its proofs could hold more payments, but has at least one allowance. */
   private static final int MAX_PAYMENTS_PER_PAGE = 16_384;
 
-  /** A page ends within its only allowance before that could hold more payments. */
-  private static final int MAX_PAYMENTS_PER_ALLOWANCE_PAGE = 32_768;
+  /** Each repeats the allowance's settled payments, so later ones refer to those of the first. */
+  private static final int MAX_COMPLETE_OVERSPENDS = 8;
 
   private final BankContext bank;
-
-  /** The evidence of one page, and where the next page starts. */
-  record EvidencePage(List<Evidence> evidence, WalletId nextWallet, long nextSerial) {}
 
   FraudProofs(BankContext bank) {
     this.bank = bank;
@@ -57,61 +51,26 @@ public final class FraudProofs {
         .thenCompose(
             shardCount ->
                 findEvidence(new ListEvidence(fromWallet, fromSerial, allowanceLimit), shardCount))
+        .thenApply(evidence -> hasOtherPayments ? limitPayments(evidence) : evidence)
         .thenCompose(
             evidence -> {
-              if (evidence.isEmpty()) {
-                return completedFuture(new FraudProofPage(List.of(), null, 0));
-              }
-              WalletId firstWallet = evidence.get(0).allowance().wallet();
-              EvidencePage page =
-                  hasOtherPayments
-                      ? selectPage(evidence, firstWallet.equals(fromWallet) ? fromSerial : 0)
-                      : createWholePage(evidence);
-              return Futures.collectResults(
-                      page.evidence().stream()
-                          .map(item -> completeProof(item, hasOtherPayments))
-                          .toList())
-                  .thenApply(
-                      proofs -> new FraudProofPage(proofs, page.nextWallet(), page.nextSerial()));
-            });
+              Predicate<Evidence> needsOthers =
+                  hasOtherPayments ? createOtherPaymentsFilter() : item -> false;
+              List<CompletableFuture<FraudProof>> proofs = new ArrayList<>();
+              evidence.forEach(item -> proofs.add(completeProof(item, needsOthers.test(item))));
+              return Futures.collectResults(proofs);
+            })
+        .thenApply(FraudProofs::createPage);
   }
 
-  /** Divides by serial an allowance whose overspends repeat too many payments for one page. */
-  static EvidencePage selectPage(List<Evidence> evidence, long fromSerial) {
-    EvidencePage whole = createWholePage(limitPayments(evidence));
-    if (whole.evidence().stream().mapToInt(FraudProofs::countOtherPayments).sum()
-        <= MAX_PAYMENTS_PER_ALLOWANCE_PAGE) {
-      return whole;
-    }
-    SortedMap<Long, List<Evidence>> bySerial =
-        whole.evidence().stream()
-            .collect(
-                groupingBy(
-                    item ->
-                        ByteBuffer.wrap(item.rejectedPayment())
-                            .getLong(PaymentLayout.SERIAL_OFFSET),
-                    TreeMap::new,
-                    toList()));
-    List<Evidence> selected = new ArrayList<>();
-    int paymentCount = 0;
-    for (Map.Entry<Long, List<Evidence>> serial : bySerial.tailMap(fromSerial).entrySet()) {
-      paymentCount += serial.getValue().stream().mapToInt(FraudProofs::countOtherPayments).sum();
-      if (paymentCount > MAX_PAYMENTS_PER_ALLOWANCE_PAGE && !selected.isEmpty()) {
-        return new EvidencePage(selected, whole.nextWallet(), serial.getKey());
-      }
-      selected.addAll(serial.getValue());
-    }
-    return new EvidencePage(selected, whole.nextWallet(), whole.nextSerial());
-  }
-
-  private static EvidencePage createWholePage(List<Evidence> evidence) {
-    AllowanceTerms last = evidence.get(evidence.size() - 1).allowance();
-    return new EvidencePage(evidence, last.wallet(), last.getLastSerial() + 1);
-  }
-
-  /** Returns an upper bound. */
-  private static int countOtherPayments(Evidence evidence) {
-    return evidence.recordedPayment() == null ? evidence.allowance().serialCount() : 1;
+  /** The returned filter passes every conflict, and the first overspends of each allowance. */
+  static Predicate<Evidence> createOtherPaymentsFilter() {
+    Map<ByteBuffer, Integer> overspendCounts = new HashMap<>();
+    return item ->
+        item.recordedPayment() != null
+            || overspendCounts.merge(
+                    ByteBuffer.wrap(item.allowance().allowanceId()), 1, Integer::sum)
+                <= MAX_COMPLETE_OVERSPENDS;
   }
 
   static List<Evidence> limitPayments(List<Evidence> evidence) {
@@ -123,7 +82,7 @@ public final class FraudProofs {
           terms.allowanceId(), evidence.get(allowanceStart).allowance().allowanceId())) {
         allowanceStart = index;
       }
-      paymentCount += countOtherPayments(evidence.get(index));
+      paymentCount += evidence.get(index).recordedPayment() == null ? terms.serialCount() : 1;
       if (paymentCount > MAX_PAYMENTS_PER_PAGE && allowanceStart > 0) {
         return evidence.subList(0, allowanceStart);
       }
@@ -217,5 +176,13 @@ public final class FraudProofs {
                       claims.get(claims.size() - 1).decodePayment().serial() + 1,
                       payments);
             });
+  }
+
+  private static FraudProofPage createPage(List<FraudProof> proofs) {
+    if (proofs.isEmpty()) {
+      return new FraudProofPage(proofs, null, 0);
+    }
+    Allowance last = proofs.get(proofs.size() - 1).allowance().allowance();
+    return new FraudProofPage(proofs, last.wallet(), last.firstSerial() + last.serialCount());
   }
 }

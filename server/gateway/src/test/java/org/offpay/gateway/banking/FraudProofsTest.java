@@ -2,7 +2,6 @@ package org.offpay.gateway.banking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -12,7 +11,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.offpay.ledger.api.AllowanceTerms;
 import org.offpay.ledger.api.Evidence;
 import org.offpay.protocol.Outcome;
-import org.offpay.protocol.PaymentLayout;
 import org.offpay.protocol.WalletId;
 
 class FraudProofsTest {
@@ -43,24 +41,17 @@ class FraudProofsTest {
   }
 
   @Test
-  void selectPage_hundredOverspendsOfOneLargeAllowance_listsEachOnceInBoundedPages() {
+  void createOtherPaymentsFilter_manyProofsOfOneAllowance_passesEightOverspendsAndEveryConflict() {
     AllowanceTerms terms =
-        new AllowanceTerms(new WalletId(1), new byte[1], new byte[0], 1, 1, 500, 4_096, 0, 0, 0, 1);
-    List<Evidence> evidence = new ArrayList<>();
-    for (long serial = 600; serial > 500; serial--) {
-      byte[] payment = new byte[PaymentLayout.BODY_LENGTH];
-      ByteBuffer.wrap(payment).putLong(PaymentLayout.SERIAL_OFFSET, serial);
-      evidence.add(new Evidence(Outcome.OVERSPEND, 0, terms, payment, null));
-    }
+        new AllowanceTerms(new WalletId(1), new byte[1], new byte[0], 1, 1, 0, 4_096, 0, 0, 0, 1);
+    List<Evidence> evidence =
+        new ArrayList<>(
+            Collections.nCopies(100, new Evidence(Outcome.OVERSPEND, 0, terms, new byte[0], null)));
+    evidence.addAll(
+        Collections.nCopies(
+            20, new Evidence(Outcome.SERIAL_CONFLICT, 0, terms, new byte[0], new byte[0])));
 
-    List<Evidence> listed = new ArrayList<>();
-    for (long fromSerial = 0; fromSerial <= terms.getLastSerial(); ) {
-      FraudProofs.EvidencePage page = FraudProofs.selectPage(evidence, fromSerial);
-      assertThat(page.evidence()).hasSizeBetween(1, 8);
-      listed.addAll(page.evidence());
-      fromSerial = page.nextSerial();
-    }
-
-    assertThat(listed).containsExactlyInAnyOrderElementsOf(evidence);
+    assertThat(evidence.stream().filter(FraudProofs.createOtherPaymentsFilter()).count())
+        .isEqualTo(28);
   }
 }
