@@ -36,7 +36,7 @@ export interface IssuedAllowance {
 }
 
 export interface AllowancePage {
-  allowances: { allowance: IssuedAllowance; released: boolean }[];
+  allowances: { allowance: IssuedAllowance; released: boolean; decided_count: number }[];
   next_serial?: number;
 }
 

@@ -374,10 +374,13 @@ export class FakeGateway {
 
   /** @param {Enrolment} caller */
   async #listAllowances(caller) {
-    const allowances = this.#listEscrows(caller).map(async ({ terms, isReleased }) => ({
-      allowance: { signed_allowance: await this.#signAsHex(messages.ALLOWANCE, terms) },
-      released: isReleased,
-    }));
+    const allowances = this.#listEscrows(caller).map(
+      async ({ terms, isReleased, decidedSerials }) => ({
+        decided_count: decidedSerials.size,
+        allowance: { signed_allowance: await this.#signAsHex(messages.ALLOWANCE, terms) },
+        released: isReleased,
+      }),
+    );
     return { allowances: await Promise.all(allowances) };
   }
 

@@ -4,9 +4,12 @@ import { synchronizeWallet } from "#web-wallet/wallet/online.js";
 import { acceptPayment } from "#web-wallet/wallet/payee.js";
 import { confirmPayment, payRequest } from "#web-wallet/wallet/payer.js";
 import { cancelRequest, requestPayment } from "#web-wallet/wallet/requests.js";
-import { writeCounter } from "#web-wallet/wallet/serial-counter.js";
+import { EMPTY_BUNDLE, importBundle, listPackets } from "#web-wallet/wallet/relay.js";
+import { deleteCounter, writeCounter } from "#web-wallet/wallet/serial-counter.js";
 import { requireValue } from "./fixtures.js";
+import { HOUR_MILLIS } from "./fake-ledger.js";
 import {
+  createModifyingNetwork,
   forgetSpending,
   getSpendableAmount,
   loadMoney,
@@ -82,6 +85,50 @@ test("synchronizeWallet_restoredWithItsCounterAndADeclinedPayment_stopsSpending"
     transaction.objectStore("payments").delete(paymentId),
   ]);
   writeCounter(allowance);
+  await synchronizeWallet(payer);
+
+  assert.equal(await getSpendableAmount(payer), 0);
+});
+
+for (const elapsedHours of [0, 174]) {
+  test(`synchronizeWallet_originalHasUnloadedTheReplacedAllowance_neitherSignsNorSpends: ${elapsedHours}`, async () => {
+    const { simulation, payer, payee } = await startMarket();
+    simulation.ledger.advanceTime(20 * HOUR_MILLIS);
+    simulation.network = LOST_WRITE_ANSWERS;
+    await assert.rejects(loadMoney(payer, 500));
+    simulation.network = RELIABLE_NETWORK;
+    const account = await payer.requireSetting("account");
+    const replaced = requireValue((await payer.database.getAll("allowances"))[0]);
+    await synchronizeWallet(payer);
+    await runSale(payer, payee, 100);
+    simulation.ledger.advanceTime(elapsedHours * HOUR_MILLIS);
+
+    (await payer.database.getAll("allowances")).forEach(deleteCounter);
+    await payer.commitChanges({ account }, (transaction) => [
+      transaction.objectStore("allowances").clear(),
+      transaction.objectStore("payments").clear(),
+      transaction.objectStore("allowances").put(replaced),
+    ]);
+    writeCounter(replaced);
+    await synchronizeWallet(payer);
+
+    assert.equal(await getSpendableAmount(payer), 0);
+    assert.equal(await payer.database.count("payments"), 0);
+  });
+}
+
+test("synchronizeWallet_statusPrecedesItsOwnForgottenPacket_stopsSpending", async () => {
+  const { simulation, payer, payee } = await startMarket();
+  await runSale(payer, payee, 100);
+  await forgetSpending(payer);
+  (await payer.database.getAll("allowances")).forEach(writeCounter);
+  await importBundle(payer, { ...EMPTY_BUNDLE, packets: await listPackets(payee) });
+  simulation.network = createModifyingNetwork(({ results, status }) => {
+    for (const usage of results.length > 0 ? (status?.usages ?? []) : []) {
+      Object.assign(usage, { decidedCount: 0, unspentAmount: usage.unspentAmount + 100 });
+    }
+  });
+
   await synchronizeWallet(payer);
 
   assert.equal(await getSpendableAmount(payer), 0);

@@ -1,5 +1,7 @@
 /** Reconciles the stored allowances with the bank's. */
 
+import { decodeHex } from "../protocol/bytes.js";
+import { decodeValue } from "../protocol/codec.js";
 import { ALLOWANCE } from "../protocol/messages.js";
 import { decodeFromBank } from "./bank.js";
 import { callWallet } from "./gateway.js";
@@ -15,7 +17,18 @@ import { deleteCounter } from "./serial-counter.js";
  * @param {api.AllowancePage} firstPage
  */
 export async function storeAllowanceList(store, firstPage) {
-  const listed = await readUnreleasedAllowances(store, firstPage);
+  const entries = await readEntries(store, firstPage);
+  const listed = await Promise.all(
+    entries
+      .filter(({ released }) => !released)
+      .map(({ allowance }) => decodeFromBank(store, ALLOWANCE, allowance.signed_allowance)),
+  );
+  const decidedCounts = new Map(
+    entries.map(({ allowance, decided_count }) => [
+      decodeValue(ALLOWANCE, decodeHex(allowance.signed_allowance)).allowanceId,
+      decided_count,
+    ]),
+  );
   await store.runExclusive(async () => {
     const account = await store.requireSetting("account");
     const stored = await store.database.getAll("allowances");
@@ -30,11 +43,20 @@ export async function storeAllowanceList(store, firstPage) {
     const removed = stored.filter((record) => !listedIds.includes(record.allowance.allowanceId));
     removed.forEach(deleteCounter);
     // Only the statement tells which payments of a released allowance have settled.
+    const updated = { ...account, statementVersion: undefined };
+    const isCopy = removed.some(
+      ({ allowance, usedSerialCount, isSpendable }) =>
+        isSpendable && (decidedCounts.get(allowance.allowanceId) ?? 0) > usedSerialCount,
+    );
     const settings =
-      removed.length > 0 ? { account: { ...account, statementVersion: undefined } } : {};
+      removed.length > 0 ? { account: isCopy ? guardSentLoad(updated) : updated } : {};
     await store.commitChanges(settings, (transaction) => [
       transaction.objectStore("allowances").clear(),
-      ...records.map((record) => transaction.objectStore("allowances").add(record)),
+      ...records.map((record) =>
+        transaction
+          .objectStore("allowances")
+          .add({ ...record, isSpendable: record.isSpendable && !isCopy }),
+      ),
     ]);
   });
 }
@@ -63,6 +85,9 @@ export function storeUsages(store, usages) {
       });
     }
     if (outdated.length === 0) return;
+    // The forgotten payments may be under any allowance.
+    const others = isCopy ? await store.database.getAll("allowances") : [];
+    outdated.unshift(...others.map((record) => ({ ...record, isSpendable: false })));
     // The statement has the payments, but its version does not follow the wallet's own.
     const account = { ...(await store.requireSetting("account")), statementVersion: undefined };
     await store.commitChanges(
@@ -85,17 +110,12 @@ export function guardSentLoad(account) {
 /**
  * @param {Store} store
  * @param {api.AllowancePage} page
- * @returns {Promise<AllowanceRecord["allowance"][]>} those of `page` and of the following pages
+ * @returns {Promise<api.AllowancePage["allowances"]>} those of `page` and of the following pages
  */
-async function readUnreleasedAllowances(store, { allowances, next_serial: nextSerial }) {
-  const decoded = await Promise.all(
-    allowances
-      .filter(({ released }) => !released)
-      .map(({ allowance }) => decodeFromBank(store, ALLOWANCE, allowance.signed_allowance)),
-  );
-  if (nextSerial === undefined) return decoded;
+async function readEntries(store, { allowances, next_serial: nextSerial }) {
+  if (nextSerial === undefined) return allowances;
   const nextPage = /** @type {api.AllowancePage} */ (
     await callWallet(store, `allowances?from_serial=${nextSerial}`)
   );
-  return [...decoded, ...(await readUnreleasedAllowances(store, nextPage))];
+  return [...allowances, ...(await readEntries(store, nextPage))];
 }

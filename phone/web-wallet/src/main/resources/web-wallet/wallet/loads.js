@@ -219,11 +219,11 @@ async function storeAllowance(store, session, sentLoad, issued, isInBalance) {
     const hasExcess =
       isCurrent && excessAmount > 0 && canUnload(context, record) && countFreeSerials(record) > 1;
     if (hasExcess) unloads.push(await signUnload(context, record, excessAmount));
-    const stopped = isCopy ? merged.map((held) => ({ ...held, isSpendable: false })) : [];
+    const stored = isCopy
+      ? [record, ...merged].map((held) => ({ ...held, isSpendable: false }))
+      : [record];
     await commitSpendings(store, unloads, settings, (transaction) =>
-      (hasExcess ? [] : [record, ...stopped]).map((held) =>
-        transaction.objectStore("allowances").put(held),
-      ),
+      (hasExcess ? [] : stored).map((held) => transaction.objectStore("allowances").put(held)),
     );
   });
 }

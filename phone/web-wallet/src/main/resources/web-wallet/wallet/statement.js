@@ -177,7 +177,7 @@ async function applyPage(
 }
 
 /**
- * Returns the allowances of which `entries` have a serial that this database has not used. The status
+ * Returns all allowances if `entries` have a serial of one that this database has not used. The status
  * shows only sums, in which a declined payment can hide a forgotten one.
  * @param {Store} store
  * @param {StatementEntry[]} entries
@@ -186,7 +186,8 @@ async function listOutdatedAllowances(store, entries) {
   const payments = entries.flatMap(({ signed_payment }) =>
     signed_payment ? [decodeValue(PAYMENT, decodeHex(signed_payment))] : [],
   );
-  return (await store.database.getAll("allowances")).filter(
+  const held = await store.database.getAll("allowances");
+  const isCopy = held.some(
     ({ allowance, usedSerialCount, isSpendable }) =>
       isSpendable &&
       payments.some(
@@ -195,6 +196,7 @@ async function listOutdatedAllowances(store, entries) {
           serial >= allowance.firstSerial + usedSerialCount,
       ),
   );
+  return isCopy ? held : [];
 }
 
 /**

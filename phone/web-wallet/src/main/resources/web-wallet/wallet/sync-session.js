@@ -5,6 +5,7 @@ import {
   UNKNOWN_VERSION,
 } from "../protocol/sync.js";
 import { storeAllowanceList, storeUsages } from "./allowance-refresh.js";
+import { sumUnspentAmounts } from "./allowances.js";
 import { countSettledPayments, storeBalance } from "./balance.js";
 import { decodeIdentity, storeBankInfo } from "./bank.js";
 import { getDenyListChecksum, storeDenyList } from "./deny-list.js";
@@ -132,7 +133,11 @@ export class SyncSession {
     if (response.retryAfterSeconds > 0) {
       throw new GatewayError(429, { code: "overloaded" }, 1000 * response.retryAfterSeconds);
     }
-    return request.section !== undefined && this.#recordAnswer(response, updates);
+    if (!request.section) return false;
+    if (await this.#recordAnswer(response, updates)) return true;
+    // The status may precede the packets. The balance follows them, and can show a forgotten payment.
+    const held = await store.database.getAll("allowances");
+    return packets.length > 0 && (response.balance?.escrow ?? Infinity) < sumUnspentAmounts(held);
   }
 
   /** @param {SyncResponse} response */

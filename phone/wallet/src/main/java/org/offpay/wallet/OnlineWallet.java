@@ -356,6 +356,14 @@ public final class OnlineWallet {
       throws IOException {
     Set<ByteBuffer> sentPackets = new HashSet<>();
     List<byte[]> packets = takeUnsent(carrier.listPackets(), sentPackets);
+    List<byte[]> firstPackets = packets;
+    // The status may be read before the packets are decided, and would then lack a forgotten
+    // payment.
+    boolean needsLaterStatus =
+        device
+            .store()
+            .runTransaction(rows -> new TicketBooks(device, rows).mayHaveForgotten(firstPackets));
+    int exchangeCount = 0;
     WalletSync sync;
     do {
       sync = new WalletSync(wallet, allowances, Goal.EVERYTHING);
@@ -366,7 +374,9 @@ public final class OnlineWallet {
       }
       changed.addAll(sync.listChangedPayments());
       packets = takeUnsent(List.of(), sentPackets);
-    } while (!packets.isEmpty() && sync.getRetryAfter().isZero());
+      exchangeCount++;
+    } while ((!packets.isEmpty() || (needsLaterStatus && exchangeCount == 1))
+        && sync.getRetryAfter().isZero());
     return sync;
   }
 
@@ -383,17 +393,26 @@ public final class OnlineWallet {
     return askBank(Goal.LOAD).requireBalance();
   }
 
-  /** Beside a declined payment, only the statement shows that an unload would reuse a serial. */
+  /**
+   * In the bank's sums, a payment that it has not decided can hide a forgotten one, whose serial an
+   * unload would reuse. So this uploads the pending ones, and reads the statement for the others.
+   */
   private void readForgottenPayments() throws IOException {
-    if (device.hasSigningCounter()
-        && device
-            .store()
-            .runTransaction(rows -> new StoredVersions(device, rows).hasPaymentWithoutOutcome())) {
-      try {
-        askBank(Goal.EVERYTHING);
-      } catch (ApiException ignored) {
-        // The statement needs every shard, and a load only the wallet's own.
+    if (!device.hasSigningCounter()) {
+      return;
+    }
+    try {
+      if (wallet.listPendingPayments().stream()
+          .anyMatch(record -> record.direction() == Direction.SENT)) {
+        uploadPayments();
       }
+      if (device
+          .store()
+          .runTransaction(rows -> new StoredVersions(device, rows).hasPaymentWithoutOutcome())) {
+        askBank(Goal.EVERYTHING);
+      }
+    } catch (ApiException ignored) {
+      // The statement needs every shard, and a load only the wallet's own.
     }
   }
 

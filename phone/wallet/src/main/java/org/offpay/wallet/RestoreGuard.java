@@ -36,17 +36,17 @@ record RestoreGuard(Device device) {
     stopSpendingIfBehind(rows, device.signingCounter().readCount().orElse(0));
   }
 
-  /**
-   * Takes the bank's evidence that this store has forgotten payments. Its original may then have
-   * had the answer to an unanswered load, and signed the same unloads.
-   */
-  static void guardUnansweredLoad(StoreTransaction rows) {
-    if (Schema.UNANSWERED_WRITE
-        .find(rows)
-        .filter(write -> write.operation() instanceof BankWrite.IssueAllowance)
-        .isPresent()) {
-      disableUnloading(rows);
-    }
+  /** Takes proof that this store has forgotten payments, which may be under any allowance. */
+  static void stopSpending(StoreTransaction rows) {
+    // Only the statement has the forgotten payments once their allowance is released.
+    Schema.STATEMENT_VERSION.delete(rows);
+    // The forgotten payments may be under the allowance that this load would return as unused.
+    WriteSender.discardSequencedWrite(rows);
+    Schema.ALLOWANCES
+        .scanAll(rows)
+        .forEach(
+            record ->
+                Schema.ALLOWANCES.put(rows, record.getTerms().id(), record.withoutSpending()));
   }
 
   private void disableUnloadingIfRestored(StoreTransaction rows) {
@@ -61,15 +61,7 @@ record RestoreGuard(Device device) {
   private static void stopSpendingIfBehind(StoreTransaction rows, long count) {
     if (count > getStoredCount(rows)) {
       Schema.SIGNED_COUNT.put(rows, count);
-      // Only the statement has the forgotten payments once their allowance is released.
-      Schema.STATEMENT_VERSION.delete(rows);
-      // The forgotten payments may be under the allowance that this load would return as unused.
-      WriteSender.discardSequencedWrite(rows);
-      Schema.ALLOWANCES
-          .scanAll(rows)
-          .forEach(
-              record ->
-                  Schema.ALLOWANCES.put(rows, record.getTerms().id(), record.withoutSpending()));
+      stopSpending(rows);
     }
   }
 

@@ -65,7 +65,7 @@ final class Schema {
   static final Cell<WalletDevice> ADDED_DEVICE =
       new Cell<>(15, Schema::encodeJson, reader -> readJson(reader, WalletDevice.class));
   static final Cell<Long> OTHER_DEVICE_SALE_MILLIS = createLongCell(28);
-  // The sequence of a load that was unanswered when the signing counter was lost or outdated.
+  // The sequence of a load that was unanswered when the signing counter was lost.
   static final Cell<Long> UNGUARDED_LOAD_SEQUENCE = createLongCell(29);
   static final Cell<Long> ONLINE_BANK_TIME_MILLIS = createLongCell(31);
 

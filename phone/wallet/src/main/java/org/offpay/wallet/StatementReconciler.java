@@ -68,11 +68,7 @@ record StatementReconciler(Device device, StoreTransaction rows) {
     Schema.ALLOWANCES
         .find(rows, payment.allowanceId())
         .filter(record -> record.spendable() && payment.serial() >= record.getNextSerial())
-        .ifPresent(
-            record -> {
-              Schema.ALLOWANCES.put(rows, payment.allowanceId(), record.withoutSpending());
-              RestoreGuard.guardUnansweredLoad(rows);
-            });
+        .ifPresent(record -> RestoreGuard.stopSpending(rows));
   }
 
   /** A store that was restored or reset lacks some of what its key has signed or requested. */

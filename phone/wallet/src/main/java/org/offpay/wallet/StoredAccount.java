@@ -106,6 +106,12 @@ record StoredAccount(Device device, StoreTransaction rows) {
     SignedAllowance allowance = usage.allowance().signedAllowance();
     AllowanceId id = allowance.allowance().id();
     if (usage.released()) {
+      Schema.ALLOWANCES
+          .find(rows, id)
+          .ifPresent(
+              record ->
+                  storeBankUsage(
+                      record, record.signedAllowance(), usage.spent(), usage.decidedCount()));
       deleteReleasedAllowance(id);
       return;
     }
@@ -230,7 +236,7 @@ record StoredAccount(Device device, StoreTransaction rows) {
     AllowanceRecord updated = record.withBankUsage(resigned, spentAmount, decidedCount);
     putAllowance(updated);
     if (record.spendable() && !updated.spendable()) {
-      RestoreGuard.guardUnansweredLoad(rows);
+      RestoreGuard.stopSpending(rows);
     }
     if (!updated.spendable() && decidedCount > 0) {
       // The statement has the forgotten payments, but its version does not follow the wallet's own.

@@ -2,11 +2,15 @@ package org.offpay.wallet;
 
 import static java.util.stream.Collectors.toList;
 
+import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.offpay.api.wallet.IssuedAllowance;
 import org.offpay.protocol.Allowance;
 import org.offpay.protocol.AllowanceId;
+import org.offpay.protocol.PacketHeader;
 import org.offpay.protocol.SignedPayment;
 import org.offpay.protocol.encoding.ByteReader;
 import org.offpay.protocol.encoding.ByteWriter;
@@ -15,6 +19,7 @@ import org.offpay.protocol.keys.KeyCertificate;
 import org.offpay.protocol.keys.KeyPurpose;
 import org.offpay.protocol.peer.PaymentProof;
 import org.offpay.protocol.peer.TicketProof;
+import org.offpay.protocol.ticket.Ticket;
 import org.offpay.protocol.ticket.TicketBook;
 import org.offpay.protocol.ticket.TicketNonce;
 import org.offpay.wallet.store.StoreTransaction;
@@ -41,6 +46,53 @@ record TicketBooks(Device device, StoreTransaction rows) {
             .verifyAllowanceSignature(device.crypto(), book.computeCertificate(terms), terms)) {
       Schema.TICKET_BOOKS.put(rows, terms.id(), new StoredBook(terms.id(), book));
     }
+  }
+
+  /**
+   * Returns whether one of {@code packets} may be under a spendable allowance and not be stored.
+   */
+  boolean mayHaveForgotten(List<byte[]> packets) {
+    return Schema.ALLOWANCES
+        .scanAll(rows)
+        .filter(AllowanceRecord::spendable)
+        .anyMatch(record -> mayHaveForgotten(packets, record));
+  }
+
+  private boolean mayHaveForgotten(List<byte[]> packets, AllowanceRecord record) {
+    Allowance terms = record.getTerms();
+    int dropDay = PacketHeader.computeDropDay(terms.uploadDeadlineMillis());
+    TicketBook book = null;
+    Set<ByteBuffer> unusedIds = null;
+    for (byte[] packet : packets) {
+      PacketHeader header = PacketHeader.tryParse(packet);
+      if (header == null
+          || header.dropDay() != dropDay
+          || Schema.PAYMENTS.find(rows, header.paymentId()).isPresent()) {
+        continue;
+      }
+      if (book == null || unusedIds == null) {
+        book = Schema.TICKET_BOOKS.find(rows, terms.id()).map(StoredBook::book).orElse(null);
+        if (book == null) {
+          return true;
+        }
+        unusedIds = listUnusedTicketIds(book, record);
+      }
+      if (header.sealingKeyId() != (book.getSealingKeyId() | PacketHeader.TICKET_FLAG)
+          || unusedIds.contains(ByteBuffer.wrap(packet, PacketHeader.LENGTH, Ticket.ID_LENGTH))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static Set<ByteBuffer> listUnusedTicketIds(TicketBook book, AllowanceRecord record) {
+    Set<ByteBuffer> ids = new HashSet<>();
+    for (long serial = record.getNextSerial(); record.getTerms().containsSerial(serial); serial++) {
+      ids.add(
+          ByteBuffer.wrap(
+              book.getTicket(record.getTerms(), serial).exposeBytes(), 0, Ticket.ID_LENGTH));
+    }
+    return ids;
   }
 
   /** Returns the proof of {@code payment}, unless its allowance has no usable tickets. */

@@ -166,7 +166,7 @@ record WalletText(Currency currency) {
   private static String formatOutcome(PaymentRecord record) {
     Verdict verdict = record.verdict();
     String state = ApiJson.formatEnum(record.state());
-    return verdict == null || verdict.isReceipt()
+    return verdict == null || record.state() == PaymentState.SETTLED
         ? state
         : state + " (" + ApiJson.formatEnum(verdict.outcome()) + ")";
   }
