@@ -11,6 +11,9 @@ answers reads.
 **Fix.** A leader that has applied no entry for 15 s refuses queries, as it would without a majority. Documents and what a backup needs are
 still served.
 
+**`read_after_pause_gives_old_time`.** An independent model, testing that fix, paused all nodes for 25 s and then read a time that was 28 s old: an election or an old entry restarted the 15 s. The age
+is now that of the entry's proposal, and a new leader answers once its own first entry is applied. The finder's script failed before and passes now. `LedgerStateMachineTest` fails if an election renews the time.
+
 **Other options.** Adding the elapsed uptime to each reply would keep reads available, but the ledger's queries would need a clock, and
 their time could exceed that of the next entry.
 

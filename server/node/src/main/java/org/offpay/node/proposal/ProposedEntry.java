@@ -81,6 +81,10 @@ public final class ProposedEntry implements Proposal {
     return result;
   }
 
+  public long getProposedAtNanos() {
+    return proposedAtNanos;
+  }
+
   /** Records the stages of an entry whose application began at {@code startNanos} and has ended. */
   public void recordStages(long startNanos) {
     if (paymentCount > 0) {

@@ -46,7 +46,8 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
   private volatile Ledger ledger;
   private volatile ShardState state;
 
-  private volatile long lastAppliedNanos = System.nanoTime();
+  /** When the latest applied entry was proposed, or null if another leader proposed it. */
+  private volatile @Nullable Long timeReadAtNanos;
 
   private boolean isLeader;
   private long currentIndex;
@@ -89,11 +90,10 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
     return state;
   }
 
-  /**
-   * Returns how long the shard's time has stood still, at most since this replica began to lead.
-   */
-  long getIdleNanos() {
-    return System.nanoTime() - lastAppliedNanos;
+  /** Returns whether the shard's time is known to be at most {@code maxAgeNanos} old. */
+  boolean hasCurrentTime(long maxAgeNanos) {
+    Long readAtNanos = timeReadAtNanos;
+    return readAtNanos != null && System.nanoTime() - readAtNanos <= maxAgeNanos;
   }
 
   @Override
@@ -106,7 +106,6 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
 
     currentIndex = index;
     long startNanos = System.nanoTime();
-    lastAppliedNanos = startNanos;
     EntryResult result;
     try {
       store.requireHealthy();
@@ -121,6 +120,7 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
       throw e;
     }
 
+    timeReadAtNanos = proposal == null ? null : proposal.getProposedAtNanos();
     if (proposal != null) {
       proposal.recordStages(startNanos);
       proposal.complete(result);
@@ -182,7 +182,6 @@ final class LedgerStateMachine implements ReplicatedStateMachine<ProposedEntry>,
   @Override
   public void onLeaderStart(long term) {
     isLeader = true;
-    lastAppliedNanos = System.nanoTime();
     store.setArchiveCached(true);
     proposer.requestTick();
   }

@@ -353,7 +353,7 @@ public final class ShardReplica implements AutoCloseable {
 
   /** Replies carry the shard's time, which stops with the commits, and phones adopt that time. */
   private Reply executeQuery(Query<?> query) {
-    if (stateMachine.getIdleNanos() > MAX_TIME_AGE_NANOS && !isNeededForBackup(query)) {
+    if (!stateMachine.hasCurrentTime(MAX_TIME_AGE_NANOS) && !isNeededForBackup(query)) {
       throw new NotLeaderException(OptionalInt.empty());
     }
     return stateMachine.getLedger().query(query);
