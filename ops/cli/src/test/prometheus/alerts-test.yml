@@ -60,7 +60,9 @@ tests:
       - { series: 'offpay_gateway_batch_verifier_state{instance="b",state="failed"}', values: 0+0x10 }
       - { series: 'offpay_gateway_batch_verifier_state{instance="b",state="active"}', values: 1+0x10 }
       - { series: 'offpay_gateway_awaited_node_id{instance="a"}', values: 0+0x10 }
-      - { series: 'offpay_gateway_awaited_node_id{instance="b"}', values: -1+0x10 }
+      - { series: 'offpay_gateway_awaited_node_id{instance="b"}', values: 0+0x10 }
+      - { series: 'offpay_gateway_awaits_node{instance="a"}', values: 1+0x10 }
+      - { series: 'offpay_gateway_awaits_node{instance="b"}', values: 0+0x10 }
       - { series: 'offpay_shard_clock_gap_seconds{shard="0"}', values: 900+0x10 }
       - { series: 'offpay_shard_clock_gap_seconds{shard="1"}', values: -900+0x10 }
       - { series: 'offpay_shard_clock_gap_seconds{shard="2"}', values: 500+0x10 }

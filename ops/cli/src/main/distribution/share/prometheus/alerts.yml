@@ -60,7 +60,7 @@ groups:
           summary: "Shard {{ $labels.shard }} releases no escrow because of gateway-{{ $value }}. Start or reconnect it, or run 'offpay topology remove' for it."
 
       - alert: OffpayNodeHoldsExpiry
-        expr: offpay_gateway_awaited_node_id >= 0
+        expr: offpay_gateway_awaited_node_id and offpay_gateway_awaits_node == 1
         for: 4m
         labels: { severity: warning }
         annotations:

@@ -46,8 +46,8 @@ public final class MonitoringClient {
     if (shardCount > 0) {
       return Optional.of("it gets no answer from %.0f of the shards".formatted(shardCount));
     }
-    double nodeId = readSeries(metrics, "offpay_gateway_awaited_node_id").max().orElse(-1);
-    if (nodeId >= 0) {
+    if (sumSeries(metrics, "offpay_gateway_awaits_node") > 0) {
+      double nodeId = sumSeries(metrics, "offpay_gateway_awaited_node_id");
       return Optional.of(
           "it holds expiry for packet copies on node-%.0f: start or remove that node"
               .formatted(nodeId));

@@ -93,7 +93,7 @@ public final class PacketPipeline implements AutoCloseable {
   private final PacketScheduler packets;
   private final RetryAfterScheduler retrySchedule;
   private final BacklogReporter reporter;
-  private final PauseDetector pauses;
+  private final ArrivalTimeEstimator arrivalTimes;
 
   /** The uploads that still own packets, oldest first. Guarded by this. */
   private final Set<Upload> uploads = new LinkedHashSet<>();
@@ -137,7 +137,7 @@ public final class PacketPipeline implements AutoCloseable {
             shardTimes,
             metrics,
             () -> lastOverloadNanos = scheduler.getNowNanos());
-    pauses = new PauseDetector(scheduler.getNowNanos());
+    arrivalTimes = new ArrivalTimeEstimator(scheduler.getNowNanos());
     retrySchedule = new RetryAfterScheduler(scheduler.getNowNanos());
     reporter = new BacklogReporter(gatewayId, client, shardTimes, this::findOldestReceivedAtNanos);
     Gauge.builder("offpay.gateway.unreachable.shards", reporter::countUnreachableShards)
@@ -167,7 +167,7 @@ public final class PacketPipeline implements AutoCloseable {
               this,
               uploadedPackets,
               sender,
-              pauses.findEarliestArrivalNanos(scheduler.getNowNanos()));
+              arrivalTimes.findEarliestArrivalNanos(scheduler.getNowNanos()));
       uploads.add(upload);
     }
     if (isStopping) {
@@ -289,7 +289,7 @@ public final class PacketPipeline implements AutoCloseable {
   }
 
   private void checkTimeouts() {
-    pauses.findEarliestArrivalNanos(scheduler.getNowNanos());
+    arrivalTimes.findEarliestArrivalNanos(scheduler.getNowNanos());
     packets.refuseOverdueTasks();
     boolean wasClosing = isClosing;
     // A failover soon gives its shard's packets a verdict or pending, which is worth the wait.
@@ -381,7 +381,7 @@ public final class PacketPipeline implements AutoCloseable {
     long nowNanos = scheduler.getNowNanos();
     long oldestNanos;
     synchronized (this) {
-      oldestNanos = pauses.findEarliestArrivalNanos(nowNanos);
+      oldestNanos = arrivalTimes.findEarliestArrivalNanos(nowNanos);
       if (!uploads.isEmpty()) {
         oldestNanos +=
             Math.min(0, uploads.iterator().next().submission.receivedAtNanos - oldestNanos);

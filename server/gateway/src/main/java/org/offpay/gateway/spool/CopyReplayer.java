@@ -87,8 +87,11 @@ public final class CopyReplayer implements AutoCloseable {
     knownGateways = topology.gateways();
     areCopiesNeeded = !isMarkerCurrent();
     spool.damageListener = this::deleteMarkerFile;
-    Gauge.builder("offpay.gateway.awaited.node.id", () -> awaitedNodeId)
-        .description("A silent node whose packet copies hold expiry, or -1")
+    Gauge.builder("offpay.gateway.awaits.node", () -> awaitedNodeId == NO_NODE ? 0 : 1)
+        .description("1 while the packet copies of a silent node hold expiry")
+        .register(spool.registry);
+    Gauge.builder("offpay.gateway.awaited.node.id", () -> Math.max(0, awaitedNodeId))
+        .description("That node")
         .register(spool.registry);
     pollCount =
         (long) gatewayId * topology.nodes().size() / Math.max(1, topology.gateways().size());

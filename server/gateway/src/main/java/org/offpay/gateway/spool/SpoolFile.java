@@ -188,6 +188,13 @@ class SpoolFile {
       }
       readFailure = new ReadFailure(startNanos, true);
     }
+    SpoolCodec.DatedContent decoded = decodeContent(content);
+    // No file is written empty, and one that is cut between two records has valid checksums.
+    boolean isTruncated = content.length == 0 || content.length < byteCount;
+    return new SpoolCodec.DatedContent(decoded.packets(), decoded.isDamaged() || isTruncated);
+  }
+
+  private SpoolCodec.DatedContent decodeContent(byte[] content) {
     if (path.endsWith(getName())) {
       return SpoolCodec.decodeFormat3(content);
     }

@@ -116,7 +116,7 @@ class CopyReplayerTest implements NodeCaller {
     }
     virtualScheduler.runForSeconds(2);
     assertThat(replayer.holdsExpiry(0)).isFalse();
-    assertThat(registry.get("offpay.gateway.awaited.node.id").gauge().value()).isEqualTo(-1);
+    assertThat(registry.get("offpay.gateway.awaits.node").gauge().value()).isZero();
   }
 
   @ParameterizedTest

@@ -152,6 +152,20 @@ class SpoolTest {
   }
 
   @Test
+  void readContent_emptiedOrCutBetweenRecords_isDamaged() throws IOException {
+    SpoolFile file = new SpoolFile(directory, SHARD, 1, 1, 0);
+    file.appendPackets(addUnknownTime(createPackets(0, 2)));
+    Path path = Path.of(file.toString());
+    byte[] content = Files.readAllBytes(path);
+
+    Files.write(path, Arrays.copyOf(content, content.length / 2));
+    assertThat(file.readContent(0).isDamaged()).isTrue();
+
+    Files.write(path, new byte[0]);
+    assertThat(SpoolFile.recoverFiles(directory, 0).get(0).readContent(0).isDamaged()).isTrue();
+  }
+
+  @Test
   void appendPackets_repeatedAfterItsRecordWasDamaged_isWrittenAgain() throws IOException {
     try (Spool spool = openSpool()) {
       spool.appendPackets(SHARD, createPackets(7, 1), 0, 0, Spool.Limit.CAPACITY).join();

@@ -6,15 +6,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class PauseDetectorTest {
+class ArrivalTimeEstimatorTest {
   @Test
   void findEarliestArrivalNanos_pausesInQuickSuccession_returnsTheFirstStartUntilDrained() {
-    PauseDetector detector = new PauseDetector(0);
+    ArrivalTimeEstimator estimator = new ArrivalTimeEstimator(0);
 
     long[] arrivalMillis =
         LongStream.of(100, 900, 7_000, 7_100, 9_000, 9_499, 9_500, 12_000)
             .map(TimeUnit.MILLISECONDS::toNanos)
-            .map(detector::findEarliestArrivalNanos)
+            .map(estimator::findEarliestArrivalNanos)
             .map(TimeUnit.NANOSECONDS::toMillis)
             .toArray();
 

@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
  * Tells how long a request may have waited in its socket while this process was paused.
  * Thread-safe.
  */
-final class PauseDetector {
+final class ArrivalTimeEstimator {
   private static final long MIN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The event loops read what has arrived during a pause within this time. */
@@ -16,7 +16,7 @@ final class PauseDetector {
   private long pauseStartNanos;
   private long drainEndNanos;
 
-  PauseDetector(long nowNanos) {
+  ArrivalTimeEstimator(long nowNanos) {
     lastTickNanos = nowNanos;
     pauseStartNanos = nowNanos;
     drainEndNanos = nowNanos;
