@@ -44,7 +44,7 @@ An independent model compared the tests with those of 0.6.0.
 | The crowd simulator's audit subtracted a payment that both copies of a clone list | Both must have it as settled, and with the same receipt if both have one (`MergedPaymentsTest`) |
 | `RoutingTest` had lost the corrected fast clock | It is back. The packet leaves when the bank confirms its drop day, since [no clock may delete it](bug-relay_drops_packets_after_clock_reset.md). |
 | `DocumentWatcherTest` skipped the time before a node's first poll | It requires the refusal until then |
-| `GatewayBacklogsTest` had no bound on a hold | The bound of 45 s expired timely payments, and no timeout can tell a dead gateway from one that is cut off. |
+| `GatewayBacklogsTest` had no bound on a hold | The bound of 45 s expired timely payments, and no timeout can tell a dead gateway from one that is cut off. The test requires that a removal ends the hold at the next report. |
 | `WalletTab` waits for the home screen after Back | Unchanged. The wait is one more assertion, and the test of a double tap does not use it. |
 
 Some fixes ended the premise of a bug's original script. 19 of the scripts that replaced them are in `tools/known-issues/regressions`. The others need fault libraries,

@@ -43,6 +43,21 @@ class GatewayBacklogsTest {
   }
 
   @Test
+  void computeLimitMillis_silentGatewayIsRemoved_holdsOnlyUntilTheNextReport() {
+    List<Integer> remainingIds = List.of(0);
+    runForADay();
+    assertThat(backlogs.computeLimitMillis(remainingIds, NEXT_DAY_MILLIS)).isZero();
+
+    long nowMillis = NEXT_DAY_MILLIS + 1_000;
+    backlogs.recordReport(
+        new ReportBacklog(0, nowMillis, ReportBacklog.hashGatewayIds(remainingIds)),
+        nowMillis,
+        nowMillis);
+
+    assertThat(backlogs.computeLimitMillis(remainingIds, nowMillis)).isEqualTo(nowMillis);
+  }
+
+  @Test
   void recordReport_aheadOfTheConfirmedTime_releasesNothing() {
     backlogs.recordReport(
         new ReportBacklog(1, START_MILLIS + 3_600_000, GATEWAY_SET_HASH),
