@@ -8,4 +8,9 @@ its copy file 30 s after SIGCONT, and in one of those 14 timely `pending` paymen
 **Attempts.** About 75 further pauses of a gateway, and 31 of a node with a thread dump prepared, did not repeat it. A fault of the test
 harness is not excluded.
 
-**Why it stays open.** It has no reproduction, and so no test.
+**Later attempts.** The two scripts ran 35 more times, three at once on two cores, with their logs kept. Another paused random servers 1,082 times on those cores, for up to 22 s, and the cluster was healthy again within 12 s each time.
+Reading the links, the relays and the replay of copies showed no state that lasts.
+
+**The expired payments have a cause.** The gateway gave up on the paused node after 30 s, and that script resumed it after 27 s. That is [fixed](bug-silent_copy_node_expires_pending.md), so such a stall now only holds expiry.
+
+**Why it stays open.** The stall itself has no reproduction. Its case repeats random pauses on demand, and saves the logs and thread dumps.

@@ -15,7 +15,7 @@ range of the file or the listing of the directory, and a power loss rebuilds the
 | Mutated to call `force` only one time in ten | The same | **Failed**, as it must: a snapshot did not balance, and a repeated request issued a second allowance |
 | Seed 2 | | Stopped for lack of time after one node's replacement, without a check of its history |
 
-Only one seed has therefore been completed.
+On a later build, seeds 2 and 3 ran to the end with `--payments-per-s 200`. Both failed only the check of the bank's time, which showed [a bug](bug-blocked_disks_freeze_bank_time.md).
 
 ## Overload
 
@@ -37,16 +37,32 @@ So all three later runs fail. In each, no accepted payment was lost without an e
 - The 233 settled five minutes after their deadline, when the refused packets were replayed. Both gateways had restarted. That fits P3's documented limit; it was not traced either.
 - The benchmark's own check 1 failed 28,000 to 49,000 times in each run, and its check 3 up to 4 times, for an `expired` on a fraudulent payment. Check 1 times a receipt from an attempt that a killed gateway may have lost, while the phone's later attempts are refused.
 
+### With the capacity of the best 5 s
+
+That was 12,235 payments/s, on a shared machine. Each row is one run of a different development build. The history check had `--overload`.
+
+| Load | History check | Benchmark |
+|---|---|---|
+| 2 times | Passed | **Failed**: 65,000 late packets got no verdict, which showed [a livelock](bug-withheld_retries_sustain_overload.md) |
+| 2 times, after that fix | Passed | Only late receipts among the 20 listed of 8,059 violations; that version could hide others behind them |
+| 10 times | Passed; its count of exemptions was stopped after 10 minutes | **Failed** check 7: [hang-ups were lost with a wiped gateway](bug-overload_drops_delivered_packets.md), over 3 s after it had read them |
+| 5 times, with builds on the servers' cores | **Failed**: 364 payments were decided late, some after 102 s | **Failed**: 25,931 violations of check 1 |
+
+No payment settled late. Most of the 364 were sent in 24 requests to a gateway 2 s after its restart, while the other was down; their clients read no answer. They were not traced. The violations of the benchmark that were
+listed are payments that were written to a gateway that had just been killed, and that expired because their repetitions were refused. So the overload runs still do not pass.
+
 ## The fault campaign
 
 Seed 3 did not finish: seven minutes after the cluster was healthy again, 11 uploads still waited. A heap dump showed that each `DatagramExchange` had measured a round trip of 38 to 60 s,
-from which its timeouts double without a limit. That is the shipped client's class, which has since been fixed. The campaign was not run again.
+from which its timeouts double without a limit. That is the shipped client's class, which has since been fixed. On a later build, seeds 1 to 4 passed both checkers, with 112 faults.
 
 ## Features under faults
 
 Seed 1 **failed**: 120 payments settled that were first sent 2 to 7 s after their deadline. Each had been withheld while a gateway was down, and settled when that gateway returned, 80 of them through it.
 That fits P3's limit for a gateway that has not yet heard from the shard; it was not traced. Another 629 uploads waited over 30 s for a verdict, all of them late packets during such a hold, which led to the excuse
 `expiry_hold`. Every other check passed, also for 480 `pending` packets whose gateway was wiped, and so did the restore. 16 cases needed `gateway_down`.
+
+A later run, with both compilers and a restore without the old spools, failed only for 40 [late settlements at a gateway that had started during an outage](bug-late_payment_settles_before_first_answer.md).
 
 ## The slow-node workload
 

@@ -28,7 +28,7 @@ RESULTS = {
     "regressions": {0: "passed", 1: "FAILED"},
 }
 QUICK_TIMEOUT_SECONDS = 180
-SLOW_CASES = {"late_receipts_under_overload"}
+SLOW_CASES = {"late_receipts_under_overload", "paused_server_stays_unresponsive"}
 
 
 def run_case(
