@@ -59,6 +59,7 @@ public final class Transport implements AutoCloseable {
   private final EventLoopGroup eventLoops;
   final EventLoopGroup serverEventLoops;
   private final ChannelGroup channels;
+  private final AddressResolver resolver = new AddressResolver(Address::resolve);
   private final Set<Connection> clientConnections = ConcurrentHashMap.newKeySet();
 
   /** Name resolution and file reads: at most one task per link and one reload at a time. */
@@ -202,7 +203,7 @@ public final class Transport implements AutoCloseable {
             .handler(createInitializer(addHandlers));
     Runnable connect =
         () -> {
-          ChannelFuture connection = bootstrap.connect(address.resolve());
+          ChannelFuture connection = bootstrap.connect(resolver.resolveAddress(address));
           connection.addListener(
               unused -> {
                 if (connection.isSuccess()) {
