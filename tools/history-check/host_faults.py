@@ -81,12 +81,17 @@ class HostFaultInjector:
     def cut_all_power(self) -> None:
         self.restart_servers([*self.nodes, *GATEWAYS], "power_loss")
 
-    def block_disk(self, node: str, action: str, duration_s: int) -> None:
+    def block_disk(
+        self, node: str, action: str, duration_s: int, release: threading.Event | None = None
+    ) -> None:
+        """After duration_s, the disk stays blocked until release is set."""
         with self._locks[node]:
             log_progress(f"{action} {node} for {duration_s} s")
             start_us = get_time_us()
             self._cluster.hosts[node].block_operations(BLOCKED_OPERATIONS[action])
             time.sleep(duration_s)
+            if release:
+                release.wait()
             self._cluster.hosts[node].block_operations(BlockedOperations.NONE)
             self._recorder.faults.append(Fault(node, action, start_us, get_time_us()))
 

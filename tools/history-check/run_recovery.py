@@ -6,6 +6,7 @@ import json
 import math
 import random
 import sys
+import threading
 import time
 from collections import Counter
 from contextlib import closing
@@ -86,12 +87,16 @@ def cut_all_power(cluster: Cluster, injector: HostFaultInjector) -> None:
 
 def verify_status_without_majority(cluster: Cluster, injector: HostFaultInjector) -> None:
     """Two of the three nodes answer but cannot write, so no payment can settle."""
-    tasks = Tasks()
+    tasks, release = Tasks(), threading.Event()
     for node, action in zip(NODES, ("block_writes", "block_syncs"), strict=False):
-        tasks.start_task(partial(injector.block_disk, node, action, 25))
+        tasks.start_task(partial(injector.block_disk, node, action, 25, release))
     time.sleep(8)
-    require_equal("the exit status of `status`", cluster.try_command("status").returncode, 1)
+    try:
+        exit_status = cluster.try_command("status").returncode
+    finally:
+        release.set()
     tasks.stop()
+    require_equal("the exit status of `status`", exit_status, 1)
     cluster.wait_until_healthy()
 
 
