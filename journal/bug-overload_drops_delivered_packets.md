@@ -8,7 +8,7 @@
 
 At first `refused` was not replayed while any shard was down, which a model found by reading the code. Now its packets for a shard that is down move to that shard's partition, and the others settle (`PacketPipelineTest.replay_refusedPacketWhileAnotherShardIsDown_settles`).
 
-If the disk fails, refused packets stay in memory and settle from there, while uploads use less than a quarter of their share (`PacketPipelineTest.uploadPackets_spoolCannotWrite_answersRetryAndSettlesFromMemory`). With a heap of 384 MiB that kept 26,000 of 36,000. They are discarded after 4 minutes, because a packet in memory holds expiry on every shard, which an independent model showed (`refused_in_memory_holds_other_shards`). That limit has no test, and its script was not rerun.
+If the disk fails, refused packets stay in memory and settle from there, while uploads use less than a quarter of their share (`PacketPipelineTest.uploadPackets_spoolCannotWrite_answersRetryAndSettlesFromMemory`). With a heap of 384 MiB that kept 26,000 of 36,000. They [hold expiry only on their own shard](bug-refused_in_memory_holds_other_shards.md).
 
 **What remains** (`refused_packets_discarded`). Finite storage cannot keep unbounded arrivals. A packet is still refused and not kept if `refused` is full, if its disk fails and that memory is used, or if a full budget meets a datagram or a short upload whose sender is connected. Each case is counted, and the sender is told. Refused packets have no bound of 30 s. Reading nothing more in those cases was rejected on paper: the kernel would drop the same datagrams without an answer, and half of the capacity would go to packets whose phones have moved on.
 

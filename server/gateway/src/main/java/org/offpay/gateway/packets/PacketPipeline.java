@@ -379,23 +379,27 @@ public final class PacketPipeline implements AutoCloseable {
   /** Reads the uploads, the spool and the copies in the order in which they take over a packet. */
   private long findOldestReceivedAtNanos(int shard) {
     long nowNanos = scheduler.getNowNanos();
-    long oldestNanos;
-    synchronized (this) {
-      oldestNanos = arrivalTimes.findEarliestArrivalNanos(nowNanos);
-      if (!uploads.isEmpty()) {
-        oldestNanos +=
-            Math.min(0, uploads.iterator().next().submission.receivedAtNanos - oldestNanos);
-      }
-    }
+    long uploadAgeNanos = computeUploadHoldNanos(shard, nowNanos);
     long refusedAgeNanos =
         nowNanos - spool.findOldestReceivedAtNanos(List.of(Partition.REFUSED), nowNanos);
-    long ageNanos =
-        Math.max(nowNanos - oldestNanos, Math.min(refusedAgeNanos, MAX_REFUSED_HOLD_NANOS));
+    long ageNanos = Math.max(uploadAgeNanos, Math.min(refusedAgeNanos, MAX_REFUSED_HOLD_NANOS));
     long spooledNanos =
         spool.findOldestReceivedAtNanos(
             List.of(Partition.UNOPENED, Partition.UNCONFIRMED, new Partition(shard)),
             nowNanos - ageNanos);
     return copies.holdsExpiry(shard) ? nowNanos - Spool.UNKNOWN_AGE_NANOS : spooledNanos;
+  }
+
+  private synchronized long computeUploadHoldNanos(int shard, long nowNanos) {
+    long holdNanos = nowNanos - arrivalTimes.findEarliestArrivalNanos(nowNanos);
+    for (Upload upload : uploads) {
+      long ageNanos = nowNanos - upload.submission.receivedAtNanos;
+      if (ageNanos <= holdNanos) {
+        break;
+      }
+      holdNanos = Math.max(holdNanos, Math.min(ageNanos, upload.getMaxHoldNanos(shard)));
+    }
+    return holdNanos;
   }
 
   private synchronized List<Upload> copyUploads() {

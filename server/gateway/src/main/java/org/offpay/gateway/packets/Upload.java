@@ -81,6 +81,9 @@ final class Upload {
   private long nextRetryNanos;
   private boolean isResubmitting;
 
+  /** What the packets in memory wait for. Null before the answer, and while one is in progress. */
+  private @Nullable Set<Partition> volatilePartitions;
+
   Upload(PacketPipeline pipeline, List<byte[]> packets, Sender sender, long receivedAtNanos) {
     this.pipeline = pipeline;
     this.sender = sender;
@@ -132,24 +135,43 @@ final class Upload {
       resetFailedWrites();
       spoolPackets();
     }
-    if (isAnswered.get() && submission.isComplete() && countVolatilePackets() == 0) {
-      lease.release();
-      pipeline.removeUpload(this);
+    if (isAnswered.get() && submission.isComplete()) {
+      volatilePartitions =
+          Set.copyOf(
+              submission
+                  .groupUndecided(
+                      index -> isVolatile(index) ? submission.getAwaitedPartition(index) : null)
+                  .keySet());
+      if (countVolatilePackets() == 0) {
+        lease.release();
+        pipeline.removeUpload(this);
+      }
     }
+  }
+
+  /** Returns for how long this upload may hold back the expiry of {@code shard}. */
+  long getMaxHoldNanos(int shard) {
+    if (volatilePartitions == null || volatilePartitions.contains(new Partition(shard))) {
+      return Long.MAX_VALUE;
+    }
+    if (volatilePartitions.stream().allMatch(partition -> partition.id() >= 0)) {
+      return 0;
+    }
+    return senderState == SenderState.REFUSED
+        ? PacketPipeline.MAX_REFUSED_HOLD_NANOS
+        : Long.MAX_VALUE;
   }
 
   /** Returns the number of packets that a crash would lose now. */
   int countVolatilePackets() {
-    int count = 0;
-    for (int index = 0; index < storages.length; index++) {
-      boolean isVolatile =
-          switch (storages[index]) {
-            case MEMORY, WRITING, WRITE_FAILED -> submission.getVerdict(index) == null;
-            case DURABLE, PENDING, DISCARDED -> false;
-          };
-      count += isVolatile ? 1 : 0;
-    }
-    return count;
+    return (int) IntStream.range(0, storages.length).filter(this::isVolatile).count();
+  }
+
+  private boolean isVolatile(int index) {
+    return switch (storages[index]) {
+      case MEMORY, WRITING, WRITE_FAILED -> submission.getVerdict(index) == null;
+      case DURABLE, PENDING, DISCARDED -> false;
+    };
   }
 
   private void handleCompletion(Submission completed) {
@@ -290,8 +312,6 @@ final class Upload {
     boolean isKeptInMemory =
         !isRefused
             || (pipeline.spool.hasRoom(partition, packets, Spool.Limit.DISK)
-                && pipeline.scheduler.getNowNanos() - submission.receivedAtNanos
-                    < PacketPipeline.MAX_REFUSED_HOLD_NANOS
                 && pipeline.getBudget().getUsedRatio(WorkClass.UPLOAD) < MAX_REFUSED_BUDGET_RATIO);
     Storage failure = isKeptInMemory ? Storage.WRITE_FAILED : Storage.DISCARDED;
     long minReceivedAtMillis =

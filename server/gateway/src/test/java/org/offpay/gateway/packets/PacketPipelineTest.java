@@ -10,11 +10,14 @@ import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.crypto.NativeCryptoProvider;
 import org.offpay.crypto.keyring.KeyKind;
 import org.offpay.crypto.keyring.OnlineKeys;
@@ -630,6 +634,36 @@ class PacketPipelineTest {
     waitUntil(() -> cluster.decisions.size() == 10);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void uploadPackets_spoolCannotWriteForFiveMinutes_holdsOnlyItsShardAndSettles(boolean isConnected)
+      throws IOException {
+    gateway.close();
+    Scheduler realTime = cluster.getShardClient().getScheduler();
+    AtomicLong skippedNanos = new AtomicLong();
+    Path home = Files.createDirectory(directory.resolve("second"));
+    cluster = new FakeCluster(home, createOffsetScheduler(realTime, skippedNanos));
+    gateway = new PipelineFixture(cluster, home, MAX_PARTITION_BYTES);
+    Files.move(home.resolve("spool"), home.resolve("moved"));
+    Files.createFile(home.resolve("spool"));
+    List<byte[]> packets = cluster.createPackets(1, 1);
+    cluster.deferredPayments.add(PacketHeader.tryParse(packets.get(0)).paymentId());
+    assertThat(gateway.startUpload(packets, isConnected, 60_000).join().results())
+        .containsOnly(RETRY);
+    long answeredMillis = System.currentTimeMillis();
+
+    waitUntil(() -> cluster.reportedMillisByShard.getOrDefault(0, 0L) > answeredMillis);
+    skippedNanos.set(TimeUnit.MINUTES.toNanos(5));
+    cluster.clockOffsetMillis = TimeUnit.MINUTES.toMillis(5);
+    int submittedCount = cluster.submittedPaymentCount.get();
+    waitUntil(() -> cluster.submittedPaymentCount.get() >= submittedCount + 2);
+    assertThat(waitForReport(1)).isLessThanOrEqualTo(answeredMillis);
+
+    cluster.deferredPayments.clear();
+    waitUntil(() -> cluster.decisions.size() == 1);
+    assertThat(gateway.pipeline.metrics.getDiscardedCount()).isZero();
+  }
+
   @Test
   void uploadPackets_overloaded_refusesNewPacketsButAnswersCopies() {
     List<byte[]> packets = cluster.createPackets(0, 2);
@@ -720,6 +754,25 @@ class PacketPipelineTest {
                 && cluster.reportedMillisByShard.values().stream().allMatch(millis -> millis > 0));
     cluster.heldDeadlinesByPayment.put(
         PacketHeader.tryParse(packet).paymentId(), System.currentTimeMillis() - 60_000);
+  }
+
+  private static Scheduler createOffsetScheduler(Scheduler delegate, AtomicLong offsetNanos) {
+    return new Scheduler() {
+      @Override
+      public long getNowNanos() {
+        return delegate.getNowNanos() + offsetNanos.get();
+      }
+
+      @Override
+      public Instant getWallClockTime() {
+        return delegate.getWallClockTime().plusNanos(offsetNanos.get());
+      }
+
+      @Override
+      public void scheduleTask(Runnable task, long delayNanos) {
+        delegate.scheduleTask(task, delayNanos);
+      }
+    };
   }
 
   private long waitForReport(int shard) {
