@@ -112,6 +112,9 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   /** Whether the final response of this exchange has been passed to the channel. */
   private boolean hasResponse;
 
+  /** After a failed write, only the uploads that the client has pipelined are still handled. */
+  private volatile boolean hasWriteFailed;
+
   private boolean isStopping;
   private boolean isLingering;
   private boolean isHeadRequest;
@@ -140,7 +143,7 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   }
 
   boolean isInputOpen() {
-    return channel.isOpen() && !decoder.isInputEnded();
+    return channel.isOpen() && !decoder.isInputEnded() && !hasWriteFailed;
   }
 
   SSLSession getTlsSession() {
@@ -232,13 +235,16 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   }
 
   /**
-   * Phones lose their connections all the time. A waiting upload may have arrived whole before a
-   * reset, so that only ends its input: the channel reports the end after any failed read.
+   * Phones lose their connections all the time. A waiting or pipelined upload may have arrived
+   * whole before a reset, so that only ends its input: the channel reports the end after any failed
+   * read.
    */
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
     logger.debug("A connection failed", error);
-    if (!(error instanceof IOException && body != null && decoder.isPaused())) {
+    boolean hasUnreadInput =
+        decoder.isPaused() && (body != null || decoder.hasBufferedBytes(channel));
+    if (!(error instanceof IOException && hasUnreadInput)) {
       closeSocket();
     }
   }
@@ -471,6 +477,9 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
     try {
       request = new ServerRequest(this, head, router);
       Route route = request.getRoute();
+      if (hasWriteFailed && !isUpload(route)) {
+        throw new ApiException(ErrorCode.INVALID_REQUEST, "the client has disconnected");
+      }
       route.handler().checkAccess(request);
       lease = budget.createLease(route.handler().getWorkClass());
       LongConsumer reserver = isUpload(route) ? admittedBytes -> {} : this::reserveBytes;
@@ -558,7 +567,10 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void handleWriteResult(boolean isWritten) {
-    if (isWritten) {
+    if (!isWritten) {
+      hasWriteFailed = true;
+    }
+    if (isWritten || (isKeepAlive && channel.isOpen())) {
       request = null;
       isResponding = false;
       lease.release();

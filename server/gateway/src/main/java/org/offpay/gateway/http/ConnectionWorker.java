@@ -117,6 +117,8 @@ final class ConnectionWorker {
   private void openConnection(Channel channel) {
     channel.config().setRecvByteBufAllocator(READ_BUFFERS);
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    // A failed write must not discard the uploads that the client has pipelined.
+    channel.config().setAutoClose(false);
     // Registration is synchronous on the event loop, and closes the channel if it fails.
     eventLoop.register(channel);
     try {

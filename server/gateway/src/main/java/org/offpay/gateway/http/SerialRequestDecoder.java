@@ -86,9 +86,13 @@ final class SerialRequestDecoder extends HttpRequestDecoder {
     isPaused = true;
   }
 
-  void resumeDecoding(Channel channel) {
+  boolean hasBufferedBytes(Channel channel) {
     CloseNotifyFilter filter = channel.pipeline().get(CloseNotifyFilter.class);
-    if (actualReadableBytes() == 0 && (filter == null || !filter.hasWithheldBytes())) {
+    return actualReadableBytes() > 0 || (filter != null && filter.hasWithheldBytes());
+  }
+
+  void resumeDecoding(Channel channel) {
+    if (!hasBufferedBytes(channel)) {
       isPaused = false;
       channel.config().setAutoRead(true);
       closeIfInputExhausted(channel);

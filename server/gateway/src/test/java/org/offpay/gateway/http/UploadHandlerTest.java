@@ -123,6 +123,25 @@ class UploadHandlerTest {
     waitUntil(() -> cluster.decisions.size() == 10);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void post_clientPipelinesUploadsAndLeaves_settlesEach(boolean isReset) throws IOException {
+    cluster.commitGate = new CompletableFuture<>();
+    Socket socket = openSocket();
+    try (RawClient phone = new RawClient(socket)) {
+      for (int count = 0; count < 5; count++) {
+        byte[] body = UploadCodec.encodeRequest(cluster.createPackets(0, 20));
+        phone.writePost("/v1/packets", body.length, body);
+      }
+      waitUntil(() -> cluster.decisions.size() == 20);
+      socket.setSoLinger(isReset, 0);
+    }
+    cluster.commitGate.complete(null);
+
+    waitUntil(() -> listener.getConnectionCount() == 0);
+    waitUntil(() -> cluster.decisions.size() == 100);
+  }
+
   @Test
   void post_clientHangsUpDuringOverload_settlesLater() throws IOException {
     CompletableFuture<Void> overload = gateway.overloadWorkers();
