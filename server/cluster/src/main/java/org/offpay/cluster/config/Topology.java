@@ -150,6 +150,15 @@ public record Topology(
             () -> new IllegalArgumentException("the topology has no gateway " + gatewayId));
   }
 
+  /** Returns an id above those of all present and removed gateways. It never decreases. */
+  public int findNextGatewayId() {
+    int id = gateways.stream().mapToInt(Gateway::id).max().orElse(-1) + 1;
+    while (isHolderRevoked(Identity.ofGateway(id).name())) {
+      id++;
+    }
+    return id;
+  }
+
   public Shard getShard(int shardId) {
     check(shardId >= 0 && shardId < shards.size(), "the topology has no shard %d", shardId);
     return shards.get(shardId);

@@ -94,9 +94,11 @@ final class BacklogReporter {
   private void sendReport(int shard) {
     nextIdleReportMillisByShard.remove(shard);
     // Read first, so that the backlog is that of this topology or a later one.
+    Topology topology = client.getTopology();
     long gatewaySetHash =
         ReportBacklog.hashGatewayIds(
-            client.getTopology().gateways().stream().map(Topology.Gateway::id).toList());
+            topology.gateways().stream().map(Topology.Gateway::id).toList(),
+            topology.findNextGatewayId());
     boolean hasBacklog = hasBacklog(shard);
     // Half an interval early, so that the report is due at a whole number of intervals.
     long nextIdleReportMillis =

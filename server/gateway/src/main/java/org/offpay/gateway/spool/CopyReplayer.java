@@ -65,7 +65,7 @@ public final class CopyReplayer implements AutoCloseable {
   private boolean areCopiesNeeded;
 
   private long knownDamageCount;
-  private List<Topology.Gateway> knownGateways;
+  private Topology knownTopology;
 
   private long firstAnswerNanos;
   private long pollCount;
@@ -84,7 +84,7 @@ public final class CopyReplayer implements AutoCloseable {
     this.markerFile = markerFile;
     scheduler = client.getScheduler();
     Topology topology = client.getTopology();
-    knownGateways = topology.gateways();
+    knownTopology = topology;
     areCopiesNeeded = !isMarkerCurrent();
     spool.damageListener = this::deleteMarkerFile;
     Gauge.builder("offpay.gateway.awaits.node", () -> awaitedNodeId == NO_NODE ? 0 : 1)
@@ -129,17 +129,17 @@ public final class CopyReplayer implements AutoCloseable {
 
   /** A removed gateway no longer holds expiry for its copies, so every other one checks them. */
   private void detectRemovedGateways() {
-    List<Topology.Gateway> gateways = client.getTopology().gateways();
-    if (gateways.equals(knownGateways)) {
-      // The next comparison is then by identity.
-      knownGateways = gateways;
+    Topology topology = client.getTopology();
+    Topology previous = knownTopology;
+    // The next comparison is then by identity.
+    knownTopology = topology;
+    if (topology.equals(previous)) {
       return;
     }
-    List<Integer> gatewayIds = gateways.stream().map(Topology.Gateway::id).toList();
-    if (!knownGateways.stream().map(Topology.Gateway::id).allMatch(gatewayIds::contains)) {
+    if (countRemovedGateways(topology) != countRemovedGateways(previous)
+        || !listGatewayIds(topology).containsAll(listGatewayIds(previous))) {
       startCheck();
     }
-    knownGateways = gateways;
     if (!isCheckingCopies) {
       scheduleMarkerWrite();
     }
@@ -264,7 +264,16 @@ public final class CopyReplayer implements AutoCloseable {
   }
 
   private String formatGatewayIds() {
-    return knownGateways.stream().map(Topology.Gateway::id).toList().toString();
+    return listGatewayIds(knownTopology) + " " + knownTopology.findNextGatewayId();
+  }
+
+  private static List<Integer> listGatewayIds(Topology topology) {
+    return topology.gateways().stream().map(Topology.Gateway::id).toList();
+  }
+
+  /** Includes those whose whole membership this gateway has missed. */
+  private static int countRemovedGateways(Topology topology) {
+    return topology.findNextGatewayId() - topology.gateways().size();
   }
 
   /** Another list of gateways means that one may have been removed while this one was down. */

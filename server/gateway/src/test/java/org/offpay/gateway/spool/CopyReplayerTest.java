@@ -43,7 +43,7 @@ class CopyReplayerTest implements NodeCaller {
       boolean isDiskUsed, @TempDir Path directory) throws IOException {
     Path markerFile = directory.resolve("marker");
     if (isDiskUsed) {
-      Files.writeString(markerFile, "[0, 1]");
+      Files.writeString(markerFile, "[0, 1] 2");
     }
     try (Spool spool = Spool.open(directory, 0, new SimpleMeterRegistry())) {
       spool.budget = ByteBudget.createForHeap();
@@ -66,7 +66,7 @@ class CopyReplayerTest implements NodeCaller {
   void holdsExpiry_nodeWithCopiesFallsSilent_holdsBeyond30SecondsOnlyWithNewDisk(
       boolean isDiskUsed, @TempDir Path directory) throws IOException {
     if (isDiskUsed) {
-      Files.writeString(directory.resolve("marker"), "[0]");
+      Files.writeString(directory.resolve("marker"), "[0] 1");
     }
     startInVirtualTime(directory);
     isNodeDown = true;
@@ -143,6 +143,22 @@ class CopyReplayerTest implements NodeCaller {
     virtualScheduler.runForSeconds(60);
 
     assertThat(replayer.holdsExpiry(0)).isEqualTo(!event.equals("nothing"));
+  }
+
+  @Test
+  void holdsExpiry_missesAdditionAndRemovalOfGateway_holdsUntilItsCopiesAreGone(
+      @TempDir Path directory) throws IOException {
+    copiedPartitions = List.of();
+    startInVirtualTime(directory);
+    assertThat(replayer.holdsExpiry(0)).isFalse();
+    copiedPartitions = List.of(0);
+
+    client.updateTopology(createTopology(1).revokeHolder("gateway-1"));
+
+    assertThat(replayer.holdsExpiry(0)).isTrue();
+    copiedPartitions = List.of();
+    virtualScheduler.runForSeconds(2);
+    assertThat(replayer.holdsExpiry(0)).isFalse();
   }
 
   private void replayDamagedFile(Spool spool, Path directory) throws IOException {

@@ -14,9 +14,14 @@ public record ReportBacklog(int gatewayId, long oldestReceivedAtMillis, long gat
   private static final int MAX_IDLE_REPORTS_PER_SECOND = 12;
   private static final int MAX_IDLE_INTERVAL_SECONDS = 10;
 
-  /** Returns a value that is never 0, and changes whenever a gateway is added or removed. */
-  public static long hashGatewayIds(List<Integer> gatewayIds) {
-    return (gatewayIds.size() + 1L) << Integer.SIZE | Integer.toUnsignedLong(gatewayIds.hashCode());
+  /**
+   * Returns a value that is never 0, and changes whenever a gateway is added or removed. {@code
+   * nextGatewayId} keeps a removal from restoring the value from before the addition.
+   */
+  public static long hashGatewayIds(List<Integer> gatewayIds, int nextGatewayId) {
+    return (gatewayIds.size() + 1L) << 48
+        | (long) nextGatewayId << Integer.SIZE
+        | Integer.toUnsignedLong(gatewayIds.hashCode());
   }
 
   /**

@@ -42,8 +42,9 @@ final class GatewayBacklogs {
   }
 
   /** Returns the limit for the entry that the leader proposes at {@code uptimeMillis}. */
-  synchronized long computeLimitMillis(List<Integer> gatewayIds, long uptimeMillis) {
-    long gatewaySetHash = ReportBacklog.hashGatewayIds(gatewayIds);
+  synchronized long computeLimitMillis(
+      List<Integer> gatewayIds, int nextGatewayId, long uptimeMillis) {
+    long gatewaySetHash = ReportBacklog.hashGatewayIds(gatewayIds, nextGatewayId);
     long limitMillis = Long.MAX_VALUE;
     for (int id : gatewayIds) {
       awaitedSinceUptimeMillisByGatewayId.putIfAbsent(id, uptimeMillis);
@@ -53,8 +54,8 @@ final class GatewayBacklogs {
   }
 
   /** Returns the gateway with the earliest report, or 0 if there is none. */
-  synchronized int findLimitingId(List<Integer> gatewayIds) {
-    long gatewaySetHash = ReportBacklog.hashGatewayIds(gatewayIds);
+  synchronized int findLimitingId(List<Integer> gatewayIds, int nextGatewayId) {
+    long gatewaySetHash = ReportBacklog.hashGatewayIds(gatewayIds, nextGatewayId);
     return gatewayIds.stream()
         .min(Comparator.comparingLong(id -> getOldestMillis(id, gatewaySetHash)))
         .orElse(0);

@@ -76,7 +76,10 @@ final class Timekeeper {
     long timeMillis = applyReadings(applied, readings, format).timeMillis();
     List<Command<?>> commands = new ArrayList<>(readings);
     if (isLeader && format >= EntryFormat.V3) {
-      long limitMillis = backlogs.computeLimitMillis(listGatewayIds(), reading.uptimeMillis());
+      Topology topology = topologySource.get();
+      long limitMillis =
+          backlogs.computeLimitMillis(
+              listGatewayIds(topology), topology.findNextGatewayId(), reading.uptimeMillis());
       expiryLimitMillis = limitMillis;
       commands.add(new AdvanceExpiry(limitMillis, /* maxHoldMillis= */ Long.MAX_VALUE));
     }
@@ -108,13 +111,16 @@ final class Timekeeper {
   }
 
   int findLimitingGatewayId() {
-    return backlogs.findLimitingId(listGatewayIds());
+    Topology topology = topologySource.get();
+    return backlogs.findLimitingId(listGatewayIds(topology), topology.findNextGatewayId());
   }
 
   /** For operators; empty unless a gateway is silent. */
   String describeSilentGateways() {
     List<String> names =
-        backlogs.listSilentIds(listGatewayIds(), BootClock.SYSTEM.getUptimeMillis()).stream()
+        backlogs
+            .listSilentIds(listGatewayIds(topologySource.get()), BootClock.SYSTEM.getUptimeMillis())
+            .stream()
             .map(id -> "gateway-" + id)
             .toList();
     return names.isEmpty()
@@ -124,8 +130,8 @@ final class Timekeeper {
             + "; start or reconnect each, or run 'offpay topology remove' for it";
   }
 
-  private List<Integer> listGatewayIds() {
-    return topologySource.get().gateways().stream().map(Topology.Gateway::id).toList();
+  private static List<Integer> listGatewayIds(Topology topology) {
+    return topology.gateways().stream().map(Topology.Gateway::id).toList();
   }
 
   private static ClockState applyReadings(

@@ -11,7 +11,7 @@ import org.offpay.ledger.api.ReportBacklog;
 /** The confirmed time equals the uptime. */
 class GatewayBacklogsTest {
   private static final List<Integer> GATEWAY_IDS = List.of(0, 1);
-  private static final long GATEWAY_SET_HASH = ReportBacklog.hashGatewayIds(GATEWAY_IDS);
+  private static final long GATEWAY_SET_HASH = ReportBacklog.hashGatewayIds(GATEWAY_IDS, 3);
   private static final long START_MILLIS = 1_000_000;
   private static final long NEXT_DAY_MILLIS = START_MILLIS + 86_400_000;
 
@@ -37,7 +37,7 @@ class GatewayBacklogsTest {
     backlogs.recordReport(
         new ReportBacklog(1, NEXT_DAY_MILLIS, GATEWAY_SET_HASH), NEXT_DAY_MILLIS, NEXT_DAY_MILLIS);
 
-    assertThat(backlogs.computeLimitMillis(GATEWAY_IDS, NEXT_DAY_MILLIS))
+    assertThat(backlogs.computeLimitMillis(GATEWAY_IDS, 3, NEXT_DAY_MILLIS))
         .isEqualTo(NEXT_DAY_MILLIS);
     assertThat(backlogs.listSilentIds(GATEWAY_IDS, NEXT_DAY_MILLIS)).isEmpty();
   }
@@ -78,7 +78,7 @@ class GatewayBacklogsTest {
         NEXT_DAY_MILLIS,
         NEXT_DAY_MILLIS);
 
-    assertThat(backlogs.computeLimitMillis(GATEWAY_IDS, NEXT_DAY_MILLIS))
+    assertThat(backlogs.computeLimitMillis(GATEWAY_IDS, 3, NEXT_DAY_MILLIS))
         .isEqualTo(START_MILLIS - 30_000);
   }
 
@@ -86,7 +86,7 @@ class GatewayBacklogsTest {
   void listSilentIds_leadsAgain_waitsTheWholeSilenceAnew() {
     runForADay();
     backlogs.resetSilence();
-    backlogs.computeLimitMillis(GATEWAY_IDS, NEXT_DAY_MILLIS);
+    backlogs.computeLimitMillis(GATEWAY_IDS, 3, NEXT_DAY_MILLIS);
 
     assertThat(backlogs.listSilentIds(GATEWAY_IDS, NEXT_DAY_MILLIS + 29_999)).isEmpty();
     assertThat(backlogs.listSilentIds(GATEWAY_IDS, NEXT_DAY_MILLIS + 30_000))
@@ -95,9 +95,18 @@ class GatewayBacklogsTest {
 
   @Test
   void computeLimitMillis_reportNamesOtherGateways_releasesNothing() {
-    long otherHash = ReportBacklog.hashGatewayIds(List.of(0, 1, 2));
+    long otherHash = ReportBacklog.hashGatewayIds(List.of(0, 1, 2), 3);
     backlogs.recordReport(
         new ReportBacklog(1, START_MILLIS, otherHash), START_MILLIS, START_MILLIS);
+
+    assertThat(runForADay()).isZero();
+  }
+
+  @Test
+  void computeLimitMillis_reportPrecedesAdditionAndRemovalOfGateway_releasesNothing() {
+    long earlierHash = ReportBacklog.hashGatewayIds(GATEWAY_IDS, 2);
+    backlogs.recordReport(
+        new ReportBacklog(1, START_MILLIS, earlierHash), START_MILLIS, START_MILLIS);
 
     assertThat(runForADay()).isZero();
   }
@@ -115,7 +124,7 @@ class GatewayBacklogsTest {
     for (long nowMillis = START_MILLIS; nowMillis <= NEXT_DAY_MILLIS; nowMillis += 1_000) {
       backlogs.recordReport(
           new ReportBacklog(0, nowMillis, GATEWAY_SET_HASH), nowMillis, nowMillis);
-      limitMillis = backlogs.computeLimitMillis(GATEWAY_IDS, nowMillis);
+      limitMillis = backlogs.computeLimitMillis(GATEWAY_IDS, 3, nowMillis);
     }
     return limitMillis;
   }
