@@ -8,6 +8,6 @@ Known bug 2. A model that reviewed the journal and the code found that a few ful
 
 **Many addresses.** Against separate processes, junk from 300 alternating addresses left another client 5 of 40 new connections, because an address was forgotten with a half-life of 10 s. It now stays heavy with one of 10 minutes, among 65,536 addresses, and that client got 40 of 40 after 90 s of the flood.
 
-**What remains.** Clients that share the address of a flood are closed with it. A flood that keeps using new addresses (`hangups_from_many_addresses_close_gateway`) looks like a crowd, and still left 5 of 40. Junk is known only once it is opened, so to stay open the gateway would have to drop hang-ups or settle them late.
+**What remains.** Clients that share the address of a flood are closed with it. A flood that keeps using new addresses is [another bug](bug-hangups_from_many_addresses_close_gateway.md).
 
 **Tests.** `UploadHandlerTest.connect_backlogOfHungUpClientsIsFull_isClosedUntilBacklogSettles` connects from a second address; `DisconnectSourcesTest`.

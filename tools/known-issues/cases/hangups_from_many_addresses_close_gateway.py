@@ -1,7 +1,8 @@
-"""Junk uploads that hang up, each from a new address, close a gateway to other new connections.
+"""Junk uploads that hang up, each from a new address of many networks, close a gateway to other
+new connections.
 
-ADDRESS_COUNT=N repeats N loopback addresses instead, which the gateway learns to tell from other
-clients. CONTROL=1 sends from one address.
+NETWORK_COUNT=1 takes the loopback addresses from one /16, which the gateway learns to tell from
+other clients, as it does ADDRESS_COUNT=N repeated addresses. CONTROL=1 sends from one address.
 """
 
 import contextlib
@@ -17,6 +18,7 @@ from support.gateway_support import IS_CONTROL, start_test_cluster
 from support.harness import log_message, report_violations
 
 ADDRESS_COUNT = 1 if IS_CONTROL else int(os.environ.get("ADDRESS_COUNT", "1000000"))
+NETWORK_COUNT = int(os.environ.get("NETWORK_COUNT", "250"))
 FLOOD_SECONDS = int(os.environ.get("FLOOD_SECONDS", "20"))
 PACKET_COUNT = 1000
 PROBE_COUNT = 40
@@ -34,7 +36,8 @@ is_finished = threading.Event()
 
 def send_hangups() -> None:
     while not is_finished.wait(0.02):
-        source = str(FIRST_ADDRESS + next(connection_numbers) % ADDRESS_COUNT)
+        host_index, network_index = divmod(next(connection_numbers) % ADDRESS_COUNT, NETWORK_COUNT)
+        source = str(FIRST_ADDRESS + (network_index << 16) + host_index)
         with (
             contextlib.suppress(OSError),
             socket.create_connection(gateway_address, 5, (source, 0)) as plain,
