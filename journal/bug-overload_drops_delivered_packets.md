@@ -10,7 +10,12 @@ At first `refused` was not replayed while any shard was down, which a model foun
 
 If the disk fails, refused packets stay in memory and settle from there, while uploads use less than a quarter of their share (`PacketPipelineTest.uploadPackets_spoolCannotWrite_answersRetryAndSettlesFromMemory`). With a heap of 384 MiB that kept 26,000 of 36,000. They [hold expiry only on their own shard](bug-refused_in_memory_holds_other_shards.md).
 
-**What remains** (`refused_packets_discarded`). Finite storage cannot keep unbounded arrivals. A packet is still refused and not kept if `refused` is full, if its disk fails and that memory is used, or if a full budget meets a datagram or a short upload whose sender is connected. Each case is counted, and the sender is told. Refused packets have no bound of 30 s. Reading nothing more in those cases was rejected on paper: the kernel would drop the same datagrams without an answer, and half of the capacity would go to packets whose phones have moved on.
+**What remains** (`refused_packets_discarded`). Finite storage cannot keep unbounded arrivals. A packet is still refused and not kept if `refused` is full, if its disk fails and that memory is used, or if a full budget meets a datagram or a short upload whose sender is connected. Each case is counted, and the sender is told. Refused packets have no bound of 30 s.
+
+A build that kept every refused packet in memory, until the byte budget stopped its reading, passed the known issue's case. But when the phones repeated their uploads, it
+answered 83 and then none of the next 67, whose clients timed out after 6 s. The shipped build answered all 150. It was dropped: the gateway reads nothing large, for any shard, until the one outage ends.
+No build can avoid both faults. A packet's shard is known only once it is read, and an outage can outlast any storage, so a gateway must either discard or stop reading for
+the healthy shards too. Only discarding tells the sender.
 
 **A lost disk** (`disk_loss_drops_unconfirmed_packets`). At ten times the capacity, about 8,600 packets of hang-ups were lost when their gateway was wiped up to 5 s after reading them. Giving hang-ups a second copy was tried: other
 gateways then verify them too, and in the flow-control simulation the connected phones got 8,900 verdicts a second, below its limit of 9,000. It was dropped, because it only shortens the window: a gateway that reaches no node, or has just read a packet, still has the only copy.
