@@ -15,4 +15,4 @@ all of them: for 4 minutes if it was refused, as in the spool. No packet is disc
 **Test.** `PacketPipelineTest.uploadPackets_spoolCannotWriteForFiveMinutes_*`, for a refused and a disconnected sender, failed before. The script got its escrow back
 240 s after the upload with the first fix, and after 8 s with this one.
 
-**Cost.** A report reads the uploads in memory up to the first that holds its shard.
+**Cost.** A report reads all uploads in memory.

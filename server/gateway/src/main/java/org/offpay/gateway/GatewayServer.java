@@ -199,6 +199,7 @@ public final class GatewayServer implements AutoCloseable {
         addResource(
             new PublicPort(
                 listeners, config.publicListenAddress(), sync, publicRoutes, budget, registry));
+    pipeline.setUnreadTimeSource(publicPort.getHttpsListener()::getMaxUnreadNanos);
     publicPort.getHttpsListener().refuseConnectionsWhile(pipeline::isBacklogFull);
     BackgroundWarmUp warmUp =
         addResource(

@@ -98,9 +98,10 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   private boolean isAwaitingAdmission;
 
   /**
-   * From the upload's first wait for admission until its handler has run, or its body is discarded.
+   * Set from the upload's first wait for admission until its handler has run, or its body is
+   * discarded.
    */
-  private boolean isUploadDelayed;
+  private @Nullable AdmissionTimer admissionTimer;
 
   /** The length of the upload whose handler runs, until its client's disconnect is recorded. */
   private int runningUploadBytes;
@@ -144,6 +145,10 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
 
   boolean isInputOpen() {
     return channel.isOpen() && !decoder.isInputEnded() && !hasWriteFailed;
+  }
+
+  long getUnreadNanos() {
+    return admissionTimer == null ? 0 : admissionTimer.getWaitNanos();
   }
 
   SSLSession getTlsSession() {
@@ -340,7 +345,11 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void delayUpload(boolean isLast) {
-    setUploadDelayed(true);
+    if (admissionTimer == null) {
+      admissionTimer = new AdmissionTimer();
+      table.getMetrics().delayedUploads.add(admissionTimer);
+    }
+    admissionTimer.setWaiting(true);
     isAwaitingAdmission = true;
     lease.preventEviction();
     decoder.pauseDecoding();
@@ -349,10 +358,10 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
     isHandlerRunning = isLast;
   }
 
-  private void setUploadDelayed(boolean isDelayed) {
-    if (isUploadDelayed != isDelayed) {
-      isUploadDelayed = isDelayed;
-      table.getMetrics().delayedUploadCount.addAndGet(isDelayed ? 1 : -1);
+  private void clearAdmissionTimer() {
+    if (admissionTimer != null) {
+      table.getMetrics().delayedUploads.remove(admissionTimer);
+      admissionTimer = null;
     }
   }
 
@@ -363,7 +372,7 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
     }
     int length =
         body.getLength() + (unadmittedPrefix == null ? 0 : unadmittedPrefix.readableBytes());
-    if (isUploadDelayed && length == previousLength && !decoder.isPaused()) {
+    if (admissionTimer != null && length == previousLength && !decoder.isPaused()) {
       closeSocket();
       return;
     }
@@ -384,6 +393,9 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
       handleFailure(e);
     }
     if (!isAwaitingAdmission && !isLast) {
+      if (admissionTimer != null) {
+        admissionTimer.setWaiting(false);
+      }
       decoder.resumeDecoding(channel);
     }
   }
@@ -392,7 +404,7 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
     ReferenceCountUtil.release(unadmittedPrefix);
     unadmittedPrefix = null;
     body = null;
-    setUploadDelayed(false);
+    clearAdmissionTimer();
     lease.release();
   }
 
@@ -444,7 +456,7 @@ final class AcceptedConnection extends ChannelInboundHandlerAdapter {
     } catch (RuntimeException e) {
       handleFailure(e);
     }
-    setUploadDelayed(false);
+    clearAdmissionTimer();
   }
 
   private void handleFailure(RuntimeException error) {

@@ -9,7 +9,8 @@ import io.micrometer.core.instrument.Tags;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
@@ -29,7 +30,7 @@ final class ConnectionMetrics {
   final DisconnectSources disconnectSources = new DisconnectSources(System::nanoTime);
 
   /** The uploads that have waited for the byte budget, and that no handler has got yet. */
-  final AtomicInteger delayedUploadCount = new AtomicInteger();
+  final Set<AdmissionTimer> delayedUploads = ConcurrentHashMap.newKeySet();
 
   private final MeterRegistry registry;
   private final Tags tags;

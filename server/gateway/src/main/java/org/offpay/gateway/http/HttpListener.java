@@ -116,6 +116,11 @@ public final class HttpListener implements AutoCloseable {
     isOverloaded = condition;
   }
 
+  /** Returns the longest wait for the byte budget of an upload that no handler has got yet. */
+  public long getMaxUnreadNanos() {
+    return metrics.delayedUploads.stream().mapToLong(AdmissionTimer::getWaitNanos).max().orElse(0);
+  }
+
   int getConnectionCount() {
     return workers.stream().mapToInt(ConnectionWorker::getConnectionCount).sum();
   }
@@ -137,7 +142,7 @@ public final class HttpListener implements AutoCloseable {
   /** The clients of uploads that wait for the byte budget may have left. */
   private void drainDelayedUploads() {
     long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
-    for (int count; (count = metrics.delayedUploadCount.get()) > 0; ) {
+    for (int count; (count = metrics.delayedUploads.size()) > 0; ) {
       if (System.nanoTime() - deadlineNanos >= 0) {
         logger.error("Stopping discards {} uploads that were not read in time", count);
         return;

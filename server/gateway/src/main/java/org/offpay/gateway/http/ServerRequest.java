@@ -72,6 +72,11 @@ public final class ServerRequest {
     connection.reserveBytes(byteCount);
   }
 
+  /** Returns how long an upload has waited for the byte budget. Call it in the handler. */
+  public long getUnreadNanos() {
+    return connection.getUnreadNanos();
+  }
+
   /** Requires a listener with TLS. */
   public SSLSession getTlsSession() {
     return connection.getTlsSession();

@@ -87,6 +87,11 @@ public final class UploadHandler implements RequestHandler {
           }
 
           @Override
+          public long getUnreadNanos() {
+            return request.getUnreadNanos();
+          }
+
+          @Override
           public void watchRefusal(int byteCount, Runnable unreadHandler) {
             request.watchRefusal(byteCount, unreadHandler);
           }

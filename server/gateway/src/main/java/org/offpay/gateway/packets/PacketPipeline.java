@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.offpay.gateway.budget.ByteBudget;
@@ -75,6 +76,11 @@ public final class PacketPipeline implements AutoCloseable {
      */
     default void watchRefusal(int byteCount, Runnable unreadHandler) {}
 
+    /** Returns how long the gateway has left the upload unread, by which it is backdated. */
+    default long getUnreadNanos() {
+      return 0;
+    }
+
     /** Returns the time after which the client gets the results that are ready, within 0.1 s. */
     default long getTimeoutMillis() {
       return DEFAULT_TIMEOUT_MILLIS;
@@ -95,9 +101,10 @@ public final class PacketPipeline implements AutoCloseable {
   private final BacklogReporter reporter;
   private final ArrivalTimeEstimator arrivalTimes;
 
-  /** The uploads that still own packets, oldest first. Guarded by this. */
+  /** The uploads that still own packets. Guarded by this. */
   private final Set<Upload> uploads = new LinkedHashSet<>();
 
+  private volatile LongSupplier maxUnreadNanos = () -> 0;
   private volatile long lastOverloadNanos;
   private volatile double backlogRatio;
   private volatile boolean isBudgetFull;
@@ -167,7 +174,7 @@ public final class PacketPipeline implements AutoCloseable {
               this,
               uploadedPackets,
               sender,
-              arrivalTimes.findEarliestArrivalNanos(scheduler.getNowNanos()));
+              findArrivalNanos(sender.getUnreadNanos(), scheduler.getNowNanos()));
       uploads.add(upload);
     }
     if (isStopping) {
@@ -177,6 +184,11 @@ public final class PacketPipeline implements AutoCloseable {
     } else {
       packets.submitPackets(upload.submission);
     }
+  }
+
+  /** {@code source} gives the longest {@link Sender#getUnreadNanos} of the uploads yet to come. */
+  public void setUnreadTimeSource(LongSupplier source) {
+    maxUnreadNanos = source;
   }
 
   /**
@@ -390,14 +402,17 @@ public final class PacketPipeline implements AutoCloseable {
     return copies.holdsExpiry(shard) ? nowNanos - Spool.UNKNOWN_AGE_NANOS : spooledNanos;
   }
 
+  private long findArrivalNanos(long unreadNanos, long nowNanos) {
+    return nowNanos - Math.max(unreadNanos, nowNanos - arrivalTimes.findEarliestArrivalNanos(nowNanos));
+  }
+
   private synchronized long computeUploadHoldNanos(int shard, long nowNanos) {
-    long holdNanos = nowNanos - arrivalTimes.findEarliestArrivalNanos(nowNanos);
+    long holdNanos = nowNanos - findArrivalNanos(maxUnreadNanos.getAsLong(), nowNanos);
     for (Upload upload : uploads) {
       long ageNanos = nowNanos - upload.submission.receivedAtNanos;
-      if (ageNanos <= holdNanos) {
-        break;
+      if (ageNanos > holdNanos) {
+        holdNanos = Math.max(holdNanos, Math.min(ageNanos, upload.getMaxHoldNanos(shard)));
       }
-      holdNanos = Math.max(holdNanos, Math.min(ageNanos, upload.getMaxHoldNanos(shard)));
     }
     return holdNanos;
   }

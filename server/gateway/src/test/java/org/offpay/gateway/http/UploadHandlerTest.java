@@ -73,6 +73,7 @@ class UploadHandlerTest {
         new ListenerOptions("test", new Address(HOST, 0), Optional.empty(), 100, budget);
     listener = new HttpListener(options, List.of(route), eventLoops, gateway.registry);
     listener.refuseConnectionsWhile(gateway.pipeline::isBacklogFull);
+    gateway.pipeline.setUnreadTimeSource(listener::getMaxUnreadNanos);
     port = listener.getPort();
   }
 
@@ -221,6 +222,28 @@ class UploadHandlerTest {
     wholeShare.release();
 
     waitUntil(() -> cluster.decisions.size() == count);
+  }
+
+  @Test
+  void post_deadlinePassesWhileUploadShareIsFull_holdsExpiryAndSettles() throws Exception {
+    waitUntil(() -> cluster.reportedMillisByShard.getOrDefault(0, 0L) > 0);
+    ByteBudget.Lease wholeShare = budget.createLease(WorkClass.UPLOAD);
+    wholeShare.forceResize(UPLOAD_SHARE_BYTES);
+    List<byte[]> packets = cluster.createPackets(0, 1);
+    sendAndHangUp(packets);
+    assertSmallUploadIsRefused();
+    long deadlineMillis = System.currentTimeMillis();
+    cluster.heldDeadlinesByPayment.put(
+        PacketHeader.tryParse(packets.get(0)).paymentId(), deadlineMillis);
+
+    for (int count = 0; count < 2; count++) {
+      cluster.reportedMillisByShard.remove(0);
+      waitUntil(() -> cluster.reportedMillisByShard.containsKey(0));
+    }
+    assertThat(cluster.reportedMillisByShard.get(0)).isLessThan(deadlineMillis);
+    wholeShare.release();
+
+    waitUntil(() -> cluster.decisions.size() == 1);
   }
 
   @Test

@@ -49,10 +49,10 @@ public final class FakeCluster implements Cluster, NodeCaller {
   public final Set<Integer> saturatedShards = ConcurrentHashMap.newKeySet();
   public final Map<PaymentId, Long> decisions = new ConcurrentHashMap<>();
   final AtomicInteger submittedPaymentCount = new AtomicInteger();
-  final Map<Integer, Long> reportedMillisByShard = new ConcurrentHashMap<>();
+  public final Map<Integer, Long> reportedMillisByShard = new ConcurrentHashMap<>();
 
   /** The upload deadlines that have passed while expiry is held. */
-  final Map<PaymentId, Long> heldDeadlinesByPayment = new ConcurrentHashMap<>();
+  public final Map<PaymentId, Long> heldDeadlinesByPayment = new ConcurrentHashMap<>();
 
   /** Old copies for whose lookup the shard has no time. */
   final Set<PaymentId> deferredPayments = ConcurrentHashMap.newKeySet();
