@@ -389,7 +389,7 @@ public final class PacketPipeline implements AutoCloseable {
   }
 
   /** Reads the uploads, the spool and the copies in the order in which they take over a packet. */
-  private long findOldestReceivedAtNanos(int shard) {
+  long findOldestReceivedAtNanos(int shard) {
     long nowNanos = scheduler.getNowNanos();
     long uploadAgeNanos = computeUploadHoldNanos(shard, nowNanos);
     long refusedAgeNanos =
@@ -403,7 +403,8 @@ public final class PacketPipeline implements AutoCloseable {
   }
 
   private long findArrivalNanos(long unreadNanos, long nowNanos) {
-    return nowNanos - Math.max(unreadNanos, nowNanos - arrivalTimes.findEarliestArrivalNanos(nowNanos));
+    return nowNanos
+        - Math.max(unreadNanos, nowNanos - arrivalTimes.findEarliestArrivalNanos(nowNanos));
   }
 
   private synchronized long computeUploadHoldNanos(int shard, long nowNanos) {

@@ -647,19 +647,24 @@ class PacketPipelineTest {
     Files.move(home.resolve("spool"), home.resolve("moved"));
     Files.createFile(home.resolve("spool"));
     List<byte[]> packets = cluster.createPackets(1, 1);
-    cluster.deferredPayments.add(PacketHeader.tryParse(packets.get(0)).paymentId());
+    cluster.downShards.add(1);
     assertThat(gateway.startUpload(packets, isConnected, 60_000).join().results())
         .containsOnly(RETRY);
     long answeredMillis = System.currentTimeMillis();
+    long answeredNanos = realTime.getNowNanos();
 
     waitUntil(() -> cluster.reportedMillisByShard.getOrDefault(0, 0L) > answeredMillis);
     skippedNanos.set(TimeUnit.MINUTES.toNanos(5));
     cluster.clockOffsetMillis = TimeUnit.MINUTES.toMillis(5);
-    int submittedCount = cluster.submittedPaymentCount.get();
-    waitUntil(() -> cluster.submittedPaymentCount.get() >= submittedCount + 2);
-    assertThat(waitForReport(1)).isLessThanOrEqualTo(answeredMillis);
+    for (int count = 0; count < 3; count++) {
+      waitForReport(0);
+    }
+    long oldestNanos =
+        CompletableFuture.supplyAsync(() -> gateway.pipeline.findOldestReceivedAtNanos(1), realTime)
+            .join();
+    assertThat(oldestNanos - answeredNanos).isNegative();
 
-    cluster.deferredPayments.clear();
+    cluster.downShards.clear();
     waitUntil(() -> cluster.decisions.size() == 1);
     assertThat(gateway.pipeline.metrics.getDiscardedCount()).isZero();
   }
