@@ -13,4 +13,6 @@ Reading the links, the relays and the replay of copies showed no state that last
 
 **The expired payments have a cause.** The gateway gave up on the paused node after 30 s, and that script resumed it after 27 s. That is [fixed](bug-silent_copy_node_expires_pending.md), so such a stall now only holds expiry.
 
+**A likely cause outside the product.** An independent model saw a paused server of its own end with SIGHUP when the shell that had started it ended. The kernel sends that to an orphaned process group with a stopped member.
+
 **Why it stays open.** The stall itself has no reproduction. Its case repeats random pauses on demand, and saves the logs and thread dumps.

@@ -226,12 +226,14 @@ final class PacketScheduler {
 
   private void publishResult(PacketTask task, long nowNanos) {
     for (PacketTask copy = task; copy != null; copy = copy.nextCopy) {
-      // A timely copy that has joined a late task is deferred, and then submitted on its own.
-      boolean mayBeTimely =
-          task.verdict == PacketTask.WITHHELD
-              && !shardTimes.isLate(copy, task.awaitedPartition.id(), task.uploadDeadlineMillis);
-      copy.submission.recordResult(
-          copy.index, mayBeTimely ? null : task.verdict, task.awaitedPartition, nowNanos);
+      if (task.verdict == PacketTask.WITHHELD
+          && !shardTimes.isLate(copy, task.awaitedPartition.id(), task.uploadDeadlineMillis)) {
+        // A timely copy has joined a late task. A replay of its file would join that again.
+        PacketTask timely = new PacketTask(copy.submission, copy.index, copy.key);
+        queueTasks(new ArrayDeque<>(List.of(timely)), nowNanos);
+      } else {
+        copy.submission.recordResult(copy.index, task.verdict, task.awaitedPartition, nowNanos);
+      }
     }
   }
 }

@@ -199,6 +199,18 @@ class PacketPipelineTest {
   }
 
   @Test
+  void replayCopies_timelyCopyFollowsLateCopyOfOnePacket_settlesIt() {
+    byte[] packet = cluster.createPackets(1, 1).get(0);
+    passDeadline(packet);
+    List<CopiedPacket> copies =
+        List.of(new CopiedPacket(System.currentTimeMillis(), packet), new CopiedPacket(1, packet));
+
+    assertThat(gateway.pipeline.replayCopies(copies).join()).isTrue();
+
+    assertThat(cluster.decisions).hasSize(1);
+  }
+
+  @Test
   void uploadPackets_damagedCopyAndGarbage_rejectsOnlyThoseByDigest() {
     byte[] packet = cluster.createPackets(0, 1).get(0);
     byte[] damagedCopy = packet.clone();
