@@ -20,11 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.offpay.localcluster.LocalClusterOptions;
 import org.offpay.localcluster.network.PortAllocator;
 import org.offpay.localcluster.process.Distribution;
-import org.offpay.protocol.DeviceId;
 import org.offpay.protocol.Verdict;
-import org.offpay.protocol.WalletKey;
-import org.offpay.protocol.crypto.PortableCryptoProvider;
-import org.offpay.protocol.crypto.SecretBytes;
 import org.offpay.protocol.peer.PeerText;
 import org.offpay.protocol.peer.RelayBundle;
 import org.offpay.relay.store.FileRelayStore;
@@ -32,6 +28,7 @@ import org.offpay.relay.store.RelayRecord;
 import org.offpay.relay.store.StoredPacket;
 import org.offpay.relay.store.StoredVerdict;
 import org.offpay.systemtests.support.CommandResult;
+import org.offpay.systemtests.support.SigningCounters;
 import org.offpay.systemtests.support.TestCluster;
 
 /** People at separate terminals use {@code offpay wallet} against a real cluster. */
@@ -278,10 +275,7 @@ class WalletCommandTest {
   }
 
   private static void deleteSigningCounter(Terminal terminal) throws IOException {
-    SecretBytes scalar =
-        new SecretBytes(Files.readAllBytes(terminal.directory().resolve("wallet.key")));
-    WalletKey key = WalletKey.of(PortableCryptoProvider.INSTANCE.importP256Key(scalar));
-    Files.delete(Path.of(System.getenv("XDG_STATE_HOME"), "offpay", DeviceId.of(key) + ".counter"));
+    Files.delete(SigningCounters.locateFile(terminal.directory()));
   }
 
   private Terminal enrolWallet(String name) throws IOException {

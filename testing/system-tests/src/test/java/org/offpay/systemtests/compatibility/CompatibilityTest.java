@@ -33,6 +33,7 @@ import org.offpay.protocol.peer.PaymentReply;
 import org.offpay.protocol.peer.PeerText;
 import org.offpay.systemtests.support.CommandResult;
 import org.offpay.systemtests.support.Restores;
+import org.offpay.systemtests.support.SigningCounters;
 
 /** Opens the files that each release wrote. */
 class CompatibilityTest {
@@ -102,6 +103,8 @@ class CompatibilityTest {
     assertThat(fixture.runWalletCommand("seller", "sync")).contains("settled");
     assertThat(readBalance(bank, carried.payee())).isEqualTo(carried.amount());
 
+    // An earlier run's counter would be ahead, and make the extracted store a restored copy.
+    Files.deleteIfExists(SigningCounters.locateFile(fixture.getWalletDirectory("buyer")));
     // This settles only if the buyer's store kept its allowance and its next serial.
     fixture.runWalletCommand(
         "buyer", "pay", "--yes", fixture.runWalletCommand("seller", "request", "0.01"));

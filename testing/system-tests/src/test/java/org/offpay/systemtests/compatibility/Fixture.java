@@ -73,6 +73,10 @@ record Fixture(Path root) {
     return root.resolve("backup");
   }
 
+  Path getWalletDirectory(String name) {
+    return root.resolve("wallets").resolve(name);
+  }
+
   Path getExpectationsFile() {
     return root.resolve("expectations.json");
   }
@@ -95,7 +99,7 @@ record Fixture(Path root) {
   String runWalletCommand(String name, String... arguments) throws IOException {
     List<String> command = new ArrayList<>(List.of("wallet"));
     command.addAll(List.of(arguments));
-    command.add("--directory=" + root.resolve("wallets").resolve(name));
+    command.add("--directory=" + getWalletDirectory(name));
     return CommandResult.runOffpay(command.toArray(String[]::new)).requireSuccess().strip();
   }
 
