@@ -22,9 +22,10 @@ The last row closes `declined_payment_hides_whole_restore`, which a model found 
 the store's. Both wallets listed the forgotten purchase from the statement, and still reused its serial. We had believed that this needs the bank's highest serial in a new sync message, but a wallet with a declined
 payment reads the statement in every synchronization anyway. The Java wallet now also reads it before a load or an unload, which sign payments. If a shard is down, these go on without it.
 
-An independent model, testing that row, found three more cases in which the bank could have told the wallet:
+An independent model, testing that row, found four more cases in which the bank could have told the wallet:
 
 - `pending_payment_hides_store_restore`: a payment that nobody had uploaded offset the sums too. The Java wallet now uploads its pending payments before a load or unload, as the web wallet does.
+- `web_resumed_load_precedes_statement`: the web wallet signed its unloads after the statement's first page. Beside a declined payment it now reads all pages first.
 - `own_carried_packet_hides_store_restore`: the wallet uploaded its forgotten payment as a carrier, and the status was read before that settled. The Java wallet asks again if a carried packet has the
   drop day of one of its allowances and its ticket book does not rule the packet out. The web wallet asks again if the escrow, which is read after the packets, is below its own figure.
 - `copy_unloads_excess_after_release`, a regression of [the resumed load's repair](bug-resumed_load_takes_spent_remainder.md): the usage of a released allowance was not compared, and a proven copy could still spend the
@@ -36,7 +37,8 @@ For the sellers, the bank keeps [each proof](bug-ninth_fraud_leaves_no_proof.md)
 
 **Test.** The expected failure `cloned_wallet_spends_twice` in `tools/known-issues`. `UnloadingTest.onlineCall_restoredWithItsCounterAndADeclinedPayment_*` and
 `synchronizeWallet_restoredWithItsCounterAndADeclinedPayment_*` in `restored-database.test.js` failed without the last row. `RestoredStoreTest` and the rest of
-`restored-database.test.js` failed without the three repairs.
+`restored-database.test.js` failed without the four repairs.
 
-**Cost.** While a declined payment can still settle, a Java wallet's load or unload makes one more request. If any shard is down, that request lasts for the client's retry timeout.
+**Cost.** While a declined payment can still settle, a Java wallet's load or unload makes one more request. If any shard is down, it is retried for 1 s. At first it was for the client's whole retry timeout, and
+a load took 16 s (`declined_payment_blocks_load_in_outage`, from the same model; it has only that model's script, and no test in CI).
 Pending payments add an upload to it. A Java carrier's synchronization reads the status twice if it carries a packet that has the drop day of one of its allowances, and no ticket of its book's key.

@@ -27,4 +27,7 @@ bank has seen more under a replaced one than they have, and neither spend nor un
 
 **Test.** The scenario "a resumed load does not reload what was spent in between". The reproduction took 40500 before, and takes 500.
 
-**Cost.** One serial of the new allowance. An allowance for a single payment keeps the excess, and so does a load that 0.6.0 sent.
+**Cost.** One serial of the new allowance. An allowance for a single payment keeps the excess.
+
+A load that 0.6.0 left unanswered kept it too (`upgraded_load_takes_spent_remainder`, from the same model), because that release stored no sum. Both wallets now derive it from the
+ceiling, the amount and the stored unloads. `*_mergeOfAnEarlierRelease_takesOnlyItsAmount` failed in both before.

@@ -1,12 +1,13 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { synchronizeWallet } from "#web-wallet/wallet/online.js";
+import { synchronizeWallet, unloadAllowances } from "#web-wallet/wallet/online.js";
 import { acceptPayment } from "#web-wallet/wallet/payee.js";
 import { confirmPayment, payRequest } from "#web-wallet/wallet/payer.js";
 import { cancelRequest, requestPayment } from "#web-wallet/wallet/requests.js";
 import { EMPTY_BUNDLE, importBundle, listPackets } from "#web-wallet/wallet/relay.js";
 import { deleteCounter, writeCounter } from "#web-wallet/wallet/serial-counter.js";
 import { requireValue } from "./fixtures.js";
+import { Store } from "#web-wallet/wallet/store.js";
 import { HOUR_MILLIS } from "./fake-ledger.js";
 import {
   createModifyingNetwork,
@@ -132,4 +133,65 @@ test("synchronizeWallet_statusPrecedesItsOwnForgottenPacket_stopsSpending", asyn
   await synchronizeWallet(payer);
 
   assert.equal(await getSpendableAmount(payer), 0);
+});
+
+test("unloadAllowances_forgottenPaymentOnALaterPage_signsNothing", async () => {
+  const { payer, payee } = await startMarket();
+  const request = await requestPayment(payee, 100);
+  const { reply } = await payRequest(payer, request);
+  await cancelRequest(payee, request.requestId);
+  await confirmPayment(payer, (await acceptPayment(payee, requireValue(reply))).acknowledgement);
+  for (let count = 0; count < 9; count++) await runSale(payer, payee, 1);
+  await synchronizeWallet(payee);
+  const account = await payer.requireSetting("account");
+  const allowance = requireValue((await payer.database.getAll("allowances"))[0]);
+  const { paymentId } = await payRequest(payer, await requestPayment(payee, 40));
+  await synchronizeWallet(payer);
+
+  await payer.commitChanges({ account }, (transaction) => [
+    transaction.objectStore("allowances").put(allowance),
+    transaction.objectStore("payments").delete(paymentId),
+  ]);
+  writeCounter(allowance);
+
+  // A newly opened page starts with a short page of the statement.
+  const reopened = await Store.open(payer.name, () => {});
+  await assert.rejects(unloadAllowances(reopened), /no money that it can unload/);
+});
+
+test("synchronizeWallet_mergeOfAnEarlierRelease_takesOnlyItsAmount", async () => {
+  const { simulation, payer, payee } = await startMarket();
+  const spendableAmount = await getSpendableAmount(payer);
+  simulation.network = LOST_WRITE_ANSWERS;
+  await assert.rejects(loadMoney(payer, 500));
+  simulation.network = RELIABLE_NETWORK;
+  const { load } = await payer.requireSetting("account");
+  assert.equal(load?.state, "sent");
+  await payer.updateSetting("account", { load: { ...load, mergedAmount: undefined } });
+  await runSale(payer, payee, 150);
+
+  await synchronizeWallet(payer);
+
+  assert.equal(await getSpendableAmount(payer), spendableAmount + 350);
+});
+
+test("synchronizeWallet_restoreLosesADeclinedPaymentAndItsRefund_repeatsNoRefund", async () => {
+  const { simulation, payer, payee } = await startMarket();
+  const restoreBank = simulation.gateway.createBackup();
+  const request = await requestPayment(payee, 100);
+  await payRequest(payer, request);
+  await cancelRequest(payee, request.requestId);
+  await synchronizeWallet(payer);
+  await synchronizeWallet(payee);
+  await restoreBank();
+  /** @type {string[]} */
+  const targets = [];
+  simulation.network = (target, _options, forward) => {
+    targets.push(target);
+    return forward();
+  };
+
+  await synchronizeWallet(payee);
+
+  assert.ok(!targets.some((target) => target.endsWith("/refunds")));
 });

@@ -184,7 +184,8 @@ async function prepareLoad(store, funds, expectedState) {
  * @param {boolean} isInBalance whether the stored balance was read after the bank applied the load
  */
 async function storeAllowance(store, session, sentLoad, issued, isInBalance) {
-  const { amount, ceiling, mergedIds, mergedAmount = 0 } = sentLoad;
+  const { amount, ceiling, mergedIds } = sentLoad;
+  const mergedAmount = sentLoad.mergedAmount ?? (await computeMergedAmount(store, sentLoad));
   const allowance = await decodeFromBank(store, ALLOWANCE, issued.signed_allowance);
   // If it has paid, a copy of this database has had the answer.
   const isSpendable = !session.isAllowanceUsed(allowance.firstSerial);
@@ -226,4 +227,16 @@ async function storeAllowance(store, session, sentLoad, issued, isInBalance) {
       (hasExcess ? [] : stored).map((held) => transaction.objectStore("allowances").put(held)),
     );
   });
+}
+
+/**
+ * Releases before 0.7.0 stored no sum, and may have unloaded before they sent the load.
+ * @param {Store} store
+ * @param {Load & { state: "sent" }} load
+ */
+async function computeMergedAmount(store, { amount, ceiling, mergedIds }) {
+  const unloads = (await store.database.getAll("payments")).filter(
+    ({ direction, payment }) => direction === "unloaded" && mergedIds.includes(payment.allowanceId),
+  );
+  return ceiling - amount - sumAmounts(unloads, ({ payment }) => payment.amount);
 }

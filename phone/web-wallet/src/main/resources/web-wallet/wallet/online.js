@@ -52,6 +52,7 @@ export function unloadAllowances(store) {
   return runOnline(store, async () => {
     const session = new SyncSession(store);
     await session.exchangeMessages();
+    await session.readForgottenPayments();
     session.requireFunds();
     await store.runExclusive(async () => {
       const context = await store.readContext();
@@ -71,6 +72,7 @@ export function unloadAllowances(store) {
  * @param {SyncSession} session
  */
 async function synchronizeAccount(store, session) {
+  await session.readForgottenPayments();
   // These need only the wallet's own shard, so they precede the rest of the statement.
   await finishLoad(store, session);
   await refreshTicketBooks(store);

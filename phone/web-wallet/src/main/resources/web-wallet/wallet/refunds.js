@@ -112,6 +112,9 @@ export async function sendQueuedRefunds(store, isSelected = () => true) {
 async function decideRefund(store, refund) {
   const record = await store.database.get("payments", refund.paymentId);
   if (isLostRefund(refund)) {
+    // No phone uploads a declined payment that the statement lacks, so its refund would stay open.
+    const { isLockedOut } = await store.requireSetting("account");
+    if (record?.state === "declined" && !isLockedOut) return undefined;
     const source = record?.payment ?? refund.source;
     return source && sendRefund(store, source, refund, true);
   }

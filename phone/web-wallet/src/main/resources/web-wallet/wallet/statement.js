@@ -49,12 +49,19 @@ export async function getStatementVersion(store) {
   if (!cursor || !statementVersion || (await database.count("requests")) > 0) {
     return UNKNOWN_VERSION;
   }
+  return (await hasPaymentWithoutOutcome(store)) ? UNKNOWN_VERSION : statementVersion;
+}
+
+/**
+ * Looks for one that the phone does not upload, and that can still settle.
+ * @param {Store} store
+ */
+export async function hasPaymentWithoutOutcome({ database }) {
   const unreleasedIds = await database.getAllKeys("allowances");
-  const maySettle = [
+  return [
     ...(await database.getAllFromIndex("payments", "state", "declined")),
     ...(await database.getAllFromIndex("payments", "state", "unresolved")),
   ].some(({ payment }) => unreleasedIds.includes(payment.allowanceId));
-  return maySettle ? UNKNOWN_VERSION : statementVersion;
 }
 
 /**

@@ -16,7 +16,12 @@ import {
   SIGNATURE_LIFETIME_MILLIS,
 } from "./gateway.js";
 import { EMPTY_BUNDLE, importBundle, readPacketsByDigest } from "./relay.js";
-import { getStatementPosition, getStatementVersion, storeStatementPage } from "./statement.js";
+import {
+  getStatementPosition,
+  getStatementVersion,
+  hasPaymentWithoutOutcome,
+  storeStatementPage,
+} from "./statement.js";
 
 /** @import { SyncUpdates } from "../../../types/api.js" */
 /** @import { Bytes } from "../protocol/bytes.js" */
@@ -90,6 +95,12 @@ export class SyncSession {
   async finishStatement() {
     while (this.#lacksStatement && !this.#refusal) await this.exchangeMessages();
     if (this.#refusal) throw this.#refusal;
+  }
+
+  /** Beside a declined payment, only the statement shows that an unload would reuse a serial. */
+  async readForgottenPayments() {
+    if (!(await hasPaymentWithoutOutcome(this.#store))) return;
+    while (this.#lacksStatement && !this.#refusal) await this.exchangeMessages();
   }
 
   /** Returns the balance of the latest section, or throws that section's refusal. */

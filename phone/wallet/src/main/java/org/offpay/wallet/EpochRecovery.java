@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.Problem;
@@ -38,20 +39,37 @@ record EpochRecovery(Device device, ApiClient gateways, WalletClient client) {
     if (refusal.hasCode(ErrorCode.UNAUTHENTICATED) || refusal.hasCode(ErrorCode.UNKNOWN_WALLET)) {
       device.updateStore(rows -> new EpochRollback(rows).deleteLostAllowances(Set.of()));
       try {
-        repeatRefunds();
+        repeatRefunds(request -> true);
       } catch (IOException | ApiException e) {
         refusal.addSuppressed(e);
       }
     }
   }
 
-  /** Sends refunds again under their ids, and returns the bank's final refusals. */
+  /**
+   * Sends refunds again under their ids, and returns the bank's final refusals. Call it after
+   * reading the statement. No phone uploads a declined payment that it lacks, so that refund would
+   * stay open.
+   */
   List<Problem> repeatRefunds() throws IOException {
+    return repeatRefunds(
+        request ->
+            !device
+                .store()
+                .runTransaction(rows -> Schema.PAYMENTS.find(rows, request.paymentId()))
+                .filter(record -> record.state() == PaymentState.DECLINED)
+                .isPresent());
+  }
+
+  private List<Problem> repeatRefunds(Predicate<RefundRequest> isSelected) throws IOException {
     List<Problem> refusals = new ArrayList<>();
     for (RefundRequest request :
         device
             .store()
             .runTransaction(rows -> Schema.LOST_REFUNDS.scanAll(rows).collect(toList()))) {
+      if (!isSelected.test(request)) {
+        continue;
+      }
       BankWrite.Refund refund = new BankWrite.Refund(request);
       try {
         RefundResult answer = sendLostRefund(request);

@@ -47,6 +47,8 @@ import org.offpay.wallet.WalletSync.Goal;
  * ApiException} leaves the result unknown: repeat the call, or {@link #synchronize}, to finish it.
  */
 public final class OnlineWallet {
+  private static final Duration STATEMENT_RETRY_TIMEOUT = Duration.ofSeconds(1);
+
   private final Wallet wallet;
   private final Device device;
   private final ApiClient gateways;
@@ -397,7 +399,7 @@ public final class OnlineWallet {
    * In the bank's sums, a payment that it has not decided can hide a forgotten one, whose serial an
    * unload would reuse. So this uploads the pending ones, and reads the statement for the others.
    */
-  private void readForgottenPayments() throws IOException {
+  private void readForgottenPayments() {
     if (!device.hasSigningCounter()) {
       return;
     }
@@ -409,9 +411,13 @@ public final class OnlineWallet {
       if (device
           .store()
           .runTransaction(rows -> new StoredVersions(device, rows).hasPaymentWithoutOutcome())) {
-        askBank(Goal.EVERYTHING);
+        new WalletSync(wallet, allowances, Goal.EVERYTHING)
+            .run(
+                new SyncClient(
+                    gateways.withRetryTimeout(STATEMENT_RETRY_TIMEOUT), new WalletTokens(device)),
+                List.of());
       }
-    } catch (ApiException ignored) {
+    } catch (IOException | ApiException ignored) {
       // The statement needs every shard, and a load only the wallet's own.
     }
   }

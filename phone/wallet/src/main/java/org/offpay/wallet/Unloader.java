@@ -76,7 +76,7 @@ record Unloader(Device device, StoreTransaction rows) {
       load.replacedIds().forEach(new EpochRollback(rows)::stopSpending);
       return;
     }
-    long excessAmount = load.replacedAmount();
+    long excessAmount = computeReplacedAmount(load);
     for (PaymentRecord unload : unloadAllowances(load.replacedIds()::contains)) {
       excessAmount -= unload.getPayment().amount();
     }
@@ -85,6 +85,23 @@ record Unloader(Device device, StoreTransaction rows) {
         && issued.getRemainingPaymentCount() > 1) {
       new Payer(device, rows).payOwnAddress(issued, excessAmount);
     }
+  }
+
+  /** Releases before 0.7.0 stored no sum, and may have unloaded before they sent the load. */
+  private long computeReplacedAmount(BankWrite.IssueAllowance load) {
+    if (load.replacedAmount() > 0 || load.replacedIds().isEmpty()) {
+      return load.replacedAmount();
+    }
+    long unloadedAmount =
+        Schema.PAYMENTS
+            .scanAll(rows)
+            .filter(
+                record ->
+                    record.direction() == Direction.UNLOADED
+                        && load.replacedIds().contains(record.getPayment().allowanceId()))
+            .mapToLong(record -> record.getPayment().amount())
+            .sum();
+    return load.terms().ceiling() - load.request().terms().ceiling() - unloadedAmount;
   }
 
   private BankWrite.IssueAllowance planPlainLoad(LoadRequest load) {

@@ -54,6 +54,29 @@ class EpochRecoveryTest {
   }
 
   @Test
+  void synchronize_restoreLosesADeclinedPaymentAndItsRefund_repeatsItOnlyAfterASettlement()
+      throws IOException {
+    TestPhone payer = new TestPhone(bank, "ann");
+    TestPhone seller = new TestPhone(bank, "shop");
+    payer.loadAmount(1_000);
+    bank.createBackup();
+    seller.wallet.setPayerLimit(1);
+    seller.wallet.acceptPayment(payer.wallet.payRequest(seller.wallet.requestPayment(100)));
+    byte[] packet = payer.getLatestPayment().packet();
+    bank.decidePacket(packet);
+    seller.online.synchronize();
+    bank.restoreBackup();
+    bank.takeHttpCalls();
+
+    seller.online.synchronize();
+    assertThat(bank.takeHttpCalls()).doesNotContain("POST refunds");
+
+    bank.decidePacket(packet);
+    seller.online.synchronize();
+    assertThat(bank.getBalanceChange(seller.wallet.getId())).isZero();
+  }
+
+  @Test
   void refundPayment_openThenCompletedBySynchronization_isNotPaidAgain() throws IOException {
     TestPhone payer = TestPhone.createWithCounter(bank, "ann", new MemoryWalletStore());
     TestPhone seller = TestPhone.createWithCounter(bank, "shop", new MemoryWalletStore());

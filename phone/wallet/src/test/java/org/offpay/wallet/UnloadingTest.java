@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.api.wallet.AllowanceRequest;
 import org.offpay.api.wallet.IssuedAllowance;
+import org.offpay.protocol.AllowanceId;
 import org.offpay.protocol.crypto.SigningKey;
 import org.offpay.protocol.peer.AcceptanceStatus;
 import org.offpay.wallet.store.FileSigningCounter;
@@ -327,6 +328,25 @@ class UnloadingTest {
     bank.setDropsAnswers(false);
     payer.online.synchronize();
     assertThat(payer.wallet.getSummary().computeSpendableAmount()).isEqualTo(350);
+    assertThat(bank.getBalanceChange(payer.wallet.getId())).isEqualTo(-500);
+  }
+
+  @Test
+  void synchronize_mergeOfAnEarlierRelease_takesOnlyItsAmount() throws IOException {
+    AllowanceId replacedId = payer.loadAmount(200).id();
+    BankWrite write =
+        new BankWrite(
+            2,
+            new BankWrite.IssueAllowance(
+                new LoadRequest(AllowanceRequest.of(300), null),
+                AllowanceRequest.of(500),
+                List.of(replacedId),
+                /* replacedAmount= */ 0));
+    payer.device.updateStore(rows -> Schema.UNANSWERED_WRITE.put(rows, write));
+    payer.payAmount(payee, 150);
+
+    payer.online.synchronize();
+
     assertThat(bank.getBalanceChange(payer.wallet.getId())).isEqualTo(-500);
   }
 
