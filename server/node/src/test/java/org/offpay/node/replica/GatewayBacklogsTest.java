@@ -46,15 +46,15 @@ class GatewayBacklogsTest {
   void computeLimitMillis_silentGatewayIsRemoved_holdsOnlyUntilTheNextReport() {
     List<Integer> remainingIds = List.of(0);
     runForADay();
-    assertThat(backlogs.computeLimitMillis(remainingIds, NEXT_DAY_MILLIS)).isZero();
+    assertThat(backlogs.computeLimitMillis(remainingIds, 3, NEXT_DAY_MILLIS)).isZero();
 
     long nowMillis = NEXT_DAY_MILLIS + 1_000;
     backlogs.recordReport(
-        new ReportBacklog(0, nowMillis, ReportBacklog.hashGatewayIds(remainingIds)),
+        new ReportBacklog(0, nowMillis, ReportBacklog.hashGatewayIds(remainingIds, 3)),
         nowMillis,
         nowMillis);
 
-    assertThat(backlogs.computeLimitMillis(remainingIds, nowMillis)).isEqualTo(nowMillis);
+    assertThat(backlogs.computeLimitMillis(remainingIds, 3, nowMillis)).isEqualTo(nowMillis);
   }
 
   @Test
