@@ -14,6 +14,8 @@ range of the file or the listing of the directory, and a power loss rebuilds the
 | `Disk.SYSTEM` mutated to skip its `force` | The first power loss of all servers | **Failed**, as it must: the logs were empty, and no node became ready |
 | Mutated to call `force` only one time in ten | The same | **Failed**, as it must: a snapshot did not balance, and a repeated request issued a second allowance |
 | Seed 2 | | Stopped for lack of time after one node's replacement, without a check of its history |
+| Seed 2 at `9e5fb55e`, with the second fsync: all nodes replaced, one shard added | 39 power losses, 12 empty and 8 old disks, 15 blocked disks, 4 kills, 5 reboots | Passed. 5,176 cases needed `outage`, and none another exemption. Seven topology commands failed, said what was unavailable, and succeeded when repeated. |
+| Seed 3, same build | Two blocked disks | **Failed**: `status` exited with 0, but had returned 4 s after the 25 s of the block. The disks now stay blocked until it returns. It then exited with 1, having read the cluster 31 s into the block. That run was stopped there for lack of time. |
 
 On a later build, seeds 2 and 3 ran to the end with `--payments-per-s 200`. Both failed only the check of the bank's time, which showed [a bug](bug-blocked_disks_freeze_bank_time.md).
 
