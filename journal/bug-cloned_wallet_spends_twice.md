@@ -39,6 +39,6 @@ For the sellers, the bank keeps [each proof](bug-ninth_fraud_leaves_no_proof.md)
 `synchronizeWallet_restoredWithItsCounterAndADeclinedPayment_*` in `restored-database.test.js` failed without the last row. `RestoredStoreTest` and the rest of
 `restored-database.test.js` failed without the four repairs.
 
-**Cost.** While a declined payment can still settle, a Java wallet's load or unload makes one more request. If any shard is down, it is retried for 1 s. At first it was for the client's whole retry timeout, and
-a load took 16 s (`declined_payment_blocks_load_in_outage`, from the same model; it has only that model's script, and no test in CI).
+**Cost.** While a declined payment can still settle, a Java wallet's load or unload makes one more request. If any shard is down, it lasts for one timeout of the gateway. At first it was retried, and
+a load took 16 s, or 15 s with a retry timeout of 1 s (`declined_payment_blocks_load_in_outage`, from the same model; it has only that model's script, and no test in CI).
 Pending payments add an upload to it. A Java carrier's synchronization reads the status twice if it carries a packet that has the drop day of one of its allowances, and no ticket of its book's key.

@@ -47,8 +47,6 @@ import org.offpay.wallet.WalletSync.Goal;
  * ApiException} leaves the result unknown: repeat the call, or {@link #synchronize}, to finish it.
  */
 public final class OnlineWallet {
-  private static final Duration STATEMENT_RETRY_TIMEOUT = Duration.ofSeconds(1);
-
   private final Wallet wallet;
   private final Device device;
   private final ApiClient gateways;
@@ -411,11 +409,9 @@ public final class OnlineWallet {
       if (device
           .store()
           .runTransaction(rows -> new StoredVersions(device, rows).hasPaymentWithoutOutcome())) {
-        new WalletSync(wallet, allowances, Goal.EVERYTHING)
-            .run(
-                new SyncClient(
-                    gateways.withRetryTimeout(STATEMENT_RETRY_TIMEOUT), new WalletTokens(device)),
-                List.of());
+        WalletSync sync = new WalletSync(wallet, allowances, Goal.EVERYTHING);
+        sync.disableShardRetries();
+        sync.run(syncClient, List.of());
       }
     } catch (IOException | ApiException ignored) {
       // The statement needs every shard, and a load only the wallet's own.

@@ -70,6 +70,7 @@ final class WalletSync implements SyncHandler {
   /** Whether a datagram has shown that the bank has other keys or terms than the phone. */
   private boolean lacksBankInfo;
 
+  private boolean retriesShards = true;
   private int expiryCount;
   private int tokenKeyId;
   private @Nullable SyncStatus latestStatus;
@@ -91,6 +92,11 @@ final class WalletSync implements SyncHandler {
     } else {
       need = needsHttps ? Need.UPDATES : Need.SECTION;
     }
+  }
+
+  /** Makes the first answer that a shard is unavailable the call's refusal. */
+  void disableShardRetries() {
+    retriesShards = false;
   }
 
   /** Runs the call. A refusal of the section is left to {@link #requireAnswer}. */
@@ -334,7 +340,7 @@ final class WalletSync implements SyncHandler {
     // The client paces these two, and gives up.
     if (isDatagram
         || reason == SyncRefusal.Reason.OVERLOADED
-        || reason == SyncRefusal.Reason.UNAVAILABLE) {
+        || (reason == SyncRefusal.Reason.UNAVAILABLE && retriesShards)) {
       return true;
     }
     return reason == SyncRefusal.Reason.REQUEST_EXPIRED && ++expiryCount == 1;
