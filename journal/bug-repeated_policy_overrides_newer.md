@@ -1,10 +1,13 @@
-# Open: a repeated lost policy overrides a newer one
+# A repeated policy overrode a newer one
 
-`repeated_policy_overrides_newer`. Found by an independent model, testing restores.
+`repeated_policy_overrides_newer` was found by an independent model, testing restores. The repetition of a lost update got 200, and removed a limit that had been set since.
 
-**Symptom.** A restore lost two policy versions. The operator set `max_escrow`, and the bank then repeated its latest lost update, which
-removed that limit with status 200.
+**Cause.** The restored cluster reused the lost version numbers.
 
-**Cause.** The restored cluster uses the lost version numbers again, so the repeated update expects the version that the new one got.
+**Fix.** In the recovery period, `bank policy` skips the 100 versions that an update may name, so the repetition gets `version_conflict`. A new update by API
+must do the same, as the manual now says: a gateway cannot tell it from a repeated one.
 
-**Status.** Not attempted. The manual now puts the lost policy first. A fix must record which versions were written since the restore.
+**Test.** `RestoredBankTest.updatePolicy_byCommand_*` failed with the fix disabled.
+The reproduction failed before and passes.
+
+**Cost.** 100 more writes to shard 0 for each such command.

@@ -1,10 +1,13 @@
-# Open: `backup verify` does not read the copies of packets
+# `backup verify` skipped the packet copies
 
-`verify_skips_packet_copies`. Found by an independent model, testing restores.
+`verify_skips_packet_copies` was found by an independent model, testing restores. It called a backup intact whose copy of a `pending` payment had a flipped bit, and
+the payment never settled.
 
-**Symptom.** With one flipped bit in `packet-copies/`, `verify` called the backup intact, and the restored cluster did not settle that
-`pending` payment. A gateway logged the damage.
+**Cause.** Only a gateway decodes those files.
 
-**Cause.** Only gateways know the records' format.
+**Fix.** Each saved file ends with a checksum. `verify` fails on a mismatch. A restore warns and installs the file, since its other packets still settle.
 
-**Status.** Not attempted. `verify` would have to tell damage from the torn end that a node's file may have.
+**Test.** `BackupFaultTest.create_nodeHasPacketCopies_*` failed with the fix disabled.
+The reproduction failed before and passes.
+
+**Cost.** 4 bytes a file, in a directory that no release has written. Damage on the node before the download stays undetected.

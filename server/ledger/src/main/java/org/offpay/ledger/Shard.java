@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.Reply;
@@ -202,6 +203,16 @@ final class Shard {
   /** Returns whether a lost wallet may have had an id under another than that shard count. */
   boolean hasAmbiguousWalletIds() {
     return openWrites.isRecovering() && rows.get(Table.AMBIGUOUS_WALLET_IDS.createKey()) != null;
+  }
+
+  /** A restore by release 0.6.0 has stored no home shard count. */
+  private Done raiseShardCount(SetShardCount command) {
+    if (format.isAtLeast(EntryFormat.V5)
+        && openWrites.isRecovering()
+        && findHomeShardCount().isEmpty()) {
+      rows.put(Table.HOME_SHARD_COUNT.createKey(), Cbor.encode(transfers.getShardCount()));
+    }
+    return transfers.raiseShardCount(command.shardCount());
   }
 
   private RegisterWallet selectHomeShard(RegisterWallet command) {
@@ -419,7 +430,7 @@ final class Shard {
     handlers.add(PutDocumentOnce.class, documents::putOnce);
     handlers.add(ReadEntryFormat.class, query -> format.getVersion());
     handlers.add(GetDocument.class, documents::get);
-    handlers.add(SetShardCount.class, command -> transfers.raiseShardCount(command.shardCount()));
+    handlers.add(SetShardCount.class, this::raiseShardCount);
     handlers.add(ReadConfirmedTime.class, query -> clock.getConfirmedTimeMillis());
     handlers.add(AdvanceClock.class, command -> new Done());
     handlers.add(AdvanceExpiry.class, expiryHold::advanceExpiry);

@@ -144,6 +144,15 @@ class RestoreTest {
   }
 
   @Test
+  void register_shardAddedAfterARestoreWithoutHomeShardCount_keepsTheEarlierCount() {
+    restoreBackup(ledger -> {});
+    shard.call(new SetShardCount(3));
+
+    assertThat(shard.call(new RegisterWallet("lost", 2, "", null)).wallet().shard())
+        .isEqualTo(RegisterWallet.selectShard("lost", 2));
+  }
+
+  @Test
   void register_formerWallet_isAssignedOnlyToItsReferenceAfterARestore() {
     RegisterWallet lost = new RegisterWallet("lost", 0, "", null);
     shard.call(new SetShardCount(2));

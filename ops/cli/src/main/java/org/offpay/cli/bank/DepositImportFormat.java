@@ -3,10 +3,12 @@ package org.offpay.cli.bank;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.offpay.admin.bank.BankSession;
 import org.offpay.admin.csv.Column;
+import org.offpay.api.ErrorCode;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.cli.bank.ReferenceSpellings.Match;
 import org.offpay.client.BankCalls;
@@ -26,27 +28,46 @@ record DepositImportFormat(BankSession bank) implements TransactionImportFormat 
     return "deposit '" + row.externalReference() + "' to '" + row.walletReference() + "'";
   }
 
-  /** Sends no deposit to an unknown wallet, because the bank's refusal would be final. */
+  /**
+   * Sends no deposit to an unknown wallet, because the bank's refusal would be final, except in a
+   * recovery period.
+   */
   @Override
   public List<RowOutcome> importRows(List<TransactionRequest> rows) throws IOException {
     List<Match> matches = TransactionImportFormat.lookUpRows(bank, rows);
     return makePlannedDeposits(
         bank,
-        planDeposits(rows, matches),
+        planDeposits(rows, matches, row -> new RowOutcome(false, row.amount(), null)),
         index -> TransactionImportFormat.createRequest(rows.get(index), matches.get(index)));
   }
 
   @Override
   public List<RowOutcome> predictOutcomes(List<TransactionRequest> rows) throws IOException {
-    return planDeposits(rows, TransactionImportFormat.lookUpRows(bank, rows));
+    return planDeposits(
+        rows,
+        TransactionImportFormat.lookUpRows(bank, rows),
+        row ->
+            RowOutcome.ofRefusal(
+                ErrorCode.WRITE_OPEN,
+                describeKey(row) + " would stay open until its wallet is registered"));
   }
 
-  private List<RowOutcome> planDeposits(List<TransactionRequest> rows, List<Match> matches) {
+  /** {@code planOpenRow} applies to a row whose wallet a restore may have lost. */
+  private List<RowOutcome> planDeposits(
+      List<TransactionRequest> rows,
+      List<Match> matches,
+      Function<TransactionRequest, RowOutcome> planOpenRow)
+      throws IOException {
+    boolean keepsOpen =
+        matches.stream().anyMatch(match -> match.found().result() == null)
+            && RecoveryItems.isRecovering(bank);
     return IntStream.range(0, rows.size())
         .mapToObj(
             index ->
-                RowOutcome.predictTransaction(
-                    bank, matches.get(index).found(), rows.get(index).amount()))
+                keepsOpen && matches.get(index).found().result() == null
+                    ? planOpenRow.apply(rows.get(index))
+                    : RowOutcome.predictTransaction(
+                        bank, matches.get(index).found(), rows.get(index).amount()))
         .toList();
   }
 

@@ -114,8 +114,17 @@ final class PolicyCommand extends BankApiCommand {
     VersionedPolicy result =
         changed.equals(current.policy())
             ? current
-            : bank.execute(BankCalls.updatePolicy(current.version(), changed));
+            : bank.execute(BankCalls.updatePolicy(selectVersion(bank, current), changed));
     output.printResult(result, formatPolicy(result));
+  }
+
+  /**
+   * After a restore, skips the versions that a repeated update may name, so that none overrides
+   * this one.
+   */
+  private static long selectVersion(BankSession bank, VersionedPolicy current) throws IOException {
+    return current.version()
+        + (RecoveryItems.isRecovering(bank) ? VersionedPolicy.MAX_LOST_VERSION_COUNT : 0);
   }
 
   private Policy applyOptions(BankSession bank, Policy policy) throws IOException {

@@ -52,6 +52,11 @@ record RecoveryItems(List<Claim> claims, List<OpenWriteDetails> writes) {
     return pages;
   }
 
+  /** Returns whether the ledger is in the recovery period after a restore. */
+  static boolean isRecovering(BankSession bank) throws IOException {
+    return Boolean.TRUE.equals(bank.execute(BankCalls.listOpenWrites(null)).recovering());
+  }
+
   static boolean isOpen(Claim claim) {
     return claim.paidAtMillis() == null && claim.standing() != ClaimStanding.REJECTED;
   }

@@ -2,6 +2,7 @@ package org.offpay.cli.bank;
 
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,6 +94,9 @@ final class WalletCommands {
       name = "replace-key",
       description = "Lock out a wallet's phone at once, and print a code to enrol another.")
   static final class ReplaceKey extends BankApiCommand {
+    private static final Instant VERSION_EPOCH = Instant.parse("2026-01-01T00:00:00Z");
+    private static final int MIN_VERSION_STEP = 1_000;
+
     @Parameters(paramLabel = "WALLET", description = BankSession.WALLET_DESCRIPTION)
     private String wallet;
 
@@ -101,6 +105,39 @@ final class WalletCommands {
     @Override
     protected void runCommand(BankSession bank) throws IOException {
       WalletDetails details = bank.resolveWallet(wallet);
+      if (!tryRemoveAboveLostVersions(bank, details)) {
+        removeKey(bank, details);
+      }
+      printCode(bank, details.wallet(), null, output);
+    }
+
+    /**
+     * Outranks every key change and enrolment code that a restore has lost. A shard accepts a
+     * future version only in its recovery period, and answers while other shards are down. The
+     * version follows the time, so that it also exceeds a lost removal of this kind.
+     */
+    private static boolean tryRemoveAboveLostVersions(BankSession bank, WalletDetails details)
+        throws IOException {
+      long version =
+          Math.max(
+              (long) details.keyVersion() + MIN_VERSION_STEP,
+              Duration.between(VERSION_EPOCH, Instant.now()).toSeconds());
+      if (version > Integer.MAX_VALUE - MIN_VERSION_STEP) {
+        return false;
+      }
+      try {
+        bank.execute(
+            BankCalls.replaceKey(details.wallet(), new KeyReplacement((int) version, null)));
+        return true;
+      } catch (ApiException e) {
+        if (!e.hasCode(ErrorCode.STALE_KEY_VERSION)) {
+          throw e;
+        }
+        return false;
+      }
+    }
+
+    private static void removeKey(BankSession bank, WalletDetails details) throws IOException {
       int version = details.keyVersion();
       try {
         bank.execute(BankCalls.replaceKey(details.wallet(), new KeyReplacement(version, null)));
@@ -114,7 +151,6 @@ final class WalletCommands {
         KeyReplacement distinct = new KeyReplacement(version, null, UUID.randomUUID().toString());
         bank.execute(BankCalls.replaceKey(details.wallet(), distinct));
       }
-      printCode(bank, details.wallet(), null, output);
     }
   }
 

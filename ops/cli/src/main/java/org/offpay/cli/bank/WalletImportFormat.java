@@ -72,6 +72,7 @@ record WalletImportFormat(BankSession bank) implements ImportFormat<WalletImport
   @Override
   public List<RowOutcome> importRows(List<NewWallet> rows) throws IOException {
     List<Match> matches = lookUpWallets(rows);
+    listOpeningBalances(rows, matches);
     List<Registration> registrations =
         IntStream.range(0, rows.size())
             .mapToObj(
@@ -112,6 +113,31 @@ record WalletImportFormat(BankSession bank) implements ImportFormat<WalletImport
     return IntStream.range(0, rows.size())
         .mapToObj(index -> predictOutcome(rows.get(index), matches.get(index).found()))
         .toList();
+  }
+
+  /**
+   * In a recovery period, sends the opening balances of unregistered wallets first, which lists
+   * them as open writes. Otherwise an interruption would leave a wallet whose repeated payments
+   * make it look used.
+   */
+  private void listOpeningBalances(List<NewWallet> rows, List<Match> matches) throws IOException {
+    List<TransactionRequest> deposits =
+        IntStream.range(0, rows.size())
+            .filter(
+                index ->
+                    rows.get(index).openingBalance() > 0
+                        && matches.get(index).found().result() == null)
+            .mapToObj(
+                index ->
+                    new TransactionRequest(
+                        null,
+                        matches.get(index).references().walletReference(),
+                        rows.get(index).openingBalance(),
+                        OPENING_BALANCE_REFERENCE))
+            .toList();
+    if (!deposits.isEmpty() && RecoveryItems.isRecovering(bank)) {
+      bank.executeBatch(BankCalls.depositBatch(deposits));
+    }
   }
 
   private List<Match> lookUpWallets(List<NewWallet> rows) throws IOException {

@@ -38,8 +38,6 @@ public final class Policies {
   /** The shard that stores the document. */
   static final int SHARD = 0;
 
-  private static final int MAX_LOST_VERSION_COUNT = 100;
-
   private final BankContext bank;
   private final DocumentWatcher<Policy> document;
   private final CompletableFuture<?> firstPoll;
@@ -140,7 +138,7 @@ public final class Policies {
   private CompletableFuture<VersionedPolicy> skipLostVersions(
       VersionedPolicy current, VersionedPolicy requested) {
     if (requested.version() <= current.version()
-        || requested.version() - current.version() > MAX_LOST_VERSION_COUNT) {
+        || requested.version() - current.version() > VersionedPolicy.MAX_LOST_VERSION_COUNT) {
       return completedFuture(current);
     }
     return bank.ledger()

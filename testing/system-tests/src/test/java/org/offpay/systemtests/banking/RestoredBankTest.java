@@ -23,6 +23,7 @@ import org.offpay.api.ApiJson;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.bank.AccountStatus;
 import org.offpay.api.bank.DeviceRegistration;
+import org.offpay.api.bank.KeyReplacement;
 import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.TransactionRequest;
 import org.offpay.api.claim.OpenWriteDetails;
@@ -44,6 +45,7 @@ import org.offpay.localcluster.sample.SampleWallet;
 import org.offpay.protocol.OpenWriteType;
 import org.offpay.protocol.PaymentId;
 import org.offpay.protocol.WalletId;
+import org.offpay.protocol.WalletKey;
 import org.offpay.protocol.peer.PaymentRequest;
 import org.offpay.systemtests.support.TestCluster;
 import org.offpay.wallet.Device;
@@ -305,6 +307,49 @@ class RestoredBankTest {
     cluster.runOffpay("bank claims pay --all --override-hold").requireSuccess();
 
     assertThat(readBalance(sellerUnderKey2)).isEqualTo(31);
+  }
+
+  @Test
+  void replaceKey_byCommand_outranksLostKeyChanges() throws IOException {
+    SampleWallet wallet = cluster.test.createWallet(0);
+    cluster.runOffpay("bank replace-key", wallet.id()).requireSuccess();
+
+    KeyReplacement lost =
+        new KeyReplacement(1, WalletKey.of(SharedCluster.withNewKey(wallet).key()));
+    assertRefused(
+        ErrorCode.STALE_KEY_VERSION,
+        () -> cluster.callBank(BankCalls.replaceKey(wallet.id(), lost)));
+  }
+
+  @Test
+  void updatePolicy_byCommand_outranksLostVersions() throws IOException {
+    VersionedPolicy saved = cluster.callBank(BankCalls.getPolicy());
+    cluster.runOffpay("bank policy --max-escrow 1000000").requireSuccess();
+
+    assertRefused(
+        ErrorCode.VERSION_CONFLICT,
+        () -> cluster.callBank(BankCalls.updatePolicy(saved.version() + 1, saved.policy())));
+  }
+
+  @Test
+  void importDeposits_beforeImportWallets_staysOpenAndIsPaid(@TempDir Path directory)
+      throws IOException {
+    Path deposits =
+        Files.writeString(
+            directory.resolve("deposits.csv"),
+            "wallet_reference,amount,deposit_reference\nlate,20,d-1");
+    Path wallets =
+        Files.writeString(
+            directory.resolve("wallets.csv"), "external_reference,opening_balance\nlate,5");
+
+    assertThat(cluster.runOffpay("bank import-deposits --json", deposits).output())
+        .contains("\"refused_row_count\" : 0", "\"open_row_count\" : 1");
+    cluster.runOffpay("bank import-wallets", wallets).requireSuccess();
+    assertThat(cluster.runOffpay("bank claims writes").requireSuccess())
+        .doesNotContain("opening-balance");
+    cluster.runOffpay("bank claims pay --all --override-hold").requireSuccess();
+
+    assertThat(cluster.runOffpay("bank show late").requireSuccess()).contains("25.00");
   }
 
   private static long readBalance(Wallet phone) throws IOException {

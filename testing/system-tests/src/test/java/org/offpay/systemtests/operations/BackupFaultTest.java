@@ -24,6 +24,7 @@ import org.offpay.admin.ServerId;
 import org.offpay.admin.ShardHistory;
 import org.offpay.admin.backup.BackupDirectory;
 import org.offpay.admin.backup.BackupWriter;
+import org.offpay.admin.backup.PacketCopyFile;
 import org.offpay.admin.backup.restore.BackupContent;
 import org.offpay.admin.backup.restore.BackupRestorer;
 import org.offpay.admin.backup.restore.BackupRestorer.ReplicaInstaller;
@@ -338,8 +339,15 @@ class BackupFaultTest {
 
     BackupWriter.writeBackup(test.getCluster().getAdmin(), getBackup().path());
 
-    assertThat(getBackup().getPacketCopyDirectory().resolve("0_1.copy")).hasContent("packets");
+    Path saved = getBackup().getPacketCopyDirectory().resolve("0_1.copy");
+    byte[] stored = Files.readAllBytes(saved);
+    assertThat(PacketCopyFile.decode(stored).content())
+        .asString(StandardCharsets.UTF_8)
+        .isEqualTo("packets");
     assertThat(verifyBackup().shardCount()).isEqualTo(SHARD_COUNT);
+    stored[1] ^= 1;
+    Files.write(saved, stored);
+    assertThatThrownBy(this::verifyBackup).hasMessageContaining(saved + " is damaged");
   }
 
   /** Restores to the time that the error of a verification names. */

@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.offpay.admin.backup.PacketCopyFile;
 import org.offpay.io.DurableFiles;
 import org.offpay.io.FileIo;
 import org.offpay.ledgerclient.admin.PacketCopyListing;
@@ -43,11 +44,11 @@ public final class SavedPacketCopies {
     for (PacketCopyListing.Entry entry : listing.files()) {
       listedAtNanosByName.put(entry.name(), clockNanos.getAsLong());
       Path file = directory.resolve(entry.name());
-      long savedByteCount = file.toFile().length();
+      long savedByteCount = PacketCopyFile.countContentBytes(file);
       if (entry.byteCount() > savedByteCount) {
         byte[] content = reader.apply(entry.name()).join();
         if (content.length > savedByteCount) {
-          DurableFiles.write(file, content);
+          PacketCopyFile.writeContent(file, content);
         }
       }
     }

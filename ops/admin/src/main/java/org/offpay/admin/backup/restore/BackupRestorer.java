@@ -17,6 +17,7 @@ import org.offpay.admin.ServerId;
 import org.offpay.admin.ShardHistory;
 import org.offpay.admin.backup.BackupDirectory;
 import org.offpay.admin.backup.BaseBackup;
+import org.offpay.admin.backup.PacketCopyFile;
 import org.offpay.admin.backup.restore.RestoreHistory.Restore;
 import org.offpay.admin.provision.ClusterLayout;
 import org.offpay.admin.provision.ClusterProvisioner;
@@ -228,7 +229,13 @@ public record BackupRestorer(
               .resolve(FileNames.DATA_DIRECTORY)
               .resolve(FileNames.PACKET_COPY_DIRECTORY);
       DurableFiles.createDirectories(copyDirectory);
-      DurableFiles.write(copyDirectory.resolve(entry.name()), saved.readFile(entry.name()));
+      PacketCopyFile file = PacketCopyFile.decode(saved.readFile(entry.name()));
+      if (!file.isIntact()) {
+        LOGGER.warn(
+            "{} is damaged: some pending payments settle only from an old spool or a phone",
+            saved.directory().resolve(entry.name()));
+      }
+      DurableFiles.write(copyDirectory.resolve(entry.name()), file.content());
     }
   }
 }

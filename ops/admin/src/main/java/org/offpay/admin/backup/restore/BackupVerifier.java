@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.Optional;
 import org.offpay.admin.backup.BackupDirectory;
 import org.offpay.admin.backup.BaseBackup;
+import org.offpay.admin.backup.PacketCopyFile;
 import org.offpay.admin.backup.log.SavedLogReader;
+import org.offpay.ledgerclient.admin.PacketCopyExport;
+import org.offpay.ledgerclient.admin.PacketCopyListing;
 
 /** Checks a backup without keys and without a cluster. A follower may be writing to it. */
 public final class BackupVerifier {
@@ -41,7 +44,18 @@ public final class BackupVerifier {
     try (ReplayedCluster cluster = new ReplayedCluster(latest, workDirectory)) {
       BackupContent content = cluster.replayLogs(backup, Long.MAX_VALUE);
       cluster.decodeRings(backup);
+      verifyPacketCopies(new PacketCopyExport(backup.getPacketCopyDirectory()));
       return content;
+    }
+  }
+
+  private static void verifyPacketCopies(PacketCopyExport saved) throws IOException {
+    for (PacketCopyListing.Entry entry : saved.listFiles().files()) {
+      if (!PacketCopyFile.decode(saved.readFile(entry.name())).isIntact()) {
+        throw new IOException(
+            saved.directory().resolve(entry.name())
+                + " is damaged, so a restore would lack pending payments: delete it, and a follower saves it again if a node still has it");
+      }
     }
   }
 

@@ -4,11 +4,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.offpay.admin.backup.PacketCopyFile;
 import org.offpay.ledgerclient.admin.PacketCopyListing;
 
 class SavedPacketCopiesTest {
@@ -25,7 +27,8 @@ class SavedPacketCopiesTest {
     saveFile(copies, 2, new byte[] {1, 2});
     saveFile(copies, 3, new byte[0]);
 
-    assertThat(directory.resolve(NAME)).hasBinaryContent(new byte[] {1, 2});
+    assertThat(PacketCopyFile.decode(Files.readAllBytes(directory.resolve(NAME))).content())
+        .containsExactly(1, 2);
   }
 
   @Test

@@ -1,0 +1,42 @@
+package org.offpay.admin.backup;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.offpay.io.DurableFiles;
+
+/** A node's file of packet copies in a backup: its content, followed by the CRC-32C of that. */
+public record PacketCopyFile(byte[] content, boolean isIntact) {
+  public static void writeContent(Path file, byte[] content) throws IOException {
+    DurableFiles.write(
+        file,
+        ByteBuffer.allocate(content.length + Integer.BYTES)
+            .put(content)
+            .putInt(computeChecksum(content))
+            .array());
+  }
+
+  /** Returns 0 for an absent file. */
+  public static long countContentBytes(Path file) {
+    return Math.max(0, file.toFile().length() - Integer.BYTES);
+  }
+
+  /** No bytes count as intact, because they stand for a file that a follower has just deleted. */
+  public static PacketCopyFile decode(byte[] stored) {
+    int length = stored.length - Integer.BYTES;
+    if (length < 0) {
+      return new PacketCopyFile(stored, stored.length == 0);
+    }
+    byte[] content = Arrays.copyOf(stored, length);
+    return new PacketCopyFile(
+        content, ByteBuffer.wrap(stored).getInt(length) == computeChecksum(content));
+  }
+
+  private static int computeChecksum(byte[] content) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(content);
+    return (int) checksum.getValue();
+  }
+}
