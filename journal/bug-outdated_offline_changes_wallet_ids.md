@@ -14,8 +14,8 @@ requests in both, but the right ids differ. So no restore is right in both.
 
 - Refusing an `offline/` that is older than the backup would not detect this case, and would block restores whose backup has all that is needed.
 - The missing fact can only come from the bank. So a repeated registration now names its id as `former_wallet` (`RegisterFormerWallet`, entry format 5),
-  and the manual asks for it. The shard checks that the id derives from the reference. If its shard is missing, the answer says to add it.
-  `RestoreTest.register_formerWallet_*` failed with the fix disabled, and the reproduction keeps all 8 ids with that field.
+  and the manual asks for it. The shard checks that the id derives from the reference. If its shard is missing, the answer says to restore again with `--shards`.
+  `RestoreTest.register_formerWallet_*` failed with the fix disabled.
 - Requiring the field after every restore would stop each existing bank system's registrations during a disaster. The expected failure omits it.
 
 **Cost.** An optional field, which gateways of earlier releases do not know.

@@ -10,4 +10,4 @@ lost wallets other ids.
 **Test.** `RestoreTest.register_shardAddedAfterARestoreWithoutHomeShardCount_*` failed with the fix disabled.
 The reproduction failed before and passes.
 
-**Cost.** In such a cluster too, a wallet of a shard that the restore had omitted needs `former_wallet`.
+**Cost.** In such a cluster too, `add-shards` no longer makes up for a forgotten `--shards`.

@@ -88,7 +88,7 @@ public final class ShardMover {
       // this restored cluster knows.
       history.markIncomplete(restore.serialFloor() - 1);
       progressListener.accept(
-          "Added shards take wallets only from %s on, so that repeated registrations keep their ids. If the old cluster had these shards, send each lost wallet's id as former_wallet."
+          "Added shards take wallets only from %s on, so that repeated registrations keep their ids. If the old cluster had these shards, restore again with --shards."
               .formatted(Instant.ofEpochMilli(restore.recoveryEndMillis())));
     } else {
       history.markComplete();

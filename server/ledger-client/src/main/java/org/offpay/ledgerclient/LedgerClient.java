@@ -219,7 +219,7 @@ public final class LedgerClient implements AutoCloseable {
               if (formerWallet.shard() >= latest.value().getActiveShardCount()) {
                 throw new RefusalException(
                     RefusalCode.INVALID_ARGUMENT,
-                    "former_wallet %s needs shard %d: run 'offpay topology add-shards' with the old cluster's total, then repeat this request"
+                    "former_wallet %s needs shard %d: restore again with --shards and the old cluster's total; a shard that is added instead cannot recover its claims"
                         .formatted(formerWallet, formerWallet.shard()));
               }
             });
