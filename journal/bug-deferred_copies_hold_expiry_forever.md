@@ -10,6 +10,8 @@ held expiry for all 241 s of the run. No release had this bug.
 **Fix.** A deferred copy cannot settle anew, so the gateway keeps nothing and answers `retry`, and a replay counts it as finished. A serial
 that the leader does not know as issued is never deferred, because that leader may be stale.
 
+Another model saw in the code that a deposed leader could apply the allowance between its screening and its lookup. The serial is therefore checked again at the lookup.
+
 **Other options.** Repeating a file's remainder would keep the gateway from that node's other files, whose payments are due within 30 s.
 
 **Test.** `PacketPipelineTest.uploadPackets_shardDefersALookup_*` and `SettlementTest.findStoredDecisions_overdue*` failed without the fix.

@@ -10,6 +10,8 @@ node](bug-silent_copy_node_expires_pending.md).
 
 **Fix.** A file that is empty, or shorter than this process has known it, is damaged, which starts the check of the copies.
 
+**`truncated_spool_hidden_by_append`.** Another independent model showed that an append took the length from the file again, which hid the damage. It now adds what it has written; the test below covers it.
+
 **Test.** `SpoolTest.readContent_emptiedOrCutBetweenRecords_isDamaged` failed without the fix. The finder's script failed before and passes
 now.
 

@@ -24,3 +24,17 @@ The same faults and rates, with 50,000 payers and 5,000 payees. All runs passed,
 | Longest upload, ms | 6,091, 6,078, 3,781 | 3,721, 3,635, 3,777 |
 
 The medians rose by 3% for gateway CPU, 9% for node CPU and 2% for p99. The host withheld 84 CPU seconds from the first run of 0.6.0.
+
+## With two fsyncs for each append
+
+The same workload. All runs passed, those of 26ab5880 with no exemption used.
+
+| | 0.6.0 | 26ab5880 |
+|---|--:|--:|
+| Gateway CPU, s | 42.7, 42.2, 42.0 | 43.4, 43.4, 46.6 |
+| Node CPU, s | 53.3, 48.7, 47.1 | 50.7, 53.4, 58.5 |
+| Upload median, ms | 84, 77, 77 | 85, 85, 86 |
+| Upload p99, ms | 816, 829, 855 | 830, 838, 824 |
+| Longest upload, ms | 3,846, 3,688, 4,178 | 3,770, 3,711, 3,760 |
+
+The medians rose by 3% for gateway CPU, 9% for node CPU and 10% for the median upload. The p99 did not change.

@@ -180,7 +180,7 @@ public final class Ledger {
     for (int index : candidates) {
       decisions[index] =
           isOverdue.getAsBoolean()
-                  && callLocked(() -> shard.settlement.isIssued(payment.moveTo(index)))
+                  && callLocked(() -> shard.settlement.isSerialClosed(payment.moveTo(index)))
               ? Decision.DEFERRED
               : payment.matchDecision(ArchiveQueries.findDecision(archive, payment.moveTo(index)));
     }

@@ -152,9 +152,12 @@ final class Settlement {
         && format.isAtLeast(EntryFormat.V3);
   }
 
-  /** A possible copy with an issued serial is decided or released, so it can no longer settle. */
-  boolean isIssued(PaymentView payment) {
-    return payment.getSerial() < wallets.getAccount(new WalletId(payment.getPayer())).nextSerial();
+  /** Returns whether the serial is decided or its allowance released, so that it cannot settle. */
+  boolean isSerialClosed(PaymentView payment) {
+    AllowanceRow allowance = live.find(payment.getPayer(), payment.getSerial());
+    return allowance != null
+        ? allowance.isDecided(payment.getSerial())
+        : payment.getSerial() < wallets.getAccount(new WalletId(payment.getPayer())).nextSerial();
   }
 
   private boolean isRetired(PaymentView payment) {

@@ -208,6 +208,16 @@ class SettlementTest {
   }
 
   @Test
+  void findStoredDecisions_overdueAndScreenedBeforeItsAllowanceWasApplied_leavesItToTheLog() {
+    byte[] batch = createNext(first, 1, 1).bytes();
+    PaymentScreening screening = shard.ledger.screenPayments(batch);
+    screening.possibleCopyIndexes().set(0);
+
+    assertThat(shard.ledger.findStoredDecisions(batch, screening, () -> true))
+        .containsExactly(Decision.NONE);
+  }
+
+  @Test
   void screenPayments_copyAndConflictOfRecentPayment_needNoLookupInFiles() {
     TestPayment recent = createNext(first, 1, 1);
     shard.settle(recent);

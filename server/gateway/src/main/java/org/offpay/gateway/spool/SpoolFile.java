@@ -124,7 +124,7 @@ class SpoolFile {
       DurableFiles.sync(path);
     }
     appendedChecksum.update(records);
-    byteCount = Files.size(path);
+    byteCount += records.length;
   }
 
   /**

@@ -160,6 +160,8 @@ class SpoolTest {
 
     Files.write(path, Arrays.copyOf(content, content.length / 2));
     assertThat(file.readContent(0).isDamaged()).isTrue();
+    file.appendPackets(addUnknownTime(createPackets(2, 2)));
+    assertThat(file.readContent(0).isDamaged()).as("after a further append").isTrue();
 
     Files.write(path, new byte[0]);
     assertThat(SpoolFile.recoverFiles(directory, 0).get(0).readContent(0).isDamaged()).isTrue();
