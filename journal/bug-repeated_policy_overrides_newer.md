@@ -11,3 +11,5 @@ must do the same, as the manual now says: a gateway cannot tell it from a repeat
 The reproduction failed before and passes.
 
 **Cost.** 100 more writes to shard 0 for each such command.
+
+**Open for the API** (`repeated_requests_override_new_api_writes`). A new request with the version that the bank has read looks like a lost one, so the caller must skip the lost versions.

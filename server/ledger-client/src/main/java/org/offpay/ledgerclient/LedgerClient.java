@@ -25,6 +25,7 @@ import org.offpay.ledger.api.command.ExcludeWalletId;
 import org.offpay.ledger.api.command.RegisterFormerWallet;
 import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.query.FindRegistration;
+import org.offpay.ledger.api.query.ReadRestoreStatus;
 import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledgerclient.document.ClusterDocuments;
@@ -200,6 +201,7 @@ public final class LedgerClient implements AutoCloseable {
           return formerWallet == null
               ? executeRegistration(registration, registration)
               : requireActiveShard(formerWallet)
+                  .thenCompose(active -> requireRestoredShard(formerWallet))
                   .thenCompose(
                       unused ->
                           executeRegistration(
@@ -217,12 +219,30 @@ public final class LedgerClient implements AutoCloseable {
         .thenAccept(
             latest -> {
               if (formerWallet.shard() >= latest.value().getActiveShardCount()) {
-                throw new RefusalException(
-                    RefusalCode.INVALID_ARGUMENT,
-                    "former_wallet %s needs shard %d: restore again with --shards and the old cluster's total; a shard that is added instead cannot recover its claims"
-                        .formatted(formerWallet, formerWallet.shard()));
+                throw createMissingShardRefusal(formerWallet);
               }
             });
+  }
+
+  /**
+   * A shard that was added after the restore would reuse the wallet's serials, and pay no claim.
+   */
+  private CompletableFuture<Void> requireRestoredShard(WalletId formerWallet) {
+    return callShard(formerWallet.shard(), new ReadRestoreStatus())
+        .thenAcceptBoth(
+            callShard(0, new ReadRestoreStatus()),
+            (home, first) -> {
+              if (home.serialFloor() == 0 && first.serialFloor() > 0) {
+                throw createMissingShardRefusal(formerWallet);
+              }
+            });
+  }
+
+  private static RefusalException createMissingShardRefusal(WalletId formerWallet) {
+    return new RefusalException(
+        RefusalCode.INVALID_ARGUMENT,
+        "former_wallet %s needs shard %d: restore again with --shards and the old cluster's total; a shard that is added instead cannot recover its claims"
+            .formatted(formerWallet, formerWallet.shard()));
   }
 
   private CompletableFuture<RegisterWallet.Result> executeRegistration(

@@ -326,6 +326,11 @@ class BackupFaultTest {
             test.tryCommand("bank", "register", "other", "--former-wallet=0003000000000001")
                 .requireFailure())
         .contains("needs shard 3");
+    test.runCommand("topology", "add-shards", "--total=4");
+    assertThat(
+            test.tryCommand("bank", "register", "other", "--former-wallet=0003000000000001")
+                .requireFailure())
+        .contains("needs shard 3");
   }
 
   @Test
