@@ -117,14 +117,15 @@ class SpoolFile {
   /** Appends with fsync, and creates the file if it is new. */
   void appendPackets(List<CopiedPacket> packets) throws IOException {
     byte[] records = SpoolCodec.encodeFormat3(packets);
-    if (byteCount == 0) {
+    long previousByteCount = byteCount;
+    if (previousByteCount == 0) {
       DurableFiles.write(path, records);
     } else {
       Files.write(path, records, StandardOpenOption.APPEND);
       DurableFiles.sync(path);
     }
     appendedChecksum.update(records);
-    byteCount += records.length;
+    byteCount = previousByteCount + records.length;
   }
 
   /**
