@@ -46,7 +46,7 @@ class GatewayRolesTest {
       OfRefund OfRefundById FlushOutbox PutDocument ReportBacklog FindDevice GetDocument
       ListAllowances ListDeniedAllowances ListPayments ListRestoreClaims ReadEntryFormat ReadNames
       ReadPendingCredits ReadShard ReadWallet ScanStatement FileClaim OfRepeatedRefund
-      ReadSyncState HoldRefund CheckRevokedKey RecordDecline ListDeclines
+      ReadSyncState HoldClaim HoldRefund CheckRevokedKey RecordDecline ListDeclines
       """;
 
   private static final ServerId PUBLIC_GATEWAY = ServerId.ofGateway(0);
