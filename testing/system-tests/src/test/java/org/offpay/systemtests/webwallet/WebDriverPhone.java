@@ -95,7 +95,13 @@ final class WebDriverPhone implements Closeable {
     for (String name : names) {
       By button =
           By.xpath("//button[normalize-space(translate(., '\u00a0', '')) = '" + name + "']");
-      waitUntilAsserted(() -> driver.findElement(button).click());
+      waitUntilAsserted(
+          () -> {
+            assertThat(driver.findElements(button))
+                .as(() -> "button " + name + " at " + driver.getCurrentUrl() + ": " + readText())
+                .isNotEmpty();
+            driver.findElement(button).click();
+          });
     }
   }
 
