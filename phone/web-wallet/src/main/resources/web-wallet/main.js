@@ -1,4 +1,6 @@
 import { render } from "lit-html";
+import { decodeHex } from "./protocol/bytes.js";
+import { derivePublicKey } from "./protocol/hpke.js";
 import { renderRoute } from "./screens/routes.js";
 import { App } from "./ui/app.js";
 import { Installation } from "./ui/installation.js";
@@ -8,6 +10,7 @@ import { Store } from "./wallet/store.js";
 import { WalletError } from "./wallet/wallet-error.js";
 
 const DATABASE_NAME = "offpay-wallet";
+const ED25519_BASE_POINT = decodeHex(`58${"66".repeat(31)}`);
 /** Screens depend on the time: money expires, and results and figures grow old. */
 const RENDER_INTERVAL_MILLIS = 15_000;
 
@@ -49,8 +52,9 @@ function openEnrolmentLink(app) {
 async function checkBrowser() {
   if (!isSecureContext) throw new WalletError("Open this wallet through an https address.");
   try {
-    await crypto.subtle.generateKey("Ed25519", false, ["sign"]);
-    await crypto.subtle.generateKey("X25519", false, ["deriveBits"]);
+    // Not generateKey, which in WebKitGTK fails for about 1 in 200 keys of these curves.
+    await crypto.subtle.importKey("raw", ED25519_BASE_POINT, "Ed25519", false, ["verify"]);
+    await derivePublicKey(new Uint8Array(32));
   } catch (cause) {
     throw new WalletError("This browser is too old to verify payments. Update it.", { cause });
   }

@@ -108,7 +108,9 @@ async function computeHmac(keyBytes, input) {
  */
 async function computeX25519(privateKey, publicKey) {
   const name = "X25519";
-  const pkcs8 = concatBytes(PKCS8_PREFIX, privateKey);
+  // WebKitGTK refuses a key whose first byte is 0. X25519 ignores that byte's lowest three bits.
+  const acceptedKey = privateKey.map((byte, index) => (index === 0 ? byte | 1 : byte));
+  const pkcs8 = concatBytes(PKCS8_PREFIX, acceptedKey);
   const scalar = await crypto.subtle.importKey("pkcs8", pkcs8, name, false, ["deriveBits"]);
   const point = await crypto.subtle.importKey("raw", publicKey, name, true, []);
   return new Uint8Array(await crypto.subtle.deriveBits({ name, public: point }, scalar, 256));

@@ -91,6 +91,11 @@ final class WebDriverPhone implements Closeable {
     driver.executeScript(WalletTab.readCameraScript());
   }
 
+  /** Returns the result of {@code script}, the body of a function that may return a promise. */
+  Object executeScript(String script) {
+    return driver.executeScript(script);
+  }
+
   void tapButtons(String... names) {
     for (String name : names) {
       By button =

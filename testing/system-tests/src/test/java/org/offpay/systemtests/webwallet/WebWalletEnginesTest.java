@@ -1,5 +1,7 @@
 package org.offpay.systemtests.webwallet;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.net.URI;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -11,6 +13,13 @@ import org.offpay.systemtests.webwallet.WebDriverPhone.Engine;
 
 /** The sale in the browser engines other than Chromium's. */
 class WebWalletEnginesTest {
+  private static final String DERIVE_KEY_OF_ZERO_BYTES =
+      """
+      return Promise.all([import("/wallet/protocol/hpke.js"), import("/wallet/protocol/bytes.js")])
+        .then(async ([hpke, bytes]) => bytes.encodeHex(await hpke.derivePublicKey(new Uint8Array(32))))
+        .catch(String);
+      """;
+
   @RegisterExtension static final ClassScopedCluster cluster = new ClassScopedCluster();
   @RegisterExtension final Phones phones = new Phones(cluster.test, new TestBrowser());
 
@@ -23,6 +32,8 @@ class WebWalletEnginesTest {
         WebDriverPhone customer = new WebDriverPhone(engine)) {
       seller.enrolWallet(
           WebWalletLinks.createEnrolmentLink(origin, phones.createCode(sellerName, 0)));
+      assertThat(seller.executeScript(DERIVE_KEY_OF_ZERO_BYTES))
+          .isEqualTo("2fe57da347cd62431528daac5fbb290730fff684afc4cfc2ed90995f58cb3b74");
       customer.enrolWallet(
           WebWalletLinks.createEnrolmentLink(
               origin, phones.createCode(engine + " customer", 9_00)));

@@ -35,6 +35,23 @@ class WebWalletScreensTest {
   @RegisterExtension final Phones phones = new Phones(cluster.test, browser);
 
   @Test
+  void start_keyGenerationFails_refusesOnlyAnUnsupportedAlgorithm() throws IOException {
+    WalletTab tab = phones.enrolWallet("Key generation", 0);
+
+    tab.page()
+        .addInitScript(
+            "crypto.subtle.generateKey = () => Promise.reject(new DOMException('', 'OperationError'))");
+    tab.page().reload();
+    tab.assertShows("Your bank balance is");
+
+    tab.page()
+        .addInitScript(
+            "crypto.subtle.importKey = () => Promise.reject(new DOMException('', 'NotSupportedError'))");
+    tab.page().reload();
+    tab.assertShows("This browser is too old");
+  }
+
+  @Test
   void sell_doubleTap_pressesNoKey() throws IOException {
     WalletTab seller = phones.enrolWallet("Double tap", 0);
     seller.page().clock().pauseAt(System.currentTimeMillis() + Duration.ofMinutes(3).toMillis());
