@@ -2,6 +2,7 @@
 
 import {
   concatBytes,
+  decodeBase64Url,
   decodeHex,
   encodeBase64Url,
   encodeHex,
@@ -132,7 +133,7 @@ export class FakeGateway {
     const payment = decodeValue(
       messages.PAYMENT,
       hasTicket
-        ? openTicketPacket(packet)
+        ? await openTicketPacket(packet)
         : await openCiphertext(parameters, packet.slice(aad.length)),
     );
     const subject = decodePacketHeader(packet).paymentId;
@@ -171,10 +172,7 @@ export class FakeGateway {
     if (route === "POST claims") return this.#fileClaim(await request.json());
     if (route === "POST enrolments") return this.#enrolKey(await request.json());
     const token = request.headers.get("Authorization")?.replace("Offpay ", "") ?? "";
-    const claims = decodeValue(
-      messages.REQUEST_CLAIMS,
-      Uint8Array.from(Buffer.from(token, "base64url")),
-    );
+    const claims = decodeValue(messages.REQUEST_CLAIMS, decodeBase64Url(token));
     const caller = this.#authenticateCaller(claims);
     if (route === "GET statement") return this.#readNamedStatement(caller, url.searchParams);
     if (route === "POST refunds") return this.#refundPayment(caller, await request.json());

@@ -1,6 +1,5 @@
-/** The bank's side of sealing tickets, on Node's own cryptography. */
+/** The bank's side of sealing tickets, without the wallet's code for opening them. */
 
-import { createCipheriv, createDecipheriv, hkdfSync } from "node:crypto";
 import { concatBytes, decodeHex } from "#web-wallet/protocol/bytes.js";
 import { I64 } from "#web-wallet/protocol/codec.js";
 import { encodeDomain } from "#web-wallet/protocol/signatures.js";
@@ -10,26 +9,40 @@ import { createSecret, KEYS, signAsBank } from "./fixtures.js";
 
 /** @import { Bytes } from "#web-wallet/protocol/bytes.js" */
 
+const BLOCK_LENGTH = 16;
+
 /** @param {string} label */
-function createBlockCipher(label) {
-  const key = hkdfSync("sha256", createSecret(3), "", encodeDomain(label, KEYS.bankId), 32);
-  return createCipheriv("aes-256-ecb", new Uint8Array(key), null);
+async function createBlockCipher(label) {
+  const secret = await crypto.subtle.importKey("raw", createSecret(3), "HKDF", false, [
+    "deriveKey",
+  ]);
+  const info = encodeDomain(label, KEYS.bankId);
+  const hkdf = { name: "HKDF", hash: "SHA-256", salt: new Uint8Array(), info };
+  const name = "AES-CBC";
+  const key = await crypto.subtle.deriveKey(hkdf, secret, { name, length: 256 }, false, [
+    "encrypt",
+  ]);
+  // WebCrypto has no ECB mode, which equals the first block of CBC with a zero IV.
+  const algorithm = { name, iv: new Uint8Array(BLOCK_LENGTH) };
+  return async (/** @type {Bytes} */ block) =>
+    new Uint8Array(await crypto.subtle.encrypt(algorithm, key, block)).slice(0, BLOCK_LENGTH);
 }
 
-const idCipher = createBlockCipher("ticket-id-key");
-const keyCipher = createBlockCipher("ticket-derivation-key");
+const deriveTicketId = await createBlockCipher("ticket-id-key");
+const deriveTicketKey = await createBlockCipher("ticket-derivation-key");
 
 /**
  * @param {import("#web-wallet/protocol/tickets.js").AllowanceTerms} allowance
  * @param {number} sealingKeyId
  */
 export async function issueTicketBook(allowance, sealingKeyId) {
-  const ids = Array.from({ length: allowance.serialCount }, (_, index) =>
-    idCipher.update(
+  const entries = Array.from({ length: allowance.serialCount }, async (_, index) => {
+    const id = await deriveTicketId(
       concatBytes(decodeHex(allowance.walletId), I64.encode(allowance.firstSerial + index)),
-    ),
-  );
-  const tickets = concatBytes(...ids.flatMap((id) => [id, keyCipher.update(id)]));
+    );
+    return concatBytes(id, await deriveTicketKey(id));
+  });
+  const tickets = concatBytes(...(await Promise.all(entries)));
   const root = (await computeTree(allowance, tickets)).slice(16, 32);
   const { signature } = await signAsBank(TICKET_CERTIFICATE, { allowance, sealingKeyId, root });
   return TICKET_BOOK.encode({
@@ -44,12 +57,10 @@ export async function issueTicketBook(allowance, sealingKeyId) {
  * Returns the encoded payment.
  * @param {Bytes} packet
  */
-export function openTicketPacket(packet) {
-  const cipher = createDecipheriv(
-    "aes-128-gcm",
-    keyCipher.update(packet.slice(39, 55)),
-    packet.slice(55, 67),
-  );
-  cipher.setAAD(packet.slice(0, 55)).setAuthTag(packet.slice(-16));
-  return concatBytes(cipher.update(packet.slice(67, -16)), cipher.final()).slice(0, -4);
+export async function openTicketPacket(packet) {
+  const name = "AES-GCM";
+  const keyBytes = await deriveTicketKey(packet.slice(39, 55));
+  const key = await crypto.subtle.importKey("raw", keyBytes, name, false, ["decrypt"]);
+  const algorithm = { name, iv: packet.slice(55, 67), additionalData: packet.slice(0, 55) };
+  return new Uint8Array(await crypto.subtle.decrypt(algorithm, key, packet.slice(67))).slice(0, -4);
 }

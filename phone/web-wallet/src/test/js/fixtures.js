@@ -1,10 +1,9 @@
 /** The bank, payer and payee of the test vectors, with their stores in memory. */
 
 import "./browser-globals.js";
-import { createECDH, randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { decodeBankKeys } from "#web-wallet/protocol/bank-keys.js";
-import { concatBytes, decodeHex, encodeBase64Url, encodeHex } from "#web-wallet/protocol/bytes.js";
+import { concatBytes, decodeBase64Url, decodeHex, encodeHex } from "#web-wallet/protocol/bytes.js";
 import { decodeValue } from "#web-wallet/protocol/codec.js";
 import { ALLOWANCE, PAYEE_CERTIFICATE } from "#web-wallet/protocol/messages.js";
 import { encodeDomain } from "#web-wallet/protocol/signatures.js";
@@ -79,7 +78,7 @@ export async function signAsBank(codec, body) {
 
 /** Returns the store of a phone without a wallet. */
 export async function createCarrier() {
-  const store = await Store.open(randomUUID(), () => {});
+  const store = await Store.open(crypto.randomUUID(), () => {});
   await store.commitChanges({
     bank: {
       keys: KEYS,
@@ -117,16 +116,14 @@ export async function createPayer(termChanges = [{}]) {
 
 /** @param {number} secretByte */
 async function importWalletKey(secretByte) {
-  const curve = createECDH("prime256v1");
-  curve.setPrivateKey(createSecret(secretByte));
-  const point = curve.getPublicKey();
-  const [d, x, y] = [createSecret(secretByte), point.subarray(1, 33), point.subarray(33)].map(
-    encodeBase64Url,
-  );
+  const prefix = "3041020100301306072a8648ce3d020106082a8648ce3d030107042730250201010420";
+  const pkcs8 = concatBytes(decodeHex(prefix), createSecret(secretByte));
   const algorithm = { name: "ECDSA", namedCurve: "P-256" };
-  const jwk = { kty: "EC", crv: "P-256", d, x, y };
+  const extractable = await crypto.subtle.importKey("pkcs8", pkcs8, algorithm, true, ["sign"]);
+  const jwk = await crypto.subtle.exportKey("jwk", extractable);
+  const coordinates = [jwk.x, jwk.y].map((text) => decodeBase64Url(requireValue(text)));
   return {
     privateKey: await crypto.subtle.importKey("jwk", jwk, algorithm, false, ["sign"]),
-    publicKey: encodeHex(point),
+    publicKey: encodeHex(concatBytes([4], ...coordinates)),
   };
 }

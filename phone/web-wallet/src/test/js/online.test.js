@@ -212,7 +212,7 @@ for (const spentAmount of [100, 1000]) {
     const payments = await payer.database.getAll("payments");
     // The counters stay as they are now.
     const setItem = context.mock.method(localStorage, "setItem", () => {});
-    const getItem = localStorage.getItem;
+    const getItem = localStorage.getItem.bind(localStorage);
     const oldId = requireValue(allowances[0]).allowance.allowanceId;
     const readCounter = context.mock.method(localStorage, "getItem", (/** @type {string} */ key) =>
       key.includes("used-serials") && !key.endsWith(oldId) ? "0" : getItem(key),

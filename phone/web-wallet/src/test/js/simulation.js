@@ -1,6 +1,5 @@
 /** Phones and a fake gateway, with a simulated clock and network. One phone acts at a time. */
 
-import { randomUUID } from "node:crypto";
 import { encodeUtf8, generateBytes } from "#web-wallet/protocol/bytes.js";
 import { decodeValue } from "#web-wallet/protocol/codec.js";
 import { openReply, sealReply } from "#web-wallet/protocol/sealing.js";
@@ -80,7 +79,7 @@ export class Simulation {
 
   /** @param {Partial<import("./fake-gateway.js").Grant>} grant for a new wallet by default */
   async enrolPhone({ walletId = this.ledger.openAccount(), displayName = "Shop", device } = {}) {
-    const store = await Store.open(randomUUID(), () => {});
+    const store = await Store.open(crypto.randomUUID(), () => {});
     await enrolWallet(store, this.gateway.createCode({ walletId, displayName, device }));
     return store;
   }
