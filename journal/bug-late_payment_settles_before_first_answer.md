@@ -11,7 +11,8 @@ node.
 **Fix.** Until each shard has answered, a gateway asks every node for the time that has certainly passed, which the node would also use as a
 leader.
 
-**Test.** `ShardTimesTest`, which does not compile without the fix. With two of three nodes down, a script got `settled` before and
+**Tests.** `ShardTimesTest` fails if the nodes' time is not used, and `PacketPipelineTest.uploadPackets_shardIsDownSinceTheStart_*` if it is not
+requested. With two of three nodes down, a script got `settled` before and
 `expired` after.
 
 **What remains.** The finder's script pauses all nodes, and so shows [the case without a

@@ -12,7 +12,8 @@ release had this bug.
 **Other options.** `TCP_INFO` gives the time of a connection's last data, but a client that gives up sends a TLS close after its upload,
 which would make that look late.
 
-**Test.** `ArrivalTimeEstimatorTest`, which does not compile without the fix. The finder's script failed before and passes now.
+**Tests.** `ArrivalTimeEstimatorTest` fails if the estimator ignores pauses, and `PacketPipelineTest.uploadPackets_deadlinePassesDuringAPause_*` if
+the pipeline ignores the estimator. The finder's script failed before and passes now.
 
 **Cost.** A late packet that arrives during such a pause settles from its escrow, because the gateway reads the same bytes in both cases.
 Both checkers gained the excuse `gateway_pause` for exactly that, and count it.

@@ -19,7 +19,7 @@ Known bug 26. An independent model, reading the checkers, found that the benchma
 - **`both_copies`.** `pending` is given while a shard has no majority, so it cannot wait for a majority of copies. A client cannot see which node has the copy, so any node counts.
 - **`expiry_hold`.** While a silent gateway may hold a timely copy, a late packet can be neither rejected nor settled. P2 covers only unexpired payments. This excuse is new, since 0.6.0 settled such packets.
 - **`gateway_pause`.** [A paused gateway](bug-paused_gateway_expires_timely_upload.md) cannot tell when a packet reached its socket, and must not expire a timely one.
-  At first this covered every late settlement during the pause, which is when a hold tests the other gateways. An independent model limited it to receipts after the pause. A history does not name every gateway that a phone tried.
+  At first this covered every late settlement during the pause, which is when a hold tests the other gateways. An independent model limited it to receipts after the pause. Another limited it to payments that were sent to the paused gateway, which a history now records as `send`.
 - **`refusal`.** No order of work settles more than 30 s of capacity within 30 s.
 
 ## Corrections
@@ -47,8 +47,32 @@ An independent model compared the tests with those of 0.6.0.
 | `GatewayBacklogsTest` had no bound on a hold | The bound of 45 s expired timely payments, and no timeout can tell a dead gateway from one that is cut off. The test requires that a removal ends the hold at the next report. |
 | `WalletTab` waits for the home screen after Back | Unchanged. The wait is one more assertion, and the test of a double tap does not use it. |
 
+A second independent model compared the remaining changed tests and checkers, and found two that had lost a check:
+
+| Test | Now |
+|---|---|
+| `run_upgrade.py` no longer returned the gateways to the role `both` | It separates the roles, joins them, and separates them again for the restore |
+| `PacketPipelineTest.uploadPackets_spoolCannotWriteForFiveMinutes_*` read the hold from the pipeline | It also requires the hold in the report that the shard receives |
+
 Some fixes ended the premise of a bug's original script. 19 of the scripts that replaced them are in `tools/known-issues/regressions`. The others need fault libraries,
 Prometheus or an old release, and are not kept.
+
+## Tests that had not been seen to fail
+
+An independent model took each fix out by a temporary edit. Only `UploadHandlerTest.post_headsWithoutBodies_*` still passed, and is stricter now.
+
+| Edit | Test that failed |
+|---|---|
+| `NodeCopies` reports a copy and stores none | `GatewaySpoolTest.gatewayLosesItsDisk_*` |
+| The whole backlog counts against every address | All cases of `DisconnectSourcesTest` |
+| An address is remembered only briefly | `DisconnectSourcesTest.getBacklogShare_floodAlternates*` |
+| The public request line has a fixed limit | `ListenersTest.publicListener_twoCursors*` |
+| `former_wallet` is not checked against an added shard | `BackupFaultTest.restore_excludedId*`, by the text of the refusal |
+| An unknown guarantee wallet cannot be replaced | `FinalAnswersTest.compensate_refusedClaims_*` |
+| A load does not check an unchanged list | `OnlineWalletTest.loadAllowance_repeatedAfterTheBankLostIt_*` |
+| An unreadable spool file is not counted as damaged | `UnreadableFileTest.replay_oneUnreadableBlock_*` |
+
+`ShardTimesTest`, `ArrivalTimeEstimatorTest` and `FraudProofsTest` failed too. The first two cover only a class, so `PacketPipelineTest` gained a case for the use of each.
 
 ## Tests
 

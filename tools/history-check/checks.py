@@ -174,8 +174,9 @@ def check_late_settlements(model: LedgerModel) -> Iterator[str]:
         ):
             continue
         is_late = first_sent_us > conditions.compute_latest_expiry(payment.allowance_id)
-        if is_late and not conditions.is_sent_during_pause(
-            payment.allowance_id, first_sent_us, first_verdict_us
+        if is_late and not any(
+            conditions.is_sent_during_pause(payment.allowance_id, send, first_verdict_us)
+            for send in model.history.sends_by_payment.get(payment.payment_id, [])
         ):
             deadline_us = conditions.upload_deadlines_us[payment.allowance_id]
             yield f"{payment} settled, first sent {first_sent_us - deadline_us} us too late"

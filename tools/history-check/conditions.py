@@ -8,6 +8,8 @@ from functools import cache, cached_property
 from itertools import pairwise
 from typing import Any, NamedTuple
 
+from history import Send
+
 SECOND_US = 1_000_000
 SETTLEMENT_TIMEOUT_US = 30 * SECOND_US
 # A gateway spools an undecided packet after 2 s. The third second is for the fsync.
@@ -134,16 +136,16 @@ class Conditions:
     def compute_latest_expiry(self, allowance_id: str) -> float:
         return self.get_upload_deadline(allowance_id) + DEADLINE_TOLERANCE_US
 
-    def is_sent_during_pause(self, allowance_id: str, sent_us: float, verdict_us: float) -> bool:
+    def is_sent_during_pause(self, allowance_id: str, send: Send, verdict_us: float) -> bool:
         """A gateway that was paused at the deadline cannot tell when its unread packets arrived.
 
         A verdict that arrives before the pause ends is another gateway's.
         """
         return Exemption.GATEWAY_PAUSE in self.exemptions and any(
             fault.action == "pause"
-            and fault.server.startswith("gateway-")
+            and fault.server == f"gateway-{send.gateway}"
             and fault.start_us <= self.compute_latest_expiry(allowance_id)
-            and sent_us - DRAIN_TIME_US <= fault.end_us <= verdict_us + DRAIN_TIME_US
+            and send.start_us - DRAIN_TIME_US <= fault.end_us <= verdict_us + DRAIN_TIME_US
             for fault in self.faults
         )
 

@@ -161,7 +161,9 @@ def run_upgrade(arguments: argparse.Namespace) -> bool:
         operations.uses_sync = True
         wait_until(lambda: count_accepted_datagrams(cluster), "a gateway accepts a datagram")
         cluster.distribution = new
-        change_gateway_roles(cluster, traffic, bank=[GATEWAYS[-1]], public=list(GATEWAYS[:-1]))
+        separate_roles = {"bank": [GATEWAYS[-1]], "public": list(GATEWAYS[:-1])}
+        for roles in separate_roles, {"both": list(GATEWAYS)}, separate_roles:
+            change_gateway_roles(cluster, traffic, **roles)
         cluster.run_command("keys", "rotate", "signing", "sealing")
         wait_for_follower(cluster)
         saved_until_us = read_saved_time(cluster)

@@ -234,7 +234,9 @@ class ChecksTest(unittest.TestCase):
         self.release_escrow()
         self.upload.update(start_us=convert_to_us(20), end_us=convert_to_us(21))
         self.snapshot.update(balance_total=500, escrow_total=500)
+        send = self.add_record("send", 20, 20, payment_id="first", gateway=0)
         for fault in (
+            create_fault("gateway-1", "pause", 5, 21),
             create_fault("gateway-0", "pause", 13, 21),
             create_fault("gateway-0", "pause", 5, 18),
             create_fault("gateway-0", "kill", 5, 21),
@@ -245,7 +247,10 @@ class ChecksTest(unittest.TestCase):
             self.conditions = replace(self.conditions, faults=(fault,))
             self.assert_violations("P3 late settlements")
         self.upload["end_us"] = convert_to_us(25)
+        self.upload["gateway"] = 1
         self.assert_exempted(Exemption.GATEWAY_PAUSE)
+        send["start_us"] = convert_to_us(27)
+        self.assert_violations("P3 late settlements")
 
     def test_p2_payment_without_verdict_fails(self) -> None:
         self.add_payment("second", 1, 10, "settled", 5).update(outcome=None, verdict_sha256=None)

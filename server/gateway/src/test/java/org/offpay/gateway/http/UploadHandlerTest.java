@@ -304,6 +304,7 @@ class UploadHandlerTest {
 
     assertThat(postChunked(UploadCodec.encodeRequest(cluster.createPackets(0, 200))).statusCode())
         .isEqualTo(200);
+    waitUntil(() -> budget.getUsedRatio(WorkClass.UPLOAD) == 0);
   }
 
   @Test

@@ -27,9 +27,11 @@ import org.offpay.crypto.keyring.KeyRingEditor;
 import org.offpay.crypto.keyring.OfflineKeys;
 import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.io.CriticalThreads;
+import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Decision;
 import org.offpay.ledger.api.ReportBacklog;
 import org.offpay.ledger.api.ShardCodec;
+import org.offpay.ledgerclient.PacketCopyCall;
 import org.offpay.ledgerclient.shard.ShardClient;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PaymentId;
@@ -151,6 +153,11 @@ public final class FakeCluster implements Cluster, NodeCaller {
   public CompletableFuture<byte[]> call(
       int nodeId, Service service, ByteBuf request, long timeoutMillis) {
     byte[] bytes = ShardFrames.consumeRequest(request);
+    if (service == Service.PACKET_COPIES) {
+      long nowMillis = System.currentTimeMillis() + clockOffsetMillis;
+      return CompletableFuture.supplyAsync(
+          () -> Cbor.encode(new PacketCopyCall.Result(List.of(), null, nowMillis)), SCHEDULER);
+    }
     return Futures.captureError(() -> callShard(ShardFrames.getShard(bytes), service, bytes))
         .whenCompleteAsync((response, error) -> {}, SCHEDULER);
   }

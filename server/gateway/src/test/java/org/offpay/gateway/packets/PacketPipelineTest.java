@@ -146,6 +146,55 @@ class PacketPipelineTest {
   }
 
   @Test
+  void uploadPackets_shardIsDownSinceTheStart_datesPacketsByTheTimeOfANode() throws IOException {
+    cluster.downShards.add(1);
+    restartGateway();
+    long startMillis = System.currentTimeMillis();
+
+    NodeTimeReader.startPolling(cluster.getShardClient(), gateway.pipeline);
+
+    waitUntil(
+        () ->
+            gateway.pipeline.shardTimes.findLowerBoundMillis(new Partition(1), getNowNanos()) > 0);
+    assertThat(gateway.uploadPackets(cluster.createPackets(1, 1))).containsOnly(PENDING);
+    assertThat(gateway.copies)
+        .isNotEmpty()
+        .allMatch(copy -> copy.minReceivedAtMillis() > startMillis - 60_000);
+  }
+
+  @Test
+  void uploadPackets_deadlinePassesDuringAPause_holdsExpiryAndSettles() throws IOException {
+    gateway.close();
+    Scheduler realTime = cluster.getShardClient().getScheduler();
+    AtomicLong skippedNanos = new AtomicLong();
+    Path home = Files.createDirectory(directory.resolve("second"));
+    cluster = new FakeCluster(home, createOffsetScheduler(realTime, skippedNanos));
+    gateway = new PipelineFixture(cluster, home, MAX_PARTITION_BYTES);
+    List<byte[]> packets = cluster.createPackets(1, 1);
+    waitUntil(() -> waitForReport(1) > 0);
+    AtomicLong holdStartNanos = new AtomicLong();
+
+    // One task of the scheduler, so that the upload directly follows the pause.
+    List<UploadResult> results =
+        CompletableFuture.supplyAsync(
+                () -> {
+                  cluster.heldDeadlinesByPayment.put(
+                      PacketHeader.tryParse(packets.get(0)).paymentId(),
+                      System.currentTimeMillis() + 30_000);
+                  skippedNanos.set(TimeUnit.MINUTES.toNanos(1));
+                  cluster.clockOffsetMillis = TimeUnit.MINUTES.toMillis(1);
+                  holdStartNanos.set(gateway.pipeline.findOldestReceivedAtNanos(1));
+                  return gateway.startUpload(packets);
+                },
+                realTime)
+            .join()
+            .join();
+
+    assertThat(decodeVerdicts(results)).singleElement().matches(Verdict::isReceipt);
+    assertThat(holdStartNanos.get() - realTime.getNowNanos()).isNegative();
+  }
+
+  @Test
   void replay_shardWithholdsAPacketOfUnknownAge_settlesIt() throws IOException {
     List<byte[]> packets = cluster.createPackets(1, 1);
     cluster.downShards.add(1);
@@ -676,7 +725,12 @@ class PacketPipelineTest {
             .join();
     assertThat(oldestNanos - answeredNanos).isNegative();
 
+    cluster.saturatedShards.add(1);
     cluster.downShards.clear();
+    waitForReport(1);
+    assertThat(waitForReport(1)).isLessThanOrEqualTo(answeredMillis);
+
+    cluster.saturatedShards.clear();
     waitUntil(() -> cluster.decisions.size() == 1);
     assertThat(gateway.pipeline.metrics.getDiscardedCount()).isZero();
   }
@@ -790,6 +844,10 @@ class PacketPipelineTest {
         delegate.scheduleTask(task, delayNanos);
       }
     };
+  }
+
+  private long getNowNanos() {
+    return cluster.getShardClient().getScheduler().getNowNanos();
   }
 
   private long waitForReport(int shard) {

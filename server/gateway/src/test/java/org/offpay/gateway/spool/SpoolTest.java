@@ -215,7 +215,7 @@ class SpoolTest {
 
       assertThat(append.getNow(true)).isTrue();
       assertThat(spool.isEmpty()).isFalse();
-      append.join();
+      assertThat(append.join()).isTrue();
     }
     assertThat(SpoolFile.recoverFiles(directory, 0))
         .isNotEmpty()

@@ -3,11 +3,14 @@ package org.offpay.bench.check;
 import static org.offpay.bench.history.HistoryClock.NEVER;
 
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.bench.history.History;
 import org.offpay.bench.history.UploadLog;
 import org.offpay.bench.plan.Plan;
+import org.offpay.bench.plan.UploadSchedule;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Verdict;
 
@@ -23,6 +26,7 @@ public final class PaymentResults {
   private final long[] firstAwaitedDeliveryMicros;
   private final long[] firstVerdictMicros;
   private final byte[] outcomeCodes;
+  private final Map<Integer, Long> lateSettlementMicrosByPayment = new HashMap<>();
 
   PaymentResults(History history, RunConditions conditions, long[] allowanceDeadlineMicros) {
     this.allowanceDeadlineMicros = allowanceDeadlineMicros;
@@ -38,6 +42,7 @@ public final class PaymentResults {
     firstVerdictMicros = firstSendMicros.clone();
     for (UploadLog log : history.uploadLogs()) {
       log.forEachUpload((request, upload) -> addUpload(log, request, upload));
+      log.listSends().forEach(send -> addSend(log.getSchedule(), send));
     }
     IntStream.range(0, outcomeCodes.length)
         .parallel()
@@ -96,6 +101,28 @@ public final class PaymentResults {
 
   long getFirstVerdictMicros(int payment) {
     return firstVerdictMicros[payment];
+  }
+
+  /** Returns whether a payment went to a paused gateway that had resumed by its first verdict. */
+  boolean isSentToPausedGateway(int payment) {
+    Long micros = lateSettlementMicrosByPayment.get(payment);
+    return micros != null && micros <= firstVerdictMicros[payment];
+  }
+
+  private void addSend(UploadSchedule schedule, UploadLog.Send send) {
+    int endUpload = schedule.getEndUpload(send.request());
+    for (int upload = schedule.getFirstUpload(send.request()); upload < endUpload; upload++) {
+      int payment = schedule.getPayment(upload);
+      if (history.plan().isExpiringPayment(payment)) {
+        long deadlineMicros =
+            allowanceDeadlineMicros[history.plan().payments().getAllowance(payment)];
+        long micros =
+            conditions.findEarliestLateSettlement(send.gateway(), deadlineMicros, send.micros());
+        if (micros != NEVER) {
+          lateSettlementMicrosByPayment.merge(payment, micros, Math::min);
+        }
+      }
+    }
   }
 
   private void addUpload(UploadLog log, int request, int upload) {

@@ -98,18 +98,20 @@ public record RunConditions(
   }
 
   /**
-   * A gateway that was paused at the deadline cannot tell when its unread packets arrived. A
-   * verdict that arrives before the pause ends is another gateway's.
+   * A gateway that was paused at the deadline cannot tell when its unread packets arrived. Returns
+   * the earliest time at which {@code gateway} can settle a late packet for that reason, or NEVER.
    */
-  boolean isSentDuringPause(long uploadDeadlineMicros, long sendMicros, long verdictMicros) {
-    return downtimes.stream()
-        .anyMatch(
-            downtime ->
-                downtime instanceof GatewayFault fault
-                    && fault.action() == Action.PAUSE
-                    && fault.startMicros() <= uploadDeadlineMicros + DEADLINE_TOLERANCE_MICROS
-                    && sendMicros <= fault.undoMicros() + DRAIN_TIME_MICROS
-                    && verdictMicros >= fault.undoMicros() - DRAIN_TIME_MICROS);
+  long findEarliestLateSettlement(int gateway, long uploadDeadlineMicros, long sendMicros) {
+    for (Downtime downtime : downtimes) {
+      if (downtime instanceof GatewayFault fault
+          && fault.gateway() == gateway
+          && fault.action() == Action.PAUSE
+          && fault.startMicros() <= uploadDeadlineMicros + DEADLINE_TOLERANCE_MICROS
+          && sendMicros <= fault.undoMicros() + DRAIN_TIME_MICROS) {
+        return fault.undoMicros() - DRAIN_TIME_MICROS;
+      }
+    }
+    return NEVER;
   }
 
   private static boolean isOutage(Downtime downtime, IntPredicate isShardInvolved) {

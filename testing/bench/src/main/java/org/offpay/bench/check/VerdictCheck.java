@@ -147,9 +147,7 @@ final class VerdictCheck {
     if (sendMicros <= deadlineMicros + DEADLINE_TOLERANCE_MICROS) {
       return true;
     }
-    boolean isExempted =
-        model.conditions.isSentDuringPause(
-            deadlineMicros, sendMicros, results.getFirstVerdictMicros(payment));
+    boolean isExempted = results.isSentToPausedGateway(payment);
     if (isExempted) {
       violations.countExemption(Exemption.GATEWAY_PAUSE);
     }

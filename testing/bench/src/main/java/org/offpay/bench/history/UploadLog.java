@@ -4,8 +4,11 @@ import static org.offpay.bench.history.HistoryClock.NEVER;
 
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 import org.offpay.bench.plan.UploadSchedule;
 
@@ -19,6 +22,9 @@ public final class UploadLog {
     void visitUpload(int request, int upload);
   }
 
+  /** The start of the first attempt or datagram of {@code request} to {@code gateway}. */
+  public record Send(int request, int gateway, long micros) {}
+
   private final UploadSchedule schedule;
   private final VerdictStore firstVerdicts;
   private final long[] startMicros;
@@ -29,6 +35,7 @@ public final class UploadLog {
   private final short[] gateways;
   private final boolean[] isAnswered;
   private final Map<Integer, byte[]> divergentVerdicts = new ConcurrentHashMap<>();
+  private final Queue<Send> sends = new ConcurrentLinkedQueue<>();
 
   UploadLog(UploadSchedule schedule, VerdictStore firstVerdicts) {
     this.schedule = schedule;
@@ -49,6 +56,15 @@ public final class UploadLog {
 
   public void recordStart(int request, long micros) {
     startMicros[request] = micros;
+  }
+
+  /** Needed only for a request that has a payment under an expiring allowance. */
+  public void recordSend(int request, int gateway, long micros) {
+    sends.add(new Send(request, gateway, micros));
+  }
+
+  public List<Send> listSends() {
+    return List.copyOf(sends);
   }
 
   /** Records an attempt whose packets {@code gateway} must settle even if no client returns. */

@@ -30,6 +30,7 @@ public final class UploadOperation implements SyncOperation {
   private final UploadSchedule schedule;
   private final int request;
   private final IntArrayList unansweredUploads;
+  private final IntArrayList recordedGateways = new IntArrayList();
 
   UploadOperation(History history, UploadLog log, int request) {
     this.history = history;
@@ -85,6 +86,23 @@ public final class UploadOperation implements SyncOperation {
             .mapToObj(history.packets()::getPacket)
             .toList();
     return new SyncRequest(packets, tokenCount, null, null);
+  }
+
+  @Override
+  public void handleSend(int gateway) {
+    if (!recordedGateways.contains(gateway) && hasExpiringPayment()) {
+      recordedGateways.add(gateway);
+      log.recordSend(request, gateway, HistoryClock.getMicros());
+    }
+  }
+
+  private boolean hasExpiringPayment() {
+    for (int index = 0; index < unansweredUploads.size(); index++) {
+      if (history.plan().isExpiringPayment(schedule.getPayment(unansweredUploads.getInt(index)))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

@@ -48,6 +48,12 @@ public record Plan(
   }
 
   /** Returns the wallet index of the payer of an intact payment. */
+  /** Returns whether {@code payment} is intact and its allowance expires during the run. */
+  public boolean isExpiringPayment(int payment) {
+    return payments.getKind(payment).isIntact()
+        && allowances.isExpiring(payments.getAllowance(payment));
+  }
+
   public int getPayer(int payment) {
     return allowances.getWallet(payments.getAllowance(payment));
   }

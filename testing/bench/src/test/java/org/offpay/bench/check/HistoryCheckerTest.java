@@ -188,14 +188,15 @@ class HistoryCheckerTest {
   /** The upload deadline is at second 5, and payments settle until second 8. */
   @ParameterizedTest
   @CsvSource({
-    "PAUSE, 4000, 7500, true",
-    "KILL, 4000, 7500, false",
-    "PAUSE, 7100, 7500, false",
-    "PAUSE, 4000, 6500, false",
-    "PAUSE, 4000, 12000, false",
+    "0, PAUSE, 4000, 7500, true",
+    "1, PAUSE, 4000, 7500, false",
+    "0, KILL, 4000, 7500, false",
+    "0, PAUSE, 7100, 7500, false",
+    "0, PAUSE, 4000, 6500, false",
+    "0, PAUSE, 4000, 12000, false",
   })
   void checkHistory_lateSettlement_passesOnlyIfAResumedGatewayCanHaveReadIt(
-      Action action, long startMillis, long endMillis, boolean isExempted) {
+      int gateway, Action action, long startMillis, long endMillis, boolean isExempted) {
     SimulatedRun run =
         new SimulatedRun(WORKLOAD) {
           @Override
@@ -207,7 +208,8 @@ class HistoryCheckerTest {
 
     ViolationCollector violations =
         run.checkHistory(
-            new GatewayFault(0, action, START_MICROS + startMillis * 1000, endMicros, endMicros));
+            new GatewayFault(
+                gateway, action, START_MICROS + startMillis * 1000, endMicros, endMicros));
 
     if (isExempted) {
       assertExempted(violations, "gateway_pause");
