@@ -10,4 +10,4 @@
 
 **Test.** `AddressResolverTest`, which fails without the fallback. The reproduction failed before and passes now.
 
-**Cost.** A connection still waits for the lookup to fail. A process that starts during the outage has no earlier result, and needs DNS.
+**Cost.** A connection still waited for the lookup to fail, [until a later fix](bug-dns_timeouts_delay_reconnection.md). A process that starts during the outage has no earlier result, and needs DNS.

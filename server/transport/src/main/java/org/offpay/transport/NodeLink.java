@@ -74,6 +74,7 @@ public final class NodeLink implements AutoCloseable {
   private @Nullable RpcException lastFailure;
   private long lastFailureNanos;
   private long nextCallId;
+  private OptionalLong unansweredPingId = OptionalLong.empty();
   private int unansweredTickCount;
   private OptionalLong unreportedRoundTripMillis = OptionalLong.empty();
   private volatile boolean isConnected;
@@ -123,6 +124,32 @@ public final class NodeLink implements AutoCloseable {
       unansweredTickCount = Math.max(1, unansweredTickCount);
       scheduleTick();
     }
+  }
+
+  /**
+   * Runs {@code action} if a ping takes longer than an idle node may be silent, although the node
+   * is responsive. Data is then queued on the network, because a busy node still answers pings.
+   * Call it on the event loop.
+   */
+  void checkCongestion(Runnable action) {
+    Connection current = connection;
+    if (current == null || !isResponsive() || unansweredPingId.isPresent()) {
+      return;
+    }
+    unansweredPingId = OptionalLong.of(System.nanoTime());
+    current.writeFrame(Connection.PING, 0, unansweredPingId.getAsLong(), Unpooled.EMPTY_BUFFER);
+    OptionalLong pingId = unansweredPingId;
+    Scheduler.of(eventLoop)
+        .scheduleTask(
+            () -> {
+              if (unansweredPingId.equals(pingId)) {
+                unansweredPingId = OptionalLong.empty();
+                if (isResponsive()) {
+                  action.run();
+                }
+              }
+            },
+            UNRESPONSIVE_AFTER_TICKS * TICK_NANOS);
   }
 
   /** Times a round trip and reports the previous one to the node, each second until the close. */
@@ -355,7 +382,9 @@ public final class NodeLink implements AutoCloseable {
           removeCall(callId).ifPresent(response -> response.completeExceptionally(error));
         }
         case PONG -> {
-          if (callId != 0) {
+          if (unansweredPingId.equals(OptionalLong.of(callId))) {
+            unansweredPingId = OptionalLong.empty();
+          } else if (callId != 0) {
             unreportedRoundTripMillis =
                 OptionalLong.of(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - callId));
           }

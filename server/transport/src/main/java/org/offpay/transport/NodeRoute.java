@@ -9,15 +9,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The direct link to a node and, while that is down, links through the nodes that share a shard
- * with it. A call uses a relay only once the node has answered through it, so calls to a stopped
- * node still fail at once. Thread-safe.
+ * The direct link to a node and, while that is down or congested, links through the nodes that
+ * share a shard with it. A call uses a relay only once the node has answered through it, so calls
+ * to a stopped node still fail at once. Thread-safe.
  */
 final class NodeRoute {
   private static final Logger logger = LoggerFactory.getLogger(NodeRoute.class);
   static final long PROBE_INTERVAL_MILLIS = 500;
   private static final long POLL_INTERVAL_MILLIS = 20;
   private static final int MAX_POLL_COUNT = 75;
+  private static final long CONGESTION_LIFETIME_MILLIS = 60_000;
 
   private final int nodeId;
   private final NodeLink direct;
@@ -26,6 +27,7 @@ final class NodeRoute {
 
   // Written on the event loop.
   private volatile List<NodeLink> relayedLinks = List.of();
+  private volatile boolean isDirectCongested;
   private boolean isRelayed;
   private boolean isClosed;
 
@@ -46,7 +48,7 @@ final class NodeRoute {
     response.whenComplete(
         (unused, error) -> {
           if (error != null) {
-            scheduler.execute(this::openRelayedLinks);
+            scheduler.execute(() -> handleFailure(error));
           }
         });
     return response;
@@ -74,8 +76,28 @@ final class NodeRoute {
         });
   }
 
+  private void handleFailure(Throwable error) {
+    if (error instanceof RpcException failure
+        && failure.getReason() == RpcException.Reason.TIMEOUT
+        && !isDirectCongested) {
+      direct.checkCongestion(this::avoidDirectLink);
+    }
+    openRelayedLinks();
+  }
+
+  /** An idle link shows no congestion, so only calls can test it again. */
+  private void avoidDirectLink() {
+    isDirectCongested = true;
+    scheduleTask(() -> isDirectCongested = false, CONGESTION_LIFETIME_MILLIS);
+    openRelayedLinks();
+  }
+
+  private boolean isDirectUsable() {
+    return direct.isResponsive() && !isDirectCongested;
+  }
+
   private NodeLink selectLink() {
-    return direct.isResponsive()
+    return isDirectUsable()
         ? direct
         : relayedLinks.stream().filter(NodeLink::isResponsive).findFirst().orElse(direct);
   }
@@ -92,7 +114,7 @@ final class NodeRoute {
   }
 
   private void openRelayedLinks() {
-    if (relayedLinks.isEmpty() && !direct.isResponsive() && !isClosed) {
+    if (relayedLinks.isEmpty() && !isDirectUsable() && !isClosed) {
       relayedLinks = relayedLinkFactory.get();
       if (!relayedLinks.isEmpty()) {
         relayedLinks.forEach(NodeLink::probeNode);
@@ -105,14 +127,14 @@ final class NodeRoute {
   private void checkLinks() {
     setRelayed(selectLink() != direct);
     boolean isFinished =
-        direct.isResponsive()
+        isDirectUsable()
             ? relayedLinks.stream().allMatch(NodeLink::isIdle)
             : relayedLinks.stream().noneMatch(NodeLink::hasConnection);
     if (isFinished) {
       closeRelayedLinks();
       return;
     }
-    if (!direct.isResponsive()) {
+    if (!isDirectUsable()) {
       direct.probeNode();
       relayedLinks.forEach(NodeLink::probeNode);
     }

@@ -59,10 +59,9 @@ public final class Transport implements AutoCloseable {
   private final EventLoopGroup eventLoops;
   final EventLoopGroup serverEventLoops;
   private final ChannelGroup channels;
-  private final AddressResolver resolver = new AddressResolver(Address::resolve);
   private final Set<Connection> clientConnections = ConcurrentHashMap.newKeySet();
 
-  /** Name resolution and file reads: at most one task per link and one reload at a time. */
+  /** Name resolution and file reads: at most one task per link and per address, and one reload. */
   final ThreadPoolExecutor blockingExecutor =
       new ThreadPoolExecutor(
           0,
@@ -72,6 +71,8 @@ public final class Transport implements AutoCloseable {
           new SynchronousQueue<>(),
           new DefaultThreadFactory("rpc-blocking", true),
           new ThreadPoolExecutor.DiscardPolicy());
+
+  private final AddressResolver resolver = new AddressResolver(Address::resolve, blockingExecutor);
 
   /** Uses one I/O thread of each kind for every 8 processors, at least 1 and at most 4. */
   public Transport(TlsCredentials credentials) {

@@ -109,6 +109,24 @@ class RelayTest {
     }
   }
 
+  /** The direct link needs over 100 s for the request, and reports progress throughout. */
+  @Test
+  void call_directLinkTooSlowForTheRequest_usesARelay() throws IOException {
+    enableRelay(1, Map.of());
+    SlowProxy proxy = network.closeAfterTest(new SlowProxy(servers.get(0).getAddress()));
+    NodeLinks slowLinks =
+        network.closeAfterTest(
+            new NodeLinks(clientTransport, topology, Map.of(0, proxy.getAddress())));
+    waitUntil(() -> isAnswered(slowLinks.call(0, Service.STATUS, new byte[0], TIMEOUT_MILLIS)));
+    proxy.limitRequests();
+
+    waitUntil(() -> isAnswered(slowLinks.call(0, Service.SHARD, new byte[512 << 10], 1000)));
+  }
+
+  private static boolean isAnswered(CompletableFuture<byte[]> response) {
+    return awaitResult(response.handle((unused, error) -> error == null));
+  }
+
   @Test
   void awaitRoute_relayConnectsToAnotherNode_findsNone() {
     enableRelay(1, Map.of(0, servers.get(2).getAddress()));
