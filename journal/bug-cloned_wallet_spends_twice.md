@@ -20,7 +20,7 @@ honest move until the upload deadline, and would not stop a clone, which copies 
 
 The last row closes `declined_payment_hides_whole_restore`, which a model found while checking this proof. With one declined payment in the backup, the bank's count and sum were no larger than
 the store's. Both wallets listed the forgotten purchase from the statement, and still reused its serial. We had believed that this needs the bank's highest serial in a new sync message, but a wallet with a declined
-payment reads the statement in every synchronization anyway. The Java wallet now also reads it before a load or an unload, which sign payments. If a shard is down, these go on without it.
+payment reads the statement in every synchronization anyway. The Java wallet now also reads it before a load or an unload, which sign payments.
 
 An independent model, testing that row, found four more cases in which the bank could have told the wallet:
 
@@ -31,14 +31,20 @@ An independent model, testing that row, found four more cases in which the bank 
 - `copy_unloads_excess_after_release`, a regression of [the resumed load's repair](bug-resumed_load_takes_spent_remainder.md): the usage of a released allowance was not compared, and a proven copy could still spend the
   resumed load. The bank's proof now has the effect of a counter that is ahead, on every allowance and on an unanswered load.
 
-One combination is still missed: a declined payment offsets the count of an allowance that is released before the restored store first asks, while a load is unanswered.
+That left two cases, which we had first counted as clones although the bank could tell:
+
+- `declined_payment_hides_restore_after_release`: a declined payment offset the sums of an allowance that was released before the restored store first asked. The statement's serial then had nothing to be compared with.
+  The store finished its unanswered load and unloaded with a serial that the original had used, so a seller lost an accepted payment. Both wallets now keep such an allowance's next serial until they have read the statement.
+- `restored_store_signs_in_outage`: while any shard was down, a load or unload went on without the statement. Now an unload fails, a new load merges nothing, and an unanswered merge waits.
 
 For the sellers, the bank keeps [each proof](bug-ninth_fraud_leaves_no_proof.md), puts the allowance on the deny list, and can compensate them.
 
 **Test.** The expected failure `cloned_wallet_spends_twice` in `tools/known-issues`. `UnloadingTest.onlineCall_restoredWithItsCounterAndADeclinedPayment_*` and
 `synchronizeWallet_restoredWithItsCounterAndADeclinedPayment_*` in `restored-database.test.js` failed without the last row. `RestoredStoreTest` and the rest of
-`restored-database.test.js` failed without the four repairs.
+`restored-database.test.js` failed without the four repairs, and their cases `*_declineOffsetsAPaymentOfAReleasedAllowance_*` and `*AndUnavailableStatement_*` without the last two.
+`WebWalletUnitTestsTest` runs the JavaScript ones in Chromium.
 
 **Cost.** While a declined payment can still settle, a Java wallet's load or unload makes one more request. If any shard is down, it lasts for one timeout of the gateway. At first it was retried, and
-a load took 16 s, or 15 s with a retry timeout of 1 s (`declined_payment_blocks_load_in_outage`, from the same model; it has only that model's script, and no test in CI).
+a load took 16 s, or 15 s with a retry timeout of 1 s (`declined_payment_blocks_load_in_outage`, from the same model; `RestoredStoreTest` now counts the requests).
+During such an outage, that wallet cannot unload, and a load leaves it with two allowances. A released allowance's row is new in both stores, and needs no migration.
 Pending payments add an upload to it. A Java carrier's synchronization reads the status twice if it carries a packet that has the drop day of one of its allowances, and no ticket of its book's key.

@@ -50,6 +50,11 @@ export interface Settings {
     isCursorComplete?: boolean;
     /** The bank's version of the statement, once its last page is stored. */
     statementVersion?: string;
+    /**
+     * By id, the first unused serial of each allowance that was spendable when it was released with
+     * a payment that has not settled. Kept until the statement is read.
+     */
+    releasedSerials?: Record<string, number>;
     /** By device id. The wallet's primary key has no name. */
     deviceNames?: Record<string, string | undefined>;
   };

@@ -20,6 +20,17 @@ import {
   startMarket,
 } from "./simulation.js";
 
+/**
+ * @param {Store} payer
+ * @param {Store} payee
+ */
+async function runDeclinedSale(payer, payee) {
+  const request = await requestPayment(payee, 100);
+  const { reply } = await payRequest(payer, request);
+  await cancelRequest(payee, request.requestId);
+  await confirmPayment(payer, (await acceptPayment(payee, requireValue(reply))).acknowledgement);
+}
+
 test("synchronizeWallet_restoredMergeWhoseAllowanceHasPaid_doesNotUnloadTheReplacedOne", async () => {
   const { simulation, payer, payee } = await startMarket();
   simulation.network = LOST_WRITE_ANSWERS;
@@ -72,10 +83,7 @@ test("synchronizeWallet_restoresOfDatabaseAndBankLoseAPayment_showsTheBanksEscro
 
 test("synchronizeWallet_restoredWithItsCounterAndADeclinedPayment_stopsSpending", async () => {
   const { payer, payee } = await startMarket();
-  const request = await requestPayment(payee, 100);
-  const { reply } = await payRequest(payer, request);
-  await cancelRequest(payee, request.requestId);
-  await confirmPayment(payer, (await acceptPayment(payee, requireValue(reply))).acknowledgement);
+  await runDeclinedSale(payer, payee);
   const allowance = requireValue((await payer.database.getAll("allowances"))[0]);
   const { paymentId } = await payRequest(payer, await requestPayment(payee, 40));
   await synchronizeWallet(payer);
@@ -137,10 +145,7 @@ test("synchronizeWallet_statusPrecedesItsOwnForgottenPacket_stopsSpending", asyn
 
 test("unloadAllowances_forgottenPaymentOnALaterPage_signsNothing", async () => {
   const { payer, payee } = await startMarket();
-  const request = await requestPayment(payee, 100);
-  const { reply } = await payRequest(payer, request);
-  await cancelRequest(payee, request.requestId);
-  await confirmPayment(payer, (await acceptPayment(payee, requireValue(reply))).acknowledgement);
+  await runDeclinedSale(payer, payee);
   for (let count = 0; count < 9; count++) await runSale(payer, payee, 1);
   await synchronizeWallet(payee);
   const account = await payer.requireSetting("account");
@@ -194,4 +199,61 @@ test("synchronizeWallet_restoreLosesADeclinedPaymentAndItsRefund_repeatsNoRefund
   await synchronizeWallet(payee);
 
   assert.ok(!targets.some((target) => target.endsWith("/refunds")));
+});
+
+test("synchronizeWallet_declineOffsetsAPaymentOfAReleasedAllowance_neitherSignsNorSpends", async () => {
+  const { simulation, payer, payee } = await startMarket();
+  await runDeclinedSale(payer, payee);
+  simulation.ledger.advanceTime(20 * HOUR_MILLIS);
+  simulation.network = LOST_WRITE_ANSWERS;
+  await assert.rejects(loadMoney(payer, 500));
+  simulation.network = RELIABLE_NETWORK;
+  const account = await payer.requireSetting("account");
+  const replaced = requireValue((await payer.database.getAll("allowances"))[0]);
+  const declined = requireValue((await payer.database.getAll("payments"))[0]);
+  // The unload of the replaced allowance is the forgotten payment.
+  await synchronizeWallet(payer);
+  await runSale(payer, payee, 40);
+  simulation.ledger.advanceTime(174 * HOUR_MILLIS);
+
+  (await payer.database.getAll("allowances")).forEach(deleteCounter);
+  await payer.commitChanges({ account }, (transaction) => [
+    transaction.objectStore("allowances").clear(),
+    transaction.objectStore("payments").clear(),
+    transaction.objectStore("allowances").put(replaced),
+    transaction.objectStore("payments").put(declined),
+  ]);
+  writeCounter(replaced);
+  await synchronizeWallet(payer);
+
+  assert.equal(await payer.database.count("payments"), 1);
+  assert.ok((await payer.database.getAll("allowances")).every((record) => !record.isSpendable));
+});
+
+test("synchronizeWallet_declineAndUnavailableStatement_loadsAndSignsNothing", async () => {
+  const { simulation, payer, payee } = await startMarket();
+  await runDeclinedSale(payer, payee);
+  simulation.gateway.unavailablePart = "statement";
+
+  await assert.rejects(loadMoney(payer, 500), /unavailable/);
+
+  assert.equal(await getSpendableAmount(payer), 1400);
+  await assert.rejects(unloadAllowances(payer), /unavailable/);
+  assert.equal(await payer.database.count("payments"), 1);
+});
+
+test("synchronizeWallet_sentMergeAndUnavailableStatement_waitsForIt", async () => {
+  const { simulation, payer, payee } = await startMarket();
+  await runDeclinedSale(payer, payee);
+  simulation.network = LOST_WRITE_ANSWERS;
+  await assert.rejects(loadMoney(payer, 500));
+  simulation.network = RELIABLE_NETWORK;
+  simulation.gateway.unavailablePart = "statement";
+
+  await assert.rejects(synchronizeWallet(payer), /unavailable/);
+
+  assert.equal(await getSpendableAmount(payer), 900);
+  simulation.gateway.unavailablePart = undefined;
+  await synchronizeWallet(payer);
+  assert.equal(await getSpendableAmount(payer), 1400);
 });

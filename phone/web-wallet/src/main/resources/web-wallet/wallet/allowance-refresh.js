@@ -44,6 +44,13 @@ export async function storeAllowanceList(store, firstPage) {
     removed.forEach(deleteCounter);
     // Only the statement tells which payments of a released allowance have settled.
     const updated = { ...account, statementVersion: undefined };
+    for (const { allowance, usedSerialCount, isSpendable } of removed) {
+      if (!isSpendable || !(await hasUnsettledPayment(store, allowance.allowanceId))) continue;
+      updated.releasedSerials = {
+        ...updated.releasedSerials,
+        [allowance.allowanceId]: allowance.firstSerial + usedSerialCount,
+      };
+    }
     const isCopy = removed.some(
       ({ allowance, usedSerialCount, isSpendable }) =>
         isSpendable && (decidedCounts.get(allowance.allowanceId) ?? 0) > usedSerialCount,
@@ -105,6 +112,17 @@ export function storeUsages(store, usages) {
 export function guardSentLoad(account) {
   const { load } = account;
   return load?.state === "sent" ? { ...account, load: { ...load, isDatabaseCopy: true } } : account;
+}
+
+/**
+ * In the bank's sums, such a payment can hide a forgotten one.
+ * @param {Store} store
+ * @param {string} allowanceId
+ */
+async function hasUnsettledPayment({ database }, allowanceId) {
+  const range = IDBKeyRange.bound([allowanceId, -Infinity], [allowanceId, Infinity]);
+  const records = await database.getAllFromIndex("payments", "serial", range);
+  return records.some(({ state }) => state !== "settled");
 }
 
 /**

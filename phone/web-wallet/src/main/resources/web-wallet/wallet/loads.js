@@ -19,7 +19,6 @@ import { WalletError } from "./wallet-error.js";
 
 /** @import * as api from "../../../types/api.js" */
 /** @import { Load } from "../../../types/schema.js" */
-/** @import { SyncBalance } from "../protocol/sync.js" */
 /** @import { SyncSession } from "./sync-session.js" */
 /** @import { Store } from "./store.js" */
 
@@ -75,7 +74,7 @@ export function discardLoad(store, expectedState) {
  */
 export async function finishLoad(store, session) {
   const isResumed = (await store.requireSetting("account")).load?.state === "sent";
-  await prepareLoad(store, session.requireFunds(), "queued");
+  await prepareLoad(store, session, "queued");
   if (!(await sendLoad(store, session))) return;
   // A copy of this database may have received the same answer earlier, and used the allowance.
   await (isResumed ? session.exchangeMessages() : session.uploadNewPackets());
@@ -93,6 +92,8 @@ async function sendLoad(store, session) {
   await session.uploadNewPackets();
   // The balance may not cover the ceiling until the unloads have settled.
   if ((await listPendingUnloads(store)).length > 0) return false;
+  // The answer makes the wallet unload the merged allowances.
+  if (load.mergedIds.length > 0 && (await session.mayLackPayments())) return false;
   const isInBalance = session.requireFunds().requestSequence >= load.requestSequence;
   const { amount, ceiling, requestSequence } = load;
   try {
@@ -110,7 +111,7 @@ async function sendLoad(store, session) {
     const { code = "" } = error.problem;
     if (load.mergedIds.length > 0 && FUNDING_ERROR_CODES.includes(code)) {
       await session.exchangeMessages();
-      await prepareLoad(store, session.requireFunds(), "sent");
+      await prepareLoad(store, session, "sent");
       return sendLoad(store, session);
     }
     const unloadText = load.hasUnloaded ? " The money on this phone is back in your balance." : "";
@@ -130,10 +131,11 @@ async function sendLoad(store, session) {
  * remainders of the usable ones. Those stay spendable until it arrives, unless the bank has refused
  * the sent load for want of their escrow.
  * @param {Store} store
- * @param {SyncBalance} funds
+ * @param {SyncSession} session
  * @param {"queued" | "sent"} expectedState
  */
-async function prepareLoad(store, funds, expectedState) {
+async function prepareLoad(store, session, expectedState) {
+  const funds = session.requireFunds();
   await store.runExclusive(async () => {
     const context = await store.readContext();
     const { account, bank, nowMillis } = context;
@@ -154,6 +156,7 @@ async function prepareLoad(store, funds, expectedState) {
     const total = amount + sumUnspentAmounts(candidates);
     // If the funds cover the total, a refusal had a cause that unloading would not remove.
     const canMerge =
+      !(await session.mayLackPayments()) &&
       amount <= availableAmount &&
       total <= bank.maxCeiling &&
       (!wasRefused || total > availableAmount);

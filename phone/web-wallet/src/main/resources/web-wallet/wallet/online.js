@@ -52,7 +52,7 @@ export function unloadAllowances(store) {
   return runOnline(store, async () => {
     const session = new SyncSession(store);
     await session.exchangeMessages();
-    await session.readForgottenPayments();
+    if (await session.mayLackPayments()) await session.finishStatement();
     session.requireFunds();
     await store.runExclusive(async () => {
       const context = await store.readContext();

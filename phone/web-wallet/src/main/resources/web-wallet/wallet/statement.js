@@ -53,10 +53,12 @@ export async function getStatementVersion(store) {
 }
 
 /**
- * Looks for one that the phone does not upload, and that can still settle.
+ * Looks for one that the phone does not upload, and that may settle or have settled.
  * @param {Store} store
  */
-export async function hasPaymentWithoutOutcome({ database }) {
+export async function hasPaymentWithoutOutcome(store) {
+  const { database } = store;
+  if ((await store.getSetting("account"))?.releasedSerials) return true;
   const unreleasedIds = await database.getAllKeys("allowances");
   return [
     ...(await database.getAllFromIndex("payments", "state", "declined")),
@@ -136,7 +138,7 @@ async function fetchNamedPage(store, cursor, limit) {
  */
 async function applyPage(
   store,
-  { entries, next_cursor: statementCursor },
+  { entries, next_cursor: statementCursor, has_more: hasMore },
   statementVersion,
   deviceNames,
 ) {
@@ -172,8 +174,10 @@ async function applyPage(
     });
     records.set(record.paymentId, await applyRefunds(store, record, refunds));
   }
-  const outdated = await listOutdatedAllowances(store, entries);
-  const settings = { account: outdated.length > 0 ? guardSentLoad(account) : account };
+  const isCopy = await hasUnusedSerial(store, entries, stored.releasedSerials);
+  const outdated = isCopy ? await store.database.getAll("allowances") : [];
+  if (!hasMore) delete account.releasedSerials;
+  const settings = { account: isCopy ? guardSentLoad(account) : account };
   await store.commitChanges(settings, (transaction) => [
     ...outdated.map((record) =>
       transaction.objectStore("allowances").put({ ...record, isSpendable: false }),
@@ -184,26 +188,23 @@ async function applyPage(
 }
 
 /**
- * Returns all allowances if `entries` have a serial of one that this database has not used. The status
- * shows only sums, in which a declined payment can hide a forgotten one.
+ * Returns whether `entries` have a serial of an own allowance that this database has not used. The
+ * status shows only sums, in which a declined payment can hide a forgotten one.
  * @param {Store} store
  * @param {StatementEntry[]} entries
+ * @param {Record<string, number>} [releasedSerials]
  */
-async function listOutdatedAllowances(store, entries) {
-  const payments = entries.flatMap(({ signed_payment }) =>
-    signed_payment ? [decodeValue(PAYMENT, decodeHex(signed_payment))] : [],
-  );
-  const held = await store.database.getAll("allowances");
-  const isCopy = held.some(
-    ({ allowance, usedSerialCount, isSpendable }) =>
-      isSpendable &&
-      payments.some(
-        ({ allowanceId, serial }) =>
-          allowanceId === allowance.allowanceId &&
-          serial >= allowance.firstSerial + usedSerialCount,
-      ),
-  );
-  return isCopy ? held : [];
+async function hasUnusedSerial(store, entries, releasedSerials) {
+  const unusedSerials = { ...releasedSerials };
+  for (const record of await store.database.getAll("allowances")) {
+    const { allowanceId, firstSerial } = record.allowance;
+    if (record.isSpendable) unusedSerials[allowanceId] = firstSerial + record.usedSerialCount;
+  }
+  return entries
+    .flatMap(({ signed_payment }) =>
+      signed_payment ? [decodeValue(PAYMENT, decodeHex(signed_payment))] : [],
+    )
+    .some(({ allowanceId, serial }) => serial >= (unusedSerials[allowanceId] ?? Infinity));
 }
 
 /**

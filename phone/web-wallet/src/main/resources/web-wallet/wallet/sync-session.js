@@ -98,8 +98,13 @@ export class SyncSession {
   }
 
   /** Beside a declined payment, only the statement shows that an unload would reuse a serial. */
+  async mayLackPayments() {
+    return this.#lacksStatement && (await hasPaymentWithoutOutcome(this.#store));
+  }
+
+  /** Reads the rest of the statement if `mayLackPayments`, as far as the bank answers. */
   async readForgottenPayments() {
-    if (!(await hasPaymentWithoutOutcome(this.#store))) return;
+    if (!(await this.mayLackPayments())) return;
     while (this.#lacksStatement && !this.#refusal) await this.exchangeMessages();
   }
 

@@ -202,8 +202,9 @@ public final class OnlineWallet {
     // First, because a resumed load signs unloads, and a revocation reopens settled ones.
     List<PaymentRecord> unloads = new ArrayList<>(uploader.listPendingUnloads());
     writes.resumeAfterStatus();
-    readForgottenPayments();
+    uploadPurchases();
     askBank(Goal.LOAD).requireAnswer();
+    readForgottenPayments();
     unloads.addAll(
         new RestoreGuard(device)
             .runSigningTransaction(
@@ -388,33 +389,55 @@ public final class OnlineWallet {
         .collect(toList());
   }
 
+  /** The result's {@code mayUnload} is false if the store may lack payments that the bank has. */
   private Balance readFunds() throws IOException {
-    readForgottenPayments();
-    return askBank(Goal.LOAD).requireBalance();
+    uploadPurchases();
+    Balance funds = askBank(Goal.LOAD).requireBalance();
+    try {
+      readForgottenPayments();
+      return funds;
+    } catch (IOException | ApiException e) {
+      if (writes.hasUnansweredMerge()) {
+        throw e;
+      }
+      // The statement needs every shard, and a load that merges nothing only the wallet's own.
+      return new Balance(
+          funds.wallet(),
+          funds.balance(),
+          funds.escrow(),
+          funds.lowerBound(),
+          funds.requestSequence(),
+          funds.bankTimeMillis(),
+          /* mayUnload= */ false);
+    }
   }
 
   /**
    * In the bank's sums, a payment that it has not decided can hide a forgotten one, whose serial an
-   * unload would reuse. So this uploads the pending ones, and reads the statement for the others.
+   * unload would reuse.
    */
-  private void readForgottenPayments() {
-    if (!device.hasSigningCounter()) {
-      return;
-    }
+  private void uploadPurchases() {
     try {
-      if (wallet.listPendingPayments().stream()
-          .anyMatch(record -> record.direction() == Direction.SENT)) {
+      if (device.hasSigningCounter()
+          && wallet.listPendingPayments().stream()
+              .anyMatch(record -> record.direction() == Direction.SENT)) {
         uploadPayments();
       }
-      if (device
-          .store()
-          .runTransaction(rows -> new StoredVersions(device, rows).hasPaymentWithoutOutcome())) {
-        WalletSync sync = new WalletSync(wallet, allowances, Goal.EVERYTHING);
-        sync.disableShardRetries();
-        sync.run(syncClient, List.of());
-      }
     } catch (IOException | ApiException ignored) {
-      // The statement needs every shard, and a load only the wallet's own.
+      // The next synchronization uploads them.
+    }
+  }
+
+  /** Beside a payment that the phone does not upload, only the statement shows a forgotten one. */
+  private void readForgottenPayments() throws IOException {
+    if (device.hasSigningCounter()
+        && device
+            .store()
+            .runTransaction(rows -> new StoredVersions(device, rows).hasPaymentWithoutOutcome())) {
+      WalletSync sync = new WalletSync(wallet, allowances, Goal.EVERYTHING);
+      sync.disableShardRetries();
+      sync.run(syncClient, List.of());
+      sync.requireAnswer();
     }
   }
 

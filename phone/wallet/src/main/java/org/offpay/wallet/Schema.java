@@ -72,6 +72,10 @@ final class Schema {
   static final WalletTable<AllowanceId, AllowanceRecord> ALLOWANCES =
       new WalletTable<>(
           16, AllowanceId::toBytes, AllowanceRecord::encode, AllowanceRecord::readFrom);
+  // Spendable when released, with a payment that has not settled. Kept until the statement is read.
+  static final WalletTable<AllowanceId, AllowanceRecord> RELEASED_ALLOWANCES =
+      new WalletTable<>(
+          30, AllowanceId::toBytes, AllowanceRecord::encode, AllowanceRecord::readFrom);
   static final WalletTable<RequestId, SentReply> UNACKNOWLEDGED_REPLIES =
       new WalletTable<>(17, RequestId::toBytes, SentReply::encode, SentReply::readFrom);
   static final WalletTable<RequestId, IssuedRequest> ISSUED_REQUESTS =

@@ -3,6 +3,7 @@ package org.offpay.wallet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.offpay.api.ApiException;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.history.EventType;
@@ -33,6 +34,11 @@ record StatementReconciler(Device device, StoreTransaction rows) {
       } else if (entry.type() == EventType.REFUND) {
         applyRefund(entry).ifPresent(changed::add);
       }
+    }
+    if (!page.hasMore()) {
+      Schema.RELEASED_ALLOWANCES
+          .scanAll(rows)
+          .forEach(record -> Schema.RELEASED_ALLOWANCES.delete(rows, record.getTerms().id()));
     }
     Schema.STATEMENT_CURSOR.put(rows, page.nextCursor());
     return changed;
@@ -65,10 +71,15 @@ record StatementReconciler(Device device, StoreTransaction rows) {
 
   /** The status shows only sums, in which a declined payment can hide a forgotten one. */
   private void stopSpendingIfSerialIsUnused(Payment payment) {
-    Schema.ALLOWANCES
-        .find(rows, payment.allowanceId())
-        .filter(record -> record.spendable() && payment.serial() >= record.getNextSerial())
-        .ifPresent(record -> RestoreGuard.stopSpending(rows));
+    if (Stream.of(Schema.ALLOWANCES, Schema.RELEASED_ALLOWANCES)
+        .anyMatch(
+            table ->
+                table
+                    .find(rows, payment.allowanceId())
+                    .filter(held -> held.spendable() && payment.serial() >= held.getNextSerial())
+                    .isPresent())) {
+      RestoreGuard.stopSpending(rows);
+    }
   }
 
   /** A store that was restored or reset lacks some of what its key has signed or requested. */

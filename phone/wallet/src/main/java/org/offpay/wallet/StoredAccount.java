@@ -246,10 +246,24 @@ record StoredAccount(Device device, StoreTransaction rows) {
 
   /** No more of its payments can settle, so the statement is due once. */
   private void deleteReleasedAllowance(AllowanceId id) {
-    if (Schema.ALLOWANCES.find(rows, id).isPresent()) {
+    Optional<AllowanceRecord> stored = Schema.ALLOWANCES.find(rows, id);
+    if (stored.isPresent()) {
+      if (stored.get().spendable() && hasUnsettledPayment(id)) {
+        Schema.RELEASED_ALLOWANCES.put(rows, id, stored.get());
+      }
       Schema.ALLOWANCES.delete(rows, id);
       Schema.STATEMENT_VERSION.delete(rows);
     }
+  }
+
+  /** In the bank's sums, such a payment can hide a forgotten one. */
+  private boolean hasUnsettledPayment(AllowanceId id) {
+    return Schema.PAYMENTS
+        .scanAll(rows)
+        .anyMatch(
+            record ->
+                record.state() != PaymentState.SETTLED
+                    && record.getPayment().allowanceId().equals(id));
   }
 
   private void putAllowance(AllowanceRecord record) {

@@ -111,8 +111,11 @@ record StoredVersions(Device device, StoreTransaction rows) {
         : WalletVersions.UNKNOWN;
   }
 
-  /** Looks for one that the phone does not upload, and that can still settle. */
+  /** Looks for one that the phone does not upload, and that may settle or have settled. */
   boolean hasPaymentWithoutOutcome() {
+    if (!Schema.RELEASED_ALLOWANCES.isEmpty(rows)) {
+      return true;
+    }
     Set<PaymentState> states = Set.of(PaymentState.DECLINED, PaymentState.UNRESOLVED);
     if (states.stream().noneMatch(state -> Schema.SENT_TOTALS.find(rows, state).isPresent())) {
       return false;

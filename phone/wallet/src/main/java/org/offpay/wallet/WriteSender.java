@@ -94,6 +94,16 @@ record WriteSender(
     resumeUnansweredWrite();
   }
 
+  /** Returns whether the answer to the unanswered write would make the wallet sign unloads. */
+  boolean hasUnansweredMerge() {
+    return findUnansweredWrite()
+        .filter(
+            write ->
+                write.operation() instanceof BankWrite.IssueAllowance load
+                    && !load.replacedIds().isEmpty())
+        .isPresent();
+  }
+
   SyncResult.ResumedWrite resumeUnansweredWrite() throws IOException {
     Optional<BankWrite> unanswered = findUnansweredWrite();
     if (!unanswered.isPresent()) {

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.offpay.protocol.Verdict;
+import org.offpay.protocol.peer.AcceptanceStatus;
 import org.offpay.wallet.store.MemoryWalletStore;
 
 /** A store that is restored together with its counter, so that only the bank can reveal it. */
@@ -37,9 +38,7 @@ class RestoredStoreTest {
       throws IOException {
     payer.loadAmount(600);
     bank.advanceTime(Duration.ofHours(20).toMillis());
-    bank.setDropsAnswers(true);
-    assertThatThrownBy(() -> payer.loadAmount(90)).isInstanceOf(IOException.class);
-    bank.setDropsAnswers(false);
+    loseLoadAnswer();
     TestPhone restored = copyPayer();
     payer.online.synchronize();
     payer.payAmount(payee, 100);
@@ -71,6 +70,69 @@ class RestoredStoreTest {
         });
 
     assertThat(restored.wallet.getSummary().computeSpendableAmount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"synchronize", "unload"})
+  void onlineCall_declineOffsetsAPaymentOfAReleasedAllowance_neitherSignsNorSpends(String call)
+      throws IOException {
+    loadAndPayDeclined();
+    bank.advanceTime(Duration.ofHours(20).toMillis());
+    loseLoadAnswer();
+    TestPhone restored = copyPayer();
+    // The unload of the replaced allowance is the forgotten payment.
+    payer.online.synchronize();
+    payer.payAmount(payee, 40);
+    bank.advanceTime(Duration.ofHours(174).toMillis());
+
+    if (call.equals("unload")) {
+      restored.online.unloadAllowances();
+    } else {
+      restored.online.synchronize();
+    }
+
+    payee.online.synchronize();
+    assertThat(bank.getBalanceChange(payee.wallet.getId())).isEqualTo(40);
+    assertThat(restored.wallet.getSummary().allowances()).noneMatch(AllowanceRecord::spendable);
+  }
+
+  @Test
+  void loadAllowance_declineAndUnavailableStatement_asksOnceAndSignsNothing() throws IOException {
+    loadAndPayDeclined();
+    bank.sync.isStatementUnavailable = true;
+
+    assertThat(payer.loadAmount(70).ceiling()).isEqualTo(70);
+
+    assertThat(bank.sync.refusedStatementCount).hasValue(1);
+    assertThat(payer.wallet.getSummary().computeSpendableAmount()).isEqualTo(120);
+    assertThatThrownBy(payer.online::unloadAllowances).hasMessageContaining("a shard is down");
+    assertThat(payer.wallet.listPayments(Long.MAX_VALUE, 9)).hasSize(1);
+  }
+
+  @Test
+  void loadAllowance_repeatedMergeAndUnavailableStatement_waitsForIt() throws IOException {
+    loadAndPayDeclined();
+    loseLoadAnswer();
+    bank.sync.isStatementUnavailable = true;
+
+    assertThatThrownBy(() -> payer.loadAmount(90)).hasMessageContaining("a shard is down");
+
+    assertThat(payer.wallet.getSummary().computeSpendableAmount()).isEqualTo(50);
+    bank.sync.isStatementUnavailable = false;
+    assertThat(payer.loadAmount(90).ceiling()).isEqualTo(140);
+  }
+
+  private void loadAndPayDeclined() throws IOException {
+    payer.loadAmount(150);
+    payee.wallet.setPayerLimit(50);
+    assertThat(payer.payAmount(payee, 100).getStatus())
+        .isEqualTo(AcceptanceStatus.PAYER_LIMIT_EXCEEDED);
+  }
+
+  private void loseLoadAnswer() {
+    bank.setDropsAnswers(true);
+    assertThatThrownBy(() -> payer.loadAmount(90)).isInstanceOf(IOException.class);
+    bank.setDropsAnswers(false);
   }
 
   private TestPhone copyPayer() {

@@ -6,8 +6,11 @@ import java.util.List;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import javax.crypto.Cipher;
+import org.offpay.api.ErrorCode;
+import org.offpay.api.Problem;
 import org.offpay.api.history.EventType;
 import org.offpay.api.history.StatementPage;
 import org.offpay.api.wallet.AllowancePage;
@@ -23,6 +26,7 @@ import org.offpay.protocol.crypto.AesGcm;
 import org.offpay.protocol.sync.DatagramToken;
 import org.offpay.protocol.sync.SyncBalance;
 import org.offpay.protocol.sync.SyncHoldings;
+import org.offpay.protocol.sync.SyncRefusal;
 import org.offpay.protocol.sync.SyncRequest;
 import org.offpay.protocol.sync.SyncResponse;
 import org.offpay.protocol.sync.SyncSection;
@@ -37,6 +41,11 @@ final class TestSyncEndpoint {
   final List<String> datagramTokens = new ArrayList<>();
 
   volatile long decisionDelayMillis;
+
+  /** Refuses each request for the statement, as a gateway does while any shard is down. */
+  volatile boolean isStatementUnavailable;
+
+  final AtomicInteger refusedStatementCount = new AtomicInteger();
 
   private final TestBank bank;
   private final Cipher cipher = AesGcm.createCipher();
@@ -64,21 +73,22 @@ final class TestSyncEndpoint {
     bank.advanceTime(decisionDelayMillis);
     List<UploadResult> results = bank.decidePackets(request.packets());
     TokenKeys keys = bank.createTokenKeys(bank.signer.keyId());
+    SyncUpdates updates =
+        request.holdings() == null
+            ? SyncUpdates.ofDenyListDate(
+                status == null ? null : bank.signDenyList().getIssuedAtMillis())
+            : readUpdates(request.holdings(), claims, status);
     return new SyncResponse(
         bank.getInfo().version(),
         0,
         results,
         Stream.generate(() -> keys.issueToken(random)).limit(request.tokenCount()).toList(),
-        null,
+        updates.problem() == null ? null : new SyncRefusal(SyncRefusal.Reason.UNAVAILABLE, 0),
         status,
         claims == null || claims.balanceRead() == SyncSection.BalanceRead.NONE
             ? null
             : readBalance(claims.wallet()),
-        request.holdings() == null
-            ? SyncUpdates.ofDenyListDate(
-                    status == null ? null : bank.signDenyList().getIssuedAtMillis())
-                .encode()
-            : readUpdates(request.holdings(), claims, status).encode());
+        updates.encode());
   }
 
   private SyncStatus readStatus(SyncSection.Claims claims) {
@@ -142,6 +152,12 @@ final class TestSyncEndpoint {
                 Long.parseLong("0" + holdings.statementCursor()),
                 holdings.statementLimit())
             : null;
+    Problem problem = null;
+    if (statement != null && isStatementUnavailable) {
+      refusedStatementCount.incrementAndGet();
+      problem = Problem.of(ErrorCode.UNAVAILABLE, "a shard is down");
+      statement = null;
+    }
     return new SyncUpdates(
         info,
         denyList,
@@ -149,6 +165,6 @@ final class TestSyncEndpoint {
         identity,
         allowances,
         statement,
-        null);
+        problem);
   }
 }
