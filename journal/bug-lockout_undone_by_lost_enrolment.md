@@ -14,4 +14,4 @@ The reproduction failed before and passes.
 **Cost.** Outside that period, one more request and a stored refusal for each lockout. A shard cannot tell a new API request from a repeated one, so its
 sender must skip versions itself, as the manual now says.
 
-**Open for the API** (`repeated_requests_override_new_api_writes`). A new request with the version that the bank has read looks like a lost one, so the caller must skip the lost versions.
+[A later fix](bug-repeated_requests_override_new_api_writes.md) covers the API too, so that its callers skip nothing.

@@ -12,4 +12,4 @@ The reproduction failed before and passes.
 
 **Cost.** 100 more writes to shard 0 for each such command.
 
-**Open for the API** (`repeated_requests_override_new_api_writes`). A new request with the version that the bank has read looks like a lost one, so the caller must skip the lost versions.
+[A later fix](bug-repeated_requests_override_new_api_writes.md) covers the API too, so that its callers skip nothing.

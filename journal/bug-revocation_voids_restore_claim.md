@@ -15,3 +15,5 @@ would let the thief list claims against every customer. So a payment under anoth
 before. It passes with the one step that a held write needs, `claims pay WRITE`.
 
 **Cost.** A review for each such payment. The key's thief can fill the list with claims against a wallet of their own.
+
+[A later fix](bug-held_claim_refused_before_registration.md) moved the check of the payer's key to the approval.

@@ -197,8 +197,11 @@ public final class BankCalls {
   }
 
   public static ApiCall<VersionedPolicy> updatePolicy(long expectedVersion, Policy policy) {
-    return CallBuilder.of(BankEndpoints.UPDATE_POLICY)
-        .build(new VersionedPolicy(expectedVersion, policy));
+    return updatePolicy(new VersionedPolicy(expectedVersion, policy));
+  }
+
+  public static ApiCall<VersionedPolicy> updatePolicy(VersionedPolicy update) {
+    return CallBuilder.of(BankEndpoints.UPDATE_POLICY).build(update);
   }
 
   public static ApiCall<Snapshot> takeSnapshot() {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.admin.ClusterAdmin;
 import org.offpay.admin.ClusterStatus;
 import org.offpay.api.Currency;
-import org.offpay.api.policy.Policy;
+import org.offpay.api.policy.StoredPolicy;
 import org.offpay.api.snapshot.AuditResult;
 import org.offpay.api.snapshot.LatestAudits;
 import org.offpay.cluster.config.Topology;
@@ -69,7 +69,7 @@ final class ClusterMonitor implements AutoCloseable {
   private final Deque<TrafficSample> samples = new ArrayDeque<>();
   private final ClusterAdmin admin;
   private final String clusterId;
-  private final DocumentWatcher<Policy> policy;
+  private final DocumentWatcher<StoredPolicy> policy;
   private final DocumentWatcher<LatestAudits> audits;
   private @Nullable TrafficCounters previousCounters;
   private volatile CompletableFuture<Poll> lastPoll;
@@ -78,7 +78,7 @@ final class ClusterMonitor implements AutoCloseable {
     this.admin = admin;
     clusterId = admin.getDirectory().readConfig().clusterId();
     ClusterDocuments documents = admin.getLedger().getDocuments();
-    policy = documents.watchDocument(Policies.DOCUMENT_TYPE, Policy.DEFAULT);
+    policy = documents.watchDocument(Policies.DOCUMENT_TYPE, StoredPolicy.createInitial(true));
     audits = documents.watchDocument(Audits.DOCUMENT_TYPE, LatestAudits.NONE);
     lastPoll = CompletableFuture.supplyAsync(this::pollCluster, poller);
     // The future carries a failure to the page, and keeps it from cancelling the schedule.

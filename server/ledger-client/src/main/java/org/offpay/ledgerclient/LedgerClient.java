@@ -24,6 +24,7 @@ import org.offpay.ledger.api.command.Debit;
 import org.offpay.ledger.api.command.ExcludeWalletId;
 import org.offpay.ledger.api.command.RegisterFormerWallet;
 import org.offpay.ledger.api.command.RegisterWallet;
+import org.offpay.ledger.api.query.CheckRegistration;
 import org.offpay.ledger.api.query.FindRegistration;
 import org.offpay.ledger.api.query.ReadRestoreStatus;
 import org.offpay.ledger.api.query.ReadShard;
@@ -186,8 +187,37 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   /** With {@code formerWallet}, registers as {@link RegisterFormerWallet} describes. */
-  @SuppressWarnings("NullAway") // javac 17 does not expose array annotations from class files.
   public CompletableFuture<RegisterWallet.Result> registerWallet(
+      String externalReference,
+      String displayName,
+      byte @Nullable [] publicKey,
+      @Nullable WalletId formerWallet) {
+    return prepareRegistration(externalReference, displayName, publicKey, formerWallet)
+        .thenCompose(
+            registration ->
+                executeRegistration(
+                    registration,
+                    formerWallet == null
+                        ? registration
+                        : new RegisterFormerWallet(registration, formerWallet)));
+  }
+
+  /** Gets the answer that {@code registerWallet} would get now, and changes nothing. */
+  public CompletableFuture<RegisterWallet.Result> checkRegistration(
+      String externalReference,
+      String displayName,
+      byte @Nullable [] publicKey,
+      @Nullable WalletId formerWallet) {
+    return prepareRegistration(externalReference, displayName, publicKey, formerWallet)
+        .thenCompose(
+            registration ->
+                callShard(
+                    getDirectoryShard(externalReference),
+                    new CheckRegistration(registration, formerWallet)));
+  }
+
+  @SuppressWarnings("NullAway") // javac 17 does not expose array annotations from class files.
+  private CompletableFuture<RegisterWallet> prepareRegistration(
       String externalReference,
       String displayName,
       byte @Nullable [] publicKey,
@@ -199,13 +229,10 @@ public final class LedgerClient implements AutoCloseable {
           RegisterWallet registration =
               new RegisterWallet(externalReference, homeShard, displayName, publicKey);
           return formerWallet == null
-              ? executeRegistration(registration, registration)
+              ? CompletableFuture.completedFuture(registration)
               : requireActiveShard(formerWallet)
                   .thenCompose(active -> requireRestoredShard(formerWallet))
-                  .thenCompose(
-                      unused ->
-                          executeRegistration(
-                              registration, new RegisterFormerWallet(registration, formerWallet)));
+                  .thenApply(unused -> registration);
         });
   }
 

@@ -19,6 +19,7 @@ import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.command.ExcludePayment;
 import org.offpay.ledger.api.command.FileClaim;
 import org.offpay.ledger.api.command.FileRestoreClaim;
+import org.offpay.ledger.api.command.HoldClaim;
 import org.offpay.protocol.OpenWriteType;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.Payment;
@@ -33,6 +34,7 @@ record ClaimFiling(
     ClaimRows claims,
     ShardClock clock,
     Wallets wallets,
+    WalletKeys keys,
     Allowances allowances,
     RestoreState restore,
     Settlement settlement,
@@ -64,7 +66,8 @@ record ClaimFiling(
 
   /**
    * Holds a claim whose evidence the thief of a revoked key could have signed. The payer's own
-   * signature still shows who is to pay, if the ledger knows its key.
+   * signature still shows who is to pay. The restore may have lost that key too, so the operator's
+   * approval checks it.
    */
   Claim holdClaim(FileClaim command) {
     Claim filed =
@@ -78,38 +81,54 @@ record ClaimFiling(
     AllowanceRow allowance = findAllowance(payment);
     if (allowance == null
         ? !isSkipped(payment) || payment.isUnload()
-        : !restore.precedesRestore(payment.serial()) || allowance.isDecided(payment.serial())) {
+        : !restore.precedesRestore(payment.serial())
+            || (allowance.isDecided(payment.serial()) && !isDisplaced(filed))) {
       throw createNotLost(payment);
-    }
-    if (known == null
-        && !Arrays.equals(
-            payment.payerKey().toBytes(),
-            allowance == null
-                ? wallets.getProfile(payment.payer()).publicKey()
-                : allowances.getTerms(allowance).payerKey())) {
-      throw createNotEligible(
-          filed,
-          "has evidence under a revoked key, and is not signed with its payer's current key");
     }
     OpenWrite write =
         OpenWrite.ofCommand(
             OpenWriteType.CLAIM,
             payment.payer(),
-            "revoked:" + filed.paymentId() + (filed.row().hasReceipt() ? ":receipt" : ""),
+            HoldClaim.REFERENCE_PREFIX
+                + filed.paymentId()
+                + (filed.row().hasReceipt() ? ":receipt" : ""),
             payment.amount(),
             command);
+    boolean hasPayerKey = hasPayerKey(payment);
+    if (!hasPayerKey
+        && (allowance != null || !openWrites.isDeferred(write, RefusalCode.PAYMENT_NOT_ELIGIBLE))) {
+      throw createNotEligible(
+          filed, "has evidence under a revoked key, and is not signed with a key of its payer");
+    }
     return openWrites.runAttempt(
         write,
         () -> {
           Reply.Refusal cause =
               new Reply.Refusal(
                   RefusalCode.PAYMENT_NOT_ELIGIBLE,
-                  "the payer has signed this payment to "
+                  (hasPayerKey ? "the payer" : "a key that was not registered at the time")
+                      + " has signed this payment to "
                       + payment.payee().wallet()
                       + ", but a revoked key has signed the bank's evidence for it");
           openWrites.holdWrite(write, cause);
           throw OpenWrites.createAnswer(cause);
         });
+  }
+
+  /** Returns whether the ledger itself shows that the key in {@code payment} is its payer's. */
+  boolean hasPayerKey(Payment payment) {
+    byte[] payerKey = payment.payerKey().toBytes();
+    AllowanceRow allowance = findAllowance(payment);
+    return allowance == null
+        ? wallets.contains(payment.payer()) && keys.wasPrimaryKey(payment.payer(), payerKey)
+        : Arrays.equals(payerKey, allowances.getTerms(allowance).payerKey());
+  }
+
+  /** Returns whether a claim on a decided serial has a receipt that the ledger has not honoured. */
+  private boolean isDisplaced(Claim claim) {
+    return claim.row().hasReceipt()
+        && !claim.payment().isUnload()
+        && !settlement.isSettled(claim.row().signedPayment());
   }
 
   /** The filing of a gateway of release 0.5.0, which sends no terms. */

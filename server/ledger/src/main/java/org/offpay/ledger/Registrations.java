@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.offpay.ledger.api.Cbor;
 import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.EntryFormat;
@@ -75,36 +76,48 @@ final class Registrations {
     return walletCount;
   }
 
-  /** With {@code requiresFormerWallet}, only a reserved id is assigned. */
+  /** Registers the wallet under the id that {@link #checkRegistration} selects. */
   RegisterWallet.Result register(
-      RegisterWallet command, int shardCount, boolean requiresFormerWallet) {
-    return registerOnce(
-        command,
-        shardCount,
-        () -> {
-          WalletId wallet = assignId(command);
-          if (requiresFormerWallet && !restore.isReserved(wallet)) {
-            throw new RefusalException(
-                RefusalCode.INVALID_ARGUMENT,
-                "the restore cannot tell which id external_reference "
-                    + command.externalReference()
-                    + " had, because of an 'add-shards'; send that id as former_wallet, or "
-                    + new WalletId(0)
-                    + " if the wallet is new");
-          }
-          return wallet;
-        });
+      RegisterWallet command,
+      int shardCount,
+      @Nullable WalletId formerWallet,
+      boolean requiresFormerWallet) {
+    RegisterWallet.Result result =
+        checkRegistration(command, shardCount, formerWallet, requiresFormerWallet);
+    if (result.repeated()) {
+      return result;
+    }
+    WalletId wallet = result.wallet();
+    rows.put(
+        Table.REGISTRATION.createKey(command.externalReference()),
+        Cbor.encode(new Registration(wallet, hashArguments(command))));
+    if (wallet.shard() == shard) {
+      putNewProfile(wallet, command);
+    } else {
+      rows.put(Table.ASSIGNED_ID.createKey(wallet.value()), Table.NO_VALUE);
+    }
+    return result;
   }
 
-  /** An exclusion of {@code formerWallet} does not apply: it is later than the lost assignment. */
-  RegisterWallet.Result registerFormerWallet(
-      RegisterWallet command, int shardCount, WalletId formerWallet) {
-    if (formerWallet.value() == 0) {
-      return register(command, shardCount, false);
+  /**
+   * Returns the answer to a registration, and writes nothing. An exclusion of {@code formerWallet}
+   * does not apply: it is later than the lost assignment.
+   *
+   * @param requiresFormerWallet whether only a reserved id is assigned without {@code formerWallet}
+   */
+  RegisterWallet.Result checkRegistration(
+      RegisterWallet command,
+      int shardCount,
+      @Nullable WalletId formerWallet,
+      boolean requiresFormerWallet) {
+    if (formerWallet == null || formerWallet.value() == 0) {
+      return selectId(
+          command,
+          shardCount,
+          () -> assignKnownId(command, requiresFormerWallet && formerWallet == null));
     }
     RegisterWallet.Result result =
-        registerOnce(
-            command, shardCount, () -> checkFormerWallet(command, shardCount, formerWallet));
+        selectId(command, shardCount, () -> checkFormerWallet(command, shardCount, formerWallet));
     if (!result.wallet().equals(formerWallet)) {
       throw new RefusalException(
           RefusalCode.REFERENCE_CONFLICT,
@@ -116,6 +129,20 @@ final class Registrations {
               + formerWallet);
     }
     return result;
+  }
+
+  private WalletId assignKnownId(RegisterWallet command, boolean requiresReservedId) {
+    WalletId wallet = assignId(command);
+    if (requiresReservedId && !restore.isReserved(wallet)) {
+      throw new RefusalException(
+          RefusalCode.INVALID_ARGUMENT,
+          "the restore cannot tell which id external_reference "
+              + command.externalReference()
+              + " had, because of an 'add-shards'; send that id as former_wallet, or "
+              + new WalletId(0)
+              + " if the wallet is new");
+    }
+    return wallet;
   }
 
   private WalletId checkFormerWallet(RegisterWallet command, int shardCount, WalletId wallet) {
@@ -138,14 +165,17 @@ final class Registrations {
         RefusalCode.INVALID_ARGUMENT, "former_wallet " + wallet + " " + problem);
   }
 
-  private RegisterWallet.Result registerOnce(
+  private static long hashArguments(RegisterWallet command) {
+    byte[] name = command.displayName().getBytes(StandardCharsets.UTF_8);
+    return hash(name) ^ (command.publicKey() == null ? 0 : hash(command.publicKey()));
+  }
+
+  private RegisterWallet.Result selectId(
       RegisterWallet command, int shardCount, Supplier<WalletId> newId) {
     byte[] key = Table.REGISTRATION.createKey(command.externalReference());
-    byte[] name = command.displayName().getBytes(StandardCharsets.UTF_8);
-    long argumentHash = hash(name) ^ (command.publicKey() == null ? 0 : hash(command.publicKey()));
     Registration existing = Rows.read(rows, key, Registration.class);
     if (existing != null) {
-      if (existing.argumentHash() != argumentHash) {
+      if (existing.argumentHash() != hashArguments(command)) {
         throw new RefusalException(
             RefusalCode.REFERENCE_CONFLICT,
             "external_reference "
@@ -157,14 +187,7 @@ final class Registrations {
       return new RegisterWallet.Result(existing.wallet(), true);
     }
     Limits.requireRange("home_shard", command.homeShard(), 0, shardCount - 1);
-    WalletId wallet = newId.get();
-    rows.put(key, Cbor.encode(new Registration(wallet, argumentHash)));
-    if (wallet.shard() == shard) {
-      putNewProfile(wallet, command);
-    } else {
-      rows.put(Table.ASSIGNED_ID.createKey(wallet.value()), Table.NO_VALUE);
-    }
-    return new RegisterWallet.Result(wallet, false);
+    return new RegisterWallet.Result(newId.get(), false);
   }
 
   Done create(CreateWallet command) {

@@ -26,6 +26,7 @@ import org.offpay.ledger.api.command.PayCompensatedClaim;
 import org.offpay.ledger.api.command.PayRestoreClaim;
 import org.offpay.ledger.api.feed.FeedCodec;
 import org.offpay.ledger.api.feed.FeedEvent;
+import org.offpay.ledger.api.query.CheckPayerKey;
 import org.offpay.ledger.api.query.ListClaims;
 import org.offpay.ledger.api.query.ListRestoreClaims;
 import org.offpay.protocol.OpenWriteType;
@@ -51,6 +52,7 @@ record RestoreClaims(
   void addHandlers(RequestHandlers handlers) {
     handlers.add(FileClaim.class, command -> describeClaim(filing.fileClaim(command)));
     handlers.add(HoldClaim.class, command -> describeClaim(filing.holdClaim(command.claim())));
+    handlers.add(CheckPayerKey.class, query -> filing.hasPayerKey(query.claim().decodePayment()));
     handlers.add(ExcludePayment.class, filing::excludePayment);
     handlers.add(PayClaim.class, command -> describeClaim(payClaim(command, null)));
     handlers.add(CloseCompensation.class, reimbursements::closeCompensation);

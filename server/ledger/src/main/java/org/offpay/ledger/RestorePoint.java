@@ -28,7 +28,7 @@ public record RestorePoint(long serialFloor, long graceEndMillis) {
         : Math.max(graceEndMillis, getRestoredAtMillis() + MIN_RECOVERY_PERIOD.toMillis());
   }
 
-  long getRestoredAtMillis() {
+  public long getRestoredAtMillis() {
     return serialFloor / MAX_SERIALS_PER_MILLISECOND;
   }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.offpay.ledger.api.Cbor;
+import org.offpay.ledger.api.Document;
 import org.offpay.ledger.api.EntryFormat;
 import org.offpay.ledger.api.Limits;
 import org.offpay.ledger.api.ShardCodec;
@@ -30,6 +31,16 @@ public record RestoredLedger(Ledger ledger) {
   /** Returns the content of a cluster document, unless it is still at version 0. */
   public Optional<byte[]> findDocument(String name) {
     return Optional.ofNullable(runQuery(ledger, new GetDocument(name, 0)).content());
+  }
+
+  public long getDocumentVersion(String name) {
+    return runQuery(ledger, new GetDocument(name, 0)).version();
+  }
+
+  public void replaceDocument(String name, long version, byte[] content) {
+    ledger
+        .getRows()
+        .put(Table.DOCUMENT.createKey(name), Cbor.encode(new Document(version, content)));
   }
 
   public void deleteDocument(String name) {

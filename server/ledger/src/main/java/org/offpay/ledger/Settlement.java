@@ -160,6 +160,13 @@ final class Settlement {
         : payment.getSerial() < wallets.getAccount(new WalletId(payment.getPayer())).nextSerial();
   }
 
+  /** Returns whether {@code signedPayment}, whose serial must be decided, has settled. */
+  boolean isSettled(byte[] signedPayment) {
+    PaymentView payment = new PaymentView(signedPayment);
+    long decision = payment.matchDecision(feed.readDecision(payment));
+    return decision != Decision.NONE && Decision.unpack(decision).outcome() == Outcome.SETTLED;
+  }
+
   private boolean isRetired(PaymentView payment) {
     long serial = payment.getSerial();
     return serial >= 0

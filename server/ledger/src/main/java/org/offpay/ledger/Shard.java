@@ -44,6 +44,7 @@ import org.offpay.ledger.api.command.SetShardCount;
 import org.offpay.ledger.api.command.SetSilentGateways;
 import org.offpay.ledger.api.command.Withdraw;
 import org.offpay.ledger.api.query.CheckClaim;
+import org.offpay.ledger.api.query.CheckRegistration;
 import org.offpay.ledger.api.query.CheckRevokedKey;
 import org.offpay.ledger.api.query.FindDevice;
 import org.offpay.ledger.api.query.FindExternalTransaction;
@@ -362,14 +363,26 @@ final class Shard {
         RegisterWallet.class,
         command ->
             registrations.register(
-                selectHomeShard(command), transfers.getShardCount(), hasAmbiguousWalletIds()));
+                selectHomeShard(command),
+                transfers.getShardCount(),
+                null,
+                hasAmbiguousWalletIds()));
     handlers.add(
         RegisterFormerWallet.class,
         command ->
-            registrations.registerFormerWallet(
+            registrations.register(
                 selectHomeShard(command.registration()),
                 transfers.getShardCount(),
-                command.formerWallet()));
+                command.formerWallet(),
+                false));
+    handlers.add(
+        CheckRegistration.class,
+        query ->
+            registrations.checkRegistration(
+                selectHomeShard(query.registration()),
+                transfers.getShardCount(),
+                query.formerWallet(),
+                hasAmbiguousWalletIds()));
     handlers.add(CreateWallet.class, registrations::create);
     registrations.addHandlers(handlers);
     handlers.add(FindRegistration.class, registrations::find);
@@ -395,6 +408,7 @@ final class Shard {
             claims,
             clock,
             wallets,
+            keys,
             allowances,
             restore,
             settlement,
@@ -421,6 +435,7 @@ final class Shard {
                 restore.getPoint().serialFloor(),
                 openWrites.isRecovering(),
                 restore.getPoint().getRecoveryEndMillis(),
+                openWrites.isRecovering() ? restore.getVersionFloorMillis() : 0,
                 suspended.listConsumers()));
   }
 

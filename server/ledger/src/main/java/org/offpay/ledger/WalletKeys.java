@@ -162,6 +162,12 @@ final class WalletKeys {
         && !Arrays.equals(wallets.getProfile(wallet).publicKey(), publicKey);
   }
 
+  /** Returns whether {@code publicKey} is or was the primary key of a registered wallet. */
+  boolean wasPrimaryKey(WalletId wallet, byte[] publicKey) {
+    return Arrays.equals(wallets.getProfile(wallet).publicKey(), publicKey)
+        || findFormerKey(wallet, publicKey) != null;
+  }
+
   DeviceRecord revokeDevice(RevokeDevice command) {
     // No cancellation may leave an existing device irrevocable.
     if (rows.get(Table.DEVICE.createKey(command.name(), command.wallet().value())) != null) {
@@ -291,9 +297,7 @@ final class WalletKeys {
   }
 
   private void requireNeverPrimary(WalletId wallet, byte @Nullable [] publicKey) {
-    byte[] currentKey = wallets.getProfile(wallet).publicKey();
-    if (publicKey != null
-        && (Arrays.equals(currentKey, publicKey) || findFormerKey(wallet, publicKey) != null)) {
+    if (publicKey != null && wasPrimaryKey(wallet, publicKey)) {
       throw new RefusalException(
           RefusalCode.INVALID_ARGUMENT,
           "public_key is or was the primary key of wallet " + wallet + "; generate a new key");

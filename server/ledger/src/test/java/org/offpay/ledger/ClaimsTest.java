@@ -2,6 +2,7 @@ package org.offpay.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +25,7 @@ import org.offpay.ledger.api.command.PayCompensatedClaim;
 import org.offpay.ledger.api.command.ReplaceKey;
 import org.offpay.ledger.api.command.SetWalletStatus;
 import org.offpay.ledger.api.command.Withdraw;
+import org.offpay.ledger.api.query.CheckPayerKey;
 import org.offpay.ledger.api.query.ListEvidence;
 import org.offpay.protocol.Outcome;
 import org.offpay.protocol.PaymentId;
@@ -280,9 +282,7 @@ class ClaimsTest {
   @Test
   void holdClaim_signedWithThePayersKey_isListedUntilItIsCancelled() {
     TestPayment payment = restored.createPayment(restored.lost, 0, 60);
-    HoldClaim hold =
-        new HoldClaim(new FileClaim(encodePayment(payment), Outcome.SETTLED, null, true, 1));
-    shard.assertRefused(hold, RefusalCode.PAYMENT_NOT_ELIGIBLE);
+    HoldClaim hold = createHold(payment);
     shard.call(new ReplaceKey(restored.payer, 0, restored.lost.payerKey()));
 
     shard.assertRefused(hold, RefusalCode.WRITE_OPEN);
@@ -291,6 +291,39 @@ class ClaimsTest {
     shard.call(new CloseOpenWrite(restored.listOpenWrites().get(0).computeId(), true));
     shard.assertRefused(hold, RefusalCode.REFERENCE_CONFLICT);
     assertThat(restored.listOpenWrites()).isEmpty();
+  }
+
+  @Test
+  void holdClaim_beforeThePayersKeyReturns_staysListedAndCanBeApprovedAfterwards() {
+    HoldClaim hold = createHold(restored.createPayment(restored.lost, 0, 60));
+    shard.assertRefused(hold, RefusalCode.WRITE_OPEN);
+    shard.advanceTo(shard.timeMillis + Duration.ofDays(7).toMillis());
+
+    shard.assertRefused(hold, RefusalCode.WRITE_OPEN);
+    shard.assertRefused(
+        createHold(restored.createPayment(restored.lost, 1, 5)), RefusalCode.PAYMENT_NOT_ELIGIBLE);
+    assertThat(shard.call(new CheckPayerKey(hold.claim()))).isFalse();
+    shard.call(new ReplaceKey(restored.payer, 0, restored.lost.payerKey()));
+    shard.call(new ReplaceKey(restored.payer, 1, null));
+    assertThat(shard.call(new CheckPayerKey(hold.claim()))).isTrue();
+    assertThat(restored.listOpenWrites()).hasSize(1);
+  }
+
+  @Test
+  void holdClaim_receiptWhoseSerialAnotherPaymentHasTaken_isListed() {
+    TestPayment settled = restored.createPayment(restored.surviving, 0, 30);
+    fileClaim(settled, Outcome.SETTLED);
+    HoldClaim displaced = createHold(restored.createPayment(restored.surviving, 0, 60));
+
+    shard.assertRefused(createHold(settled), RefusalCode.NOT_FOUND);
+    shard.assertRefused(displaced, RefusalCode.WRITE_OPEN);
+
+    assertThat(shard.call(new CheckPayerKey(displaced.claim()))).isTrue();
+    assertThat(shard.call(displaced.claim()).standing()).isEqualTo(Standing.DISPLACED);
+  }
+
+  private static HoldClaim createHold(TestPayment payment) {
+    return new HoldClaim(new FileClaim(encodePayment(payment), Outcome.SETTLED, null, true, 1));
   }
 
   private Compensate createCompensation(WalletId guarantee, PayClaim payout, long amount) {

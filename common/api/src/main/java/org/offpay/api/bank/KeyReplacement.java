@@ -12,6 +12,18 @@ public record KeyReplacement(
     @JsonPropertyDescription("Absent to remove the key.") @Nullable WalletKey publicKey,
     @JsonPropertyDescription("Distinguishes this request from an equal one that was refused.")
         @Nullable String externalReference) {
+  private static final long VERSION_EPOCH_SECONDS = 1_767_225_600;
+  private static final int VERSION_MARGIN = 1_000;
+
+  /**
+   * Returns a key version above all that a restore at {@code timeMillis} can have lost. It counts
+   * the seconds since 2026, because a counter would be restored along with the ledger.
+   */
+  public static int computeVersionFloor(long timeMillis) {
+    long seconds = timeMillis / 1_000 - VERSION_EPOCH_SECONDS;
+    return (int) Math.min(Math.max(seconds, VERSION_MARGIN), Integer.MAX_VALUE - VERSION_MARGIN);
+  }
+
   public KeyReplacement(int expectedKeyVersion, @Nullable WalletKey publicKey) {
     this(expectedKeyVersion, publicKey, null);
   }

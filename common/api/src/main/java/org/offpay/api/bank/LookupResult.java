@@ -10,7 +10,9 @@ public record LookupResult(
     WalletId wallet,
     String displayName,
     @JsonPropertyDescription("Absent until a phone enrols.") @Nullable WalletKey publicKey,
-    int keyVersion,
+    @JsonPropertyDescription(
+            "0 until the key first changes. For expected_key_version, read the wallet.")
+        int keyVersion,
     @JsonPropertyDescription("Whether it has a balance or escrow, apart from credits in transit.")
         boolean holdsMoney,
     AccountStatus status,

@@ -15,7 +15,9 @@ public record WalletDetails(
     PayeeAddress payeeAddress,
     AccountStatus status,
     @JsonPropertyDescription("Absent until a phone enrols.") @Nullable WalletKey publicKey,
-    int keyVersion,
+    @JsonPropertyDescription(
+            "For expected_key_version. After a restore, it is above every lost version.")
+        int keyVersion,
     Balance funds,
     @JsonPropertyDescription("Absent if the wallet is active, or its status was set before 0.5.0.")
         @Nullable StatusReason statusReason) {}

@@ -15,7 +15,8 @@ public record FeedConsumers(List<FeedConsumer> consumers) {
       @JsonPropertyDescription(
               "After a restore: discard the events from here on, then commit resume_cursor.")
           @Nullable Cursor lostFrom,
-      @JsonPropertyDescription("After a restore: the last committed cursor that survived.")
+      @JsonPropertyDescription(
+              "After a restore: only for committing. The response has the cursor to read from.")
           @Nullable Cursor resumeCursor) {
     public FeedConsumer(String name, Cursor cursor, long lag) {
       this(name, cursor, lag, null, null);

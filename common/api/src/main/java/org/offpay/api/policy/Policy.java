@@ -1,7 +1,6 @@
 package org.offpay.api.policy;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonPropertyDescription;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +16,7 @@ public record Policy(
         long retentionMillis,
     @JsonPropertyDescription("Absent if the bank pays no compensation.")
         @Nullable Guarantee guarantee,
-    // Omitted from the stored policy if null, because earlier releases refuse an unknown field.
-    @JsonInclude(JsonInclude.Include.NON_NULL)
-        @JsonPropertyDescription(
+    @JsonPropertyDescription(
             "Whether allowances come with sealing tickets. Absent means false, and in an update, unchanged.")
         @Nullable Boolean sealingTickets) {
   /** The first policy of a bank created before sealing tickets, whose sellers may not read them. */

@@ -56,6 +56,22 @@ public record BankSession(GatewayClients gateways, ApiClient client, VersionedPo
     return policy.policy().currency();
   }
 
+  public boolean hasConfirmedCurrency() {
+    return !Boolean.FALSE.equals(policy.currencyConfirmed());
+  }
+
+  /** Returns the currency in which to parse amounts, or fails if a restore may have lost it. */
+  public Currency requireConfirmedCurrency() {
+    Currency currency = getCurrency();
+    if (!hasConfirmedCurrency()) {
+      throw new IllegalStateException(
+          ("the restored backup predates the first deposit, so the currency may have been lost; set it, or confirm it with"
+                  + " 'offpay bank policy --currency %s --minor-unit-digits %d', then repeat this command")
+              .formatted(currency.code(), currency.minorUnitDigits()));
+    }
+    return currency;
+  }
+
   public String formatAmount(long amountMinorUnits) {
     return getCurrency().formatAmount(amountMinorUnits);
   }

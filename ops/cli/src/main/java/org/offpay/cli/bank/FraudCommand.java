@@ -164,7 +164,9 @@ final class FraudCommand {
               BankCalls.compensatePayee(
                   resolvePayment(bank),
                   "claim-" + UUID.randomUUID(),
-                  maxAmount == null ? null : bank.getCurrency().parseAmount(maxAmount)));
+                  maxAmount == null
+                      ? null
+                      : bank.requireConfirmedCurrency().parseAmount(maxAmount)));
       output.printResult(
           paid,
           "%s %s to wallet %s"

@@ -67,7 +67,7 @@ abstract class ImportCommand<T> extends BankApiCommand {
 
   private void importCopy(BankSession bank, InputCopy input) throws IOException {
     ImportFormat<T> format = createFormat(bank);
-    Currency currency = bank.getCurrency();
+    Currency currency = bank.requireConfirmedCurrency();
     ToLongFunction<String> amountParser = createAmountParser(currency);
     Long controlTotal = expectedTotal == null ? null : amountParser.applyAsLong(expectedTotal);
     ImportFile<T> importFile =

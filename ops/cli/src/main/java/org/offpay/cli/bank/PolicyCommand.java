@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.admin.bank.BankSession;
 import org.offpay.api.Currency;
@@ -109,28 +111,44 @@ final class PolicyCommand extends BankApiCommand {
 
   @Override
   protected void runCommand(BankSession bank) throws IOException {
-    VersionedPolicy current = bank.policy();
-    Policy changed = applyOptions(bank, current.policy());
-    VersionedPolicy result =
-        changed.equals(current.policy())
-            ? current
-            : bank.execute(BankCalls.updatePolicy(selectVersion(bank, current), changed));
+    VersionedPolicy result = bank.policy();
+    Policy changed = applyOptions(bank, result.policy());
+    if (currencyCode != null && !bank.hasConfirmedCurrency()) {
+      result =
+          bank.execute(
+              BankCalls.updatePolicy(new VersionedPolicy(result.version(), changed, true)));
+    }
+    // After a restore, even the backup's value must be stored, to outrank a lost update.
+    if (!changed.equals(result.policy())
+        || (hasLimitOptions() && RecoveryItems.isRecovering(bank))) {
+      result = bank.execute(BankCalls.updatePolicy(selectVersion(bank, result), changed));
+    }
     output.printResult(result, formatPolicy(result));
   }
 
   /**
-   * After a restore, skips the versions that a repeated update may name, so that none overrides
-   * this one.
+   * Skips the versions that a repeated update may name after a restore by release 0.6.0, so that
+   * none overrides this one.
    */
   private static long selectVersion(BankSession bank, VersionedPolicy current) throws IOException {
     return current.version()
         + (RecoveryItems.isRecovering(bank) ? VersionedPolicy.MAX_LOST_VERSION_COUNT : 0);
   }
 
+  private boolean hasAmountOptions() {
+    return Stream.of(maxCeiling, maxPayment, maxEscrow, guarantee).anyMatch(Objects::nonNull);
+  }
+
+  private boolean hasLimitOptions() {
+    return hasAmountOptions()
+        || Stream.of(serials, lifetime, grace, retentionMillis, sealingTickets)
+            .anyMatch(Objects::nonNull);
+  }
+
   private Policy applyOptions(BankSession bank, Policy policy) throws IOException {
     Currency currency =
         currencyCode == null && minorUnitDigits == null
-            ? policy.currency()
+            ? (hasAmountOptions() ? bank.requireConfirmedCurrency() : policy.currency())
             : new Currency(
                 Validation.require("--currency", currencyCode).toUpperCase(Locale.ROOT),
                 Validation.require("--minor-unit-digits", minorUnitDigits));

@@ -30,7 +30,8 @@ final class TransactionCommands {
 
     @Override
     Transaction callBank(BankSession bank, WalletId wallet) throws IOException {
-      return bank.execute(BankCalls.depositFunds(createRequest(wallet, bank.getCurrency())));
+      return bank.execute(
+          BankCalls.depositFunds(createRequest(wallet, bank.requireConfirmedCurrency())));
     }
   }
 
@@ -39,7 +40,7 @@ final class TransactionCommands {
 
     @Override
     Transaction callBank(BankSession bank, WalletId wallet) throws IOException {
-      TransactionRequest request = createRequest(wallet, bank.getCurrency());
+      TransactionRequest request = createRequest(wallet, bank.requireConfirmedCurrency());
       return DebitCall.executeDebit(
           bank.formatAmount(request.amount()),
           () -> bank.execute(BankCalls.withdrawFunds(request)));

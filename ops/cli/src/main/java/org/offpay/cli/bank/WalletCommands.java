@@ -2,7 +2,6 @@ package org.offpay.cli.bank;
 
 import java.io.IOException;
 import java.net.URI;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,12 +14,12 @@ import org.offpay.api.ApiJson;
 import org.offpay.api.ErrorCode;
 import org.offpay.api.bank.EnrolmentCode;
 import org.offpay.api.bank.KeyReplacement;
+import org.offpay.api.bank.Lookup;
 import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.WalletDetails;
 import org.offpay.api.wallet.AllowancePage;
 import org.offpay.api.wallet.AllowancePage.AllowanceUsage;
 import org.offpay.api.wallet.Balance;
-import org.offpay.api.wallet.Consistency;
 import org.offpay.api.wallet.IssuedAllowance;
 import org.offpay.api.wallet.WebWalletLinks;
 import org.offpay.cli.common.OutputOption;
@@ -64,12 +63,14 @@ final class WalletCommands {
                           WalletImportFormat.parseFormerWallet(formerWallet))))
               .wallet();
       // A code would hand an enrolled customer's wallet to whoever reused the reference.
-      if (bank.execute(BankCalls.getWallet(wallet, Consistency.AVAILABLE)).keyVersion() > 0) {
+      Lookup lookup = new Lookup(externalReference, externalReference);
+      if (bank.execute(BankCalls.lookUpBatch(List.of(lookup))).get(0).requireResult().keyVersion()
+          > 0) {
         throw new IllegalArgumentException(
             "'%s' is wallet %s, which is already enrolled; to move it to another phone, use replace-key, or add a second phone with device add"
                 .formatted(externalReference, wallet));
       }
-      printCode(bank, wallet, null, output);
+      printCode(bank, wallet, null, null, output);
     }
   }
 
@@ -86,7 +87,7 @@ final class WalletCommands {
 
     @Override
     protected void runCommand(BankSession bank) throws IOException {
-      printCode(bank, bank.resolveWallet(wallet).wallet(), lifetime.getMillis(), output);
+      printCode(bank, bank.resolveWallet(wallet).wallet(), lifetime.getMillis(), null, output);
     }
   }
 
@@ -94,46 +95,60 @@ final class WalletCommands {
       name = "replace-key",
       description = "Lock out a wallet's phone at once, and print a code to enrol another.")
   static final class ReplaceKey extends BankApiCommand {
-    private static final Instant VERSION_EPOCH = Instant.parse("2026-01-01T00:00:00Z");
-    private static final int MIN_VERSION_STEP = 1_000;
-
     @Parameters(paramLabel = "WALLET", description = BankSession.WALLET_DESCRIPTION)
     private String wallet;
+
+    @Option(
+        names = "--replaced-version",
+        paramLabel = "N",
+        description =
+            "Repeat a lockout that a restore lost, keeping its code. N is the version that it printed.")
+    private @Nullable Integer replacedVersion;
 
     @Mixin private OutputOption output;
 
     @Override
     protected void runCommand(BankSession bank) throws IOException {
       WalletDetails details = bank.resolveWallet(wallet);
-      if (!tryRemoveAboveLostVersions(bank, details)) {
-        removeKey(bank, details);
+      if (replacedVersion != null) {
+        WalletDetails result =
+            bank.execute(
+                BankCalls.replaceKey(details.wallet(), new KeyReplacement(replacedVersion, null)));
+        output.printResult(result, Show.formatDetails(bank, result));
+        return;
       }
-      printCode(bank, details.wallet(), null, output);
+      Integer version = tryRemoveAboveLostVersions(bank, details);
+      if (version == null) {
+        removeKey(bank, details);
+        version = details.keyVersion();
+      }
+      printCode(bank, details.wallet(), null, version, output);
     }
 
     /**
      * Outranks every key change and enrolment code that a restore has lost. A shard accepts a
      * future version only in its recovery period, and answers while other shards are down. The
-     * version follows the time, so that it also exceeds a lost removal of this kind.
+     * version follows the time, so that it also exceeds a lost removal of this kind. Returns the
+     * replaced version, or null if the shard refuses.
      */
-    private static boolean tryRemoveAboveLostVersions(BankSession bank, WalletDetails details)
-        throws IOException {
+    private static @Nullable Integer tryRemoveAboveLostVersions(
+        BankSession bank, WalletDetails details) throws IOException {
       long version =
           Math.max(
-              (long) details.keyVersion() + MIN_VERSION_STEP,
-              Duration.between(VERSION_EPOCH, Instant.now()).toSeconds());
-      if (version > Integer.MAX_VALUE - MIN_VERSION_STEP) {
-        return false;
+              details.keyVersion() + 1L,
+              KeyReplacement.computeVersionFloor(System.currentTimeMillis()));
+      if (version >= Integer.MAX_VALUE - 1) {
+        return null;
       }
       try {
         bank.execute(
             BankCalls.replaceKey(details.wallet(), new KeyReplacement((int) version, null)));
-        return true;
+        return (int) version;
       } catch (ApiException e) {
         if (!e.hasCode(ErrorCode.STALE_KEY_VERSION)) {
           throw e;
         }
-        return false;
+        return null;
       }
     }
 
@@ -210,18 +225,31 @@ final class WalletCommands {
   }
 
   private static void printCode(
-      BankSession bank, WalletId wallet, @Nullable Long lifetimeMillis, OutputOption output)
+      BankSession bank,
+      WalletId wallet,
+      @Nullable Long lifetimeMillis,
+      @Nullable Integer replacedVersion,
+      OutputOption output)
       throws IOException {
     EnrolmentCode code = bank.execute(BankCalls.createEnrolmentCode(wallet, lifetimeMillis));
     URI link =
         WebWalletLinks.createEnrolmentLink(bank.gateways().listPublicUris().get(0), code.code());
 
-    record Result(WalletId wallet, String code, URI link, long expiresAtMillis) {}
-    output.printResult(
-        new Result(wallet, code.code(), link, code.expiresAtMillis()),
+    record Result(
+        WalletId wallet,
+        String code,
+        URI link,
+        long expiresAtMillis,
+        @Nullable Integer replacedVersion) {}
+    TextTable table =
         new TextTable("Wallet", wallet.toString())
             .addRow("Enrolment code", code.code())
             .addRow("Web wallet link", link)
-            .addRow("Valid until", Instant.ofEpochMilli(code.expiresAtMillis())));
+            .addRow("Valid until", Instant.ofEpochMilli(code.expiresAtMillis()));
+    if (replacedVersion != null) {
+      table.addRow("Replaced version", replacedVersion);
+    }
+    output.printResult(
+        new Result(wallet, code.code(), link, code.expiresAtMillis(), replacedVersion), table);
   }
 }

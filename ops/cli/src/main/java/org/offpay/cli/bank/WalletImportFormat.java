@@ -2,13 +2,16 @@ package org.offpay.cli.bank;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.offpay.admin.bank.BankSession;
 import org.offpay.admin.csv.Column;
 import org.offpay.admin.csv.CsvRow;
 import org.offpay.api.ErrorCode;
+import org.offpay.api.Problem;
 import org.offpay.api.bank.BatchItem;
 import org.offpay.api.bank.Lookup;
 import org.offpay.api.bank.LookupResult;
@@ -72,17 +75,8 @@ record WalletImportFormat(BankSession bank) implements ImportFormat<WalletImport
   @Override
   public List<RowOutcome> importRows(List<NewWallet> rows) throws IOException {
     List<Match> matches = lookUpWallets(rows);
-    listOpeningBalances(rows, matches);
-    List<Registration> registrations =
-        IntStream.range(0, rows.size())
-            .mapToObj(
-                index ->
-                    new Registration(
-                        matches.get(index).references().walletReference(),
-                        rows.get(index).registration().displayName(),
-                        null,
-                        rows.get(index).registration().formerWallet()))
-            .toList();
+    List<Registration> registrations = createRegistrations(rows, matches);
+    listOpeningBalances(rows, matches, registrations);
     List<BatchItem<RegisteredWallet>> wallets =
         bank.executeBatch(BankCalls.registerWallets(registrations));
     List<RowOutcome> plan = new ArrayList<>();
@@ -110,32 +104,84 @@ record WalletImportFormat(BankSession bank) implements ImportFormat<WalletImport
   @Override
   public List<RowOutcome> predictOutcomes(List<NewWallet> rows) throws IOException {
     List<Match> matches = lookUpWallets(rows);
+    // Only a restore or a former_wallet causes refusals that the matches do not show.
+    boolean needsCheck =
+        rows.stream().anyMatch(row -> row.registration().formerWallet() != null)
+            || RecoveryItems.isRecovering(bank);
+    Map<Integer, Problem> refusals =
+        needsCheck ? predictRefusals(createRegistrations(rows, matches)) : Map.of();
     return IntStream.range(0, rows.size())
-        .mapToObj(index -> predictOutcome(rows.get(index), matches.get(index).found()))
+        .mapToObj(
+            index ->
+                refusals.containsKey(index)
+                    ? new RowOutcome(false, 0, refusals.get(index))
+                    : predictOutcome(rows.get(index), matches.get(index).found()))
         .toList();
+  }
+
+  private static List<Registration> createRegistrations(List<NewWallet> rows, List<Match> matches) {
+    return IntStream.range(0, rows.size())
+        .mapToObj(
+            index ->
+                new Registration(
+                    matches.get(index).references().walletReference(),
+                    rows.get(index).registration().displayName(),
+                    null,
+                    rows.get(index).registration().formerWallet()))
+        .toList();
+  }
+
+  /** Returns the refusals that {@code registrations} would get, by index. */
+  private Map<Integer, Problem> predictRefusals(List<Registration> registrations)
+      throws IOException {
+    List<BatchItem<LookupResult>> answers =
+        bank.executeBatch(
+            BankCalls.lookUpBatch(
+                registrations.stream()
+                    .map(row -> new Lookup(row.externalReference(), OPENING_BALANCE_REFERENCE, row))
+                    .toList()));
+    Map<Integer, Problem> refusals = new HashMap<>();
+    for (int index = 0; index < answers.size(); index++) {
+      Problem problem = answers.get(index).problem();
+      if (problem != null && !problem.code().equals(ErrorCode.NOT_FOUND.getWireName())) {
+        refusals.put(index, problem);
+      }
+    }
+    return refusals;
   }
 
   /**
    * In a recovery period, sends the opening balances of unregistered wallets first, which lists
    * them as open writes. Otherwise an interruption would leave a wallet whose repeated payments
-   * make it look used.
+   * make it look used. A row that will be refused must leave no such write.
    */
-  private void listOpeningBalances(List<NewWallet> rows, List<Match> matches) throws IOException {
-    List<TransactionRequest> deposits =
+  private void listOpeningBalances(
+      List<NewWallet> rows, List<Match> matches, List<Registration> registrations)
+      throws IOException {
+    List<Integer> indexes =
         IntStream.range(0, rows.size())
             .filter(
                 index ->
                     rows.get(index).openingBalance() > 0
                         && matches.get(index).found().result() == null)
-            .mapToObj(
+            .boxed()
+            .toList();
+    if (indexes.isEmpty() || !RecoveryItems.isRecovering(bank)) {
+      return;
+    }
+    Map<Integer, Problem> refusals = predictRefusals(registrations);
+    List<TransactionRequest> deposits =
+        indexes.stream()
+            .filter(index -> !refusals.containsKey(index))
+            .map(
                 index ->
                     new TransactionRequest(
                         null,
-                        matches.get(index).references().walletReference(),
+                        registrations.get(index).externalReference(),
                         rows.get(index).openingBalance(),
                         OPENING_BALANCE_REFERENCE))
             .toList();
-    if (!deposits.isEmpty() && RecoveryItems.isRecovering(bank)) {
+    if (!deposits.isEmpty()) {
       bank.executeBatch(BankCalls.depositBatch(deposits));
     }
   }

@@ -22,17 +22,18 @@ import org.offpay.ledger.api.ClaimState;
 import org.offpay.ledger.api.RefusalCode;
 import org.offpay.ledger.api.RefusalException;
 import org.offpay.ledger.api.RestoreClaim;
+import org.offpay.ledger.api.ShardRequest;
 import org.offpay.ledger.api.command.CloseCompensation;
 import org.offpay.ledger.api.command.Debit;
 import org.offpay.ledger.api.command.FileClaim;
 import org.offpay.ledger.api.command.HoldClaim;
 import org.offpay.ledger.api.command.PayClaim;
 import org.offpay.ledger.api.command.PayCompensatedClaim;
+import org.offpay.ledger.api.query.CheckPayerKey;
 import org.offpay.ledger.api.query.ListClaims;
 import org.offpay.ledger.api.query.ListRestoreClaims;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledger.api.query.WalletState;
-import org.offpay.ledgerclient.LedgerClient;
 import org.offpay.protocol.Allowance;
 import org.offpay.protocol.AllowanceCertificate;
 import org.offpay.protocol.BankSigned;
@@ -67,9 +68,7 @@ public record Claims(BankContext bank, Policies policies) {
                 : ClaimState.Standing.REJECTED,
             0);
     return Futures.recoverRefusal(
-            isHeld
-                ? bank.ledger().callHomeShard(payment.payer(), new HoldClaim(command))
-                : executeFiling(command),
+            isHeld ? callPayerShard(payment, new HoldClaim(command)) : executeFiling(command),
             RefusalCode.WRITE_OPEN,
             () -> completedFuture(open))
         .thenApply(Claims::describeClaim)
@@ -82,10 +81,8 @@ public record Claims(BankContext bank, Policies policies) {
             });
   }
 
-  /** Shard 0 keeps the claim open if the restore has lost the payer's shard. */
   CompletableFuture<ClaimState> executeFiling(FileClaim command) {
     Payment payment = command.decodePayment();
-    LedgerClient ledger = bank.ledger();
     CompletableFuture<Boolean> isPayeeKnown =
         command.formerOutcome() != null
             ? completedFuture(true)
@@ -93,21 +90,42 @@ public record Claims(BankContext bank, Policies policies) {
                 readPayee(payment).thenApply(state -> true),
                 RefusalCode.UNKNOWN_WALLET,
                 () -> completedFuture(false));
-    int shard = payment.payer().shard();
     return isPayeeKnown.thenCompose(
         isKnown ->
-            ledger
-                .checkShardExists(shard)
-                .thenCompose(
-                    exists ->
-                        ledger.callShard(
-                            exists ? shard : 0,
-                            new FileClaim(
-                                command.signedPayment(),
-                                command.formerOutcome(),
-                                command.allowance(),
-                                isKnown,
-                                bank.getKeys().getSigner().keyId()))));
+            callPayerShard(
+                payment,
+                new FileClaim(
+                    command.signedPayment(),
+                    command.formerOutcome(),
+                    command.allowance(),
+                    isKnown,
+                    bank.getKeys().getSigner().keyId())));
+  }
+
+  /**
+   * Files a claim whose evidence a revoked key has signed. A key never leaves its wallet's history.
+   */
+  CompletableFuture<ClaimState> approveFiling(FileClaim command) {
+    Payment payment = command.decodePayment();
+    return callPayerShard(payment, new CheckPayerKey(command))
+        .thenCompose(
+            hasPayerKey -> {
+              if (!hasPayerKey) {
+                throw new RefusalException(
+                    RefusalCode.PAYMENT_NOT_ELIGIBLE,
+                    "its key %s has never been that of wallet %s; repeat the lost registration or enrolment"
+                        .formatted(payment.payerKey(), payment.payer()));
+              }
+              return executeFiling(command);
+            });
+  }
+
+  /** Shard 0 keeps a claim open if the restore has lost the payer's shard. */
+  private <R> CompletableFuture<R> callPayerShard(Payment payment, ShardRequest<R> request) {
+    int shard = payment.payer().shard();
+    return bank.ledger()
+        .checkShardExists(shard)
+        .thenCompose(exists -> bank.ledger().callShard(exists ? shard : 0, request));
   }
 
   /** Lists claims of the shard of {@code fromWallet}. */

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.FeedConsumers;
 import org.offpay.api.history.FeedConsumers.FeedConsumer;
+import org.offpay.ledger.api.Done;
 import org.offpay.ledger.api.command.RemoveFeedConsumer;
 import org.offpay.ledger.api.command.ResumeFeedConsumer;
 import org.offpay.ledger.api.command.SetFeedCursor;
@@ -25,6 +26,9 @@ import org.offpay.transport.Futures;
 
 /** The feed's consumers. Each shard stores its own component of a consumer's cursor. */
 public final class ConsumerRegistry {
+  private static final ReadRestoreStatus.Result NOT_RESTORED =
+      new ReadRestoreStatus.Result(0, false, 0, 0, List.of());
+
   private final BankContext bank;
 
   ConsumerRegistry(BankContext bank) {
@@ -38,42 +42,65 @@ public final class ConsumerRegistry {
                 FeedExtents.readExtents(bank)
                     .thenCompose(
                         extents ->
-                            listSuspended(extents)
-                                .thenApply(
-                                    suspended -> mergeCursors(cursors, extents, suspended))));
+                            readRestoreStatus(extents)
+                                .thenApply(restore -> mergeCursors(cursors, extents, restore))));
   }
 
-  /** Checks the whole cursor first, because a shard never moves its component back. */
   public CompletableFuture<FeedConsumers> commitCursor(String consumer, @Nullable Cursor cursor) {
     Cursor target = cursor == null ? new Cursor(List.of()) : cursor;
     return FeedExtents.readExtents(bank)
         .thenCompose(
-            extents -> {
-              extents.requireNotLost(target);
-              PageRange.checkCursor(target, extents.listEndPositions());
-              return setCursors(consumer, target, extents.shards().size());
-            })
-        .thenCompose(committed -> listConsumers())
+            extents ->
+                readRestoreStatus(extents)
+                    .thenCompose(restore -> applyCommit(consumer, target, extents, restore)))
+        .thenCompose(committed -> listConsumers());
+  }
+
+  /**
+   * Only a cursor that the restored cluster has issued shows that a consumer has seen the restore.
+   * Any other may be a repeated commit, which must neither resume it nor move its lost_from.
+   */
+  private CompletableFuture<?> applyCommit(
+      String consumer, Cursor cursor, FeedExtents extents, ReadRestoreStatus.Result restore) {
+    long floor = restore.serialFloor();
+    int shardCount = extents.shards().size();
+    Cursor start = new Cursor(List.of());
+    if (floor > 0 && cursor.equals(createResumeCursor(restore))) {
+      return resumeConsumer(consumer, start, shardCount);
+    }
+    // The whole cursor is checked first, because a shard never moves its component back.
+    extents.requireNotLost(cursor);
+    PageRange.checkCursor(cursor, extents.listEndPositions());
+    if (floor > 0 && cursor.positions().stream().anyMatch(position -> position >= floor)) {
+      return resumeConsumer(consumer, cursor, shardCount);
+    }
+    return setCursors(consumer, isSuspended(consumer, restore) ? start : cursor, shardCount);
+  }
+
+  /** Its position is the last that the latest restore has skipped, so no earlier commit has it. */
+  private static Cursor createResumeCursor(ReadRestoreStatus.Result restore) {
+    return new Cursor(List.of(restore.serialFloor() - 1));
+  }
+
+  /** Setting a cursor can register and suspend the consumer, so its status is read afterwards. */
+  private CompletableFuture<Done> resumeConsumer(String name, Cursor cursor, int shardCount) {
+    return setCursors(name, cursor, shardCount)
+        .thenCompose(committed -> bank.ledger().callShard(0, new ReadRestoreStatus()))
         .thenCompose(
-            listed -> cursor == null ? completedFuture(listed) : resumeConsumer(consumer, listed));
+            restore ->
+                isSuspended(name, restore)
+                    ? bank.ledger().callShard(0, new ResumeFeedConsumer(name))
+                    : completedFuture(new Done()));
   }
 
-  /** A consumer that names a cursor which is not lost holds no lost event. */
-  private CompletableFuture<FeedConsumers> resumeConsumer(String name, FeedConsumers listed) {
-    return listed.consumers().stream()
-            .anyMatch(consumer -> consumer.name().equals(name) && consumer.lostFrom() != null)
-        ? bank.ledger()
-            .callShard(0, new ResumeFeedConsumer(name))
-            .thenCompose(done -> listConsumers())
-        : completedFuture(listed);
+  private static boolean isSuspended(String name, ReadRestoreStatus.Result restore) {
+    return restore.consumers().stream().anyMatch(consumer -> consumer.name().equals(name));
   }
 
-  private CompletableFuture<List<SuspendedConsumer>> listSuspended(FeedExtents extents) {
+  private CompletableFuture<ReadRestoreStatus.Result> readRestoreStatus(FeedExtents extents) {
     return extents.shards().get(0).positions().gaps().isEmpty()
-        ? completedFuture(List.of())
-        : bank.ledger()
-            .callShard(0, new ReadRestoreStatus())
-            .thenApply(ReadRestoreStatus.Result::consumers);
+        ? completedFuture(NOT_RESTORED)
+        : bank.ledger().callShard(0, new ReadRestoreStatus());
   }
 
   public CompletableFuture<FeedConsumers> removeConsumer(String consumer) {
@@ -101,7 +128,7 @@ public final class ConsumerRegistry {
   private static FeedConsumers mergeCursors(
       List<ListFeedConsumers.Result> shards,
       FeedExtents extents,
-      List<SuspendedConsumer> suspended) {
+      ReadRestoreStatus.Result restore) {
     Map<String, List<Long>> positionsByName = new TreeMap<>();
     for (int shard = 0; shard < shards.size(); shard++) {
       for (FeedCursor cursor : shards.get(shard).cursors()) {
@@ -114,14 +141,14 @@ public final class ConsumerRegistry {
     List<FeedConsumer> consumers = new ArrayList<>();
     positionsByName.forEach(
         (name, positions) ->
-            consumers.add(describeConsumer(name, new Cursor(positions), extents, suspended)));
+            consumers.add(describeConsumer(name, new Cursor(positions), extents, restore)));
     return new FeedConsumers(consumers);
   }
 
   private static FeedConsumer describeConsumer(
-      String name, Cursor stored, FeedExtents extents, List<SuspendedConsumer> suspended) {
+      String name, Cursor stored, FeedExtents extents, ReadRestoreStatus.Result restore) {
     long lag = extents.countEventsAfter(stored);
-    for (SuspendedConsumer consumer : suspended) {
+    for (SuspendedConsumer consumer : restore.consumers()) {
       if (consumer.name().equals(name)) {
         List<Long> lostFrom =
             extents.shards().stream()
@@ -135,7 +162,8 @@ public final class ConsumerRegistry {
             IntStream.range(0, lostFrom.size())
                 .mapToObj(shard -> Math.min(lostFrom.get(shard), stored.getPosition(shard)))
                 .toList();
-        return new FeedConsumer(name, new Cursor(refused), lag, new Cursor(discardFrom), stored);
+        return new FeedConsumer(
+            name, new Cursor(refused), lag, new Cursor(discardFrom), createResumeCursor(restore));
       }
     }
     return new FeedConsumer(name, stored, lag);

@@ -27,6 +27,7 @@ import org.offpay.ledger.api.ShardCodec;
 import org.offpay.ledger.api.command.AddOpenWrite;
 import org.offpay.ledger.api.command.CloseOpenWrite;
 import org.offpay.ledger.api.command.FileClaim;
+import org.offpay.ledger.api.command.HoldClaim;
 import org.offpay.ledger.api.command.RefundInstruction;
 import org.offpay.ledger.api.query.ListOpenWrites;
 import org.offpay.ledger.api.query.ReadRestoreStatus;
@@ -192,7 +193,12 @@ public record OpenWriteService(
                   SignedPayment.decode(write.details()),
                   "open-write-" + UUID.randomUUID(),
                   write.amount()));
-      case CLAIM -> claims.executeFiling((FileClaim) ShardCodec.decodeRequest(write.details()));
+      case CLAIM -> {
+        FileClaim claim = (FileClaim) ShardCodec.decodeRequest(write.details());
+        yield write.reference().startsWith(HoldClaim.REFERENCE_PREFIX)
+            ? claims.approveFiling(claim)
+            : claims.executeFiling(claim);
+      }
       case DEVICE, KEY_REPLACEMENT ->
           bank.ledger().callHomeShard(wallet, ShardCodec.decodeRequest(write.details()));
     };

@@ -10,6 +10,7 @@ import org.offpay.api.ApiJson;
 import org.offpay.api.Currency;
 import org.offpay.api.policy.Guarantee;
 import org.offpay.api.policy.Policy;
+import org.offpay.api.policy.StoredPolicy;
 import org.offpay.api.policy.VersionedPolicy;
 import org.offpay.api.wallet.BankInfo;
 import org.offpay.cluster.config.DocumentType;
@@ -24,6 +25,7 @@ import org.offpay.ledger.api.query.ReadShard;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledgerclient.document.ClusterDocuments;
 import org.offpay.ledgerclient.document.DocumentWatcher;
+import org.offpay.ledgerclient.document.DocumentWatcher.Versioned;
 import org.offpay.protocol.crypto.Sha256;
 import org.offpay.transport.Futures;
 
@@ -32,14 +34,14 @@ import org.offpay.transport.Futures;
  * the bank.
  */
 public final class Policies {
-  public static final DocumentType<Policy> DOCUMENT_TYPE =
-      DocumentType.ofJson(DocumentType.OPAQUE_POLICY.name(), Policy.class);
+  public static final DocumentType<StoredPolicy> DOCUMENT_TYPE =
+      DocumentType.ofJson(DocumentType.OPAQUE_POLICY.name(), StoredPolicy.class);
 
   /** The shard that stores the document. */
   static final int SHARD = 0;
 
   private final BankContext bank;
-  private final DocumentWatcher<Policy> document;
+  private final DocumentWatcher<StoredPolicy> document;
   private final CompletableFuture<?> firstPoll;
 
   /** Every sync response has its version. */
@@ -49,10 +51,8 @@ public final class Policies {
 
   Policies(BankContext bank) {
     this.bank = bank;
-    Policy initial =
-        bank.getKeys().getRing().requiresTicketSupport()
-            ? Policy.DEFAULT
-            : Policy.DEFAULT_WITHOUT_TICKETS;
+    StoredPolicy initial =
+        StoredPolicy.createInitial(bank.getKeys().getRing().requiresTicketSupport());
     ClusterDocuments documents = bank.ledger().getDocuments();
     document = documents.watchDocument(DOCUMENT_TYPE, initial);
     documents.acceptProvisionalCopies(document);
@@ -70,9 +70,8 @@ public final class Policies {
   }
 
   public VersionedPolicy getCachedVersion() {
-    DocumentWatcher.Versioned<Policy> cached =
-        document.findConfirmed().orElseThrow(() -> new ApiException(BankContext.UNCONFIRMED));
-    return new VersionedPolicy(cached.version(), cached.value());
+    return describeVersion(
+        document.findConfirmed().orElseThrow(() -> new ApiException(BankContext.UNCONFIRMED)));
   }
 
   public BankInfo getBankInfo() {
@@ -105,13 +104,17 @@ public final class Policies {
 
   /** Reads the latest committed version. */
   public CompletableFuture<VersionedPolicy> readPolicy() {
-    return document
-        .refresh()
-        .thenApply(latest -> new VersionedPolicy(latest.version(), latest.value()));
+    return document.refresh().thenApply(Policies::describeVersion);
+  }
+
+  private static VersionedPolicy describeVersion(Versioned<StoredPolicy> stored) {
+    return new VersionedPolicy(
+        stored.version(), stored.value().toPolicy(), stored.value().currencyConfirmed());
   }
 
   public CompletableFuture<VersionedPolicy> updatePolicy(VersionedPolicy requested) {
-    return readPolicy()
+    return document
+        .refresh()
         .thenCompose(
             current ->
                 // The second condition covers the repetition of an update that was stored.
@@ -122,57 +125,77 @@ public final class Policies {
   }
 
   private CompletableFuture<VersionedPolicy> applyUpdate(
-      VersionedPolicy stored, VersionedPolicy requested) {
+      Versioned<StoredPolicy> stored, VersionedPolicy requested) {
     byte[] requestDigest = Sha256.computeDigest(ApiJson.write(requested));
     return skipLostVersions(stored, requested)
         .thenCompose(
             current ->
                 storePolicy(
-                    current, resolveTicketSetting(current.policy(), requested), requestDigest));
+                    current,
+                    resolveTicketSetting(current.value().toPolicy(), requested),
+                    requestDigest));
   }
 
   /**
-   * After a restore, stores the current policy again under each version that may have been lost, so
-   * that the latest update applies in any order. Returns the policy that is current afterwards.
+   * After a restore, skips the lost versions before that of {@code requested}, so that the latest
+   * update applies in any order. Returns the document that is current afterwards.
    */
-  private CompletableFuture<VersionedPolicy> skipLostVersions(
-      VersionedPolicy current, VersionedPolicy requested) {
+  private CompletableFuture<Versioned<StoredPolicy>> skipLostVersions(
+      Versioned<StoredPolicy> current, VersionedPolicy requested) {
+    StoredPolicy stored = current.value();
+    StoredPolicy.LostVersions remaining = stored.findLostVersionsFrom(requested.version());
+    if (remaining != null && !remaining.equals(stored.lostVersions())) {
+      return tryReplaceDocument(
+              current.version(),
+              StoredPolicy.of(stored.toPolicy(), remaining, stored.hasConfirmedCurrency()))
+          .thenCompose(latest -> skipLostVersions(latest, requested));
+    }
+    // A restore by release 0.6.0 has kept the version, so the lost ones are still ahead.
     if (requested.version() <= current.version()
         || requested.version() - current.version() > VersionedPolicy.MAX_LOST_VERSION_COUNT) {
       return completedFuture(current);
     }
-    return bank.ledger()
-        .callShard(SHARD, new ReadRestoreStatus())
+    return checkIsRecovering()
         .thenCompose(
-            status ->
-                status.isRecovering()
-                    ? repeatVersion(current)
+            isRecovering ->
+                isRecovering
+                    ? tryReplaceDocument(current.version(), stored)
                         .thenCompose(latest -> skipLostVersions(latest, requested))
                     : completedFuture(current));
   }
 
-  private CompletableFuture<VersionedPolicy> repeatVersion(VersionedPolicy current) {
-    PutDocument copy =
-        new PutDocument(
-            DOCUMENT_TYPE.name(),
-            current.version(),
-            DOCUMENT_TYPE.encoder().apply(current.policy()));
+  private CompletableFuture<Boolean> checkIsRecovering() {
+    return bank.ledger()
+        .callShard(SHARD, new ReadRestoreStatus())
+        .thenApply(ReadRestoreStatus.Result::isRecovering);
+  }
+
+  /** Returns the latest document, also if another update has replaced {@code version} first. */
+  private CompletableFuture<Versioned<StoredPolicy>> tryReplaceDocument(
+      long version, StoredPolicy content) {
     return Futures.recoverRefusal(
-        bank.ledger().callShard(SHARD, copy).thenCompose(done -> readPolicy()),
+        bank.ledger()
+            .callShard(SHARD, createPut(version, content))
+            .thenCompose(done -> document.refresh()),
         RefusalCode.VERSION_CONFLICT,
-        this::readPolicy);
+        document::refresh);
+  }
+
+  private static PutDocument createPut(long version, StoredPolicy content) {
+    return new PutDocument(DOCUMENT_TYPE.name(), version, DOCUMENT_TYPE.encoder().apply(content));
   }
 
   private CompletableFuture<VersionedPolicy> storePolicy(
-      VersionedPolicy current, VersionedPolicy update, byte[] requestDigest) {
+      Versioned<StoredPolicy> current, VersionedPolicy update, byte[] requestDigest) {
     VersionedPolicy updated = new VersionedPolicy(update.version() + 1, update.policy());
+    boolean isRepeated = current.value().findLostVersionsFrom(update.version()) != null;
     PutDocument put =
-        new PutDocument(
-            DOCUMENT_TYPE.name(), update.version(), DOCUMENT_TYPE.encoder().apply(update.policy()));
-    return checkUpdate(current, update)
+        createPut(
+            isRepeated ? current.version() : update.version(), current.value().applyUpdate(update));
+    return checkUpdate(current, put.expectedVersion(), update.policy())
         .handle(
             (unused, error) ->
-                error == null || current.equals(updated)
+                error == null || describeVersion(current).equals(updated)
                     ? null
                     : FinalRefusals.requireRefusal(error))
         .thenCompose(
@@ -185,20 +208,19 @@ public final class Policies {
         .thenApply(adoptions -> updated);
   }
 
-  /** A {@link RefusalException} from here becomes the final answer to {@code update}. */
-  private CompletableFuture<?> checkUpdate(VersionedPolicy current, VersionedPolicy update) {
+  /** A {@link RefusalException} from here becomes the final answer to the update. */
+  private CompletableFuture<?> checkUpdate(
+      Versioned<StoredPolicy> current, long expectedVersion, Policy next) {
     return Futures.captureError(
         () -> {
-          if (current.version() != update.version()) {
+          if (current.version() != expectedVersion) {
             throw new RefusalException(
                 RefusalCode.VERSION_CONFLICT,
-                "the policy is at version " + current.version() + ", not " + update.version());
+                "the policy is at version " + current.version() + ", not " + expectedVersion);
           }
-          return checkGuaranteeChange(current.policy().guarantee(), update.policy().guarantee())
-              .thenCompose(
-                  unused ->
-                      checkCurrencyChange(current.policy().currency(), update.policy().currency()))
-              .thenCompose(unused -> checkTicketChange(current.policy(), update.policy()));
+          return checkGuaranteeChange(current.value().guarantee(), next.guarantee())
+              .thenCompose(unused -> checkCurrencyChange(current.value(), next.currency()))
+              .thenCompose(unused -> checkTicketChange(current.value().toPolicy(), next));
         });
   }
 
@@ -235,7 +257,9 @@ public final class Policies {
     return isChanged
         ? requested
         : new VersionedPolicy(
-            requested.version(), next.withSealingTickets(current.sealingTickets()));
+            requested.version(),
+            next.withSealingTickets(current.sealingTickets()),
+            requested.currencyConfirmed());
   }
 
   private CompletableFuture<?> checkTicketChange(Policy current, Policy next) {
@@ -244,10 +268,18 @@ public final class Policies {
         : completedFuture(current);
   }
 
-  private CompletableFuture<?> checkCurrencyChange(Currency current, Currency next) {
-    if (current.equals(next)) {
+  /** Deposits are in minor units, so those that are repeated before a lost currency stay right. */
+  private CompletableFuture<?> checkCurrencyChange(StoredPolicy current, Currency next) {
+    if (current.currency().equals(next)) {
       return completedFuture(current);
     }
+    CompletableFuture<Boolean> mayBeLost =
+        current.hasConfirmedCurrency() ? completedFuture(false) : checkIsRecovering();
+    return mayBeLost.thenCompose(
+        isLost -> isLost ? completedFuture(null) : requireEmptyLedger(current.currency()));
+  }
+
+  private CompletableFuture<Void> requireEmptyLedger(Currency current) {
     return bank.callAllShards(new ReadShard())
         .thenAccept(
             shards -> {

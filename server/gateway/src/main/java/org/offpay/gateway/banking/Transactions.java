@@ -1,6 +1,7 @@
 package org.offpay.gateway.banking;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Optional;
@@ -9,6 +10,7 @@ import java.util.function.Supplier;
 import org.offpay.api.bank.AccountStatus;
 import org.offpay.api.bank.Lookup;
 import org.offpay.api.bank.LookupResult;
+import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.Transaction;
 import org.offpay.api.bank.Transaction.TransactionType;
@@ -96,8 +98,17 @@ public final class Transactions {
   }
 
   public CompletableFuture<LookupResult> lookUpWallet(Lookup lookup) {
-    return ledger
-        .findRegistration(lookup.walletReference())
+    Registration registration = lookup.registration();
+    CompletableFuture<?> check =
+        registration == null
+            ? completedFuture(null)
+            : ledger.checkRegistration(
+                registration.externalReference(),
+                requireNonNullElse(registration.displayName(), ""),
+                WalletService.encodeKey(registration.publicKey()),
+                registration.formerWallet());
+    return check
+        .thenCompose(unused -> ledger.findRegistration(lookup.walletReference()))
         .thenCompose(wallet -> lookUpWallet(wallet, lookup.transactionReference()));
   }
 

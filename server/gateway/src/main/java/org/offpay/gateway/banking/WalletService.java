@@ -31,6 +31,7 @@ import org.offpay.ledger.api.command.ReplaceKeyByReference;
 import org.offpay.ledger.api.query.FindDevice;
 import org.offpay.ledger.api.query.ReadEntryFormat;
 import org.offpay.ledger.api.query.ReadFormerKey;
+import org.offpay.ledger.api.query.ReadRestoreStatus;
 import org.offpay.ledger.api.query.ReadStatusCause;
 import org.offpay.ledger.api.query.ReadWallet;
 import org.offpay.ledger.api.query.WalletState;
@@ -81,7 +82,21 @@ public final class WalletService {
         .thenCompose(
             read ->
                 readStatusReason(wallet, read.state().profile().status())
-                    .thenApply(reason -> describeWallet(wallet, read, reason.orElse(null))));
+                    .thenCombine(
+                        readKeyVersionFloor(wallet),
+                        (reason, floor) ->
+                            describeWallet(wallet, read, reason.orElse(null), floor)));
+  }
+
+  /** A replacement of the version that the bank reads must outrank the repeated lost ones. */
+  private CompletableFuture<Integer> readKeyVersionFloor(WalletId wallet) {
+    if (!bank.isRestored()) {
+      return CompletableFuture.completedFuture(0);
+    }
+    return bank.ledger()
+        .callHomeShard(wallet, new ReadRestoreStatus())
+        .thenApply(ReadRestoreStatus.Result::versionFloorMillis)
+        .thenApply(millis -> millis == 0 ? 0 : KeyReplacement.computeVersionFloor(millis));
   }
 
   /** Works while other shards are down, because it locks out a stolen phone. */
@@ -211,7 +226,7 @@ public final class WalletService {
   }
 
   private WalletDetails describeWallet(
-      WalletId wallet, WalletBalance read, @Nullable StatusReason reason) {
+      WalletId wallet, WalletBalance read, @Nullable StatusReason reason, int keyVersionFloor) {
     WalletProfile profile = read.state().profile();
     byte[] publicKey = profile.publicKey();
     return new WalletDetails(
@@ -221,7 +236,7 @@ public final class WalletService {
         issueAddress(wallet),
         AccountStatus.valueOf(profile.status().name()),
         publicKey == null ? null : new WalletKey(publicKey),
-        profile.keyVersion(),
+        Math.max(profile.keyVersion(), keyVersionFloor),
         describeBalance(wallet, read, null),
         reason);
   }

@@ -53,6 +53,8 @@ import org.offpay.ledger.api.command.SetWalletStatus;
 import org.offpay.ledger.api.command.Withdraw;
 import org.offpay.ledger.api.query.CheckClaim;
 import org.offpay.ledger.api.query.CheckNoEarlyWrites;
+import org.offpay.ledger.api.query.CheckPayerKey;
+import org.offpay.ledger.api.query.CheckRegistration;
 import org.offpay.ledger.api.query.CheckRevokedKey;
 import org.offpay.ledger.api.query.FindDevice;
 import org.offpay.ledger.api.query.FindExternalTransaction;
@@ -191,7 +193,9 @@ public final class ShardCodec {
           ReadPaymentCounts.class,
           RegisterFormerWallet.class,
           ListExcludedWalletIds.class,
-          HoldClaim.class);
+          HoldClaim.class,
+          CheckPayerKey.class,
+          CheckRegistration.class);
 
   private static final ClassValue<Class<?>> RESULT_TYPES =
       new ClassValue<>() {

@@ -3,6 +3,7 @@ package org.offpay.systemtests.banking;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.offpay.systemtests.banking.SharedCluster.assertRefused;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -26,6 +27,7 @@ import org.offpay.api.bank.DeviceRegistration;
 import org.offpay.api.bank.KeyReplacement;
 import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.TransactionRequest;
+import org.offpay.api.bank.WalletDetails;
 import org.offpay.api.claim.OpenWriteDetails;
 import org.offpay.api.history.Cursor;
 import org.offpay.api.history.EventPage;
@@ -70,6 +72,9 @@ class RestoredBankTest {
   private static Wallet claimingBuyer;
   private static Wallet sellerUnderKey2;
   private static Wallet buyerUnderKey2;
+  private static Wallet sellerToLostKey;
+  private static WalletDetails lostEnrolment;
+  private static JsonNode lostLockout;
 
   @BeforeAll
   static void loseWritesInRestore() throws IOException {
@@ -85,6 +90,9 @@ class RestoredBankTest {
     claimingBuyer = enrolPhone(cluster.removeKey(cluster.createFundedWallet(1, 50)), null);
     sellerUnderKey2 = enrolPhone(cluster.removeKey(cluster.createFundedWallet(0, 1)), null);
     buyerUnderKey2 = enrolPhone(cluster.removeKey(cluster.createFundedWallet(1, 50)), null);
+    sellerToLostKey = enrolPhone(cluster.removeKey(cluster.createFundedWallet(0, 1)), null);
+    WalletId keyless = cluster.removeKey(cluster.createFundedWallet(1, 50));
+    WalletId stolen = cluster.test.createWallet(0).id();
     savedFeed = readFeed(null);
     cluster.callBank(BankCalls.commitCursor("core", savedFeed.nextCursor()));
     cluster.runOffpay("backup create", directory.resolve("backup")).requireSuccess();
@@ -106,7 +114,15 @@ class RestoredBankTest {
     buyerUnderKey2.payRequest(sellerUnderKey2.requestPayment(30));
     new OnlineWallet(buyerUnderKey2, cluster.publicApi).synchronize();
 
+    lostLockout = cluster.runOffpayJson("bank replace-key", stolen);
+    Wallet lateBuyer = enrolPhone(keyless, null);
+    lostEnrolment = cluster.callBank(BankCalls.getWallet(keyless, Consistency.STRONG));
+    new OnlineWallet(lateBuyer, cluster.publicApi).loadAllowance(AllowanceRequest.of(50));
+    sellerToLostKey.acceptPayment(lateBuyer.payRequest(sellerToLostKey.requestPayment(20)));
+    new OnlineWallet(sellerToLostKey, cluster.publicApi).synchronize();
+
     cluster.restoreCluster(directory.resolve("backup"));
+    cluster.runOffpay("keys revoke signing 2").requireSuccess();
     // The new feed is longer than the lost one.
     depositAmounts(4, 5, 6);
   }
@@ -142,21 +158,26 @@ class RestoredBankTest {
         .extracting(LedgerEvent::position)
         .doesNotContainAnyElementsOf(
             lostFeed.events().stream().map(LedgerEvent::position).toList());
+    // A repeated commit does not show that the consumer has seen the restore.
+    cluster.callBank(BankCalls.commitCursor("core", savedFeed.nextCursor()));
     FeedConsumer suspended =
         cluster.callBank(BankCalls.commitCursor("core", null)).consumers().get(0);
     assertThat(suspended.lostFrom()).isEqualTo(savedFeed.nextCursor());
     assertRefused(ErrorCode.CURSOR_LOST, () -> readFeed(suspended.cursor()));
     assertThat(cluster.runOffpay("bank feed read --consumer core").requireFailure())
-        .contains("cursor_lost", "feed commit core " + savedFeed.nextCursor());
+        .contains("cursor_lost", "feed commit core " + suspended.resumeCursor());
     cluster.callBank(BankCalls.commitCursor("core", suspended.resumeCursor()));
     assertThat(cluster.callBank(BankCalls.listConsumers()).consumers())
         .containsExactly(new FeedConsumer("core", savedFeed.nextCursor(), events.size()));
     // It reads the saved events again, so it must not keep them.
     FeedConsumer lagging =
         cluster.callBank(BankCalls.commitCursor("lagging", null)).consumers().get(1);
-    assertThat(lagging.lostFrom())
-        .isEqualTo(lagging.resumeCursor())
-        .isNotEqualTo(savedFeed.nextCursor());
+    assertThat(lagging.lostFrom()).isNotNull().isNotEqualTo(savedFeed.nextCursor());
+    cluster.callBank(BankCalls.commitCursor("lagging", savedFeed.nextCursor()));
+    assertThat(commitCursor("lagging", lagging.resumeCursor()).cursor())
+        .isEqualTo(lagging.lostFrom());
+    assertThat(commitCursor("reader", null).lostFrom()).isNotNull();
+    assertThat(commitCursor("reader", readFeed(null).nextCursor()).lostFrom()).isNull();
     cluster.runOffpay("audit --full").requireSuccess();
   }
 
@@ -296,7 +317,6 @@ class RestoredBankTest {
 
   @Test
   void synchronize_lostReceiptUnderARevokedKey_isPaidOnlyAfterApproval() throws IOException {
-    cluster.runOffpay("keys revoke signing 2").requireSuccess();
     new OnlineWallet(buyerUnderKey2, cluster.publicApi).synchronize();
     cluster.runOffpay("bank claims pay --all").requireSuccess();
     assertThat(readBalance(sellerUnderKey2)).isOne();
@@ -310,15 +330,77 @@ class RestoredBankTest {
   }
 
   @Test
+  void synchronize_claimUnderARevokedKeyBeforeItsPayersKey_isPaidOnceThatReturns()
+      throws IOException {
+    new OnlineWallet(sellerToLostKey, cluster.publicApi).synchronize();
+    List<OpenWriteDetails> held = listHeldWrites(lostEnrolment.wallet());
+    assertThat(held).extracting(OpenWriteDetails::amount).containsExactly(20L);
+    assertThat(cluster.runOffpay("bank claims pay", held.get(0).id()).requireFailure())
+        .contains("has never been");
+
+    cluster.callBank(
+        BankCalls.replaceKey(
+            lostEnrolment.wallet(),
+            new KeyReplacement(lostEnrolment.keyVersion() - 1, lostEnrolment.publicKey())));
+    cluster.runOffpay("bank claims pay", held.get(0).id()).requireSuccess();
+    cluster.runOffpay("bank claims pay --all").requireSuccess();
+
+    assertThat(readBalance(sellerToLostKey)).isEqualTo(21);
+  }
+
+  @Test
+  void replaceKey_ofTheVersionThatWasRead_outranksLostKeyChanges() throws IOException {
+    SampleWallet wallet = cluster.test.createWallet(1);
+    int version =
+        cluster.callBank(BankCalls.getWallet(wallet.id(), Consistency.STRONG)).keyVersion();
+    cluster.callBank(BankCalls.replaceKey(wallet.id(), new KeyReplacement(version, null)));
+
+    assertLostKeyChangeIsRefused(wallet);
+  }
+
+  @Test
   void replaceKey_byCommand_outranksLostKeyChanges() throws IOException {
     SampleWallet wallet = cluster.test.createWallet(0);
     cluster.runOffpay("bank replace-key", wallet.id()).requireSuccess();
 
-    KeyReplacement lost =
-        new KeyReplacement(1, WalletKey.of(SharedCluster.withNewKey(wallet).key()));
+    assertLostKeyChangeIsRefused(wallet);
+  }
+
+  @Test
+  void replaceKey_repeatedByCommand_keepsItsEnrolmentCode() throws IOException {
+    String wallet = lostLockout.get("wallet").asText();
+    cluster
+        .runOffpay(
+            "bank replace-key --replaced-version", lostLockout.get("replaced_version"), wallet)
+        .requireSuccess();
+
+    assertThat(redeemCode(lostLockout.get("code").asText()).getId()).hasToString(wallet);
+  }
+
+  @Test
+  void updatePolicy_byCommandToTheCurrentValue_outranksLostVersions() throws IOException {
+    cluster.runOffpay("bank policy --max-escrow 1000000").requireSuccess();
+    VersionedPolicy saved = cluster.callBank(BankCalls.getPolicy());
+
+    cluster.runOffpay("bank policy --max-escrow 1000000").requireSuccess();
+
     assertRefused(
-        ErrorCode.STALE_KEY_VERSION,
-        () -> cluster.callBank(BankCalls.replaceKey(wallet.id(), lost)));
+        ErrorCode.VERSION_CONFLICT,
+        () -> cluster.callBank(BankCalls.updatePolicy(saved.version(), saved.policy())));
+  }
+
+  @Test
+  void importWallets_refusedFormerWallet_isPredictedAndLeavesNoOpenWrite(@TempDir Path directory)
+      throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("wallets.csv"),
+            "external_reference,opening_balance,former_wallet\nmistyped,9," + saver);
+
+    for (String command : List.of("bank import-wallets --dry-run", "bank import-wallets")) {
+      assertThat(cluster.runOffpay(command, file).requireFailure()).contains("cannot be the id");
+    }
+    assertThat(cluster.runOffpay("bank claims writes").requireSuccess()).doesNotContain("mistyped");
   }
 
   @Test
@@ -352,6 +434,22 @@ class RestoredBankTest {
     assertThat(cluster.runOffpay("bank show late").requireSuccess()).contains("25.00");
   }
 
+  private static void assertLostKeyChangeIsRefused(SampleWallet wallet) {
+    KeyReplacement lost =
+        new KeyReplacement(1, WalletKey.of(SharedCluster.withNewKey(wallet).key()));
+    assertRefused(
+        ErrorCode.STALE_KEY_VERSION,
+        () -> cluster.callBank(BankCalls.replaceKey(wallet.id(), lost)));
+  }
+
+  private static FeedConsumer commitCursor(String name, @Nullable Cursor cursor)
+      throws IOException {
+    return cluster.callBank(BankCalls.commitCursor(name, cursor)).consumers().stream()
+        .filter(consumer -> consumer.name().equals(name))
+        .findAny()
+        .orElseThrow();
+  }
+
   private static long readBalance(Wallet phone) throws IOException {
     return cluster
         .callBank(BankCalls.getWallet(phone.getId(), Consistency.STRONG))
@@ -368,11 +466,16 @@ class RestoredBankTest {
 
   private static Wallet enrolPhone(WalletId wallet, @Nullable String deviceName)
       throws IOException {
+    return redeemCode(
+        cluster.callBank(BankCalls.createEnrolmentCode(wallet, null, deviceName)).code());
+  }
+
+  private static Wallet redeemCode(String code) throws IOException {
     return OnlineWallet.enrol(
         Device.of(new MemoryWalletStore(), SharedCluster.generateKey()),
         cluster.publicApi,
         cluster.gateways.bankId(),
-        cluster.callBank(BankCalls.createEnrolmentCode(wallet, null, deviceName)).code());
+        code);
   }
 
   private static void sellAndRefund(Wallet buyer, Wallet seller, long refundAmount)

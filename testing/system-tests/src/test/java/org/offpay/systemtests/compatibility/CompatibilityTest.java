@@ -69,6 +69,7 @@ class CompatibilityTest {
   @MethodSource("listArchives")
   void restore_releasedBackup_repeatsItsAnswers(Path archive) throws IOException {
     Fixture fixture = Fixture.extractArchive(archive, root);
+    long startMillis = System.currentTimeMillis();
 
     try (LocalCluster cluster = fixture.restoreBackup(fixture.getCluster().getOfflineDirectory());
         SampleBank bank = new SampleBank(cluster.getDirectory())) {
@@ -78,9 +79,12 @@ class CompatibilityTest {
         assertThat(consumer.lostFrom()).isNotNull();
         bank.getBankApi().execute(BankCalls.commitCursor(consumer.name(), consumer.resumeCursor()));
       }
+      long policyVersion = bank.getBankApi().execute(BankCalls.getPolicy()).version();
+      assertThat(policyVersion).isGreaterThanOrEqualTo(startMillis);
       fixture
           .readExpectations()
           .atBackup()
+          .withVersionsAfterRestore(policyVersion)
           .withActiveKey(Restores.openKeys(cluster.getDirectory()))
           .assertRepeated(bank);
       assertAuditPasses(cluster);

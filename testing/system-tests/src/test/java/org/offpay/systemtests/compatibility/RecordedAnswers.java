@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.offpay.api.ApiJson;
+import org.offpay.api.bank.KeyReplacement;
 import org.offpay.client.ApiCall;
 import org.offpay.crypto.keyring.OnlineKeys;
 import org.offpay.localcluster.sample.SampleBank;
@@ -67,6 +68,21 @@ record RecordedAnswers(List<Upload> uploads, Map<String, JsonNode> responsesByTa
     }
     return new RecordedAnswers(
         uploads.stream().map(upload -> resignRejection(upload, activeSigner)).toList(), responses);
+  }
+
+  /** A restore continues above every lost version, and the policy's version is its time. */
+  RecordedAnswers withVersionsAfterRestore(long policyVersion) {
+    Map<String, JsonNode> responses = new TreeMap<>(responsesByTarget);
+    responses.replaceAll((target, response) -> response.deepCopy());
+    for (JsonNode response : responses.values()) {
+      if (response.has("key_version")) {
+        ((ObjectNode) response)
+            .put("key_version", KeyReplacement.computeVersionFloor(policyVersion));
+      } else if (response.has("policy")) {
+        ((ObjectNode) response).put("version", policyVersion);
+      }
+    }
+    return new RecordedAnswers(uploads, responses);
   }
 
   void assertRepeated(SampleBank bank) throws IOException {

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.offpay.admin.ClusterDirectory;
 import org.offpay.admin.PendingFoundings;
 import org.offpay.admin.ServerId;
@@ -21,6 +22,8 @@ import org.offpay.admin.backup.PacketCopyFile;
 import org.offpay.admin.backup.restore.RestoreHistory.Restore;
 import org.offpay.admin.provision.ClusterLayout;
 import org.offpay.admin.provision.ClusterProvisioner;
+import org.offpay.api.policy.StoredPolicy;
+import org.offpay.cluster.config.DocumentType;
 import org.offpay.cluster.config.FileNames;
 import org.offpay.cluster.config.Topology;
 import org.offpay.crypto.keyring.KeyRing;
@@ -98,6 +101,7 @@ public record BackupRestorer(
           RestorePoint.create(nowMillis, options.gracePeriod())
               .raiseAbove(Math.max(earlier.findMaxSerialFloor(), savedFloor));
       int shardCount = prepareShards(cluster, content, point, nowMillis);
+      renumberPolicy(cluster, shardCount, base.decodeRing(), point);
       List<String> consumers = cluster.getLedger(0).listFeedConsumers();
       List<Long> consumerIndexes = new ArrayList<>();
       List<Long> gapIndexes = new ArrayList<>();
@@ -202,6 +206,28 @@ public record BackupRestorer(
     cluster.getLedger(0).deleteDocument(Topology.DOCUMENT_NAME);
     cluster.getLedger(0).deleteDocument(KeyRingDocument.NAME);
     return shardCount;
+  }
+
+  /**
+   * Continues above every lost version, so that gateways can tell a new update from a repeated one.
+   */
+  private static void renumberPolicy(
+      ReplayedCluster cluster, int shardCount, KeyRing ring, RestorePoint point) {
+    DocumentType<StoredPolicy> type =
+        DocumentType.ofJson(DocumentType.OPAQUE_POLICY.name(), StoredPolicy.class);
+    RestoredLedger ledger = cluster.getLedger(0);
+    long savedVersion = ledger.getDocumentVersion(type.name());
+    long newVersion = Math.max(point.getRestoredAtMillis(), savedVersion + 1);
+    boolean hasHeldMoney =
+        IntStream.range(0, shardCount)
+            .anyMatch(shard -> cluster.getLedger(shard).ledger().getState().feedEndPosition() > 0);
+    StoredPolicy restored =
+        ledger
+            .findDocument(type.name())
+            .map(type.decoder())
+            .orElseGet(() -> StoredPolicy.createInitial(ring.requiresTicketSupport()))
+            .applyRestore(savedVersion, newVersion, hasHeldMoney);
+    ledger.replaceDocument(type.name(), newVersion, type.encoder().apply(restored));
   }
 
   private void installReplicas(ReplayedCluster cluster, ClusterDirectory directory)

@@ -9,6 +9,9 @@ import org.offpay.ledger.api.Limits;
  * refused with {@code WRITE_OPEN}, unless the same claim is already recorded.
  */
 public record HoldClaim(FileClaim claim) implements Command<ClaimState> {
+  /** Starts the reference of the listed write. */
+  public static final String REFERENCE_PREFIX = "revoked:";
+
   public HoldClaim {
     Limits.requirePresent("claim", claim);
   }

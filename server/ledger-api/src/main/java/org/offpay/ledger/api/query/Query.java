@@ -16,6 +16,8 @@ public sealed interface Query<R> extends ShardRequest<R>
         ReadPaymentCounts,
         ReadFormerKey,
         CheckRevokedKey,
+        CheckPayerKey,
+        CheckRegistration,
         ReadStatusCause,
         CheckClaim,
         ReadEntryFormat,

@@ -9,11 +9,14 @@ public record ReadRestoreStatus() implements Query<ReadRestoreStatus.Result> {
    *
    * @param serialFloor the restore skipped all feed positions below it; 0 without a restore
    * @param isRecovering whether a write may be the repetition of a lost one
+   * @param versionFloorMillis the time from which new key versions derive; 0 outside the recovery
+   *     period, and after a restore by release 0.6.0 or earlier
    */
   public record Result(
       long serialFloor,
       boolean isRecovering,
       long recoveryEndMillis,
+      long versionFloorMillis,
       List<SuspendedConsumer> consumers) {}
 
   /** A feed consumer that may hold events which the restore with {@code serialFloor} lost. */

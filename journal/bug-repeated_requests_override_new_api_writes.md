@@ -1,0 +1,30 @@
+# Repeated lost requests undid new API writes
+
+`repeated_requests_override_new_api_writes` was found by an independent model, testing restores. After a restore, the bank locked out a phone and set a
+limit by API, with the versions that it read. The repetition of lost requests reinstated the key and removed the limit.
+
+**Cause.** The restored cluster reported versions that lost requests name too. [The](bug-lockout_undone_by_lost_enrolment.md)
+[commands](bug-repeated_policy_overrides_newer.md) skipped them, and the manual asked API clients to add 1,000 or 100.
+
+**Wrong guess.** Those fixes assumed that a server cannot tell a new request from a repeated one. But a new request names a version that it has read from the server.
+
+**Fix.** Both versions continue above all lost ones, at a number that derives from the restore's time.
+
+- The restore renumbers the policy's document, and records the range of lost versions in it. An update that names one of them is a repetition: the
+  highest applies, until a new update closes the range.
+- Rewriting every wallet would void the unused enrolment codes. So gateways report the higher `key_version` during the recovery period, in which a shard
+  already accepts a future version. `lookup-batches` still has the stored one, which tells imports whether a wallet was enrolled.
+
+A request with a version that the old cluster had already replaced remains a repetition. A cluster that release 0.6.0 restored keeps its versions, because
+its tools take a `key_version` above 0 for an enrolment; there, only the commands skip.
+
+**Further finds,** by another independent model, testing the earlier fixes:
+
+- `second_restore_undoes_api_lockout`: the commands' jumps exceeded the manual's 1,000 and 100 after a second restore. The new versions exceed them, and the range has no limit.
+- `unchanged_policy_skips_no_version`: `bank policy` sent nothing for the backup's own value, so a lost update undid it. It now does in a recovery period.
+
+**Test.** `RestoredPolicyTest`, and `RestoredBankTest`'s `replaceKey_ofTheVersionThatWasRead_*` and `updatePolicy_byCommandToTheCurrentValue_*`, failed with the
+fixes disabled. The first reproduction sent version 0 without reading it. One that reads it failed before and passes, as do the other two.
+
+**Cost.** A wallet read in a restored cluster takes one more call to its shard. Versions become large, and an unchanged `key_version` falls back when
+the period ends. Until a wallet's first such replacement, its version does not show a concurrent enrolment or repetition.
