@@ -9,3 +9,6 @@
 **Test.** `InterruptedTopologyChangeTest.addGateway_*`, which fails without the fix. The reproduction passes now.
 
 **Cost.** As at any removal of a gateway, an unfinished key rotation must be repeated.
+
+**With an older `offline/`,** which lacks the interrupted gateway's certificate, the next addition chose the same id and failed, and `topology remove` did not know it.
+An independent model suspected that. Both now also look for the id in the key ring. `addGateway_interruptedWithAnotherOfflineDirectory_*` failed without that.

@@ -11,6 +11,6 @@ and a dry run reports the others.
 
 **Other options.** Cancelling the write afterwards would refuse the corrected row for good, and an interruption would skip it.
 
-**Test.** `RestoredBankTest.importWallets_refusedFormerWallet_*` failed with the fix disabled. The reproduction was reported to fail before, and passes.
+**Test.** `RestoredBankTest.importWallets_refusedFormerWallet_*` failed with the fix disabled. The reproduction was reported to fail before, and passes once it confirms the currency of its empty backup.
 
 **Cost.** One more request for each batch in a recovery period. A dry run of `import-wallets` asks shard 0 whether that period runs.

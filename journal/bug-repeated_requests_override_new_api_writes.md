@@ -24,7 +24,7 @@ its tools take a `key_version` above 0 for an enrolment; there, only the command
 - `unchanged_policy_skips_no_version`: `bank policy` sent nothing for the backup's own value, so a lost update undid it. It now does in a recovery period.
 
 **Test.** `RestoredPolicyTest`, and `RestoredBankTest`'s `replaceKey_ofTheVersionThatWasRead_*` and `updatePolicy_byCommandToTheCurrentValue_*`, failed with the
-fixes disabled. The first reproduction sent version 0 without reading it. One that reads it failed before and passes, as do the other two.
+fixes disabled. The first reproduction sent version 0 without reading it. One that reads it failed before and passes, as do the other two; the last needed a step that confirms the currency of its empty backup.
 
 **Cost.** A wallet read in a restored cluster takes one more call to its shard. Versions become large, and an unchanged `key_version` falls back when
 the period ends. Until a wallet's first such replacement, its version does not show a concurrent enrolment or repetition.

@@ -134,7 +134,9 @@ public final class TopologyEditor {
     List<String> serialNumbers = authority.listSerialNumbers(server.toString());
     Topology current = admin.fetchTopology();
     if (!ServerId.listServers(current).contains(server)
-        && (current.isHolderRevoked(server.toString()) || !serialNumbers.isEmpty())) {
+        && (current.isHolderRevoked(server.toString())
+            || !serialNumbers.isEmpty()
+            || isKeyRecipient(server))) {
       revokeNonMembers(List.of(server));
       directory.writeTopology(admin.fetchTopology());
       RevocationPropagation.waitForNodes(admin.getLedger(), admin.getLedger().getTopologyWatcher());
@@ -288,8 +290,17 @@ public final class TopologyEditor {
         .filter(server -> authority.listSerialNumbers(server.toString()).isEmpty())
         .filter(server -> !ServerId.listServers(topology).contains(server))
         .filter(server -> !topology.isHolderRevoked(server.toString()))
+        .filter(server -> !isKeyRecipient(server))
         .findFirst()
         .orElseThrow();
+  }
+
+  /** The ring is the cluster's only record of an interrupted addition. */
+  private boolean isKeyRecipient(ServerId server) {
+    return !server.isNode()
+        && new KeyOperations(admin)
+            .fetchRing().recipients().stream()
+                .anyMatch(recipient -> recipient.name().equals(server.toString()));
   }
 
   private static <T> List<T> append(List<T> items, T added) {

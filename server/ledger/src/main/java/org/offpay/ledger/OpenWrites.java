@@ -175,6 +175,11 @@ record OpenWrites(RowStore rows, ShardFormat format, ShardClock clock, RestoreSt
     return entry != null && entry.isHeld();
   }
 
+  boolean isHeld(OpenWrite write, RefusalCode cause) {
+    OpenWrite.Entry entry = findEntry(write.computeId());
+    return entry != null && entry.isHeld() && entry.cause().code() == cause;
+  }
+
   /**
    * Lists {@code write} for the operator's decision. No later attempt changes what is being
    * reviewed.

@@ -72,9 +72,13 @@ record StatusChanges(
     boolean mayUndoLaterStatus =
         change.status().compareTo(current) < 0
             && (isOrderUnknown || findLaterFraud(wallet, latest.cause()) != null);
-    if (mayUndoLaterStatus || openWrites.isHeld(write)) {
+    if (mayUndoLaterStatus || isHeldForConflict(write)) {
       Reply.Refusal cause = describeConflict(change.externalReference());
       openWrites.holdWrite(write, cause);
+      if (format.isAtLeast(EntryFormat.V5)) {
+        // Replaces the cause of a write that a restore has held.
+        openWrites.addWrite(write, cause);
+      }
       throw OpenWrites.createAnswer(cause);
     }
     if (isOrderUnknown && latest.cause().status().compareTo(change.status()) < 0) {
@@ -85,6 +89,15 @@ record StatusChanges(
               new SetWalletStatus(wallet, latest.cause().status(), reference), Table.NO_VALUE),
           describeConflict(latest.cause().externalReference()));
     }
+  }
+
+  /**
+   * A restore also holds the writes that are open in its backup, but their senders may repeat them.
+   */
+  private boolean isHeldForConflict(OpenWrite write) {
+    return format.isAtLeast(EntryFormat.V5)
+        ? openWrites.isHeld(write, RefusalCode.VERSION_CONFLICT)
+        : openWrites.isHeld(write);
   }
 
   private long applyOrdered(SetOrderedStatus command) {

@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.offpay.ledger.api.RefusalCode;
+import org.offpay.ledger.api.Reply;
 import org.offpay.ledger.api.WalletStatus;
+import org.offpay.ledger.api.command.RecordRefusal;
+import org.offpay.ledger.api.command.RegisterWallet;
 import org.offpay.ledger.api.command.SetOrderedStatus;
 import org.offpay.ledger.api.command.SetWalletStatus;
 import org.offpay.protocol.WalletId;
@@ -62,6 +65,30 @@ class StatusChangesTest {
 
     assertThat(shard.readWallet(restored.payer).profile().status()).isEqualTo(WalletStatus.ACTIVE);
     assertThat(restored.listOpenWrites()).isEmpty();
+  }
+
+  @Test
+  void setStatus_freezeThatASecondRestoreHolds_isAppliedWhenItsSenderRepeatsIt() {
+    TestShard shard = new RestoredShard().shard;
+    RegisterWallet registration = new RegisterWallet("lost", 0, "", null);
+    WalletId wallet = new TestShard(0, 1).call(registration).wallet();
+    SetWalletStatus freeze = new SetWalletStatus(wallet, WalletStatus.FROZEN, "freeze");
+    shard.assertRefused(
+        new RecordRefusal.OfTransaction(
+            wallet,
+            "freeze",
+            freeze.getKind(),
+            0,
+            new Reply.Refusal(RefusalCode.UNKNOWN_WALLET, "unknown")),
+        RefusalCode.WRITE_OPEN);
+    new RestoredLedger(shard.ledger)
+        .setRestorePoint(1, RestorePoint.create(shard.timeMillis + 1, RestoredShard.GRACE_PERIOD));
+    shard.restart();
+    shard.call(registration);
+
+    shard.call(freeze);
+
+    assertThat(shard.readWallet(wallet).profile().status()).isEqualTo(WalletStatus.FROZEN);
   }
 
   @Test

@@ -204,15 +204,15 @@ public record OpenWriteService(
     };
   }
 
-  /** The operator's approval makes a held change a new one. */
+  /** The operator's approval makes a held change a new one, unless it states its time. */
   private CompletableFuture<?> changeStatus(
       WalletId wallet, AccountStatus status, OpenWrite.Entry entry) {
     OpenWrite write = entry.write();
     Long appliedAtMillis = null;
-    if (entry.isHeld()) {
-      appliedAtMillis = 0L;
-    } else if (write.details().length > 0) {
+    if (write.details().length > 0) {
       appliedAtMillis = Cbor.decode(write.details(), Long.class);
+    } else if (entry.isHeld()) {
+      appliedAtMillis = 0L;
     }
     return transactions.changeStatus(
         wallet, new StatusChange(status, write.reference(), appliedAtMillis));

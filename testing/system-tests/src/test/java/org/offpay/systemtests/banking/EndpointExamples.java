@@ -14,9 +14,11 @@ import org.offpay.api.ErrorCode;
 import org.offpay.api.PublicEndpoints;
 import org.offpay.api.Validation;
 import org.offpay.api.bank.AccountStatus;
+import org.offpay.api.bank.BatchItem;
 import org.offpay.api.bank.DeviceRegistration;
 import org.offpay.api.bank.KeyReplacement;
 import org.offpay.api.bank.Lookup;
+import org.offpay.api.bank.LookupResult;
 import org.offpay.api.bank.Registration;
 import org.offpay.api.bank.StatusChange;
 import org.offpay.api.bank.TransactionRequest;
@@ -249,9 +251,13 @@ record EndpointExamples(
   /** Reads everything that an example can change. Any money movement advances the feed. */
   List<Object> readState() throws IOException {
     WalletDetails wallet = cluster.callBank(BankCalls.getWallet(payee.id(), Consistency.STRONG));
+    // In a recovery period, only a lookup has the stored key version.
+    ApiCall<List<BatchItem<LookupResult>>> lookup =
+        BankCalls.lookUpBatch(List.of(new Lookup(payee.name(), "funding")));
     return List.of(
         wallet.status(),
         wallet.keyVersion(),
+        cluster.callBank(lookup).get(0).requireResult().keyVersion(),
         wallet.funds().balance(),
         findRegisteredExample(),
         readDeclines(),

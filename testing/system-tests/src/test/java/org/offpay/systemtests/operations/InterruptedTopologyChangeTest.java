@@ -3,10 +3,13 @@ package org.offpay.systemtests.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 import org.offpay.admin.ClusterAdmin;
 import org.offpay.admin.KeyOperations;
 import org.offpay.admin.ServerId;
@@ -73,6 +76,29 @@ class InterruptedTopologyChangeTest {
     watcher.update(topology -> topology.withGateways(initial.gateways())).join();
     editor.removeServer(second, new ShardMover(admin, progress -> {}), /* discardsSpool= */ false);
     assertRevoked(second);
+  }
+
+  @Test
+  void addGateway_interruptedWithAnotherOfflineDirectory_isUndoneByTheNextAddition(
+      @TempDir Path olderCopy) throws IOException {
+    ClusterAdmin admin = test.getCluster().getAdmin();
+    Path offline = admin.getDirectory().getOfflineDirectory();
+    PathUtils.copyDirectory(offline, olderCopy);
+    String address = ports.allocatePorts(ClusterLayout.GATEWAY_PORT_COUNT).toString();
+    Topology initial = admin.fetchTopology();
+    ServerId interrupted = new TopologyEditor(admin).addGateway(address, null);
+    admin
+        .getLedger()
+        .getTopologyWatcher()
+        .update(topology -> topology.withGateways(initial.gateways()))
+        .join();
+    PathUtils.deleteDirectory(admin.getDirectory().getServerDirectory(interrupted));
+    PathUtils.cleanDirectory(offline);
+    PathUtils.copyDirectory(olderCopy, offline);
+
+    new TopologyEditor(admin).addGateway(address, null);
+
+    assertRevoked(interrupted);
   }
 
   @Test
